@@ -1,0 +1,10 @@
+cmake_minimum_required(VERSION 3.22)
+project(Sluice VERSION 0.1.0 LANGUAGES C CXX)
+
+include(cmake/compiler.cmake)
+include(cmake/dependencies.cmake)
+include(cmake/layers.cmake)
+enable_testing()
+
+add_subdirectory(src)
+add_subdirectory(tests)

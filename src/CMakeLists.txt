@@ -1,0 +1,4 @@
+# Each layer depends only on those listed before it.
+sluice_layer(base fmt::fmt-header-only)
+sluice_layer(protocol sluice_base ${SODIUM_LIBRARY} OpenSSL::Crypto)
+sluice_layer(os sluice_base Threads::Threads)

@@ -1,0 +1,48 @@
+// One machine's agent: its protocol, joined to real sockets and to its ranks' shared memory.
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "os/event_loop.h"
+#include "os/socket_address.h"
+#include "protocol/machine.h"
+
+namespace sluice {
+
+struct AgentSetup {
+  JobSettings job;
+  NodeId self = 0;
+  JobKey key{};
+  os::FileDescriptor listener;                // none in a job of one machine
+  std::vector<os::SocketAddress> addresses;   // by machine
+  std::vector<std::string> host_names;        // by machine
+  std::int32_t nodes_on_host = 1;             // how many of the job's machines share these cores
+  Duration grace = std::chrono::seconds(10);  // a rank that lost its agent ends itself after this
+};
+
+// The owner starts the ranks, reports their exits, and calls turn() until the machine has an exit
+// code. It must not block between turns: a silent agent is a failed one.
+class Agent {
+ public:
+  Agent(AgentSetup setup, os::EventLoop& loop);
+  ~Agent();
+
+  // A rank must inherit these descriptors under the same numbers, and have these NAME=VALUE.
+  std::vector<int> inherited_descriptors() const;
+  std::vector<std::string> environment(RankId rank) const;
+
+  void on_rank_exited(RankId rank, int wait_status);
+
+  // Runs the event loop once, waiting at most until the deadline, and does all that is due.
+  void turn(Time deadline);
+
+  Machine& machine();
+
+ private:
+  struct Parts;
+  std::unique_ptr<Parts> parts_;
+};
+
+}  // namespace sluice

@@ -1,0 +1,33 @@
+// The TCP sockets under a machine's links.
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "os/event_loop.h"
+#include "os/socket_address.h"
+#include "protocol/link/link_set.h"
+
+namespace sluice {
+
+class Network : public Wire {
+ public:
+  // `listener` is listening already; a job of one machine has none. `addresses` is by machine.
+  Network(os::EventLoop& loop, os::FileDescriptor listener,
+          std::vector<os::SocketAddress> addresses);
+  ~Network() override;
+
+  // Starts passing the sockets' events on.
+  void serve(LinkSet& links);
+
+  ConnectionId dial(NodeId peer) override;
+  std::size_t write(ConnectionId connection, std::span<const ConstBytes> pieces) override;
+  void close(ConnectionId connection) override;
+  void fill_random(Bytes out) override;
+
+ private:
+  struct Parts;
+  std::unique_ptr<Parts> parts_;
+};
+
+}  // namespace sluice

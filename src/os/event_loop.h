@@ -1,0 +1,39 @@
+// Waits on many file descriptors at once.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <vector>
+
+#include "base/types.h"
+#include "os/file_descriptor.h"
+
+namespace sluice::os {
+
+// Level-triggered. A handler may add and remove descriptors, its own too.
+class EventLoop {
+ public:
+  using Handler = std::function<void(std::uint32_t epoll_events)>;
+
+  EventLoop();
+
+  void add(int fd, std::uint32_t epoll_events, Handler handler);
+  void change(int fd, std::uint32_t epoll_events);
+  void remove(int fd);  // before it is closed
+
+  // Waits until something is ready, or until the deadline rounded up to a millisecond, and runs the
+  // handlers. Returns how many ran.
+  int run_once(Time deadline);
+
+ private:
+  struct Entry {
+    std::shared_ptr<Handler> handler;
+    std::uint32_t generation = 0;  // tells a new descriptor from an old one with its number
+  };
+  void control(int operation, int fd, std::uint32_t epoll_events);
+
+  FileDescriptor epoll_;
+  std::vector<Entry> entries_;
+};
+
+}  // namespace sluice::os

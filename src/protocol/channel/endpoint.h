@@ -1,0 +1,58 @@
+// One rank's end of all its channels: everything between an MPI call and a packet.
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "protocol/channel/port.h"
+#include "protocol/channel/rank_counters.h"
+#include "protocol/channel/requests.h"
+#include "protocol/job_settings.h"
+
+namespace sluice {
+
+struct EndpointConfig {
+  RankId self = 0;
+  std::int32_t ranks = 1;
+  RecoveryScope recovery = RecoveryScope::kGlobal;
+  Bytes pool;                             // for unexpected messages
+  Bytes send_area;                        // for copies of unacknowledged ones
+  std::size_t max_payload = kMaxPayload;  // the eager limit, and the size of a chunk
+  std::uint32_t counter_origin = 0;       // tests start the counters near their wrap-around
+};
+
+// Calls and packets go in; call pump() after any of them. Nothing here blocks or is thread-safe.
+class Endpoint {
+ public:
+  Endpoint(const EndpointConfig& config, Port& port);
+  ~Endpoint();
+
+  void start(SendRequest& send);
+  void start(ReceiveRequest& receive);
+
+  // The request becomes done without help from the peer's program, cancelled or not.
+  void cancel(SendRequest& send);
+  void cancel(ReceiveRequest& receive);
+
+  // What a receive would get now. Repeated calls come to see messages that senders still hold.
+  std::optional<Envelope> probe(const Pattern& pattern);
+  // Like probe, but the message is set aside for the receive that is started with it.
+  std::optional<ClaimedMessage> claim(const Pattern& pattern);
+  void start(ReceiveRequest& receive, const ClaimedMessage& message);
+
+  // Throws ProtocolViolation.
+  void on_packet(const PacketHeader& header, ConstBytes payload);
+  void on_recovered();
+
+  // Sends what is due, as far as the port has room. True if anything was sent.
+  bool pump();
+  bool has_output() const;
+
+  RankCounters counters() const;
+
+ private:
+  struct Parts;
+  std::unique_ptr<Parts> parts_;
+};
+
+}  // namespace sluice

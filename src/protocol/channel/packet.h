@@ -1,0 +1,73 @@
+// The packets that ranks exchange. docs/protocol.md explains each exchange.
+#pragma once
+
+#include "base/types.h"
+#include "protocol/channel/envelope.h"
+
+namespace sluice {
+
+// Messages up to this size travel with their envelope. No packet carries more.
+inline constexpr std::size_t kMaxPayload = 64 * kKiB;
+
+enum class PacketKind : std::uint8_t {
+  // From a channel's sender.
+  kMessage,   // a message, or with kEnvelopeOnly the envelope of one
+  kGrantEnd,  // ends the reply to a grant: slots still needed (amount), and by the oldest (id)
+  kOffer,     // answers an ask with the earliest held message that fits
+  kNone,      // answers an ask: nothing fits
+  kNews,      // a send was added since the last kNone
+  kChunk,     // the next piece of the oldest unfinished pull
+  kNudge,     // copies are running short: acknowledge now
+  kWithdraw,  // the program has cancelled message `id`
+  // From a channel's receiver.
+  kAck,
+  kReject,     // transmission `ack` and all behind it were refused; the channel is held
+  kGrant,      // `amount` slots are reserved for the oldest held messages
+  kAsk,        // which is the earliest held message that fits (context, tag)?
+  kTake,       // message `id` is matched and leaves the backlog
+  kPull,       // send the first `amount` bytes of message `id`
+  kWithdrawn,  // message `id` is forgotten here
+};
+
+enum PacketFlag : std::uint8_t {
+  kCollectiveLane = 1 << 0,
+  kEnvelopeOnly = 1 << 1,  // the data stays with the sender; the payload may be its address
+  kGranted = 1 << 2,       // has reserved slots, and cannot be rejected
+  kTrimmed = 1 << 3,       // the payload was dropped on the way to a closed receiver
+  kWantsAck = 1 << 4,
+  kWithData = 1 << 5,  // ask: include a small message's data; offer, take: it was included
+};
+
+// Whom a packet's arrival must wake.
+enum class Urgency : std::uint8_t {
+  kQuiet,   // nobody
+  kNormal,  // a rank that is waiting in a call
+  kUrgent,  // also one that is computing, since the peer is waiting for it
+};
+
+struct PacketHeader {
+  PacketKind kind = PacketKind::kAck;
+  std::uint8_t flags = 0;
+  Urgency urgency = Urgency::kNormal;
+  std::uint8_t unused = 0;
+  RankId source = 0;
+  RankId destination = 0;
+  ContextId context = 0;
+  Tag tag = 0;
+  std::uint32_t sequence = 0;  // numbers the transmissions of messages on this channel
+  std::uint32_t ack = 0;       // the next transmission expected on the opposite channel
+  std::uint32_t id = 0;        // names a message that its sender still keeps; never 0 if it does
+  std::uint64_t amount = 0;    // a message's size, unless the kind says otherwise
+
+  bool has(PacketFlag flag) const { return (flags & flag) != 0; }
+};
+static_assert(sizeof(PacketHeader) == 40);
+
+// A closed receiver would reject this packet, so its payload need not travel.
+inline bool is_worth_trimming(const PacketHeader& header, std::size_t payload_bytes) {
+  constexpr std::size_t kSmallestWorthTrimming = 256;
+  return header.kind == PacketKind::kMessage && payload_bytes >= kSmallestWorthTrimming &&
+         (header.flags & (kGranted | kCollectiveLane)) == 0;
+}
+
+}  // namespace sluice

@@ -1,0 +1,36 @@
+// What an endpoint needs of the world around it.
+#pragma once
+
+#include <optional>
+
+#include "base/types.h"
+#include "protocol/channel/packet.h"
+
+namespace sluice {
+
+// Packets from one rank to another arrive exactly once and in order. The only thing that may
+// happen to one on the way is trimming (see packet.h).
+class Port {
+ public:
+  virtual ~Port() = default;
+
+  // Room for a packet's payload, which the caller fills and commits at once. Nothing if the path is
+  // full or the job is stopped; the endpoint is then pumped again when that has changed.
+  virtual std::optional<Bytes> reserve(RankId destination, std::size_t payload_bytes) = 0;
+  virtual void commit(const PacketHeader& header) = 0;
+
+  // Whether a rank on this machine is closed. False for others: their packets are trimmed later.
+  virtual bool is_closed(RankId destination) const = 0;
+  // Tells senders that unsolicited messages to this rank are being rejected.
+  virtual void set_closed(bool closed) = 0;
+
+  // Starts a recovery, which is answered by Endpoint::on_recovered.
+  virtual void raise_alert(Time rejected_at) = 0;
+
+  // Copies straight from another rank's memory. False if it is out of reach.
+  virtual bool read_memory(RankId owner, std::uint64_t address, Bytes out) = 0;
+
+  virtual Time now() const = 0;
+};
+
+}  // namespace sluice

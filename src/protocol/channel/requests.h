@@ -1,0 +1,98 @@
+// The operations that a program has pending. The caller owns each one, fills in its first fields,
+// and keeps it in place until it is done. To use one again, assign a fresh value to it.
+#pragma once
+
+#include "base/intrusive_list.h"
+#include "protocol/channel/buffer.h"
+#include "protocol/channel/envelope.h"
+#include "protocol/channel/slot_arena.h"
+
+namespace sluice {
+
+struct SendRequest;
+struct ReceiveRequest;
+
+// A message that its sender still keeps: inside its request, or at the head of its copy.
+struct OutgoingMessage {
+  enum class Place : std::uint8_t { kUnsent, kInFlight, kAwaitingPull, kStreaming };
+
+  ListHook<OutgoingMessage> hook;
+  SendRequest* request = nullptr;  // null once copied
+  SlotIndex copy = kNoSlot;
+  ContextId context = 0;
+  Tag tag = 0;
+  std::uint32_t id = 0;
+  std::uint64_t bytes = 0;
+  std::uint64_t pulled_bytes = 0;
+  Place place = Place::kUnsent;
+  bool envelope_only = false;
+};
+
+// A message that has arrived, or whose envelope has, at the head of its slots in the pool.
+struct ArrivedMessage {
+  ListHook<ArrivedMessage> in_channel;
+  ListHook<ArrivedMessage> in_lane;
+  Envelope envelope;
+  std::uint64_t address = 0;  // of the data in its sender's memory, if it can be read there
+  std::uint32_t id = 0;       // not 0: the data is still with its sender
+  SlotIndex slots = kNoSlot;
+};
+
+// A pending receive, or the pattern of a probe.
+struct Want {
+  ListHook<Want> hook;
+  Pattern pattern;
+  std::uint64_t number = 0;           // posting order
+  ReceiveRequest* receive = nullptr;  // null for a probe
+};
+
+// A message that a matched probe has set aside.
+struct ClaimedMessage {
+  Envelope envelope;
+
+  // The endpoint's own.
+  ArrivedMessage* arrived = nullptr;
+  std::uint32_t id = 0;
+};
+
+enum class SendMode : std::uint8_t {
+  kBlocking,     // done as soon as its copy fits under the send limit, if it is small
+  kNonblocking,  // copied only while that leaves room for blocking sends
+  kSynchronous,  // done only once matched
+};
+
+struct SendRequest {
+  RankId destination = 0;
+  ContextId context = 0;
+  Tag tag = 0;
+  Buffer data;
+  SendMode mode = SendMode::kNonblocking;
+
+  bool done = false;
+  bool cancelled = false;
+
+  // The endpoint's own.
+  enum class Cancelling : std::uint8_t { kNo, kWanted, kAnnounced };
+  Cancelling cancelling = Cancelling::kNo;
+  OutgoingMessage message;
+  ListHook<SendRequest> waiting_for_copy;
+  ListHook<SendRequest> withdrawing;
+};
+
+struct ReceiveRequest {
+  Pattern pattern;
+  Buffer buffer;
+
+  bool done = false;
+  bool cancelled = false;
+  Envelope matched;  // if it has more bytes than the buffer, the message was truncated
+
+  // The endpoint's own.
+  Want want;
+  ListHook<ReceiveRequest> pulling;
+  std::uint32_t id = 0;
+  std::uint64_t pulled_bytes = 0;
+  std::uint64_t arrived_bytes = 0;
+};
+
+}  // namespace sluice

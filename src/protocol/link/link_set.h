@@ -1,0 +1,66 @@
+// One machine's links: authenticated, exactly-once, ordered record streams that survive resets.
+#pragma once
+
+#include <memory>
+
+#include "protocol/job_settings.h"
+#include "protocol/link/wire.h"
+
+namespace sluice {
+
+inline constexpr std::size_t kMaxRecordBytes = 65 * kKiB;
+
+struct LinkConfig {
+  NodeId self = 0;
+  std::int32_t nodes = 1;
+  JobKey key{};
+  std::uint64_t counter_origin = 0;  // tests start the counters near their wrap-around
+};
+
+enum class LinkWatch : std::uint8_t {
+  kWhileInUse,  // silence counts only while something is unacknowledged
+  kAlways,      // heartbeats both ways; the links of the tree
+};
+
+struct LinkCounters {
+  std::uint64_t links = 0;
+  std::uint64_t reconnects = 0;
+  std::uint64_t corrupt_frames = 0;
+  std::uint64_t strangers_dropped = 0;
+};
+
+class LinkSet {
+ public:
+  LinkSet(const LinkConfig& config, Wire& wire, LinkListener& listener, Time now);
+  ~LinkSet();
+
+  // From above. A link that the peer opened needs no open() here. Calling it again is harmless.
+  void open(NodeId peer, LinkWatch watch);
+  bool is_up(NodeId peer) const;
+  // Room for one record on an open link, up or not, to be filled before the next call. It never
+  // refuses: the layer above bounds what it has in flight.
+  Bytes append(NodeId peer, std::size_t record_bytes);
+  // Whether the peer has acknowledged all that was appended.
+  bool is_delivered(NodeId peer) const;
+  // The job is ending: from now on, acknowledge at once.
+  void begin_closing();
+
+  // From below. Those that take the time may call the listener.
+  void on_accepted(ConnectionId connection, Time now);
+  void on_connected(ConnectionId connection, Time now);
+  void on_bytes(ConnectionId connection, ConstBytes bytes, Time now);
+  void on_writable(ConnectionId connection, Time now);
+  void on_closed(ConnectionId connection, Time now);
+
+  // Seals and writes what was appended, and runs the timers. Cheap when there is nothing to do.
+  void advance(Time now);
+  Time deadline() const;
+
+  LinkCounters counters() const;
+
+ private:
+  struct Parts;
+  std::unique_ptr<Parts> parts_;
+};
+
+}  // namespace sluice

@@ -1,0 +1,37 @@
+// The two sides of the link layer: byte streams below it, and whole records above it.
+#pragma once
+
+#include <string_view>
+
+#include "base/types.h"
+
+namespace sluice {
+
+using ConnectionId = std::uint64_t;  // never used twice
+
+// Byte streams that may be reset, stall, be corrupted or come from strangers.
+// No call here calls back into the links.
+class Wire {
+ public:
+  virtual ~Wire() = default;
+  // Answered later by LinkSet::on_connected or on_closed, or never.
+  virtual ConnectionId dial(NodeId peer) = 0;
+  // Returns how much was taken. After a short write, LinkSet::on_writable follows.
+  virtual std::size_t write(ConnectionId connection, std::span<const ConstBytes> pieces) = 0;
+  virtual void close(ConnectionId connection) = 0;
+  virtual void fill_random(Bytes out) = 0;
+};
+
+// These may call LinkSet::open and append.
+class LinkListener {
+ public:
+  virtual ~LinkListener() = default;
+  // One or more whole records, back to back, exactly once and in the order of their appending.
+  virtual void on_records(NodeId peer, ConstBytes records) = 0;
+  // The first time that the link is authenticated.
+  virtual void on_link_up(NodeId peer) = 0;
+  // The peer has been silent past the limit. Reported once.
+  virtual void on_link_lost(NodeId peer, std::string_view what_happened) = 0;
+};
+
+}  // namespace sluice

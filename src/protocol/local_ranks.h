@@ -1,0 +1,36 @@
+// What a machine's protocol needs of the ranks that run on it.
+#pragma once
+
+#include "protocol/channel/packet.h"
+#include "protocol/control/job_totals.h"
+#include "protocol/control/verdict.h"
+
+namespace sluice {
+
+// No call here calls back into the machine.
+class LocalRanks {
+ public:
+  virtual ~LocalRanks() = default;
+
+  // Puts a packet into its destination's inbox. If that is full: false, and the machine is advanced
+  // again once it has room.
+  virtual bool deliver(const PacketHeader& header, ConstBytes payload) = 0;
+  // Bit (i % 64) is set if this machine's i-th rank is closed.
+  virtual std::uint64_t closed_mask() const = 0;
+
+  // While stopped, no rank sends anything, even within the machine.
+  virtual void set_stopped(bool stopped) = 0;
+  // The recovery that this rank asked for has resumed here.
+  virtual void on_recovered(RankId rank) = 0;
+
+  virtual void on_job_started() = 0;    // MPI_Init may return
+  virtual void on_job_finalized() = 0;  // MPI_Finalize may return
+  virtual void on_job_failed(const Verdict& verdict) = 0;
+
+  // When a rank that has joined last showed that it was running.
+  virtual Time last_heartbeat(RankId rank) const = 0;
+  // This machine's share, apart from the links.
+  virtual JobTotals totals() const = 0;
+};
+
+}  // namespace sluice

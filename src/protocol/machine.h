@@ -1,0 +1,66 @@
+// Everything that one machine's agent decides: routing, credit, recovery, and the job's start,
+// end and failure. Events and the time go in; bytes, deliveries and a deadline come out.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "protocol/control/recovery_log.h"
+#include "protocol/fabric/credit_limits.h"
+#include "protocol/job_settings.h"
+#include "protocol/link/link_set.h"
+#include "protocol/local_ranks.h"
+
+namespace sluice {
+
+struct MachineConfig {
+  JobSettings job;
+  NodeId self = 0;
+  JobKey key{};
+  std::vector<std::string> host_names;  // by machine, for messages; may be empty
+  CreditLimits credit;
+  std::uint64_t counter_origin = 0;  // tests start the counters near their wrap-around
+};
+
+// Call advance() after any event, and at the deadline.
+class Machine {
+ public:
+  Machine(const MachineConfig& config, Wire& wire, LocalRanks& ranks, Time now);
+  ~Machine();
+
+  // Takes the network's events.
+  LinkSet& links();
+
+  // Packets from a rank here to one elsewhere. Submit only while the machine accepts them; that can
+  // change with any advance().
+  bool accepts_from(RankId rank) const;
+  void submit(const PacketHeader& header, ConstBytes payload);
+
+  void on_overflow(RankId rank, Time rejected_at);
+  void on_rank_joined(RankId rank);
+  void on_rank_finalizing(RankId rank);
+  // `how` completes "rank 5 ...", as in "was killed by SIGSEGV".
+  void on_rank_exited(RankId rank, std::int32_t exit_code, std::string_view how, Time now);
+  // Ends the job. `what` is completed with this machine's name and the time.
+  void fail(std::string_view what, std::int32_t exit_code, Time now);
+
+  void advance(Time now);
+  Time deadline() const;
+
+  const std::optional<Verdict>& verdict() const;
+  // Set once this machine has nothing more to do for the others: to 0 only if every rank of the job
+  // exited with 0. After a verdict, ranks may still be running here.
+  std::optional<std::int32_t> exit_code() const;
+
+  // At machine 0, and after MPI_Finalize, these cover the whole job.
+  JobTotals totals() const;
+  const RecoveryLog& recoveries() const;
+
+ private:
+  struct Parts;
+  std::unique_ptr<Parts> parts_;
+};
+
+}  // namespace sluice

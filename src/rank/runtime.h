@@ -1,0 +1,75 @@
+// One process's runtime: its endpoint, joined to shared memory, and kept moving by a background
+// thread while the program computes. This is all that the MPI layer stands on.
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "base/function_ref.h"
+#include "protocol/channel/endpoint.h"
+
+namespace sluice {
+
+// Work above the endpoint that must advance whenever packets do, such as a nonblocking collective.
+class Task {
+ public:
+  virtual ~Task() = default;
+  // Runs under the runtime's lock, on any thread. True if it got anywhere.
+  virtual bool advance(Endpoint& endpoint) = 0;
+};
+
+class Runtime {
+ public:
+  // Joins the job named by the environment and waits until it has started or failed. Without a
+  // launcher, the process is a job of its own. Throws std::exception with a line for the user.
+  Runtime();
+  ~Runtime();
+
+  RankId rank() const;
+  const JobShape& shape() const;
+  // Whether the job has more processes than cores on this host. Machines may differ in this.
+  bool cores_are_shared() const;
+
+  // After a job-fatal error the runtime never touches a request or a buffer again, so pending ones
+  // may be destroyed, outside a Call too. The launcher prints the cause; ranks need not.
+  bool has_failed() const;
+  std::string failure() const;
+
+  // Serves the other ranks until all have called it. False if the job fails.
+  bool finalize();
+  // Fails the job, with `what` completing "rank 5 ...", and ends this process.
+  [[noreturn]] void abort(int exit_code, const std::string& what);
+
+  // Holds the runtime's lock, which guards the endpoint and every pending request. Any thread may
+  // make one; they do not nest. Whatever was started is sent when it waits or ends.
+  class Call {
+   public:
+    Call(Runtime& runtime, const char* name);
+    ~Call();
+    Call(const Call&) = delete;
+    Call& operator=(const Call&) = delete;
+
+    // Not to be used once the job has failed; check ok() first.
+    Endpoint& endpoint();
+    bool ok() const;
+
+    // Makes progress until done(), which runs under the lock. The lock is free while this waits.
+    // False if the job fails first.
+    [[nodiscard]] bool wait(FunctionRef<bool()> done);
+    // Makes progress without waiting, and returns done(); false too if the job has failed.
+    [[nodiscard]] bool test(FunctionRef<bool()> done);
+
+    void add(Task& task);
+    void remove(Task& task);  // not from within its advance()
+
+   private:
+    Runtime& runtime_;
+    const char* name_;
+  };
+
+ private:
+  struct Parts;
+  std::unique_ptr<Parts> parts_;
+};
+
+}  // namespace sluice
