@@ -1,0 +1,25 @@
+# Part of Sluice's build, and also a project of its own, for comparing with another MPI library:
+#   cmake -S bench -B build/peers/mpich -DCMAKE_CXX_COMPILER=mpicxx.mpich -DCMAKE_BUILD_TYPE=Release
+cmake_minimum_required(VERSION 3.22)
+if(CMAKE_SOURCE_DIR STREQUAL CMAKE_CURRENT_SOURCE_DIR)
+  project(SluiceBench LANGUAGES CXX)
+  include(../cmake/compiler.cmake)
+  find_package(fmt REQUIRED)
+  find_package(CLI11 REQUIRED)
+  find_package(nlohmann_json REQUIRED)
+  set(mpi_library "") # the compiler wrapper supplies it
+else()
+  set(mpi_library mpich)
+endif()
+
+add_library(bench_common STATIC common/payload.cpp)
+target_include_directories(bench_common PUBLIC .)
+target_compile_definitions(bench_common PUBLIC OMPI_SKIP_MPICXX MPICH_SKIP_MPICXX)
+target_link_libraries(bench_common PUBLIC ${mpi_library} fmt::fmt-header-only CLI11::CLI11
+                                          nlohmann_json::nlohmann_json)
+
+foreach(program main_job)
+  file(GLOB sources CONFIGURE_DEPENDS ${program}/*.cpp)
+  add_executable(${program} ${sources})
+  target_link_libraries(${program} PRIVATE bench_common)
+endforeach()

@@ -1,0 +1,80 @@
+#include "main_job/options.h"
+
+#include "common/command_line.h"
+
+namespace bench {
+namespace {
+
+const CLI::AsSizeValue kSize(/*kb_is_1000=*/false);
+const CLI::Range kCount(0, 100'000'000);
+const CLI::Range kPositiveCount(1, 100'000'000);
+const CLI::Range kMilliseconds(0.0, 1e7);
+
+void add_step_options(CLI::App& app, Options& options) {
+  app.add_option("--steps", options.steps, "Timed steps")->check(kPositiveCount);
+  app.add_option("--warmup", options.warmup_steps, "Untimed steps before them")->check(kCount);
+  app.add_option("--seed", options.seed, "Decides all sizes, counts and data");
+  app.add_option("--compute", options.compute_iterations,
+                 "Iterations of arithmetic per rank and step, of about 4 ns each");
+  app.add_option("--halo", options.halo_bytes, "Bytes swapped with each neighbour")
+      ->transform(kSize)
+      ->check(kCount);
+}
+
+void add_result_options(CLI::App& app, Options& options) {
+  app.add_option("--collectors", options.collectors, "Ranks that collect results")
+      ->check(kPositiveCount);
+  app.add_option("--skew", options.collector_skew,
+                 "Each collector's traffic relative to the one before; 1 is even")
+      ->check(CLI::Range(0.0, 1.0));
+  app.add_option("--burst", options.burst,
+                 "Results per rank and step; one rank in 32 sends 8 times as many")
+      ->check(CLI::Range(0, 1'000'000));
+  app.add_option("--result", options.result_bytes, "Mean size of a result")
+      ->transform(kSize)
+      ->check(CLI::Range(64, 100'000'000));
+  const std::map<std::string, ReceiveOrder> orders{{"arrival", ReceiveOrder::kArrival},
+                                                   {"rank", ReceiveOrder::kRank},
+                                                   {"reverse", ReceiveOrder::kReverse}};
+  app.add_option_function<std::string>(
+         "--order",
+         [&options, orders](const std::string& name) { options.order = orders.at(name); },
+         "The order in which collectors receive")
+      ->check(CLI::IsMember(orders))
+      ->default_str("arrival");
+}
+
+void add_pressure_options(CLI::App& app, Options& options) {
+  app.add_option("--late-every", options.late_every, "Collectors are late every Nth step; 0: never")
+      ->check(kCount);
+  app.add_option("--late-ms", options.late_ms, "How late they are")->check(kMilliseconds);
+  app.add_option("--stagger-ms", options.stagger_ms,
+                 "Each collector's burst, and its lateness, begin this long after the one before")
+      ->check(kMilliseconds);
+  app.add_option("--prefill", options.prefill_bytes,
+                 "Bytes sent to each collector at the start, which it receives only at the end")
+      ->transform(kSize);
+  app.add_flag("--bystanders", options.bystanders,
+               "Two ranks play ping-pong instead of working, and report their longest stall");
+}
+
+}  // namespace
+
+Options parse_options(int argc, char** argv) {
+  Options options;
+  CLI::App app(
+      "A seismic timestep loop: compute, swap halos, burst results at collectors, reduce.");
+  app.option_defaults()->always_capture_default();
+  add_step_options(app, options);
+  add_result_options(app, options);
+  add_pressure_options(app, options);
+  app.callback([&] {
+    if (options.bystanders && Group(MPI_COMM_WORLD).size < 4) {
+      throw CLI::ValidationError("--bystanders", "needs at least 4 ranks");
+    }
+  });
+  parse_or_exit(app, argc, argv);
+  return options;
+}
+
+}  // namespace bench

@@ -1,0 +1,32 @@
+// The defaults are the main job: changing one makes all earlier measurements incomparable.
+#pragma once
+
+#include <cstdint>
+
+namespace bench {
+
+enum class ReceiveOrder { kArrival, kRank, kReverse };
+
+struct Options {
+  int steps = 100;
+  int warmup_steps = 5;
+  std::uint64_t seed = 1;
+  std::uint64_t compute_iterations = 100'000;
+  std::size_t halo_bytes = 16 * 1024;
+
+  int collectors = 4;
+  double collector_skew = 0.5;
+  int burst = 4;
+  std::size_t result_bytes = 8 * 1024;
+  ReceiveOrder order = ReceiveOrder::kArrival;
+
+  int late_every = 50;
+  double late_ms = 10;
+  double stagger_ms = 0;
+  std::size_t prefill_bytes = 0;
+  bool bystanders = false;
+};
+
+Options parse_options(int argc, char** argv);
+
+}  // namespace bench

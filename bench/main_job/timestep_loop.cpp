@@ -1,0 +1,128 @@
+#include "main_job/timestep_loop.h"
+
+#include <array>
+#include <chrono>
+#include <thread>
+
+#include "common/payload.h"
+
+namespace bench {
+namespace {
+
+constexpr Volley kPrefill{kPrefillTag, 0};
+
+// Each iteration needs the one before, so the time does not depend on caches or code layout, which
+// differ between the builds that are compared.
+void compute(std::uint64_t iterations) {
+  std::uint64_t state = iterations;
+  for (std::uint64_t i = 0; i < iterations; ++i) state = scramble(state);
+  [[maybe_unused]] const volatile std::uint64_t keep = state;
+}
+
+// Outside the library and off the processor, like a collector that is writing to disk.
+void stay_away_until(double wtime) {
+  std::this_thread::sleep_for(std::chrono::duration<double>(wtime - MPI_Wtime()));
+}
+
+}  // namespace
+
+TimestepLoop::TimestepLoop(MPI_Comm workers, const Options& options)
+    : options_(options),
+      group_(workers),
+      traffic_(options, group_.size),
+      halo_(group_, options),
+      results_(group_, traffic_),
+      prefill_(group_, traffic_) {
+  if (const auto number = traffic_.collector_at(group_.rank)) {
+    collector_.emplace(group_, traffic_, *number, options.order);
+  }
+}
+
+void TimestepLoop::warm_up() {
+  prefill_.prepare(kPrefill);
+  for (int collector = 0; collector < traffic_.collectors(); ++collector) {
+    prefill_.fire_at(collector);
+  }
+  Timings ignored;
+  for (int i = 0; i < options_.warmup_steps; ++i) run_step(ignored);
+  MPI_Barrier(group_.comm);
+}
+
+Timings TimestepLoop::run_timed_steps() {
+  Timings timings;
+  double last = MPI_Wtime();
+  for (int i = 0; i < options_.steps; ++i) {
+    run_step(timings);
+    const double now = MPI_Wtime();
+    if (group_.rank == 0) timings.step_seconds.push_back(now - last);
+    last = now;
+  }
+  return timings;
+}
+
+void TimestepLoop::run_step(Timings& timings) {
+  ++step_;
+  compute(options_.compute_iterations);
+  const std::uint64_t halo_digest = halo_.swap(step_);
+  reduce(halo_digest + exchange_results(timings));
+}
+
+std::uint64_t TimestepLoop::exchange_results(Timings& timings) {
+  const Volley volley{kResultTag, step_};
+  const bool late = options_.late_every > 0 && step_ % options_.late_every == 0;
+  const double start = MPI_Wtime();
+  const auto burst_start = [&](int collector) {
+    return start + (late ? collector * options_.stagger_ms / 1e3 : 0);
+  };
+
+  results_.prepare(volley);
+  for (int collector = 0; collector < traffic_.collectors(); ++collector) {
+    // A collector fires everything at once, or the stagger would add to its lateness.
+    if (late && !collector_) stay_away_until(burst_start(collector));
+    results_.fire_at(collector);
+  }
+
+  Collected collected;
+  if (collector_) {
+    const double due = burst_start(collector_->number());
+    if (late) stay_away_until(due + options_.late_ms / 1e3);
+    const double first_receive = MPI_Wtime();
+    collected = collector_->collect(volley);
+    const double end = MPI_Wtime();
+    timings.collected_bytes += collected.bytes;
+    timings.receiving_seconds += end - first_receive;
+    timings.burst_seconds += end - due;
+  }
+  results_.finish();
+  return collected.digest;
+}
+
+// Integer sums, because each library adds floating-point numbers in an order of its own.
+void TimestepLoop::reduce(std::uint64_t contribution) {
+  const std::uint64_t unit = derive(options_.seed, kReductionTag, step_);
+  const std::uint64_t ranks = group_.size;
+  std::array<std::uint64_t, 2> sums{contribution, unit * (group_.rank + 1)};
+  MPI_Allreduce(MPI_IN_PLACE, sums.data(), sums.size(), MPI_UINT64_T, MPI_SUM, group_.comm);
+  if (sums[1] != unit * (ranks * (ranks + 1) / 2)) {
+    wrong_answer("step {}: the global sum is wrong", step_);
+  }
+  digest_ = derive(digest_, sums[0]);
+}
+
+std::uint64_t TimestepLoop::finish() {
+  const std::uint64_t prefill_digest = collector_ ? collector_->collect(kPrefill).digest : 0;
+  prefill_.finish();
+  reduce(prefill_digest);
+
+  std::uint64_t first_ranks_digest = digest_;
+  MPI_Bcast(&first_ranks_digest, 1, MPI_UINT64_T, 0, group_.comm);
+  if (digest_ != first_ranks_digest) wrong_answer("a global sum differed from rank 0's");
+
+  int left_over = 0;
+  MPI_Status status;
+  MPI_Iprobe(MPI_ANY_SOURCE, MPI_ANY_TAG, group_.comm, &left_over, &status);
+  if (left_over != 0) wrong_answer("a message from rank {} is left over", status.MPI_SOURCE);
+  return digest_;
+}
+
+}  // namespace bench

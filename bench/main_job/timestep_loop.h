@@ -1,0 +1,46 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "main_job/collector.h"
+#include "main_job/halo.h"
+#include "main_job/sender.h"
+
+namespace bench {
+
+// What one rank saw of the timed steps. Rank 0, the busiest collector, is the one that reports.
+struct Timings {
+  std::vector<double> step_seconds;
+  std::uint64_t collected_bytes = 0;
+  double receiving_seconds = 0;  // from the first receive of each burst to the last
+  double burst_seconds = 0;      // the same, with the lateness before it
+};
+
+// One working rank. All calls are collective.
+class TimestepLoop {
+ public:
+  TimestepLoop(MPI_Comm workers, const Options& options);
+
+  void warm_up();
+  Timings run_timed_steps();
+  // Receives the prefill, checks that nothing is left over, and returns the job's digest.
+  std::uint64_t finish();
+
+ private:
+  void run_step(Timings& timings);
+  std::uint64_t exchange_results(Timings& timings);
+  void reduce(std::uint64_t contribution);
+
+  const Options& options_;
+  Group group_;
+  Traffic traffic_;
+  HaloExchange halo_;
+  Sender results_;
+  Sender prefill_;
+  std::optional<Collector> collector_;
+  int step_ = 0;
+  std::uint64_t digest_ = 0;
+};
+
+}  // namespace bench
