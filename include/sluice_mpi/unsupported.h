@@ -1,0 +1,626 @@
+/* Part of mpi.h: the functions that load, and fail with MPI_ERR_UNSUPPORTED_OPERATION. The library
+   makes their definitions from this list; the error goes to the parameter named comm, if any. */
+/* clang-format off */
+
+/* The tool interface */
+SLUICE_FUNCTION(int, T_category_changed, (int*))
+SLUICE_FUNCTION(int, T_category_get_categories, (int, int, int*))
+SLUICE_FUNCTION(int, T_category_get_cvars, (int, int, int*))
+SLUICE_FUNCTION(int, T_category_get_events, (int, int, int*))
+SLUICE_FUNCTION(int, T_category_get_index, (const char*, int*))
+SLUICE_FUNCTION(int, T_category_get_info, (int, char*, int*, char*, int*, int*, int*, int*))
+SLUICE_FUNCTION(int, T_category_get_num, (int*))
+SLUICE_FUNCTION(int, T_category_get_num_events, (int, int*))
+SLUICE_FUNCTION(int, T_category_get_pvars, (int, int, int*))
+SLUICE_FUNCTION(int, T_cvar_get_index, (const char*, int*))
+SLUICE_FUNCTION(int, T_cvar_get_info, (int, char*, int*, int*, MPI_Datatype*, MPI_T_enum*, char*,
+    int*, int*, int*))
+SLUICE_FUNCTION(int, T_cvar_get_num, (int*))
+SLUICE_FUNCTION(int, T_cvar_handle_alloc, (int, void*, MPI_T_cvar_handle*, int*))
+SLUICE_FUNCTION(int, T_cvar_handle_free, (MPI_T_cvar_handle*))
+SLUICE_FUNCTION(int, T_cvar_read, (MPI_T_cvar_handle, void*))
+SLUICE_FUNCTION(int, T_cvar_write, (MPI_T_cvar_handle, const void*))
+SLUICE_FUNCTION(int, T_enum_get_info, (MPI_T_enum, int*, char*, int*))
+SLUICE_FUNCTION(int, T_enum_get_item, (MPI_T_enum, int, int*, char*, int*))
+SLUICE_FUNCTION(int, T_event_callback_get_info, (MPI_T_event_registration, MPI_T_cb_safety,
+    MPI_Info*))
+SLUICE_FUNCTION(int, T_event_callback_set_info, (MPI_T_event_registration, MPI_T_cb_safety,
+    MPI_Info))
+SLUICE_FUNCTION(int, T_event_copy, (MPI_T_event_instance, void*))
+SLUICE_FUNCTION(int, T_event_get_index, (const char*, int*))
+SLUICE_FUNCTION(int, T_event_get_info, (int, char*, int*, int*, MPI_Datatype*, MPI_Aint*, int*,
+    MPI_T_enum*, MPI_Info*, char*, int*, int*))
+SLUICE_FUNCTION(int, T_event_get_num, (int*))
+SLUICE_FUNCTION(int, T_event_get_source, (MPI_T_event_instance, int*))
+SLUICE_FUNCTION(int, T_event_get_timestamp, (MPI_T_event_instance, MPI_Count*))
+SLUICE_FUNCTION(int, T_event_handle_alloc, (int, void*, MPI_Info, MPI_T_event_registration*))
+SLUICE_FUNCTION(int, T_event_handle_free, (MPI_T_event_registration, void*,
+    MPI_T_event_free_cb_function))
+SLUICE_FUNCTION(int, T_event_handle_get_info, (MPI_T_event_registration, MPI_Info*))
+SLUICE_FUNCTION(int, T_event_handle_set_info, (MPI_T_event_registration, MPI_Info))
+SLUICE_FUNCTION(int, T_event_read, (MPI_T_event_instance, int, void*))
+SLUICE_FUNCTION(int, T_event_register_callback, (MPI_T_event_registration, MPI_T_cb_safety,
+    MPI_Info, void*, MPI_T_event_cb_function))
+SLUICE_FUNCTION(int, T_event_set_dropped_handler, (MPI_T_event_registration,
+    MPI_T_event_dropped_cb_function))
+SLUICE_FUNCTION(int, T_finalize, (void))
+SLUICE_FUNCTION(int, T_init_thread, (int, int*))
+SLUICE_FUNCTION(int, T_pvar_get_index, (const char*, int, int*))
+SLUICE_FUNCTION(int, T_pvar_get_info, (int, char*, int*, int*, int*, MPI_Datatype*, MPI_T_enum*,
+    char*, int*, int*, int*, int*, int*))
+SLUICE_FUNCTION(int, T_pvar_get_num, (int*))
+SLUICE_FUNCTION(int, T_pvar_handle_alloc, (MPI_T_pvar_session, int, void*, MPI_T_pvar_handle*,
+    int*))
+SLUICE_FUNCTION(int, T_pvar_handle_free, (MPI_T_pvar_session, MPI_T_pvar_handle*))
+SLUICE_FUNCTION(int, T_pvar_read, (MPI_T_pvar_session, MPI_T_pvar_handle, void*))
+SLUICE_FUNCTION(int, T_pvar_readreset, (MPI_T_pvar_session, MPI_T_pvar_handle, void*))
+SLUICE_FUNCTION(int, T_pvar_reset, (MPI_T_pvar_session, MPI_T_pvar_handle))
+SLUICE_FUNCTION(int, T_pvar_session_create, (MPI_T_pvar_session*))
+SLUICE_FUNCTION(int, T_pvar_session_free, (MPI_T_pvar_session*))
+SLUICE_FUNCTION(int, T_pvar_start, (MPI_T_pvar_session, MPI_T_pvar_handle))
+SLUICE_FUNCTION(int, T_pvar_stop, (MPI_T_pvar_session, MPI_T_pvar_handle))
+SLUICE_FUNCTION(int, T_pvar_write, (MPI_T_pvar_session, MPI_T_pvar_handle, const void*))
+SLUICE_FUNCTION(int, T_source_get_info, (int, char*, int*, char*, int*, MPI_T_source_order*,
+    MPI_Count*, MPI_Count*, MPI_Info*))
+SLUICE_FUNCTION(int, T_source_get_num, (int*))
+SLUICE_FUNCTION(int, T_source_get_timestamp, (int, MPI_Count*))
+
+/* Files */
+SLUICE_FUNCTION(MPI_Fint, File_c2f, (MPI_File))
+SLUICE_FUNCTION(int, File_call_errhandler, (MPI_File, int))
+SLUICE_FUNCTION(int, File_close, (MPI_File*))
+SLUICE_FUNCTION(int, File_create_errhandler, (MPI_File_errhandler_function*, MPI_Errhandler*))
+SLUICE_FUNCTION(int, File_delete, (const char*, MPI_Info))
+SLUICE_FUNCTION(MPI_File, File_f2c, (MPI_Fint))
+SLUICE_FUNCTION(int, File_get_amode, (MPI_File, int*))
+SLUICE_FUNCTION(int, File_get_atomicity, (MPI_File, int*))
+SLUICE_FUNCTION(int, File_get_byte_offset, (MPI_File, MPI_Offset, MPI_Offset*))
+SLUICE_FUNCTION(int, File_get_errhandler, (MPI_File, MPI_Errhandler*))
+SLUICE_FUNCTION(int, File_get_group, (MPI_File, MPI_Group*))
+SLUICE_FUNCTION(int, File_get_info, (MPI_File, MPI_Info*))
+SLUICE_FUNCTION(int, File_get_position, (MPI_File, MPI_Offset*))
+SLUICE_FUNCTION(int, File_get_position_shared, (MPI_File, MPI_Offset*))
+SLUICE_FUNCTION(int, File_get_size, (MPI_File, MPI_Offset*))
+SLUICE_FUNCTION(int, File_get_type_extent, (MPI_File, MPI_Datatype, MPI_Aint*))
+SLUICE_FUNCTION(int, File_get_type_extent_c, (MPI_File, MPI_Datatype, MPI_Count*))
+SLUICE_FUNCTION(int, File_get_view, (MPI_File, MPI_Offset*, MPI_Datatype*, MPI_Datatype*, char*))
+SLUICE_FUNCTION(int, File_iread, (MPI_File, void*, int, MPI_Datatype, MPI_Request*))
+SLUICE_FUNCTION(int, File_iread_all, (MPI_File, void*, int, MPI_Datatype, MPI_Request*))
+SLUICE_FUNCTION(int, File_iread_all_c, (MPI_File, void*, MPI_Count, MPI_Datatype, MPI_Request*))
+SLUICE_FUNCTION(int, File_iread_at, (MPI_File, MPI_Offset, void*, int, MPI_Datatype, MPI_Request*))
+SLUICE_FUNCTION(int, File_iread_at_all, (MPI_File, MPI_Offset, void*, int, MPI_Datatype,
+    MPI_Request*))
+SLUICE_FUNCTION(int, File_iread_at_all_c, (MPI_File, MPI_Offset, void*, MPI_Count, MPI_Datatype,
+    MPI_Request*))
+SLUICE_FUNCTION(int, File_iread_at_c, (MPI_File, MPI_Offset, void*, MPI_Count, MPI_Datatype,
+    MPI_Request*))
+SLUICE_FUNCTION(int, File_iread_c, (MPI_File, void*, MPI_Count, MPI_Datatype, MPI_Request*))
+SLUICE_FUNCTION(int, File_iread_shared, (MPI_File, void*, int, MPI_Datatype, MPI_Request*))
+SLUICE_FUNCTION(int, File_iread_shared_c, (MPI_File, void*, MPI_Count, MPI_Datatype, MPI_Request*))
+SLUICE_FUNCTION(int, File_iwrite, (MPI_File, const void*, int, MPI_Datatype, MPI_Request*))
+SLUICE_FUNCTION(int, File_iwrite_all, (MPI_File, const void*, int, MPI_Datatype, MPI_Request*))
+SLUICE_FUNCTION(int, File_iwrite_all_c, (MPI_File, const void*, MPI_Count, MPI_Datatype,
+    MPI_Request*))
+SLUICE_FUNCTION(int, File_iwrite_at, (MPI_File, MPI_Offset, const void*, int, MPI_Datatype,
+    MPI_Request*))
+SLUICE_FUNCTION(int, File_iwrite_at_all, (MPI_File, MPI_Offset, const void*, int, MPI_Datatype,
+    MPI_Request*))
+SLUICE_FUNCTION(int, File_iwrite_at_all_c, (MPI_File, MPI_Offset, const void*, MPI_Count,
+    MPI_Datatype, MPI_Request*))
+SLUICE_FUNCTION(int, File_iwrite_at_c, (MPI_File, MPI_Offset, const void*, MPI_Count, MPI_Datatype,
+    MPI_Request*))
+SLUICE_FUNCTION(int, File_iwrite_c, (MPI_File, const void*, MPI_Count, MPI_Datatype, MPI_Request*))
+SLUICE_FUNCTION(int, File_iwrite_shared, (MPI_File, const void*, int, MPI_Datatype, MPI_Request*))
+SLUICE_FUNCTION(int, File_iwrite_shared_c, (MPI_File, const void*, MPI_Count, MPI_Datatype,
+    MPI_Request*))
+SLUICE_FUNCTION(int, File_open, (MPI_Comm comm, const char*, int, MPI_Info, MPI_File*))
+SLUICE_FUNCTION(int, File_preallocate, (MPI_File, MPI_Offset))
+SLUICE_FUNCTION(int, File_read, (MPI_File, void*, int, MPI_Datatype, MPI_Status*))
+SLUICE_FUNCTION(int, File_read_all, (MPI_File, void*, int, MPI_Datatype, MPI_Status*))
+SLUICE_FUNCTION(int, File_read_all_begin, (MPI_File, void*, int, MPI_Datatype))
+SLUICE_FUNCTION(int, File_read_all_begin_c, (MPI_File, void*, MPI_Count, MPI_Datatype))
+SLUICE_FUNCTION(int, File_read_all_c, (MPI_File, void*, MPI_Count, MPI_Datatype, MPI_Status*))
+SLUICE_FUNCTION(int, File_read_all_end, (MPI_File, void*, MPI_Status*))
+SLUICE_FUNCTION(int, File_read_at, (MPI_File, MPI_Offset, void*, int, MPI_Datatype, MPI_Status*))
+SLUICE_FUNCTION(int, File_read_at_all, (MPI_File, MPI_Offset, void*, int, MPI_Datatype,
+    MPI_Status*))
+SLUICE_FUNCTION(int, File_read_at_all_begin, (MPI_File, MPI_Offset, void*, int, MPI_Datatype))
+SLUICE_FUNCTION(int, File_read_at_all_begin_c, (MPI_File, MPI_Offset, void*, MPI_Count,
+    MPI_Datatype))
+SLUICE_FUNCTION(int, File_read_at_all_c, (MPI_File, MPI_Offset, void*, MPI_Count, MPI_Datatype,
+    MPI_Status*))
+SLUICE_FUNCTION(int, File_read_at_all_end, (MPI_File, void*, MPI_Status*))
+SLUICE_FUNCTION(int, File_read_at_c, (MPI_File, MPI_Offset, void*, MPI_Count, MPI_Datatype,
+    MPI_Status*))
+SLUICE_FUNCTION(int, File_read_c, (MPI_File, void*, MPI_Count, MPI_Datatype, MPI_Status*))
+SLUICE_FUNCTION(int, File_read_ordered, (MPI_File, void*, int, MPI_Datatype, MPI_Status*))
+SLUICE_FUNCTION(int, File_read_ordered_begin, (MPI_File, void*, int, MPI_Datatype))
+SLUICE_FUNCTION(int, File_read_ordered_begin_c, (MPI_File, void*, MPI_Count, MPI_Datatype))
+SLUICE_FUNCTION(int, File_read_ordered_c, (MPI_File, void*, MPI_Count, MPI_Datatype, MPI_Status*))
+SLUICE_FUNCTION(int, File_read_ordered_end, (MPI_File, void*, MPI_Status*))
+SLUICE_FUNCTION(int, File_read_shared, (MPI_File, void*, int, MPI_Datatype, MPI_Status*))
+SLUICE_FUNCTION(int, File_read_shared_c, (MPI_File, void*, MPI_Count, MPI_Datatype, MPI_Status*))
+SLUICE_FUNCTION(int, File_seek, (MPI_File, MPI_Offset, int))
+SLUICE_FUNCTION(int, File_seek_shared, (MPI_File, MPI_Offset, int))
+SLUICE_FUNCTION(int, File_set_atomicity, (MPI_File, int))
+SLUICE_FUNCTION(int, File_set_errhandler, (MPI_File, MPI_Errhandler))
+SLUICE_FUNCTION(int, File_set_info, (MPI_File, MPI_Info))
+SLUICE_FUNCTION(int, File_set_size, (MPI_File, MPI_Offset))
+SLUICE_FUNCTION(int, File_set_view, (MPI_File, MPI_Offset, MPI_Datatype, MPI_Datatype, const char*,
+    MPI_Info))
+SLUICE_FUNCTION(int, File_sync, (MPI_File))
+SLUICE_FUNCTION(int, File_write, (MPI_File, const void*, int, MPI_Datatype, MPI_Status*))
+SLUICE_FUNCTION(int, File_write_all, (MPI_File, const void*, int, MPI_Datatype, MPI_Status*))
+SLUICE_FUNCTION(int, File_write_all_begin, (MPI_File, const void*, int, MPI_Datatype))
+SLUICE_FUNCTION(int, File_write_all_begin_c, (MPI_File, const void*, MPI_Count, MPI_Datatype))
+SLUICE_FUNCTION(int, File_write_all_c, (MPI_File, const void*, MPI_Count, MPI_Datatype,
+    MPI_Status*))
+SLUICE_FUNCTION(int, File_write_all_end, (MPI_File, const void*, MPI_Status*))
+SLUICE_FUNCTION(int, File_write_at, (MPI_File, MPI_Offset, const void*, int, MPI_Datatype,
+    MPI_Status*))
+SLUICE_FUNCTION(int, File_write_at_all, (MPI_File, MPI_Offset, const void*, int, MPI_Datatype,
+    MPI_Status*))
+SLUICE_FUNCTION(int, File_write_at_all_begin, (MPI_File, MPI_Offset, const void*, int,
+    MPI_Datatype))
+SLUICE_FUNCTION(int, File_write_at_all_begin_c, (MPI_File, MPI_Offset, const void*, MPI_Count,
+    MPI_Datatype))
+SLUICE_FUNCTION(int, File_write_at_all_c, (MPI_File, MPI_Offset, const void*, MPI_Count,
+    MPI_Datatype, MPI_Status*))
+SLUICE_FUNCTION(int, File_write_at_all_end, (MPI_File, const void*, MPI_Status*))
+SLUICE_FUNCTION(int, File_write_at_c, (MPI_File, MPI_Offset, const void*, MPI_Count, MPI_Datatype,
+    MPI_Status*))
+SLUICE_FUNCTION(int, File_write_c, (MPI_File, const void*, MPI_Count, MPI_Datatype, MPI_Status*))
+SLUICE_FUNCTION(int, File_write_ordered, (MPI_File, const void*, int, MPI_Datatype, MPI_Status*))
+SLUICE_FUNCTION(int, File_write_ordered_begin, (MPI_File, const void*, int, MPI_Datatype))
+SLUICE_FUNCTION(int, File_write_ordered_begin_c, (MPI_File, const void*, MPI_Count, MPI_Datatype))
+SLUICE_FUNCTION(int, File_write_ordered_c, (MPI_File, const void*, MPI_Count, MPI_Datatype,
+    MPI_Status*))
+SLUICE_FUNCTION(int, File_write_ordered_end, (MPI_File, const void*, MPI_Status*))
+SLUICE_FUNCTION(int, File_write_shared, (MPI_File, const void*, int, MPI_Datatype, MPI_Status*))
+SLUICE_FUNCTION(int, File_write_shared_c, (MPI_File, const void*, MPI_Count, MPI_Datatype,
+    MPI_Status*))
+SLUICE_FUNCTION(int, Register_datarep, (const char*, MPI_Datarep_conversion_function*,
+    MPI_Datarep_conversion_function*, MPI_Datarep_extent_function*, void*))
+SLUICE_FUNCTION(int, Register_datarep_c, (const char*, MPI_Datarep_conversion_function_c*,
+    MPI_Datarep_conversion_function_c*, MPI_Datarep_extent_function*, void*))
+
+/* One-sided communication */
+SLUICE_FUNCTION(int, Accumulate, (const void*, int, MPI_Datatype, int, MPI_Aint, int, MPI_Datatype,
+    MPI_Op, MPI_Win))
+SLUICE_FUNCTION(int, Accumulate_c, (const void*, MPI_Count, MPI_Datatype, int, MPI_Aint, MPI_Count,
+    MPI_Datatype, MPI_Op, MPI_Win))
+SLUICE_FUNCTION(int, Compare_and_swap, (const void*, const void*, void*, MPI_Datatype, int,
+    MPI_Aint, MPI_Win))
+SLUICE_FUNCTION(int, Fetch_and_op, (const void*, void*, MPI_Datatype, int, MPI_Aint, MPI_Op,
+    MPI_Win))
+SLUICE_FUNCTION(int, Get, (void*, int, MPI_Datatype, int, MPI_Aint, int, MPI_Datatype, MPI_Win))
+SLUICE_FUNCTION(int, Get_accumulate, (const void*, int, MPI_Datatype, void*, int, MPI_Datatype, int,
+    MPI_Aint, int, MPI_Datatype, MPI_Op, MPI_Win))
+SLUICE_FUNCTION(int, Get_accumulate_c, (const void*, MPI_Count, MPI_Datatype, void*, MPI_Count,
+    MPI_Datatype, int, MPI_Aint, MPI_Count, MPI_Datatype, MPI_Op, MPI_Win))
+SLUICE_FUNCTION(int, Get_c, (void*, MPI_Count, MPI_Datatype, int, MPI_Aint, MPI_Count, MPI_Datatype,
+    MPI_Win))
+SLUICE_FUNCTION(int, Put, (const void*, int, MPI_Datatype, int, MPI_Aint, int, MPI_Datatype,
+    MPI_Win))
+SLUICE_FUNCTION(int, Put_c, (const void*, MPI_Count, MPI_Datatype, int, MPI_Aint, MPI_Count,
+    MPI_Datatype, MPI_Win))
+SLUICE_FUNCTION(int, Raccumulate, (const void*, int, MPI_Datatype, int, MPI_Aint, int, MPI_Datatype,
+    MPI_Op, MPI_Win, MPI_Request*))
+SLUICE_FUNCTION(int, Raccumulate_c, (const void*, MPI_Count, MPI_Datatype, int, MPI_Aint, MPI_Count,
+    MPI_Datatype, MPI_Op, MPI_Win, MPI_Request*))
+SLUICE_FUNCTION(int, Rget, (void*, int, MPI_Datatype, int, MPI_Aint, int, MPI_Datatype, MPI_Win,
+    MPI_Request*))
+SLUICE_FUNCTION(int, Rget_accumulate, (const void*, int, MPI_Datatype, void*, int, MPI_Datatype,
+    int, MPI_Aint, int, MPI_Datatype, MPI_Op, MPI_Win, MPI_Request*))
+SLUICE_FUNCTION(int, Rget_accumulate_c, (const void*, MPI_Count, MPI_Datatype, void*, MPI_Count,
+    MPI_Datatype, int, MPI_Aint, MPI_Count, MPI_Datatype, MPI_Op, MPI_Win, MPI_Request*))
+SLUICE_FUNCTION(int, Rget_c, (void*, MPI_Count, MPI_Datatype, int, MPI_Aint, MPI_Count,
+    MPI_Datatype, MPI_Win, MPI_Request*))
+SLUICE_FUNCTION(int, Rput, (const void*, int, MPI_Datatype, int, MPI_Aint, int, MPI_Datatype,
+    MPI_Win, MPI_Request*))
+SLUICE_FUNCTION(int, Rput_c, (const void*, MPI_Count, MPI_Datatype, int, MPI_Aint, MPI_Count,
+    MPI_Datatype, MPI_Win, MPI_Request*))
+SLUICE_FUNCTION(int, Win_allocate, (MPI_Aint, int, MPI_Info, MPI_Comm comm, void*, MPI_Win*))
+SLUICE_FUNCTION(int, Win_allocate_c, (MPI_Aint, MPI_Aint, MPI_Info, MPI_Comm comm, void*, MPI_Win*))
+SLUICE_FUNCTION(int, Win_allocate_shared, (MPI_Aint, int, MPI_Info, MPI_Comm comm, void*, MPI_Win*))
+SLUICE_FUNCTION(int, Win_allocate_shared_c, (MPI_Aint, MPI_Aint, MPI_Info, MPI_Comm comm, void*,
+    MPI_Win*))
+SLUICE_FUNCTION(int, Win_attach, (MPI_Win, void*, MPI_Aint))
+SLUICE_FUNCTION(int, Win_call_errhandler, (MPI_Win, int))
+SLUICE_FUNCTION(int, Win_complete, (MPI_Win))
+SLUICE_FUNCTION(int, Win_create, (void*, MPI_Aint, int, MPI_Info, MPI_Comm comm, MPI_Win*))
+SLUICE_FUNCTION(int, Win_create_c, (void*, MPI_Aint, MPI_Aint, MPI_Info, MPI_Comm comm, MPI_Win*))
+SLUICE_FUNCTION(int, Win_create_dynamic, (MPI_Info, MPI_Comm comm, MPI_Win*))
+SLUICE_FUNCTION(int, Win_create_errhandler, (MPI_Win_errhandler_function*, MPI_Errhandler*))
+SLUICE_FUNCTION(int, Win_create_keyval, (MPI_Win_copy_attr_function*, MPI_Win_delete_attr_function*,
+    int*, void*))
+SLUICE_FUNCTION(int, Win_delete_attr, (MPI_Win, int))
+SLUICE_FUNCTION(int, Win_detach, (MPI_Win, const void*))
+SLUICE_FUNCTION(int, Win_fence, (int, MPI_Win))
+SLUICE_FUNCTION(int, Win_flush, (int, MPI_Win))
+SLUICE_FUNCTION(int, Win_flush_all, (MPI_Win))
+SLUICE_FUNCTION(int, Win_flush_local, (int, MPI_Win))
+SLUICE_FUNCTION(int, Win_flush_local_all, (MPI_Win))
+SLUICE_FUNCTION(int, Win_free, (MPI_Win*))
+SLUICE_FUNCTION(int, Win_free_keyval, (int*))
+SLUICE_FUNCTION(int, Win_get_attr, (MPI_Win, int, void*, int*))
+SLUICE_FUNCTION(int, Win_get_errhandler, (MPI_Win, MPI_Errhandler*))
+SLUICE_FUNCTION(int, Win_get_group, (MPI_Win, MPI_Group*))
+SLUICE_FUNCTION(int, Win_get_info, (MPI_Win, MPI_Info*))
+SLUICE_FUNCTION(int, Win_get_name, (MPI_Win, char*, int*))
+SLUICE_FUNCTION(int, Win_lock, (int, int, int, MPI_Win))
+SLUICE_FUNCTION(int, Win_lock_all, (int, MPI_Win))
+SLUICE_FUNCTION(int, Win_post, (MPI_Group, int, MPI_Win))
+SLUICE_FUNCTION(int, Win_set_attr, (MPI_Win, int, void*))
+SLUICE_FUNCTION(int, Win_set_errhandler, (MPI_Win, MPI_Errhandler))
+SLUICE_FUNCTION(int, Win_set_info, (MPI_Win, MPI_Info))
+SLUICE_FUNCTION(int, Win_set_name, (MPI_Win, const char*))
+SLUICE_FUNCTION(int, Win_shared_query, (MPI_Win, int, MPI_Aint*, int*, void*))
+SLUICE_FUNCTION(int, Win_shared_query_c, (MPI_Win, int, MPI_Aint*, MPI_Aint*, void*))
+SLUICE_FUNCTION(int, Win_start, (MPI_Group, int, MPI_Win))
+SLUICE_FUNCTION(int, Win_sync, (MPI_Win))
+SLUICE_FUNCTION(int, Win_test, (MPI_Win, int*))
+SLUICE_FUNCTION(int, Win_unlock, (int, MPI_Win))
+SLUICE_FUNCTION(int, Win_unlock_all, (MPI_Win))
+SLUICE_FUNCTION(int, Win_wait, (MPI_Win))
+
+/* Graph topologies and neighbourhood collectives */
+SLUICE_FUNCTION(int, Dist_graph_create, (MPI_Comm comm, int, const int*, const int*, const int*,
+    const int*, MPI_Info, int, MPI_Comm*))
+SLUICE_FUNCTION(int, Dist_graph_create_adjacent, (MPI_Comm comm, int, const int*, const int*, int,
+    const int*, const int*, MPI_Info, int, MPI_Comm*))
+SLUICE_FUNCTION(int, Dist_graph_neighbors, (MPI_Comm comm, int, int*, int*, int, int*, int*))
+SLUICE_FUNCTION(int, Dist_graph_neighbors_count, (MPI_Comm comm, int*, int*, int*))
+SLUICE_FUNCTION(int, Graph_create, (MPI_Comm comm, int, const int*, const int*, int, MPI_Comm*))
+SLUICE_FUNCTION(int, Graph_get, (MPI_Comm comm, int, int, int*, int*))
+SLUICE_FUNCTION(int, Graph_map, (MPI_Comm comm, int, const int*, const int*, int*))
+SLUICE_FUNCTION(int, Graph_neighbors, (MPI_Comm comm, int, int, int*))
+SLUICE_FUNCTION(int, Graph_neighbors_count, (MPI_Comm comm, int, int*))
+SLUICE_FUNCTION(int, Graphdims_get, (MPI_Comm comm, int*, int*))
+SLUICE_FUNCTION(int, Ineighbor_allgather, (const void*, int, MPI_Datatype, void*, int, MPI_Datatype,
+    MPI_Comm comm, MPI_Request*))
+SLUICE_FUNCTION(int, Ineighbor_allgather_c, (const void*, MPI_Count, MPI_Datatype, void*, MPI_Count,
+    MPI_Datatype, MPI_Comm comm, MPI_Request*))
+SLUICE_FUNCTION(int, Ineighbor_allgatherv, (const void*, int, MPI_Datatype, void*, const int*,
+    const int*, MPI_Datatype, MPI_Comm comm, MPI_Request*))
+SLUICE_FUNCTION(int, Ineighbor_allgatherv_c, (const void*, MPI_Count, MPI_Datatype, void*,
+    const MPI_Count*, const MPI_Aint*, MPI_Datatype, MPI_Comm comm, MPI_Request*))
+SLUICE_FUNCTION(int, Ineighbor_alltoall, (const void*, int, MPI_Datatype, void*, int, MPI_Datatype,
+    MPI_Comm comm, MPI_Request*))
+SLUICE_FUNCTION(int, Ineighbor_alltoall_c, (const void*, MPI_Count, MPI_Datatype, void*, MPI_Count,
+    MPI_Datatype, MPI_Comm comm, MPI_Request*))
+SLUICE_FUNCTION(int, Ineighbor_alltoallv, (const void*, const int*, const int*, MPI_Datatype, void*,
+    const int*, const int*, MPI_Datatype, MPI_Comm comm, MPI_Request*))
+SLUICE_FUNCTION(int, Ineighbor_alltoallv_c, (const void*, const MPI_Count*, const MPI_Aint*,
+    MPI_Datatype, void*, const MPI_Count*, const MPI_Aint*, MPI_Datatype, MPI_Comm comm,
+    MPI_Request*))
+SLUICE_FUNCTION(int, Ineighbor_alltoallw, (const void*, const int*, const MPI_Aint*,
+    const MPI_Datatype*, void*, const int*, const MPI_Aint*, const MPI_Datatype*, MPI_Comm comm,
+    MPI_Request*))
+SLUICE_FUNCTION(int, Ineighbor_alltoallw_c, (const void*, const MPI_Count*, const MPI_Aint*,
+    const MPI_Datatype*, void*, const MPI_Count*, const MPI_Aint*, const MPI_Datatype*,
+    MPI_Comm comm, MPI_Request*))
+SLUICE_FUNCTION(int, Neighbor_allgather, (const void*, int, MPI_Datatype, void*, int, MPI_Datatype,
+    MPI_Comm comm))
+SLUICE_FUNCTION(int, Neighbor_allgather_c, (const void*, MPI_Count, MPI_Datatype, void*, MPI_Count,
+    MPI_Datatype, MPI_Comm comm))
+SLUICE_FUNCTION(int, Neighbor_allgather_init, (const void*, int, MPI_Datatype, void*, int,
+    MPI_Datatype, MPI_Comm comm, MPI_Info, MPI_Request*))
+SLUICE_FUNCTION(int, Neighbor_allgather_init_c, (const void*, MPI_Count, MPI_Datatype, void*,
+    MPI_Count, MPI_Datatype, MPI_Comm comm, MPI_Info, MPI_Request*))
+SLUICE_FUNCTION(int, Neighbor_allgatherv, (const void*, int, MPI_Datatype, void*, const int*,
+    const int*, MPI_Datatype, MPI_Comm comm))
+SLUICE_FUNCTION(int, Neighbor_allgatherv_c, (const void*, MPI_Count, MPI_Datatype, void*,
+    const MPI_Count*, const MPI_Aint*, MPI_Datatype, MPI_Comm comm))
+SLUICE_FUNCTION(int, Neighbor_allgatherv_init, (const void*, int, MPI_Datatype, void*, const int*,
+    const int*, MPI_Datatype, MPI_Comm comm, MPI_Info, MPI_Request*))
+SLUICE_FUNCTION(int, Neighbor_allgatherv_init_c, (const void*, MPI_Count, MPI_Datatype, void*,
+    const MPI_Count*, const MPI_Aint*, MPI_Datatype, MPI_Comm comm, MPI_Info, MPI_Request*))
+SLUICE_FUNCTION(int, Neighbor_alltoall, (const void*, int, MPI_Datatype, void*, int, MPI_Datatype,
+    MPI_Comm comm))
+SLUICE_FUNCTION(int, Neighbor_alltoall_c, (const void*, MPI_Count, MPI_Datatype, void*, MPI_Count,
+    MPI_Datatype, MPI_Comm comm))
+SLUICE_FUNCTION(int, Neighbor_alltoall_init, (const void*, int, MPI_Datatype, void*, int,
+    MPI_Datatype, MPI_Comm comm, MPI_Info, MPI_Request*))
+SLUICE_FUNCTION(int, Neighbor_alltoall_init_c, (const void*, MPI_Count, MPI_Datatype, void*,
+    MPI_Count, MPI_Datatype, MPI_Comm comm, MPI_Info, MPI_Request*))
+SLUICE_FUNCTION(int, Neighbor_alltoallv, (const void*, const int*, const int*, MPI_Datatype, void*,
+    const int*, const int*, MPI_Datatype, MPI_Comm comm))
+SLUICE_FUNCTION(int, Neighbor_alltoallv_c, (const void*, const MPI_Count*, const MPI_Aint*,
+    MPI_Datatype, void*, const MPI_Count*, const MPI_Aint*, MPI_Datatype, MPI_Comm comm))
+SLUICE_FUNCTION(int, Neighbor_alltoallv_init, (const void*, const int*, const int*, MPI_Datatype,
+    void*, const int*, const int*, MPI_Datatype, MPI_Comm comm, MPI_Info, MPI_Request*))
+SLUICE_FUNCTION(int, Neighbor_alltoallv_init_c, (const void*, const MPI_Count*, const MPI_Aint*,
+    MPI_Datatype, void*, const MPI_Count*, const MPI_Aint*, MPI_Datatype, MPI_Comm comm, MPI_Info,
+    MPI_Request*))
+SLUICE_FUNCTION(int, Neighbor_alltoallw, (const void*, const int*, const MPI_Aint*,
+    const MPI_Datatype*, void*, const int*, const MPI_Aint*, const MPI_Datatype*, MPI_Comm comm))
+SLUICE_FUNCTION(int, Neighbor_alltoallw_c, (const void*, const MPI_Count*, const MPI_Aint*,
+    const MPI_Datatype*, void*, const MPI_Count*, const MPI_Aint*, const MPI_Datatype*,
+    MPI_Comm comm))
+SLUICE_FUNCTION(int, Neighbor_alltoallw_init, (const void*, const int*, const MPI_Aint*,
+    const MPI_Datatype*, void*, const int*, const MPI_Aint*, const MPI_Datatype*, MPI_Comm comm,
+    MPI_Info, MPI_Request*))
+SLUICE_FUNCTION(int, Neighbor_alltoallw_init_c, (const void*, const MPI_Count*, const MPI_Aint*,
+    const MPI_Datatype*, void*, const MPI_Count*, const MPI_Aint*, const MPI_Datatype*,
+    MPI_Comm comm, MPI_Info, MPI_Request*))
+
+/* Sessions */
+SLUICE_FUNCTION(int, Comm_create_from_group, (MPI_Group, const char*, MPI_Info, MPI_Errhandler,
+    MPI_Comm*))
+SLUICE_FUNCTION(int, Group_from_session_pset, (MPI_Session, const char*, MPI_Group*))
+SLUICE_FUNCTION(int, Info_create_env, (int, char**, MPI_Info*))
+SLUICE_FUNCTION(int, Session_call_errhandler, (MPI_Session, int))
+SLUICE_FUNCTION(int, Session_create_errhandler, (MPI_Session_errhandler_function*, MPI_Errhandler*))
+SLUICE_FUNCTION(int, Session_finalize, (MPI_Session*))
+SLUICE_FUNCTION(int, Session_get_errhandler, (MPI_Session, MPI_Errhandler*))
+SLUICE_FUNCTION(int, Session_get_info, (MPI_Session, MPI_Info*))
+SLUICE_FUNCTION(int, Session_get_nth_pset, (MPI_Session, MPI_Info, int, int*, char*))
+SLUICE_FUNCTION(int, Session_get_num_psets, (MPI_Session, MPI_Info, int*))
+SLUICE_FUNCTION(int, Session_get_pset_info, (MPI_Session, const char*, MPI_Info*))
+SLUICE_FUNCTION(int, Session_init, (MPI_Info, MPI_Errhandler, MPI_Session*))
+SLUICE_FUNCTION(int, Session_set_errhandler, (MPI_Session, MPI_Errhandler))
+
+/* Intercommunicators and spawning */
+SLUICE_FUNCTION(int, Close_port, (const char*))
+SLUICE_FUNCTION(int, Comm_accept, (const char*, MPI_Info, int, MPI_Comm comm, MPI_Comm*))
+SLUICE_FUNCTION(int, Comm_connect, (const char*, MPI_Info, int, MPI_Comm comm, MPI_Comm*))
+SLUICE_FUNCTION(int, Comm_disconnect, (MPI_Comm*))
+SLUICE_FUNCTION(int, Comm_join, (int, MPI_Comm*))
+SLUICE_FUNCTION(int, Comm_remote_group, (MPI_Comm comm, MPI_Group*))
+SLUICE_FUNCTION(int, Comm_remote_size, (MPI_Comm comm, int*))
+SLUICE_FUNCTION(int, Comm_spawn, (const char*, char**, int, MPI_Info, int, MPI_Comm comm, MPI_Comm*,
+    int*))
+SLUICE_FUNCTION(int, Comm_spawn_multiple, (int, char**, char***, const int*, const MPI_Info*, int,
+    MPI_Comm comm, MPI_Comm*, int*))
+SLUICE_FUNCTION(int, Intercomm_create, (MPI_Comm comm, int, MPI_Comm, int, int, MPI_Comm*))
+SLUICE_FUNCTION(int, Intercomm_create_from_groups, (MPI_Group, int, MPI_Group, int, const char*,
+    MPI_Info, MPI_Errhandler, MPI_Comm*))
+SLUICE_FUNCTION(int, Intercomm_merge, (MPI_Comm comm, int, MPI_Comm*))
+SLUICE_FUNCTION(int, Lookup_name, (const char*, MPI_Info, char*))
+SLUICE_FUNCTION(int, Open_port, (MPI_Info, char*))
+SLUICE_FUNCTION(int, Publish_name, (const char*, MPI_Info, const char*))
+SLUICE_FUNCTION(int, Unpublish_name, (const char*, MPI_Info, const char*))
+
+/* Partitioned messages */
+SLUICE_FUNCTION(int, Parrived, (MPI_Request, int, int*))
+SLUICE_FUNCTION(int, Pready, (int, MPI_Request))
+SLUICE_FUNCTION(int, Pready_list, (int, int*, MPI_Request))
+SLUICE_FUNCTION(int, Pready_range, (int, int, MPI_Request))
+SLUICE_FUNCTION(int, Precv_init, (void*, int, MPI_Count, MPI_Datatype, int, int, MPI_Comm comm,
+    MPI_Info, MPI_Request*))
+SLUICE_FUNCTION(int, Psend_init, (const void*, int, MPI_Count, MPI_Datatype, int, int,
+    MPI_Comm comm, MPI_Info, MPI_Request*))
+
+/* Large counts */
+SLUICE_FUNCTION(int, Allgather_c, (const void*, MPI_Count, MPI_Datatype, void*, MPI_Count,
+    MPI_Datatype, MPI_Comm comm))
+SLUICE_FUNCTION(int, Allgather_init_c, (const void*, MPI_Count, MPI_Datatype, void*, MPI_Count,
+    MPI_Datatype, MPI_Comm comm, MPI_Info, MPI_Request*))
+SLUICE_FUNCTION(int, Allgatherv_c, (const void*, MPI_Count, MPI_Datatype, void*, const MPI_Count*,
+    const MPI_Aint*, MPI_Datatype, MPI_Comm comm))
+SLUICE_FUNCTION(int, Allgatherv_init_c, (const void*, MPI_Count, MPI_Datatype, void*,
+    const MPI_Count*, const MPI_Aint*, MPI_Datatype, MPI_Comm comm, MPI_Info, MPI_Request*))
+SLUICE_FUNCTION(int, Allreduce_c, (const void*, void*, MPI_Count, MPI_Datatype, MPI_Op,
+    MPI_Comm comm))
+SLUICE_FUNCTION(int, Allreduce_init_c, (const void*, void*, MPI_Count, MPI_Datatype, MPI_Op,
+    MPI_Comm comm, MPI_Info, MPI_Request*))
+SLUICE_FUNCTION(int, Alltoall_c, (const void*, MPI_Count, MPI_Datatype, void*, MPI_Count,
+    MPI_Datatype, MPI_Comm comm))
+SLUICE_FUNCTION(int, Alltoall_init_c, (const void*, MPI_Count, MPI_Datatype, void*, MPI_Count,
+    MPI_Datatype, MPI_Comm comm, MPI_Info, MPI_Request*))
+SLUICE_FUNCTION(int, Alltoallv_c, (const void*, const MPI_Count*, const MPI_Aint*, MPI_Datatype,
+    void*, const MPI_Count*, const MPI_Aint*, MPI_Datatype, MPI_Comm comm))
+SLUICE_FUNCTION(int, Alltoallv_init_c, (const void*, const MPI_Count*, const MPI_Aint*,
+    MPI_Datatype, void*, const MPI_Count*, const MPI_Aint*, MPI_Datatype, MPI_Comm comm, MPI_Info,
+    MPI_Request*))
+SLUICE_FUNCTION(int, Alltoallw_c, (const void*, const MPI_Count*, const MPI_Aint*,
+    const MPI_Datatype*, void*, const MPI_Count*, const MPI_Aint*, const MPI_Datatype*,
+    MPI_Comm comm))
+SLUICE_FUNCTION(int, Alltoallw_init_c, (const void*, const MPI_Count*, const MPI_Aint*,
+    const MPI_Datatype*, void*, const MPI_Count*, const MPI_Aint*, const MPI_Datatype*,
+    MPI_Comm comm, MPI_Info, MPI_Request*))
+SLUICE_FUNCTION(int, Bcast_c, (void*, MPI_Count, MPI_Datatype, int, MPI_Comm comm))
+SLUICE_FUNCTION(int, Bcast_init_c, (void*, MPI_Count, MPI_Datatype, int, MPI_Comm comm, MPI_Info,
+    MPI_Request*))
+SLUICE_FUNCTION(int, Bsend_c, (const void*, MPI_Count, MPI_Datatype, int, int, MPI_Comm comm))
+SLUICE_FUNCTION(int, Bsend_init_c, (const void*, MPI_Count, MPI_Datatype, int, int, MPI_Comm comm,
+    MPI_Request*))
+SLUICE_FUNCTION(int, Buffer_attach_c, (void*, MPI_Count))
+SLUICE_FUNCTION(int, Buffer_detach_c, (void*, MPI_Count*))
+SLUICE_FUNCTION(int, Exscan_c, (const void*, void*, MPI_Count, MPI_Datatype, MPI_Op, MPI_Comm comm))
+SLUICE_FUNCTION(int, Exscan_init_c, (const void*, void*, MPI_Count, MPI_Datatype, MPI_Op,
+    MPI_Comm comm, MPI_Info, MPI_Request*))
+SLUICE_FUNCTION(int, Gather_c, (const void*, MPI_Count, MPI_Datatype, void*, MPI_Count,
+    MPI_Datatype, int, MPI_Comm comm))
+SLUICE_FUNCTION(int, Gather_init_c, (const void*, MPI_Count, MPI_Datatype, void*, MPI_Count,
+    MPI_Datatype, int, MPI_Comm comm, MPI_Info, MPI_Request*))
+SLUICE_FUNCTION(int, Gatherv_c, (const void*, MPI_Count, MPI_Datatype, void*, const MPI_Count*,
+    const MPI_Aint*, MPI_Datatype, int, MPI_Comm comm))
+SLUICE_FUNCTION(int, Gatherv_init_c, (const void*, MPI_Count, MPI_Datatype, void*, const MPI_Count*,
+    const MPI_Aint*, MPI_Datatype, int, MPI_Comm comm, MPI_Info, MPI_Request*))
+SLUICE_FUNCTION(int, Get_count_c, (const MPI_Status*, MPI_Datatype, MPI_Count*))
+SLUICE_FUNCTION(int, Get_elements_c, (const MPI_Status*, MPI_Datatype, MPI_Count*))
+SLUICE_FUNCTION(int, Iallgather_c, (const void*, MPI_Count, MPI_Datatype, void*, MPI_Count,
+    MPI_Datatype, MPI_Comm comm, MPI_Request*))
+SLUICE_FUNCTION(int, Iallgatherv_c, (const void*, MPI_Count, MPI_Datatype, void*, const MPI_Count*,
+    const MPI_Aint*, MPI_Datatype, MPI_Comm comm, MPI_Request*))
+SLUICE_FUNCTION(int, Iallreduce_c, (const void*, void*, MPI_Count, MPI_Datatype, MPI_Op,
+    MPI_Comm comm, MPI_Request*))
+SLUICE_FUNCTION(int, Ialltoall_c, (const void*, MPI_Count, MPI_Datatype, void*, MPI_Count,
+    MPI_Datatype, MPI_Comm comm, MPI_Request*))
+SLUICE_FUNCTION(int, Ialltoallv_c, (const void*, const MPI_Count*, const MPI_Aint*, MPI_Datatype,
+    void*, const MPI_Count*, const MPI_Aint*, MPI_Datatype, MPI_Comm comm, MPI_Request*))
+SLUICE_FUNCTION(int, Ialltoallw_c, (const void*, const MPI_Count*, const MPI_Aint*,
+    const MPI_Datatype*, void*, const MPI_Count*, const MPI_Aint*, const MPI_Datatype*,
+    MPI_Comm comm, MPI_Request*))
+SLUICE_FUNCTION(int, Ibcast_c, (void*, MPI_Count, MPI_Datatype, int, MPI_Comm comm, MPI_Request*))
+SLUICE_FUNCTION(int, Ibsend_c, (const void*, MPI_Count, MPI_Datatype, int, int, MPI_Comm comm,
+    MPI_Request*))
+SLUICE_FUNCTION(int, Iexscan_c, (const void*, void*, MPI_Count, MPI_Datatype, MPI_Op, MPI_Comm comm,
+    MPI_Request*))
+SLUICE_FUNCTION(int, Igather_c, (const void*, MPI_Count, MPI_Datatype, void*, MPI_Count,
+    MPI_Datatype, int, MPI_Comm comm, MPI_Request*))
+SLUICE_FUNCTION(int, Igatherv_c, (const void*, MPI_Count, MPI_Datatype, void*, const MPI_Count*,
+    const MPI_Aint*, MPI_Datatype, int, MPI_Comm comm, MPI_Request*))
+SLUICE_FUNCTION(int, Imrecv_c, (void*, MPI_Count, MPI_Datatype, MPI_Message*, MPI_Request*))
+SLUICE_FUNCTION(int, Irecv_c, (void*, MPI_Count, MPI_Datatype, int, int, MPI_Comm comm,
+    MPI_Request*))
+SLUICE_FUNCTION(int, Ireduce_c, (const void*, void*, MPI_Count, MPI_Datatype, MPI_Op, int,
+    MPI_Comm comm, MPI_Request*))
+SLUICE_FUNCTION(int, Ireduce_scatter_block_c, (const void*, void*, MPI_Count, MPI_Datatype, MPI_Op,
+    MPI_Comm comm, MPI_Request*))
+SLUICE_FUNCTION(int, Ireduce_scatter_c, (const void*, void*, const MPI_Count*, MPI_Datatype, MPI_Op,
+    MPI_Comm comm, MPI_Request*))
+SLUICE_FUNCTION(int, Irsend_c, (const void*, MPI_Count, MPI_Datatype, int, int, MPI_Comm comm,
+    MPI_Request*))
+SLUICE_FUNCTION(int, Iscan_c, (const void*, void*, MPI_Count, MPI_Datatype, MPI_Op, MPI_Comm comm,
+    MPI_Request*))
+SLUICE_FUNCTION(int, Iscatter_c, (const void*, MPI_Count, MPI_Datatype, void*, MPI_Count,
+    MPI_Datatype, int, MPI_Comm comm, MPI_Request*))
+SLUICE_FUNCTION(int, Iscatterv_c, (const void*, const MPI_Count*, const MPI_Aint*, MPI_Datatype,
+    void*, MPI_Count, MPI_Datatype, int, MPI_Comm comm, MPI_Request*))
+SLUICE_FUNCTION(int, Isend_c, (const void*, MPI_Count, MPI_Datatype, int, int, MPI_Comm comm,
+    MPI_Request*))
+SLUICE_FUNCTION(int, Isendrecv_c, (const void*, MPI_Count, MPI_Datatype, int, int, void*, MPI_Count,
+    MPI_Datatype, int, int, MPI_Comm comm, MPI_Request*))
+SLUICE_FUNCTION(int, Isendrecv_replace_c, (void*, MPI_Count, MPI_Datatype, int, int, int, int,
+    MPI_Comm comm, MPI_Request*))
+SLUICE_FUNCTION(int, Issend_c, (const void*, MPI_Count, MPI_Datatype, int, int, MPI_Comm comm,
+    MPI_Request*))
+SLUICE_FUNCTION(int, Mrecv_c, (void*, MPI_Count, MPI_Datatype, MPI_Message*, MPI_Status*))
+SLUICE_FUNCTION(int, Op_create_c, (MPI_User_function_c*, int, MPI_Op*))
+SLUICE_FUNCTION(int, Pack_c, (const void*, MPI_Count, MPI_Datatype, void*, MPI_Count, MPI_Count*,
+    MPI_Comm comm))
+SLUICE_FUNCTION(int, Pack_external_c, (const char*, const void*, MPI_Count, MPI_Datatype, void*,
+    MPI_Count, MPI_Count*))
+SLUICE_FUNCTION(int, Pack_external_size_c, (const char*, MPI_Count, MPI_Datatype, MPI_Count*))
+SLUICE_FUNCTION(int, Pack_size_c, (MPI_Count, MPI_Datatype, MPI_Comm comm, MPI_Count*))
+SLUICE_FUNCTION(int, Recv_c, (void*, MPI_Count, MPI_Datatype, int, int, MPI_Comm comm, MPI_Status*))
+SLUICE_FUNCTION(int, Recv_init_c, (void*, MPI_Count, MPI_Datatype, int, int, MPI_Comm comm,
+    MPI_Request*))
+SLUICE_FUNCTION(int, Reduce_c, (const void*, void*, MPI_Count, MPI_Datatype, MPI_Op, int,
+    MPI_Comm comm))
+SLUICE_FUNCTION(int, Reduce_init_c, (const void*, void*, MPI_Count, MPI_Datatype, MPI_Op, int,
+    MPI_Comm comm, MPI_Info, MPI_Request*))
+SLUICE_FUNCTION(int, Reduce_local_c, (const void*, void*, MPI_Count, MPI_Datatype, MPI_Op))
+SLUICE_FUNCTION(int, Reduce_scatter_block_c, (const void*, void*, MPI_Count, MPI_Datatype, MPI_Op,
+    MPI_Comm comm))
+SLUICE_FUNCTION(int, Reduce_scatter_block_init_c, (const void*, void*, MPI_Count, MPI_Datatype,
+    MPI_Op, MPI_Comm comm, MPI_Info, MPI_Request*))
+SLUICE_FUNCTION(int, Reduce_scatter_c, (const void*, void*, const MPI_Count*, MPI_Datatype, MPI_Op,
+    MPI_Comm comm))
+SLUICE_FUNCTION(int, Reduce_scatter_init_c, (const void*, void*, const MPI_Count*, MPI_Datatype,
+    MPI_Op, MPI_Comm comm, MPI_Info, MPI_Request*))
+SLUICE_FUNCTION(int, Rsend_c, (const void*, MPI_Count, MPI_Datatype, int, int, MPI_Comm comm))
+SLUICE_FUNCTION(int, Rsend_init_c, (const void*, MPI_Count, MPI_Datatype, int, int, MPI_Comm comm,
+    MPI_Request*))
+SLUICE_FUNCTION(int, Scan_c, (const void*, void*, MPI_Count, MPI_Datatype, MPI_Op, MPI_Comm comm))
+SLUICE_FUNCTION(int, Scan_init_c, (const void*, void*, MPI_Count, MPI_Datatype, MPI_Op,
+    MPI_Comm comm, MPI_Info, MPI_Request*))
+SLUICE_FUNCTION(int, Scatter_c, (const void*, MPI_Count, MPI_Datatype, void*, MPI_Count,
+    MPI_Datatype, int, MPI_Comm comm))
+SLUICE_FUNCTION(int, Scatter_init_c, (const void*, MPI_Count, MPI_Datatype, void*, MPI_Count,
+    MPI_Datatype, int, MPI_Comm comm, MPI_Info, MPI_Request*))
+SLUICE_FUNCTION(int, Scatterv_c, (const void*, const MPI_Count*, const MPI_Aint*, MPI_Datatype,
+    void*, MPI_Count, MPI_Datatype, int, MPI_Comm comm))
+SLUICE_FUNCTION(int, Scatterv_init_c, (const void*, const MPI_Count*, const MPI_Aint*, MPI_Datatype,
+    void*, MPI_Count, MPI_Datatype, int, MPI_Comm comm, MPI_Info, MPI_Request*))
+SLUICE_FUNCTION(int, Send_c, (const void*, MPI_Count, MPI_Datatype, int, int, MPI_Comm comm))
+SLUICE_FUNCTION(int, Send_init_c, (const void*, MPI_Count, MPI_Datatype, int, int, MPI_Comm comm,
+    MPI_Request*))
+SLUICE_FUNCTION(int, Sendrecv_c, (const void*, MPI_Count, MPI_Datatype, int, int, void*, MPI_Count,
+    MPI_Datatype, int, int, MPI_Comm comm, MPI_Status*))
+SLUICE_FUNCTION(int, Sendrecv_replace_c, (void*, MPI_Count, MPI_Datatype, int, int, int, int,
+    MPI_Comm comm, MPI_Status*))
+SLUICE_FUNCTION(int, Ssend_c, (const void*, MPI_Count, MPI_Datatype, int, int, MPI_Comm comm))
+SLUICE_FUNCTION(int, Ssend_init_c, (const void*, MPI_Count, MPI_Datatype, int, int, MPI_Comm comm,
+    MPI_Request*))
+SLUICE_FUNCTION(int, Type_contiguous_c, (MPI_Count, MPI_Datatype, MPI_Datatype*))
+SLUICE_FUNCTION(int, Type_create_darray_c, (int, int, int, const MPI_Count*, const int*, const int*,
+    const int*, int, MPI_Datatype, MPI_Datatype*))
+SLUICE_FUNCTION(int, Type_create_hindexed_block_c, (MPI_Count, MPI_Count, const MPI_Count*,
+    MPI_Datatype, MPI_Datatype*))
+SLUICE_FUNCTION(int, Type_create_hindexed_c, (MPI_Count, const MPI_Count*, const MPI_Count*,
+    MPI_Datatype, MPI_Datatype*))
+SLUICE_FUNCTION(int, Type_create_hvector_c, (MPI_Count, MPI_Count, MPI_Count, MPI_Datatype,
+    MPI_Datatype*))
+SLUICE_FUNCTION(int, Type_create_indexed_block_c, (MPI_Count, MPI_Count, const MPI_Count*,
+    MPI_Datatype, MPI_Datatype*))
+SLUICE_FUNCTION(int, Type_create_resized_c, (MPI_Datatype, MPI_Count, MPI_Count, MPI_Datatype*))
+SLUICE_FUNCTION(int, Type_create_struct_c, (MPI_Count, const MPI_Count*, const MPI_Count*,
+    const MPI_Datatype*, MPI_Datatype*))
+SLUICE_FUNCTION(int, Type_create_subarray_c, (int, const MPI_Count*, const MPI_Count*,
+    const MPI_Count*, int, MPI_Datatype, MPI_Datatype*))
+SLUICE_FUNCTION(int, Type_get_contents_c, (MPI_Datatype, MPI_Count, MPI_Count, MPI_Count, MPI_Count,
+    int*, MPI_Aint*, MPI_Count*, MPI_Datatype*))
+SLUICE_FUNCTION(int, Type_get_envelope_c, (MPI_Datatype, MPI_Count*, MPI_Count*, MPI_Count*,
+    MPI_Count*, int*))
+SLUICE_FUNCTION(int, Type_get_extent_c, (MPI_Datatype, MPI_Count*, MPI_Count*))
+SLUICE_FUNCTION(int, Type_get_true_extent_c, (MPI_Datatype, MPI_Count*, MPI_Count*))
+SLUICE_FUNCTION(int, Type_indexed_c, (MPI_Count, const MPI_Count*, const MPI_Count*, MPI_Datatype,
+    MPI_Datatype*))
+SLUICE_FUNCTION(int, Type_size_c, (MPI_Datatype, MPI_Count*))
+SLUICE_FUNCTION(int, Type_vector_c, (MPI_Count, MPI_Count, MPI_Count, MPI_Datatype, MPI_Datatype*))
+SLUICE_FUNCTION(int, Unpack_c, (const void*, MPI_Count, MPI_Count*, void*, MPI_Count, MPI_Datatype,
+    MPI_Comm comm))
+SLUICE_FUNCTION(int, Unpack_external_c, (const char*, const void*, MPI_Count, MPI_Count*, void*,
+    MPI_Count, MPI_Datatype))
+
+/* Persistent collectives */
+SLUICE_FUNCTION(int, Allgather_init, (const void*, int, MPI_Datatype, void*, int, MPI_Datatype,
+    MPI_Comm comm, MPI_Info, MPI_Request*))
+SLUICE_FUNCTION(int, Allgatherv_init, (const void*, int, MPI_Datatype, void*, const int*,
+    const int*, MPI_Datatype, MPI_Comm comm, MPI_Info, MPI_Request*))
+SLUICE_FUNCTION(int, Allreduce_init, (const void*, void*, int, MPI_Datatype, MPI_Op, MPI_Comm comm,
+    MPI_Info, MPI_Request*))
+SLUICE_FUNCTION(int, Alltoall_init, (const void*, int, MPI_Datatype, void*, int, MPI_Datatype,
+    MPI_Comm comm, MPI_Info, MPI_Request*))
+SLUICE_FUNCTION(int, Alltoallv_init, (const void*, const int*, const int*, MPI_Datatype, void*,
+    const int*, const int*, MPI_Datatype, MPI_Comm comm, MPI_Info, MPI_Request*))
+SLUICE_FUNCTION(int, Alltoallw_init, (const void*, const int*, const int*, const MPI_Datatype*,
+    void*, const int*, const int*, const MPI_Datatype*, MPI_Comm comm, MPI_Info, MPI_Request*))
+SLUICE_FUNCTION(int, Barrier_init, (MPI_Comm comm, MPI_Info, MPI_Request*))
+SLUICE_FUNCTION(int, Bcast_init, (void*, int, MPI_Datatype, int, MPI_Comm comm, MPI_Info,
+    MPI_Request*))
+SLUICE_FUNCTION(int, Exscan_init, (const void*, void*, int, MPI_Datatype, MPI_Op, MPI_Comm comm,
+    MPI_Info, MPI_Request*))
+SLUICE_FUNCTION(int, Gather_init, (const void*, int, MPI_Datatype, void*, int, MPI_Datatype, int,
+    MPI_Comm comm, MPI_Info, MPI_Request*))
+SLUICE_FUNCTION(int, Gatherv_init, (const void*, int, MPI_Datatype, void*, const int*, const int*,
+    MPI_Datatype, int, MPI_Comm comm, MPI_Info, MPI_Request*))
+SLUICE_FUNCTION(int, Reduce_init, (const void*, void*, int, MPI_Datatype, MPI_Op, int,
+    MPI_Comm comm, MPI_Info, MPI_Request*))
+SLUICE_FUNCTION(int, Reduce_scatter_block_init, (const void*, void*, int, MPI_Datatype, MPI_Op,
+    MPI_Comm comm, MPI_Info, MPI_Request*))
+SLUICE_FUNCTION(int, Reduce_scatter_init, (const void*, void*, const int*, MPI_Datatype, MPI_Op,
+    MPI_Comm comm, MPI_Info, MPI_Request*))
+SLUICE_FUNCTION(int, Scan_init, (const void*, void*, int, MPI_Datatype, MPI_Op, MPI_Comm comm,
+    MPI_Info, MPI_Request*))
+SLUICE_FUNCTION(int, Scatter_init, (const void*, int, MPI_Datatype, void*, int, MPI_Datatype, int,
+    MPI_Comm comm, MPI_Info, MPI_Request*))
+SLUICE_FUNCTION(int, Scatterv_init, (const void*, const int*, const int*, MPI_Datatype, void*, int,
+    MPI_Datatype, int, MPI_Comm comm, MPI_Info, MPI_Request*))
+
+/* Others */
+SLUICE_FUNCTION(int, Comm_idup, (MPI_Comm comm, MPI_Comm*, MPI_Request*))
+SLUICE_FUNCTION(int, Comm_idup_with_info, (MPI_Comm comm, MPI_Info, MPI_Comm*, MPI_Request*))
+SLUICE_FUNCTION(int, Grequest_complete, (MPI_Request))
+SLUICE_FUNCTION(int, Grequest_start, (MPI_Grequest_query_function*, MPI_Grequest_free_function*,
+    MPI_Grequest_cancel_function*, void*, MPI_Request*))
+SLUICE_FUNCTION(int, Isendrecv, (const void*, int, MPI_Datatype, int, int, void*, int, MPI_Datatype,
+    int, int, MPI_Comm comm, MPI_Request*))
+SLUICE_FUNCTION(int, Isendrecv_replace, (void*, int, MPI_Datatype, int, int, int, int,
+    MPI_Comm comm, MPI_Request*))
+SLUICE_FUNCTION(int, Pack_external, (const char*, const void*, int, MPI_Datatype, void*, MPI_Aint,
+    MPI_Aint*))
+SLUICE_FUNCTION(int, Pack_external_size, (const char*, int, MPI_Datatype, MPI_Aint*))
+SLUICE_FUNCTION(int, Status_c2f08, (const MPI_Status*, MPI_F08_status*))
+SLUICE_FUNCTION(int, Status_f082c, (const MPI_F08_status*, MPI_Status*))
+SLUICE_FUNCTION(int, Status_f082f, (const MPI_F08_status*, MPI_Fint*))
+SLUICE_FUNCTION(int, Status_f2f08, (const MPI_Fint*, MPI_F08_status*))
+SLUICE_FUNCTION(int, Type_create_f90_complex, (int, int, MPI_Datatype*))
+SLUICE_FUNCTION(int, Type_create_f90_integer, (int, MPI_Datatype*))
+SLUICE_FUNCTION(int, Type_create_f90_real, (int, int, MPI_Datatype*))
+SLUICE_FUNCTION(int, Unpack_external, (const char*, const void*, MPI_Aint, MPI_Aint*, void*, int,
+    MPI_Datatype))

@@ -1,0 +1,61 @@
+// How every MPI function is defined:
+//
+//   SLUICE_MPI(Barrier)(MPI_Comm comm) {
+//     return enter(__func__, comm, [&](const char* name) { ... });
+//   }
+//
+// The body reports errors with fail(), which unwinds to enter(). So an error handler never runs
+// under a lock.
+#pragma once
+
+#include <type_traits>
+
+#include "mpi/objects/error.h"
+#include "mpi/objects/process.h"
+
+// Defines PMPI_name, and MPI_name as its alias, which a profiling tool may interpose.
+#define SLUICE_MPI_RETURNING(Result, name)                                           \
+  extern "C" decltype(PMPI_##name) MPI_##name __attribute__((alias("PMPI_" #name))); \
+  extern "C" Result PMPI_##name
+#define SLUICE_MPI(name) SLUICE_MPI_RETURNING(int, name)
+
+namespace sluice::mpi {
+
+// Gives the exception being handled to comm's error handler, or the world's if comm is invalid.
+// Returns the error code.
+[[gnu::cold]] int raise_current_exception(const char* name, MPI_Comm comm);
+
+// For the few functions that work before MPI_Init and after MPI_Finalize. The body may take the
+// function's MPI_ name. It may change `comm`, once it knows whose handler is to hear of errors.
+template <class Body>
+[[gnu::always_inline]] inline int enter_any_time(const char* pmpi_name, const MPI_Comm& comm,
+                                                 const Body& body) {
+  const char* name = pmpi_name + 1;
+  try {
+    if constexpr (std::is_invocable_v<Body, const char*>) {
+      body(name);
+    } else {
+      body();
+    }
+    return MPI_SUCCESS;
+  } catch (const std::exception&) {
+    return raise_current_exception(name, comm);
+  }
+}
+
+template <class Body>
+[[gnu::always_inline]] inline int enter(const char* pmpi_name, const MPI_Comm& comm,
+                                        const Body& body) {
+  if (!is_running()) [[unlikely]] {
+    return enter_any_time(pmpi_name, MPI_COMM_WORLD, fail_not_running);
+  }
+  return enter_any_time(pmpi_name, comm, body);
+}
+
+// For functions that have no communicator.
+template <class Body>
+int enter(const char* pmpi_name, const Body& body) {
+  return enter(pmpi_name, MPI_COMM_WORLD, body);
+}
+
+}  // namespace sluice::mpi

@@ -1,0 +1,57 @@
+// This process's runtime, between MPI_Init and MPI_Finalize.
+#pragma once
+
+#include <atomic>
+
+#include "mpi/objects/error.h"
+#include "rank/runtime.h"
+
+namespace sluice::mpi {
+
+enum class Stage : std::uint8_t { kNotStarted, kRunning, kFinalized };
+
+struct Process {
+  std::atomic<Stage> stage = Stage::kNotStarted;
+  Runtime* runtime = nullptr;  // never destroyed at exit, when other threads may still be in it
+};
+inline constinit Process this_process;
+
+inline bool is_running() {
+  return this_process.stage.load(std::memory_order_acquire) == Stage::kRunning;
+}
+inline Runtime& runtime() { return *this_process.runtime; }
+
+[[noreturn]] inline void fail_not_running() {
+  fail(MPI_ERR_OTHER, "called {}",
+       this_process.stage == Stage::kFinalized ? "after MPI_Finalize" : "before MPI_Init");
+}
+
+// For calls that can finish without the endpoint, but must not succeed in a failed job.
+inline void check_job() {
+  if (runtime().has_failed()) fail_job();
+}
+
+// A Runtime::Call that throws JobFailed where the other returns false.
+class Call {
+ public:
+  explicit Call(const char* name) : call_(runtime(), name) {
+    if (!call_.ok()) fail_job();
+  }
+
+  Endpoint& endpoint() { return call_.endpoint(); }
+  void wait(FunctionRef<bool()> done) {
+    if (!call_.wait(done)) fail_job();
+  }
+  bool test(FunctionRef<bool()> done) {
+    if (call_.test(done)) return true;
+    if (!call_.ok()) fail_job();
+    return false;
+  }
+  void add(Task& task) { call_.add(task); }
+  void remove(Task& task) { call_.remove(task); }
+
+ private:
+  Runtime::Call call_;
+};
+
+}  // namespace sluice::mpi
