@@ -44,7 +44,8 @@ class Endpoint {
   void on_packet(const PacketHeader& header, ConstBytes payload);
   void on_recovered();
 
-  // Sends what is due, as far as the port has room. True if anything was sent.
+  // Sends what is due, as far as the port has room, which may complete requests and answer
+  // probes. True if it did anything: a waiting caller must then look again before it sleeps.
   bool pump();
   bool has_output() const;
 

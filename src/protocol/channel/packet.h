@@ -13,6 +13,7 @@ enum class PacketKind : std::uint8_t {
   // From a channel's sender.
   kMessage,   // a message, or with kEnvelopeOnly the envelope of one
   kGrantEnd,  // ends the reply to a grant: slots still needed (amount), and by the oldest (id)
+  kDemand,    // the same two figures, when a take or a cancel has changed the oldest
   kOffer,     // answers an ask with the earliest held message that fits
   kNone,      // answers an ask: nothing fits
   kNews,      // a send was added since the last kNone
@@ -26,7 +27,7 @@ enum class PacketKind : std::uint8_t {
   kAsk,        // which is the earliest held message that fits (context, tag)?
   kTake,       // message `id` is matched and leaves the backlog
   kPull,       // send the first `amount` bytes of message `id`
-  kWithdrawn,  // message `id` is forgotten here
+  kWithdrawn,  // message `id` is forgotten here; `amount` is 1 if it was in the pool
 };
 
 enum PacketFlag : std::uint8_t {

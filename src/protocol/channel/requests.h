@@ -26,6 +26,7 @@ struct OutgoingMessage {
   std::uint64_t pulled_bytes = 0;
   Place place = Place::kUnsent;
   bool envelope_only = false;
+  bool accepted = false;  // the receiver has its envelope, or has taken it
 };
 
 // A message that has arrived, or whose envelope has, at the head of its slots in the pool.
@@ -72,8 +73,7 @@ struct SendRequest {
   bool cancelled = false;
 
   // The endpoint's own.
-  enum class Cancelling : std::uint8_t { kNo, kWanted, kAnnounced };
-  Cancelling cancelling = Cancelling::kNo;
+  bool cancelling = false;
   OutgoingMessage message;
   ListHook<SendRequest> waiting_for_copy;
   ListHook<SendRequest> withdrawing;

@@ -1,0 +1,111 @@
+// What a rank knows about one peer on one lane, in each direction. Its size is constant: however
+// much a peer has to send, the backlog stays with that peer.
+#pragma once
+
+#include <array>
+#include <optional>
+#include <utility>
+
+#include "protocol/channel/packet.h"
+#include "protocol/channel/requests.h"
+
+namespace sluice {
+
+enum class Lane : std::uint8_t { kProgram, kCollective };
+
+inline Lane lane_of(ContextId context) { return static_cast<Lane>(context & 1); }
+
+using MessageList = IntrusiveList<OutgoingMessage, &OutgoingMessage::hook>;
+using WantList = IntrusiveList<Want, &Want::hook>;
+using PullList = IntrusiveList<ReceiveRequest, &ReceiveRequest::pulling>;
+
+// A question to a held sender.
+struct Ask {
+  Pattern pattern;
+  bool with_data = false;
+};
+
+// A held sender's answer. It stays true until that message leaves the backlog.
+struct Answer {
+  Pattern asked;
+  Envelope envelope;
+  std::uint32_t id = 0;
+  std::uint64_t address = 0;
+};
+
+struct Outbound {
+  MessageList unsent;     // in send order; while the channel is held, its backlog
+  MessageList in_flight;  // transmitted, and neither acknowledged nor rejected yet
+  MessageList streaming;  // pulled, in the order of their pulls
+  std::uint64_t unsent_slots = 0;
+  std::uint64_t streamed_bytes = 0;  // of the first streaming message
+  std::uint32_t next_sequence = 0;
+
+  bool held = false;
+  std::optional<std::uint64_t> grant;  // slots left of the grant being served
+  std::optional<Ask> ask;
+  bool answered_none = false;
+  bool news_due = false;
+  bool demand_due = false;
+  bool nudge_due = false;
+
+  IntrusiveList<SendRequest, &SendRequest::withdrawing> withdrawals;
+  std::uint32_t withdrawing_id = 0;  // one withdrawal is under way at a time
+};
+
+// How far the search through a held sender's backlog has come.
+struct Sweep {
+  // The sender has nothing for the wants up to these numbers.
+  std::uint64_t named_done = 0;
+  std::uint64_t wildcard_done = 0;
+  // Set by news: the sweep starts again once it has passed the wants that existed then.
+  std::optional<std::uint64_t> restart_at;
+  std::array<std::optional<Pattern>, 4> nothing_fits;
+};
+
+struct Inbound {
+  enum class Request : std::uint8_t { kNone, kGrant, kAsk };
+  struct Take {
+    std::uint32_t id = 0;
+    bool had_data = false;
+  };
+  struct Withdrawn {
+    std::uint32_t id = 0;
+    bool was_in_pool = false;
+  };
+
+  IntrusiveList<ArrivedMessage, &ArrivedMessage::in_channel> arrived;
+  WantList wants;  // those that name this peer
+  PullList pulls_due;
+  PullList pulls_running;
+  std::uint32_t next_sequence = 0;
+  std::uint64_t unacknowledged_slots = 0;
+  std::optional<Urgency> ack_due;
+  std::optional<Withdrawn> withdrawn_due;
+
+  bool held = false;
+  bool reject_due = false;
+  std::uint64_t backlog_slots = 0;  // as last heard
+  std::uint64_t oldest_slots = 0;
+  Request request = Request::kNone;  // a held channel has one outstanding
+  bool request_due = false;
+  std::uint64_t reserved_slots = 0;
+  Ask ask;
+  std::optional<Answer> answer;
+  std::optional<Take> take_due;
+  Sweep sweep;
+};
+
+struct Channel {
+  RankId peer = 0;
+  Lane lane = Lane::kProgram;
+  Outbound out;
+  Inbound in;
+
+  ListHook<Channel> with_output;
+  ListHook<Channel> unacknowledged;
+  ListHook<Channel> held;
+  ListHook<Channel> to_examine;
+};
+
+}  // namespace sluice

@@ -1,0 +1,107 @@
+#include "protocol/channel/endpoint.h"
+
+#include "protocol/channel/receiver.h"
+#include "protocol/channel/sender.h"
+
+namespace sluice {
+
+struct Endpoint::Parts {
+  Parts(const EndpointConfig& config, Port& port)
+      : ranks(config.ranks),
+        channels(config, port),
+        sender(config, port, channels),
+        receiver(config, port, channels) {}
+
+  std::int32_t ranks;
+  Channels channels;
+  Sender sender;
+  Receiver receiver;
+};
+
+Endpoint::Endpoint(const EndpointConfig& config, Port& port)
+    : parts_(std::make_unique<Parts>(config, port)) {
+  SLUICE_CHECK(config.max_payload > 0 && config.max_payload <= kMaxPayload);
+}
+
+Endpoint::~Endpoint() = default;
+
+void Endpoint::start(SendRequest& send) { parts_->sender.start(send); }
+void Endpoint::start(ReceiveRequest& receive) { parts_->receiver.start(receive); }
+void Endpoint::start(ReceiveRequest& receive, const ClaimedMessage& message) {
+  parts_->receiver.start(receive, message);
+}
+void Endpoint::cancel(SendRequest& send) { parts_->sender.cancel(send); }
+void Endpoint::cancel(ReceiveRequest& receive) { parts_->receiver.cancel(receive); }
+
+std::optional<Envelope> Endpoint::probe(const Pattern& pattern) {
+  return parts_->receiver.probe(pattern);
+}
+std::optional<ClaimedMessage> Endpoint::claim(const Pattern& pattern) {
+  return parts_->receiver.claim(pattern);
+}
+
+void Endpoint::on_packet(const PacketHeader& header, ConstBytes payload) {
+  require_of_peer(header.source >= 0 && header.source < parts_->ranks, "packet from no rank");
+  Channel& channel = parts_->channels.get(
+      header.source, header.has(kCollectiveLane) ? Lane::kCollective : Lane::kProgram);
+  Sender& sender = parts_->sender;
+  sender.on_ack(channel, header.ack);
+  switch (header.kind) {
+    case PacketKind::kAck:
+      break;
+    case PacketKind::kReject:
+      sender.on_reject(channel);
+      break;
+    case PacketKind::kGrant:
+      sender.on_grant(channel, header.amount);
+      break;
+    case PacketKind::kAsk:
+      sender.on_ask(channel,
+                    {{.context = header.context, .tag = header.tag}, header.has(kWithData)});
+      break;
+    case PacketKind::kTake:
+      sender.on_take(channel, header.id, header.has(kWithData));
+      break;
+    case PacketKind::kPull:
+      sender.on_pull(channel, header.id, header.amount);
+      break;
+    case PacketKind::kWithdrawn:
+      sender.on_withdrawn(channel, header.id, header.amount != 0);
+      break;
+    default:
+      parts_->receiver.on_packet(channel, header, payload);
+  }
+}
+
+void Endpoint::on_recovered() { parts_->receiver.on_recovered(); }
+
+bool Endpoint::pump() {
+  // Thousands of channels may share one full path. Those that fail go to the back of the queue.
+  constexpr std::size_t kFailuresPerPump = 8;
+  Parts& parts = *parts_;
+  const std::uint64_t sent_before = parts.channels.packets_sent();
+  bool progressed = parts.receiver.plan();
+  Channels::OutputQueue& queue = parts.channels.with_output();
+  std::size_t failures = 0;
+  while (queue.size() > failures && failures < kFailuresPerPump) {
+    Channel& channel = *queue.front();
+    const bool finished = parts.receiver.emit(channel) && parts.sender.emit(channel);
+    queue.erase(channel);
+    if (!finished) {
+      queue.push_back(channel);
+      ++failures;
+    }
+  }
+  progressed |= parts.sender.kept().copy_waiting();
+  return progressed || parts.channels.packets_sent() != sent_before;
+}
+
+bool Endpoint::has_output() const { return !parts_->channels.with_output().empty(); }
+
+RankCounters Endpoint::counters() const {
+  RankCounters counters = parts_->receiver.counters();
+  counters.send_copy_peak_bytes = parts_->sender.kept().peak_bytes();
+  return counters;
+}
+
+}  // namespace sluice

@@ -1,0 +1,36 @@
+// An overflow episode lasts from a first rejection until no channel has been held for a moment. It
+// costs one recovery, however many times the pool refills.
+#pragma once
+
+#include "protocol/channel/channels.h"
+
+namespace sluice {
+
+class Episode {
+ public:
+  using HeldChannels = IntrusiveList<Channel, &Channel::held>;
+
+  Episode(RecoveryScope scope, Port& port, RankCounters& counters)
+      : scope_(scope), port_(port), counters_(counters) {}
+
+  // A channel is also held if its packet was trimmed on stale news; that is no overflow.
+  void on_held(Channel& channel, bool out_of_slots);
+  void on_reopened(Channel& channel);
+  void on_recovered() { awaiting_recovery_ = false; }
+
+  bool is_running() const { return overflowed_ && !held_.empty(); }
+  // Nothing is granted or asked until the job has drained and resumed.
+  bool awaits_recovery() const { return awaiting_recovery_; }
+  HeldChannels& held() { return held_; }
+
+ private:
+  RecoveryScope scope_;
+  Port& port_;
+  RankCounters& counters_;
+  HeldChannels held_;
+  bool overflowed_ = false;
+  bool awaiting_recovery_ = false;
+  Time changed_at_{};  // when held_ last became empty, or stopped being so
+};
+
+}  // namespace sluice

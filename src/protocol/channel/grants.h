@@ -1,0 +1,58 @@
+// Metering the resends: who gets the pool's free slots. A recovery frees none, so letting every
+// held sender resend at once would only overflow the pool again.
+#pragma once
+
+#include <map>
+
+#include "base/function_ref.h"
+#include "protocol/channel/channels.h"
+
+namespace sluice {
+
+class Grants {
+ public:
+  Grants(const SlotArena& pool, Channels& channels);
+
+  // Whether a message that nobody asked for may have these slots.
+  bool admits(Lane lane, std::uint64_t slots, bool in_episode) const;
+  // Whether such messages are likely to be rejected for now.
+  bool is_scarce() const;
+
+  // The held channel's backlog has changed, or its grant has ended.
+  void enqueue(Channel& channel);
+  // A hint of what the program will want next.
+  void on_receive_started(const Pattern& pattern);
+  void issue();
+
+  void on_granted_message(Channel& channel, std::uint64_t slots);
+  void on_grant_end(Channel& channel);
+
+  std::size_t outstanding() const { return outstanding_; }
+  std::uint64_t completed() const { return completed_; }
+
+ private:
+  using Turn = std::pair<Lane, RankId>;
+  using Waiting = std::map<Turn, Channel*>;
+
+  std::uint64_t unreserved(std::uint64_t kept_back) const;
+  bool follows_program() const;
+  Waiting::iterator next_in_line();
+  void grant(Channel& channel, std::uint64_t slots);
+
+  const SlotArena& pool_;
+  Channels& channels_;
+  // Slots that unsolicited messages cannot fill. They keep collectives moving past a full pool, and
+  // let a program that receives in rank order fetch ahead.
+  const std::uint64_t headroom_;
+  std::uint64_t reserved_ = 0;
+  std::size_t outstanding_ = 0;
+  std::uint64_t completed_ = 0;
+  Waiting waiting_;
+  Turn last_turn_{};
+
+  RankId last_source_ = 0;
+  bool ascending_ = true;
+  std::uint64_t named_in_a_row_;
+};
+
+}  // namespace sluice

@@ -1,0 +1,78 @@
+#include "protocol/channel/kept_messages.h"
+
+#include "base/mark.h"
+
+namespace sluice {
+
+static_assert(sizeof(OutgoingMessage) <= SlotArena::kHeadBytes);
+
+KeptMessages::KeptMessages(const EndpointConfig& config, Channels& channels)
+    : channels_(channels), arena_(config.send_area), last_id_(config.counter_origin) {}
+
+bool KeptMessages::copy_fits(const SendRequest& send) const {
+  // A nonblocking send is copied only to spare it a round trip, so it takes no more than a little.
+  const std::uint64_t limit =
+      send.mode == SendMode::kBlocking ? arena_.capacity() : arena_.capacity() / 4;
+  return arena_.used() + SlotArena::slots_for(send.data.bytes) <= limit;
+}
+
+void KeptMessages::copy(SendRequest& send) {
+  const SlotIndex chain = arena_.allocate(send.data.bytes);
+  arena_.for_each_piece(chain, send.data.bytes,
+                        [&](std::uint64_t offset, Bytes piece) { send.data.read(offset, piece); });
+  auto* copy = new (arena_.head(chain)) OutgoingMessage(send.message);
+  copy->hook = {};
+  copy->request = nullptr;
+  copy->copy = chain;
+
+  Outbound& out = channels_.get(send.destination, lane_of(send.context)).out;
+  MessageList& list = copy->place == OutgoingMessage::Place::kUnsent ? out.unsent : out.in_flight;
+  list.insert_before(&send.message, *copy);
+  list.erase(send.message);
+  if (copy->id != 0) by_id_.at(copy->id).message = copy;
+  send.done = true;
+}
+
+bool KeptMessages::copy_waiting() {
+  const std::size_t before = waiting_.size();
+  while (SendRequest* send = waiting_.find([&](auto& waiter) { return copy_fits(waiter); })) {
+    SLUICE_MARK("send: copied after waiting at the limit");
+    waiting_.erase(*send);
+    copy(*send);
+  }
+  return waiting_.size() != before;
+}
+
+void KeptMessages::read(const OutgoingMessage& message, std::uint64_t offset, Bytes out) const {
+  if (message.request) return message.request->data.read(offset, out);
+  SLUICE_CHECK(offset == 0);  // a copy always fits in one packet
+  arena_.for_each_piece(message.copy, out.size(), [&](std::uint64_t at, Bytes piece) {
+    std::memcpy(out.data() + at, piece.data(), piece.size());
+  });
+}
+
+std::uint32_t KeptMessages::give_id(Channel& channel, OutgoingMessage& message) {
+  while (message.id == 0) {
+    if (++last_id_ != 0 && by_id_.try_emplace(last_id_, Named{&channel, &message}).second) {
+      message.id = last_id_;
+    }
+  }
+  return message.id;
+}
+
+OutgoingMessage* KeptMessages::find(const Channel& channel, std::uint32_t id) const {
+  const auto found = by_id_.find(id);
+  return found != by_id_.end() && found->second.channel == &channel ? found->second.message
+                                                                    : nullptr;
+}
+
+void KeptMessages::finish(Channel& channel, OutgoingMessage& message) {
+  SLUICE_CHECK(!MessageList::is_linked(message));
+  if (message.id != 0) by_id_.erase(message.id);
+  if (!message.request) return arena_.release(message.copy);
+  waiting_.exclude(*message.request);
+  channel.out.withdrawals.exclude(*message.request);
+  message.request->done = true;
+}
+
+}  // namespace sluice

@@ -1,0 +1,59 @@
+#include "protocol/channel/matcher.h"
+
+namespace sluice {
+
+static_assert(sizeof(ArrivedMessage) <= SlotArena::kHeadBytes);
+
+WantList& Matcher::wants_like(const Pattern& pattern) {
+  const Lane lane = lane_of(pattern.context);
+  return pattern.source == kAnySource ? wildcards_[index(lane)]
+                                      : channels_.get(pattern.source, lane).in.wants;
+}
+
+void Matcher::post(Want& want) {
+  want.number = next_number_++;
+  wants_like(want.pattern).push_back(want);
+}
+
+ReceiveRequest* Matcher::earliest_receive(Channel& from, const Envelope& envelope) {
+  const auto fits = [&](const Want& want) {
+    return want.receive && want.pattern.admits(envelope.context, envelope.tag);
+  };
+  const Want* named = from.in.wants.find(fits);
+  const auto is_later = [&](const Want& want) { return named && want.number > named->number; };
+  const Want* wildcard = wildcards_[index(from.lane)].find(
+      [&](const Want& want) { return is_later(want) || fits(want); });
+  if (wildcard && !is_later(*wildcard)) return wildcard->receive;
+  return named ? named->receive : nullptr;
+}
+
+ArrivedMessage& Matcher::store(Channel& from, const Envelope& envelope, ConstBytes data) {
+  const SlotIndex chain = pool_.allocate(data.size());
+  pool_.for_each_piece(chain, data.size(), [&](std::uint64_t offset, Bytes piece) {
+    std::memcpy(piece.data(), data.data() + offset, piece.size());
+  });
+  auto* message = new (pool_.head(chain)) ArrivedMessage{.envelope = envelope, .slots = chain};
+  from.in.arrived.push_back(*message);
+  arrivals_[index(from.lane)].push_back(*message);
+  return *message;
+}
+
+ArrivedMessage* Matcher::earliest_arrival(const Pattern& pattern) {
+  const Lane lane = lane_of(pattern.context);
+  const auto fits = [&](const ArrivedMessage& message) { return pattern.fits(message.envelope); };
+  return pattern.source == kAnySource ? arrivals_[index(lane)].find(fits)
+                                      : channels_.get(pattern.source, lane).in.arrived.find(fits);
+}
+
+void Matcher::unlink(ArrivedMessage& message) {
+  const Lane lane = lane_of(message.envelope.context);
+  channels_.get(message.envelope.source, lane).in.arrived.erase(message);
+  arrivals_[index(lane)].erase(message);
+}
+
+void Matcher::copy_out(const ArrivedMessage& message, const Buffer& buffer) const {
+  pool_.for_each_piece(message.slots, std::min(message.envelope.bytes, buffer.bytes),
+                       [&](std::uint64_t offset, Bytes piece) { buffer.write(offset, piece); });
+}
+
+}  // namespace sluice

@@ -1,0 +1,41 @@
+// MPI's two queues: receives that await a message, and messages in the pool that await a receive.
+// No pending receive ever fits a message in the pool.
+#pragma once
+
+#include "protocol/channel/channels.h"
+
+namespace sluice {
+
+class Matcher {
+ public:
+  Matcher(Bytes pool, Channels& channels) : channels_(channels), pool_(pool) {}
+
+  void post(Want& want);
+  void unpost(Want& want) { wants_like(want.pattern).erase(want); }
+  ReceiveRequest* earliest_receive(Channel& from, const Envelope& envelope);
+  const WantList& wildcard_wants(Lane lane) const { return wildcards_[index(lane)]; }
+  // Every want posted from now on has at least this number.
+  std::uint64_t next_number() const { return next_number_; }
+
+  // The caller has made sure of the room.
+  ArrivedMessage& store(Channel& from, const Envelope& envelope, ConstBytes data);
+  ArrivedMessage* earliest_arrival(const Pattern& pattern);
+  // Out of the queue, but still in its slots.
+  void unlink(ArrivedMessage& message);
+  void copy_out(const ArrivedMessage& message, const Buffer& buffer) const;
+  void release(ArrivedMessage& message) { pool_.release(message.slots); }
+
+  const SlotArena& pool() const { return pool_; }
+
+ private:
+  static std::size_t index(Lane lane) { return static_cast<std::size_t>(lane); }
+  WantList& wants_like(const Pattern& pattern);
+
+  Channels& channels_;
+  SlotArena pool_;
+  std::array<WantList, 2> wildcards_;
+  std::array<IntrusiveList<ArrivedMessage, &ArrivedMessage::in_lane>, 2> arrivals_;
+  std::uint64_t next_number_ = 1;
+};
+
+}  // namespace sluice
