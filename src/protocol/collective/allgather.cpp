@@ -1,0 +1,82 @@
+// Both algorithms work in the program's own buffer, and so need no scratch space.
+#include "protocol/collective/collectives.h"
+#include "protocol/collective/spread.h"
+#include "protocol/collective/transfers.h"
+
+namespace sluice::collective {
+namespace {
+
+// Leaves all blocks with each rank that has no parent.
+Step gather_up(Operation& op, const Tree& tree, const Blocks& blocks) {
+  Transfers transfers(op, tree.children.size() + 2 * tree.peers.size() + 1);
+  for (const Branch& child : tree.children)
+    transfers.receive(child.rank, blocks.range(child.ranks));
+  co_await transfers.finish();
+  if (tree.parent != kNobody) transfers.send(tree.parent, blocks.range(tree.ranks));
+  for (const Branch& peer : tree.peers) {
+    transfers.send(peer.rank, blocks.range(tree.ranks));
+    transfers.receive(peer.rank, blocks.range(peer.ranks));
+  }
+  co_await transfers.finish();
+}
+
+Step allgather_by_tree(Operation& op, const Blocks& blocks) {
+  const View all = blocks.range({0, op.size()});
+  if (all.bytes() <= op.tuning().piece_bytes) {
+    const Tree tree(op.team());
+    co_await gather_up(op, tree, blocks);
+    co_await spread(op, all, tree.parent, tree.children);
+  } else {
+    const Tree tree(op.team(), 0);
+    co_await gather_up(op, tree, blocks);
+    co_await spread_from(op, all, 0);
+  }
+}
+
+// Each rank copies every block of its site from where it started, so they all work at once.
+Step swap_within_site(Operation& op, const Blocks& blocks) {
+  const RankRange site = op.team().site(op.team().own_site());
+  const int index = op.self() - site.first;
+  Transfers transfers(op, 2 * op.tuning().window);
+  for (int shift = 1; shift < site.size(); ++shift) {
+    const int source = site.first + (index + site.size() - shift) % site.size();
+    co_await transfers.room_for(2);
+    transfers.receive(source, blocks.block(source));
+    transfers.send(site.first + (index + shift) % site.size(), blocks.block(op.self()));
+  }
+  co_await transfers.finish();
+}
+
+// The sites' first ranks pass whole sites' blocks round a ring, so each byte enters a site once.
+// While one lot is crossing, the site spreads the lot before it.
+Step pass_round_sites(Operation& op, const Blocks& blocks) {
+  const Team& team = op.team();
+  const auto site_behind = [&](int steps) {
+    return team.site((team.own_site() + team.sites() - steps) % team.sites());
+  };
+  const Pipeline within_site(team, 0, 0);
+  Transfers ring(op, 2);
+  for (int step = 0; step < team.sites(); ++step) {
+    const View lot = blocks.range(site_behind(step));
+    if (within_site.parent == kNobody && step + 1 < team.sites()) {
+      ring.receive(site_behind(1).first, blocks.range(site_behind(step + 1)));
+      ring.send(site_behind(team.sites() - 1).first, lot);
+    }
+    if (step > 0) co_await spread(op, lot, within_site.parent, within_site.children);
+    co_await ring.finish();
+  }
+}
+
+}  // namespace
+
+Step allgather(Operation& op, View input, const Blocks& output) {
+  op.copy_own(input, output.block(op.self()));
+  if (output.range({0, op.size()}).bytes() <= op.size() * op.tuning().bundled_allgather_bytes) {
+    co_await allgather_by_tree(op, output);
+  } else {
+    co_await swap_within_site(op, output);
+    co_await pass_round_sites(op, output);
+  }
+}
+
+}  // namespace sluice::collective

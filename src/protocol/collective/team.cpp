@@ -1,0 +1,24 @@
+#include "protocol/collective/team.h"
+
+namespace sluice::collective {
+
+Team::Team(const JobShape& shape, std::span<const RankId> members, int self, ContextId context,
+           const Tuning& tuning)
+    : members_(members), self_(self), context_(context), tuning_(tuning) {
+  const int size = members.empty() ? shape.ranks : static_cast<int>(members.size());
+  SLUICE_CHECK(context % 2 == 1 && 0 <= self && self < size);
+  NodeId previous = -1;
+  for (int rank = 0; rank < size; ++rank) {
+    const NodeId node = shape.node_of(job_rank(rank));
+    if (node != previous) site_starts_.push_back(rank);
+    previous = node;
+  }
+  site_starts_.push_back(size);
+  own_site_ = site_of(self);
+}
+
+int Team::site_of(int rank) const {
+  return static_cast<int>(std::ranges::upper_bound(site_starts_, rank) - site_starts_.begin()) - 1;
+}
+
+}  // namespace sluice::collective

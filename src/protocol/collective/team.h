@@ -1,0 +1,53 @@
+// The group of a communicator as its collectives see it: who is in it, and where they run.
+#pragma once
+
+#include <vector>
+
+#include "protocol/channel/envelope.h"
+#include "protocol/collective/tuning.h"
+#include "protocol/job_shape.h"
+
+namespace sluice::collective {
+
+// Consecutive ranks of a team.
+struct RankRange {
+  int first;
+  int end;
+
+  int size() const { return end - first; }
+  bool contains(int rank) const { return first <= rank && rank < end; }
+};
+
+// In this folder a plain `int` rank counts within the team; a RankId counts within the job.
+class Team {
+ public:
+  // `members` is borrowed; if it is empty, the team is the whole job. `context` is odd.
+  Team(const JobShape& shape, std::span<const RankId> members, int self, ContextId context,
+       const Tuning& tuning = {});
+
+  int size() const { return site_starts_.back(); }
+  int self() const { return self_; }
+  RankId job_rank(int rank) const { return members_.empty() ? rank : members_[rank]; }
+  ContextId context() const { return context_; }
+  const Tuning& tuning() const { return tuning_; }
+
+  // A site is a run of consecutive ranks on one machine. Usually a machine has just one.
+  int sites() const { return static_cast<int>(site_starts_.size()) - 1; }
+  RankRange site(int index) const { return {site_starts_[index], site_starts_[index + 1]}; }
+  int site_of(int rank) const;
+  int own_site() const { return own_site_; }
+
+  // Members start their operations in the same order, so they agree on these numbers.
+  std::uint32_t number_next_operation() { return operations_++; }
+
+ private:
+  std::span<const RankId> members_;
+  int self_;
+  ContextId context_;
+  Tuning tuning_;
+  std::vector<int> site_starts_;  // and the team's size
+  int own_site_;
+  std::uint32_t operations_ = 0;
+};
+
+}  // namespace sluice::collective

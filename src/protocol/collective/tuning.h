@@ -1,0 +1,38 @@
+// The sizes at which collectives change algorithm. None of them affects a result.
+#pragma once
+
+#include "protocol/channel/requests.h"
+
+namespace sluice::collective {
+
+// Every member of a team must have the same. Only tests depart from the defaults, to reach every
+// algorithm with little data.
+struct Tuning {
+  // Up to here a broadcast or a reduction is bound by latency, and goes whole along a wide tree.
+  std::size_t short_bytes = 8 * kKiB;
+  int local_radix = 8;
+  int machine_radix = 8;
+  // Short allreduces use recursive doubling in teams up to this size on one machine.
+  int doubling_ranks = 16;
+
+  // Long reductions work through this much at a time, split among ranks no finer than a slice.
+  std::size_t segment_bytes = 1 * kMiB;
+  std::size_t slice_bytes = 8 * kKiB;
+  // Long broadcasts flow in pieces, large enough to be copied only once within a machine.
+  std::size_t piece_bytes = 128 * kKiB;
+
+  // Blocks up to these sizes are bundled and forwarded, as long as a bundle fits in a segment.
+  std::size_t bundled_gather_bytes = 2 * kKiB;
+  std::size_t bundled_allgather_bytes = 8 * kKiB;
+  std::size_t bundled_alltoall_bytes = 256;
+
+  // How many peers a rank deals with at once when it has to deal with all.
+  int window = 32;
+  // No rank gets further ahead of another than this many operations.
+  std::uint32_t run_ahead = 128;
+
+  // kSynchronous shows that no algorithm relies on buffering.
+  SendMode send_mode = SendMode::kNonblocking;
+};
+
+}  // namespace sluice::collective
