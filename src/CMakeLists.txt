@@ -2,3 +2,4 @@
 sluice_layer(base fmt::fmt-header-only)
 sluice_layer(protocol sluice_base ${SODIUM_LIBRARY} OpenSSL::Crypto)
 sluice_layer(os sluice_base Threads::Threads)
+sluice_layer(agent sluice_protocol sluice_os)

@@ -27,6 +27,7 @@ struct LinkCounters {
   std::uint64_t reconnects = 0;
   std::uint64_t corrupt_frames = 0;
   std::uint64_t strangers_dropped = 0;
+  std::uint64_t buffer_bytes = 0;  // held now, for replay and for unfinished frames
 };
 
 class LinkSet {
@@ -51,6 +52,10 @@ class LinkSet {
   void on_bytes(ConnectionId connection, ConstBytes bytes, Time now);
   void on_writable(ConnectionId connection, Time now);
   void on_closed(ConnectionId connection, Time now);
+  // Optional, and often empty. Bytes that are read to here before on_bytes() need not be copied.
+  Bytes place_for_next_bytes(ConnectionId connection);
+  // For a wire that is out of descriptors: closes the oldest unidentified connection, if any.
+  bool drop_a_stranger(Time now);
 
   // Seals and writes what was appended, and runs the timers. Cheap when there is nothing to do.
   void advance(Time now);

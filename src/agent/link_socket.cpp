@@ -1,0 +1,60 @@
+#include "agent/link_socket.h"
+
+#include <fcntl.h>
+#include <netinet/tcp.h>
+#include <sys/socket.h>
+
+#include <fstream>
+
+#include "base/types.h"
+
+namespace sluice {
+namespace {
+
+constexpr int kSocketBufferBytes = kMiB;  // the kernel doubles it, for its own bookkeeping
+
+// All of them only tune: a link works without.
+void set_option(int socket, int level, int option, int value) {
+  setsockopt(socket, level, option, &value, sizeof value);
+}
+
+bool allows_our_buffer(const char* limit_file) {
+  long limit = 0;
+  std::ifstream(limit_file) >> limit;
+  return limit >= kSocketBufferBytes;
+}
+
+}  // namespace
+
+void prepare_link_listener(int listener) {
+  const int flags = os::checked(fcntl(listener, F_GETFL), "fcntl");
+  os::checked(fcntl(listener, F_SETFL, flags | O_NONBLOCK), "fcntl");
+  prepare_link_socket(listener);
+  // A peer's hello is then there when we accept, before a flood can push it out of the lobby.
+  set_option(listener, IPPROTO_TCP, TCP_DEFER_ACCEPT, 1);
+}
+
+void prepare_link_socket(int socket) {
+  // Where the system would grant less, its automatic sizing is better; credit bounds that too.
+  static const bool fix_send_buffer = allows_our_buffer("/proc/sys/net/core/wmem_max");
+  static const bool fix_receive_buffer = allows_our_buffer("/proc/sys/net/core/rmem_max");
+  if (fix_send_buffer) set_option(socket, SOL_SOCKET, SO_SNDBUF, kSocketBufferBytes);
+  if (fix_receive_buffer) set_option(socket, SOL_SOCKET, SO_RCVBUF, kSocketBufferBytes);
+  set_option(socket, IPPROTO_TCP, TCP_NODELAY, 1);
+}
+
+os::FileDescriptor start_connecting(const os::SocketAddress& address) {
+  os::FileDescriptor fd(
+      socket(address.any.sa_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  if (!fd) return {};
+  prepare_link_socket(fd.get());
+  if (connect(fd.get(), &address.any, address.length()) < 0 && errno != EINPROGRESS) return {};
+  return fd;
+}
+
+void discard_input(int socket) {
+  // With MSG_TRUNC, TCP drops the bytes and never touches the buffer.
+  recv(socket, nullptr, 64 * kMiB, MSG_TRUNC | MSG_DONTWAIT);
+}
+
+}  // namespace sluice

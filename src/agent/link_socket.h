@@ -1,0 +1,19 @@
+// The socket options of a link's TCP connections.
+#pragma once
+
+#include "os/file_descriptor.h"
+#include "os/socket_address.h"
+
+namespace sluice {
+
+// Makes a listening socket non-blocking, and sets what the connections that it accepts inherit.
+void prepare_link_listener(int listener);
+void prepare_link_socket(int socket);
+
+// A non-blocking socket whose connect is under way, or none, with the reason in errno.
+os::FileDescriptor start_connecting(const os::SocketAddress& address);
+
+// Closing a socket with unread input resets it, and discards what it has yet to send.
+void discard_input(int socket);
+
+}  // namespace sluice

@@ -1,0 +1,224 @@
+#include "agent/network.h"
+
+#include <fcntl.h>
+#include <sodium.h>
+#include <sys/epoll.h>
+#include <sys/eventfd.h>
+#include <sys/socket.h>
+
+#include <array>
+#include <unordered_map>
+
+#include "agent/link_socket.h"
+#include "base/check.h"
+#include "os/clock.h"
+
+namespace sluice {
+namespace {
+
+constexpr std::size_t kReadBufferBytes = 512 * kKiB;
+constexpr std::size_t kMaxPieces = 16;
+// Neither a stream nor a flood of connections may keep the agent from its other work.
+constexpr int kReadsPerEvent = 2;
+constexpr int kAcceptsPerEvent = 64;
+
+bool would_block(int error) { return error == EAGAIN || error == EINTR; }
+bool is_out_of_descriptors(int error) { return error == EMFILE || error == ENFILE; }
+
+}  // namespace
+
+struct Network::Parts {
+  struct Socket {
+    os::FileDescriptor fd;
+    bool is_connecting = false;
+  };
+  struct FailedDial {
+    ConnectionId id;
+    int error;
+  };
+
+  Socket* find(ConnectionId id) {
+    const auto found = sockets.find(id);
+    return found == sockets.end() ? nullptr : &found->second;
+  }
+
+  void add(ConnectionId id, os::FileDescriptor fd, bool is_connecting) {
+    loop.add(fd.get(), is_connecting ? EPOLLOUT : EPOLLIN,
+             [this, id](std::uint32_t events) { on_ready(id, events); });
+    sockets.emplace(id, Socket{std::move(fd), is_connecting});
+  }
+
+  void remove(ConnectionId id) {
+    const Socket* socket = find(id);
+    if (!socket) return;
+    loop.remove(socket->fd.get());
+    discard_input(socket->fd.get());
+    sockets.erase(id);
+  }
+
+  void on_broken(ConnectionId id) {
+    remove(id);
+    links->on_closed(id, os::now());
+  }
+
+  void on_ready(ConnectionId id, std::uint32_t events);
+  bool read_once(ConnectionId id);
+  void accept_some();
+  void make_room_or_turn_away();
+  void report_failed_dials();
+
+  os::EventLoop& loop;
+  os::FileDescriptor listener;
+  std::vector<os::SocketAddress> addresses;
+  LinkSet* links = nullptr;
+
+  std::unordered_map<ConnectionId, Socket> sockets;
+  ConnectionId last_id = 0;
+  std::unique_ptr<std::byte[]> read_buffer{new std::byte[kReadBufferBytes]};
+
+  // A dial that fails at once is reported from the event loop: dial() must not call back.
+  std::vector<FailedDial> failed_dials;
+  os::FileDescriptor failed_dials_event{
+      os::checked(eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC), "eventfd")};
+  os::FileDescriptor spare_descriptor;
+};
+
+void Network::Parts::on_ready(ConnectionId id, std::uint32_t events) {
+  if (events != EPOLLIN) {
+    Socket& socket = *find(id);
+    if (std::exchange(socket.is_connecting, false)) {
+      if (events & (EPOLLERR | EPOLLHUP)) return on_broken(id);
+      loop.change(socket.fd.get(), EPOLLIN);
+      return links->on_connected(id, os::now());
+    }
+    if (events & EPOLLOUT) {
+      loop.change(socket.fd.get(), EPOLLIN);
+      links->on_writable(id, os::now());
+    }
+    if (events == EPOLLOUT) return;
+  }
+  // A broken connection is read to its end too: the peer's last words may be a verdict.
+  for (int reads = 0; reads < kReadsPerEvent && read_once(id); ++reads) {
+  }
+}
+
+// Returns whether there may be more to read.
+bool Network::Parts::read_once(ConnectionId id) {
+  const Socket* socket = find(id);
+  if (!socket) return false;
+  const Bytes place = links->place_for_next_bytes(id);
+  iovec pieces[] = {{place.data(), place.size()}, {read_buffer.get(), kReadBufferBytes}};
+  msghdr message{.msg_iov = pieces, .msg_iovlen = std::size(pieces)};
+  const ssize_t result = place.empty()
+                             ? recv(socket->fd.get(), read_buffer.get(), kReadBufferBytes, 0)
+                             : recvmsg(socket->fd.get(), &message, 0);
+  if (result <= 0) {
+    if (result == 0 || !would_block(errno)) on_broken(id);
+    return false;
+  }
+  const std::size_t in_place = std::min<std::size_t>(result, place.size());
+  const std::size_t in_buffer = result - in_place;
+  const Time now = os::now();
+  if (in_place > 0) links->on_bytes(id, place.first(in_place), now);
+  if (in_buffer > 0) links->on_bytes(id, {read_buffer.get(), in_buffer}, now);
+  return in_buffer == kReadBufferBytes;
+}
+
+void Network::Parts::accept_some() {
+  for (int accepts = 0; accepts < kAcceptsPerEvent; ++accepts) {
+    os::FileDescriptor fd(accept4(listener.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
+    if (!fd) {
+      // That error comes even if nobody is waiting. Only the first try is sure that somebody is.
+      if (accepts == 0 && is_out_of_descriptors(errno)) make_room_or_turn_away();
+      return;
+    }
+    prepare_link_socket(fd.get());  // it may have arrived before the listener was prepared
+    const ConnectionId id = ++last_id;
+    add(id, std::move(fd), false);
+    links->on_accepted(id, os::now());
+    read_once(id);
+  }
+}
+
+// Left in the backlog, the caller would wake the event loop for ever. A peer dials again.
+void Network::Parts::make_room_or_turn_away() {
+  if (links->drop_a_stranger(os::now())) return;
+  spare_descriptor = {};
+  if (const int fd = accept4(listener.get(), nullptr, nullptr, SOCK_CLOEXEC); fd >= 0) ::close(fd);
+  spare_descriptor = os::FileDescriptor(fcntl(failed_dials_event.get(), F_DUPFD_CLOEXEC, 0));
+}
+
+void Network::Parts::report_failed_dials() {
+  eventfd_t count = 0;
+  eventfd_read(failed_dials_event.get(), &count);
+  for (const FailedDial& dial : std::exchange(failed_dials, {})) {
+    if (is_out_of_descriptors(dial.error)) {
+      // All of them: the retry comes later, and a flood would soon fill a single gap.
+      while (links->drop_a_stranger(os::now())) {
+      }
+    }
+    links->on_closed(dial.id, os::now());
+  }
+}
+
+Network::Network(os::EventLoop& loop, os::FileDescriptor listener,
+                 std::vector<os::SocketAddress> addresses)
+    : parts_(new Parts{loop, std::move(listener), std::move(addresses)}) {
+  SLUICE_CHECK(sodium_init() >= 0);
+  if (parts_->listener) prepare_link_listener(parts_->listener.get());
+}
+
+Network::~Network() {
+  while (!parts_->sockets.empty()) parts_->remove(parts_->sockets.begin()->first);
+  if (!parts_->links) return;
+  parts_->loop.remove(parts_->failed_dials_event.get());
+  if (parts_->listener) parts_->loop.remove(parts_->listener.get());
+}
+
+void Network::serve(LinkSet& links) {
+  Parts* parts = parts_.get();
+  SLUICE_CHECK(!parts->links);
+  parts->links = &links;
+  parts->loop.add(parts->failed_dials_event.get(), EPOLLIN,
+                  [parts](std::uint32_t) { parts->report_failed_dials(); });
+  if (!parts->listener) return;
+  parts->spare_descriptor =
+      os::FileDescriptor(fcntl(parts->failed_dials_event.get(), F_DUPFD_CLOEXEC, 0));
+  parts->loop.add(parts->listener.get(), EPOLLIN, [parts](std::uint32_t) { parts->accept_some(); });
+}
+
+ConnectionId Network::dial(NodeId peer) {
+  const ConnectionId id = ++parts_->last_id;
+  if (os::FileDescriptor fd = start_connecting(parts_->addresses.at(peer))) {
+    parts_->add(id, std::move(fd), true);
+  } else {
+    parts_->failed_dials.push_back({id, errno});
+    eventfd_write(parts_->failed_dials_event.get(), 1);
+  }
+  return id;
+}
+
+std::size_t Network::write(ConnectionId connection, std::span<const ConstBytes> pieces) {
+  const Parts::Socket* socket = parts_->find(connection);
+  SLUICE_CHECK(socket && pieces.size() <= kMaxPieces);
+  const int fd = socket->fd.get();
+  std::array<iovec, kMaxPieces> vectors;
+  std::size_t offered = 0;
+  for (std::size_t i = 0; i < pieces.size(); ++i) {
+    vectors[i] = {const_cast<std::byte*>(pieces[i].data()), pieces[i].size()};
+    offered += pieces[i].size();
+  }
+  const msghdr message{.msg_iov = vectors.data(), .msg_iovlen = pieces.size()};
+  const ssize_t result = pieces.size() == 1 ? send(fd, pieces[0].data(), offered, MSG_NOSIGNAL)
+                                            : sendmsg(fd, &message, MSG_NOSIGNAL);
+  // An error is left for the reading side to find, after whatever the peer sent before it.
+  const std::size_t taken = std::max<ssize_t>(result, 0);
+  if (taken < offered) parts_->loop.change(fd, EPOLLIN | EPOLLOUT);
+  return taken;
+}
+
+void Network::close(ConnectionId connection) { parts_->remove(connection); }
+
+void Network::fill_random(Bytes out) { randombytes_buf(out.data(), out.size()); }
+
+}  // namespace sluice

@@ -1,0 +1,140 @@
+// A link's life: its connections, its redials, and the judgement that its peer is lost.
+#include "protocol/link/link.h"
+
+#include <fmt/format.h>
+
+#include "base/mark.h"
+
+namespace sluice::link {
+namespace {
+
+using namespace std::chrono_literals;
+
+// From then on the connection is suspect: TCP's back-off may keep it silent long after a cut heals.
+constexpr Duration kOverdueAfter = 1s;
+constexpr Duration kUrgentBeforeLimit = 2s;
+
+// A path that passes handshakes but no data (one that drops large packets, say) is a cut too.
+constexpr int kHopelessReconnects = 8;
+constexpr Duration kHopelessAfter = 20s;
+
+double seconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }
+
+}  // namespace
+
+Link::Link(Context& context, NodeId peer)
+    : context_(context),
+      peer_(peer),
+      dialer_(context.connections, context.config.self, peer),
+      outgoing_(context.buffers, context.config.counter_origin) {}
+
+void Link::open(LinkWatch watch) {
+  if (!std::exchange(is_open_, true)) ++context_.counters.links;
+  if (watch == LinkWatch::kAlways && watch_ != watch) {
+    watch_ = watch;
+    must_speak_ = true;  // the peer learns it from the frame's flags
+  }
+}
+
+bool Link::recognises(const Greeting& from_peer) const {
+  return !peer_incarnation_ || *peer_incarnation_ == from_peer.incarnation;
+}
+
+bool Link::prefers(const Connection& connection) const {
+  return precedence_of(connection.transcript.hello) > precedence_;
+}
+
+void Link::adopt(Connection& connection, const Greeting& from_peer, Time now) {
+  if (connection_) {
+    SLUICE_MARK("link: connection replaced");
+    drop_connection(now);
+  }
+  dialer_.forget(connection);
+  dialer_.stop(now);
+  connection_ = &connection;
+  precedence_ = precedence_of(connection.transcript.hello);
+  silence_.restart(now);
+  must_speak_ = true;  // the last acknowledgement may have gone down with the old connection
+
+  if (is_up()) {
+    ++context_.counters.reconnects;
+    check_for_hopeless_reconnects(now);
+    return;
+  }
+  open(LinkWatch::kWhileInUse);
+  peer_incarnation_ = from_peer.incarnation;
+  next_expected_ = from_peer.counter_origin;
+  context_.listener.on_link_up(peer_);
+}
+
+void Link::check_for_hopeless_reconnects(Time now) {
+  if (is_delivered()) return;
+  if (fruitless_reconnects_++ == 0) first_fruitless_reconnect_ = now;
+  const Duration tried_for = now - first_fruitless_reconnect_;
+  if (fruitless_reconnects_ < kHopelessReconnects || tried_for < kHopelessAfter) return;
+  SLUICE_MARK("link: lost to hopeless reconnects");
+  lose(fmt::format("accepted connections but no data for {:.1f} s", seconds(tried_for)));
+}
+
+void Link::drop_connection(Time now) {
+  Connection& connection = *connection_;
+  on_gone(connection, now);
+  context_.connections.close(connection);
+}
+
+void Link::on_gone(Connection& connection, Time now) {
+  if (&connection != connection_) return dialer_.forget(connection);
+  connection_ = nullptr;
+  outgoing_.rewind();
+  dialer_.give_way(now);
+}
+
+void Link::on_own_pause(Duration length) {
+  silence_.excuse(length);
+  // The peer has given us up, unless it was stopped as well. The outcome must not depend on that.
+  if (watch_ == LinkWatch::kAlways && is_up() && length >= kSilenceLimit) {
+    SLUICE_MARK("link: lost to our own pause");
+    lose(fmt::format("was out of reach while this machine stood still for {:.1f} s",
+                     seconds(length)));
+  }
+}
+
+void Link::advance(Time now) {
+  if (!is_open_) return;
+  if (last_sent_ == kNever) {
+    last_sent_ = now;
+    if (is_delivered()) dialer_.give_way(now);  // but never keep records waiting
+  }
+  silence_.expect(watch_ == LinkWatch::kAlways || !is_up() || !is_delivered(), now);
+  if (now >= loss_due()) {
+    SLUICE_MARK("link: lost to silence");
+    lose(fmt::format("{} for {:.1f} s", is_up() ? "was silent" : "could not be reached",
+                     seconds(silence_.length(now))));
+  }
+  if (now >= dial_due()) {
+    dialer_.dial(now).link = this;
+  } else if (connection_ && dialer_.is_dialing() && now < silence_.reaches(kOverdueAfter)) {
+    SLUICE_MARK("link: overdue connection spoke again");
+    dialer_.stop(now);
+  }
+  flush(now);
+}
+
+Time Link::deadline() const {
+  return is_open_ ? std::min({loss_due(), dial_due(), empty_frame_due()}) : kNever;
+}
+
+Time Link::loss_due() const { return is_lost_ ? kNever : silence_.reaches(silence_limit()); }
+
+Time Link::dial_due() const {
+  if (is_lost_ || !silence_.is_counting()) return kNever;
+  const Time allowed = dialer_.next_dial(loss_due() - kUrgentBeforeLimit);
+  return connection_ ? std::max(allowed, silence_.reaches(kOverdueAfter)) : allowed;
+}
+
+// The link stops dialling but goes on working, so that a peer that comes back is told the verdict.
+void Link::lose(std::string_view what_happened) {
+  if (!std::exchange(is_lost_, true)) context_.listener.on_link_lost(peer_, what_happened);
+}
+
+}  // namespace sluice::link

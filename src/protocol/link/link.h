@@ -1,0 +1,91 @@
+// The record stream to and from one peer, over whichever connection is current.
+#pragma once
+
+#include <optional>
+
+#include "protocol/link/dialer.h"
+#include "protocol/link/link_set.h"
+#include "protocol/link/replay_buffer.h"
+#include "protocol/link/silence.h"
+
+namespace sluice::link {
+
+// What all links of a machine share.
+struct Context {
+  const LinkConfig config;
+  Wire& wire;
+  LinkListener& listener;
+  BufferPool buffers{};
+  ConnectionTable connections{wire};
+  LinkCounters counters{};
+  bool closing = false;
+};
+
+// After any call that changes it, advance() is due.
+class Link {
+ public:
+  Link(Context& context, NodeId peer);
+
+  // From above.
+  void open(LinkWatch watch);
+  Bytes append(std::size_t record_bytes) { return outgoing_.append(record_bytes); }
+  NodeId peer() const { return peer_; }
+  bool is_open() const { return is_open_; }
+  bool is_up() const { return peer_incarnation_.has_value(); }
+  bool is_delivered() const { return outgoing_.is_delivered(); }
+
+  // From handshakes.
+  bool recognises(const Greeting& from_peer) const;
+  bool on_hello(const Greeting& hello, Time now) { return dialer_.on_hello(hello, now); }
+  bool prefers(const Connection& connection) const;
+  void adopt(Connection& connection, const Greeting& from_peer, Time now);
+
+  // From connections.
+  void on_bytes(ConstBytes bytes, Time now);
+  void on_gone(Connection& connection, Time now);  // before the table forgets it
+
+  void on_own_pause(Duration length);
+  void advance(Time now);
+  Time deadline() const;
+
+ private:
+  // link_traffic.cpp
+  bool on_frame(const FrameHeader& header, ConstBytes records, Time now);
+  void owe_acknowledgement(std::size_t bytes, Time now);
+  void flush(Time now);
+  bool write_some(Time now);
+  void seal(Bytes frame, Time now);
+  Time empty_frame_due() const;
+
+  // link.cpp
+  void drop_connection(Time now);
+  Duration silence_limit() const { return is_up() ? kSilenceLimit : kFirstContactLimit; }
+  Time loss_due() const;
+  Time dial_due() const;
+  void check_for_hopeless_reconnects(Time now);
+  void lose(std::string_view what_happened);
+
+  Context& context_;
+  const NodeId peer_;
+  bool is_open_ = false;
+  bool is_lost_ = false;
+  LinkWatch watch_ = LinkWatch::kWhileInUse;
+  std::optional<std::uint64_t> peer_incarnation_;
+
+  Connection* connection_ = nullptr;
+  std::uint64_t precedence_ = 0;  // of the last connection adopted
+  Dialer dialer_;
+  Silence silence_;
+  int fruitless_reconnects_ = 0;  // since the peer last acknowledged anything
+  Time first_fruitless_reconnect_;
+
+  ReplayBuffer outgoing_;
+  Time last_sent_ = kNever;
+  bool must_speak_ = false;  // a frame is due at once, even an empty one
+
+  std::uint64_t next_expected_ = 0;
+  std::size_t unacknowledged_bytes_ = 0;
+  Time acknowledgement_due_ = kNever;
+};
+
+}  // namespace sluice::link

@@ -1,0 +1,141 @@
+#include "protocol/link/link_set.h"
+
+#include "base/mark.h"
+#include "protocol/link/doorkeeper.h"
+
+namespace sluice {
+namespace {
+
+using link::Connection;
+
+static_assert(kMaxRecordBytes + link::kFrameOverhead <= link::kMaxFrameBytes);
+
+// Waking this long after a deadline means that the machine was stopped, not merely busy.
+constexpr Duration kOwnPauseAfter = std::chrono::milliseconds(400);
+
+bool is_established(const Connection& connection) {
+  return connection.stage == Connection::Stage::kEstablished;
+}
+
+}  // namespace
+
+struct LinkSet::Parts {
+  Parts(const LinkConfig& config, Wire& wire, LinkListener& listener, Time now)
+      : context{config, wire, listener}, last_seen(now) {}
+
+  Time deadline() const {
+    return links.has_touched() ? last_seen : std::min(links.next_timer(), doorkeeper.deadline());
+  }
+
+  void observe(Time now) {
+    const Duration gap = now - last_seen;
+    const bool was_paused = gap > kOwnPauseAfter && now - kOwnPauseAfter > deadline();
+    last_seen = now;
+    if (!was_paused) [[likely]]
+      return;
+    SLUICE_MARK("link: woke from a pause");
+    links.touch_all([&](link::Link& link) { link.on_own_pause(gap); });
+  }
+
+  // Null for a connection that was closed here while its event was on the way.
+  Connection* on_event(ConnectionId id, Time now) {
+    observe(now);
+    return context.connections.find(id);
+  }
+
+  link::Context context;
+  link::LinkTable links{context};
+  link::Doorkeeper doorkeeper{context, links};
+  Time last_seen;
+};
+
+LinkSet::LinkSet(const LinkConfig& config, Wire& wire, LinkListener& listener, Time now)
+    : parts_(std::make_unique<Parts>(config, wire, listener, now)) {
+  if (config.nodes > 1) link::prepare_cryptography();
+}
+
+LinkSet::~LinkSet() = default;
+
+void LinkSet::open(NodeId peer, LinkWatch watch) {
+  const LinkConfig& config = parts_->context.config;
+  SLUICE_CHECK(peer >= 0 && peer < config.nodes && peer != config.self);
+  parts_->links.touch(peer).open(watch);
+}
+
+bool LinkSet::is_up(NodeId peer) const {
+  const link::Link* link = parts_->links.find(peer);
+  return link && link->is_up();
+}
+
+Bytes LinkSet::append(NodeId peer, std::size_t record_bytes) {
+  link::Link& link = parts_->links.touch(peer);
+  SLUICE_CHECK(link.is_open() && record_bytes > 0 && record_bytes <= kMaxRecordBytes);
+  return link.append(record_bytes);
+}
+
+bool LinkSet::is_delivered(NodeId peer) const {
+  const link::Link* link = parts_->links.find(peer);
+  return !link || link->is_delivered();
+}
+
+void LinkSet::begin_closing() {
+  if (!std::exchange(parts_->context.closing, true)) parts_->links.touch_all([](link::Link&) {});
+}
+
+void LinkSet::on_accepted(ConnectionId id, Time now) {
+  parts_->observe(now);
+  parts_->doorkeeper.on_accepted(id, now);
+}
+
+void LinkSet::on_connected(ConnectionId id, Time now) {
+  if (Connection* connection = parts_->on_event(id, now)) {
+    parts_->doorkeeper.on_connected(*connection);
+  }
+}
+
+void LinkSet::on_bytes(ConnectionId id, ConstBytes bytes, Time now) {
+  Connection* connection = parts_->on_event(id, now);
+  if (!connection) return;
+  if (!is_established(*connection) && !parts_->doorkeeper.on_bytes(*connection, bytes, now)) return;
+  if (!bytes.empty()) parts_->links.touch(connection->link->peer()).on_bytes(bytes, now);
+}
+
+void LinkSet::on_writable(ConnectionId id, Time now) {
+  Connection* connection = parts_->on_event(id, now);
+  if (!connection) return;
+  if (!is_established(*connection)) return parts_->doorkeeper.on_writable(*connection);
+  connection->blocked = false;
+  parts_->links.touch(connection->link->peer());
+}
+
+void LinkSet::on_closed(ConnectionId id, Time now) {
+  if (Connection* connection = parts_->on_event(id, now)) {
+    parts_->doorkeeper.on_closed(*connection, now);
+  }
+}
+
+Bytes LinkSet::place_for_next_bytes(ConnectionId id) {
+  Connection* connection = parts_->context.connections.find(id);
+  return connection && connection->session ? connection->session->reader.missing_part() : Bytes();
+}
+
+bool LinkSet::drop_a_stranger(Time now) {
+  parts_->observe(now);
+  return parts_->doorkeeper.drop_oldest_stranger(now);
+}
+
+void LinkSet::advance(Time now) {
+  parts_->observe(now);
+  parts_->doorkeeper.expire(now);
+  parts_->links.advance(now);
+}
+
+Time LinkSet::deadline() const { return parts_->deadline(); }
+
+LinkCounters LinkSet::counters() const {
+  LinkCounters counters = parts_->context.counters;
+  counters.buffer_bytes = parts_->context.buffers.bytes_in_use();
+  return counters;
+}
+
+}  // namespace sluice

@@ -1,0 +1,177 @@
+#include "protocol/liveness.h"
+
+#include <gtest/gtest.h>
+
+#include "fake_network.h"
+
+namespace sluice::testing {
+namespace {
+
+using namespace std::chrono_literals;
+
+enum class Fault { kPauseA, kPauseB, kPauseBoth, kCutA, kCutB, kCutBoth, kCutWithReset, kRefuse };
+
+void set_fault(FakeNetwork& network, Fault fault, bool on) {
+  using enum Fault;
+  auto& a = *network.a;
+  auto& b = *network.b;
+  a.is_paused = on && (fault == kPauseA || fault == kPauseBoth);
+  b.is_paused = on && (fault == kPauseB || fault == kPauseBoth);
+  a.is_cut = on && (fault == kCutA || fault == kCutBoth || fault == kCutWithReset);
+  b.is_cut = on && (fault == kCutB || fault == kCutBoth || fault == kCutWithReset);
+  a.refuses = b.refuses = on && fault == kRefuse;
+  if (on && (fault == kCutWithReset || fault == kRefuse)) network.reset_connections();
+}
+
+void suffer(FakeNetwork& network, Fault fault, Duration length, Duration then_calm) {
+  set_fault(network, fault, true);
+  network.run(length);
+  set_fault(network, fault, false);
+  network.run(then_calm);
+}
+
+// Runs the scenario at many phases of the heartbeat.
+template <class Scenario>
+void at_every_phase(LinkWatch watch, Scenario scenario) {
+  for (Duration phase = 0ms; phase < kHeartbeatInterval; phase += 19ms) {
+    FakeNetwork network;
+    network.open_both(watch);
+    network.run(1s + phase);
+    scenario(network);
+  }
+}
+
+class LinkFault : public ::testing::TestWithParam<Fault> {};
+INSTANTIATE_TEST_SUITE_P(All, LinkFault,
+                         ::testing::Values(Fault::kPauseA, Fault::kPauseB, Fault::kPauseBoth,
+                                           Fault::kCutA, Fault::kCutB, Fault::kCutBoth,
+                                           Fault::kCutWithReset, Fault::kRefuse));
+
+TEST_P(LinkFault, NineAndAHalfSecondsAreOnlyDelayAgainAndAgain) {
+  for (const LinkWatch watch : {LinkWatch::kAlways, LinkWatch::kWhileInUse}) {
+    at_every_phase(watch, [&](FakeNetwork& network) {
+      for (int round = 0; round < 5; ++round) {
+        network.a->send(100);
+        network.b->send(100);
+        suffer(network, GetParam(), 9500ms, 300ms);
+      }
+      network.run(30s);
+      EXPECT_FALSE(network.lost_anything());
+      EXPECT_EQ(network.a->received() + network.b->received(), 10u);
+    });
+  }
+}
+
+TEST_P(LinkFault, AShortFaultJustBeforeALongOneIsOnlyDelay) {
+  for (Duration first = 100ms; first < 2s; first += 130ms) {
+    at_every_phase(LinkWatch::kAlways, [&](FakeNetwork& network) {
+      suffer(network, GetParam(), first, 300ms);
+      suffer(network, GetParam(), 9500ms, 15s);
+      EXPECT_FALSE(network.lost_anything());
+    });
+  }
+}
+
+TEST_P(LinkFault, ElevenAndAHalfSecondsAreFatalAndReportedOnce) {
+  at_every_phase(LinkWatch::kAlways, [&](FakeNetwork& network) {
+    suffer(network, GetParam(), 11500ms, 30s);
+    // An end that could hear all along learns of it from the other's verdict.
+    EXPECT_EQ(network.a->records.losses.size(), GetParam() == Fault::kCutA ? 0u : 1u);
+    EXPECT_EQ(network.b->records.losses.size(), GetParam() == Fault::kCutB ? 0u : 1u);
+  });
+}
+
+TEST(LinkLiveness, AHealedCutIsRedialledOverASlowPath) {
+  FakeNetwork network;
+  network.delay = 100ms;
+  network.open_both(LinkWatch::kAlways);
+  network.run(3s);
+  suffer(network, Fault::kCutBoth, 9500ms, 15s);
+  EXPECT_FALSE(network.lost_anything());
+}
+
+TEST(LinkLiveness, PausesThatOverlapDoNotAddUp) {
+  at_every_phase(LinkWatch::kAlways, [](FakeNetwork& network) {
+    set_fault(network, Fault::kPauseA, true);
+    network.run(9s);
+    set_fault(network, Fault::kPauseBoth, true);
+    network.run(500ms);
+    set_fault(network, Fault::kPauseB, true);
+    network.run(9s);
+    network.b->links.advance(network.now);  // before it has read anything
+    set_fault(network, Fault::kPauseB, false);
+    network.run(15s);
+    EXPECT_FALSE(network.lost_anything());
+  });
+}
+
+TEST(LinkLiveness, AMachineThatKeepsStallingStillReachesItsVerdict) {
+  at_every_phase(LinkWatch::kAlways, [](FakeNetwork& network) {
+    network.b->is_paused = true;
+    for (int second = 0; second < 24; ++second) {
+      network.now += 1s;
+      network.run(0s);
+    }
+    EXPECT_EQ(network.a->records.losses.size(), 1u);
+  });
+}
+
+TEST(LinkLiveness, AMachineThatComesBackIsStillToldTheVerdict) {
+  at_every_phase(LinkWatch::kAlways, [](FakeNetwork& network) {
+    set_fault(network, Fault::kPauseB, true);
+    network.run(11500ms);
+    network.a->send(100);
+    set_fault(network, Fault::kPauseB, false);
+    network.run(1s);
+    EXPECT_EQ(network.b->received(), 1u);
+  });
+}
+
+TEST(LinkLiveness, SilenceOnALinkNotInUseCountsFromItsNextRecord) {
+  at_every_phase(LinkWatch::kWhileInUse, [](FakeNetwork& network) {
+    set_fault(network, Fault::kCutBoth, true);
+    network.run(100s);
+    network.a->send(8);
+    network.run(9500ms);
+    EXPECT_FALSE(network.lost_anything());
+    network.run(2s);
+    EXPECT_EQ(network.a->records.losses, std::vector<std::string>{"was silent for 10.9 s"});
+  });
+}
+
+TEST(LinkLiveness, OneEndCanAskForHeartbeats) {
+  at_every_phase(LinkWatch::kWhileInUse, [](FakeNetwork& network) {
+    network.run(5s);
+    network.a->links.open(1, LinkWatch::kAlways);
+    network.run(60s);
+    EXPECT_FALSE(network.lost_anything());
+    EXPECT_EQ(network.a->dials + network.b->dials, 1u);
+  });
+}
+
+TEST(LinkLiveness, FirstContactHasALongerLimit) {
+  FakeNetwork network;
+  network.b->is_cut = true;
+  network.a->links.open(1, LinkWatch::kAlways);
+  network.run(kFirstContactLimit - 1s);
+  EXPECT_FALSE(network.lost_anything());
+  EXPECT_LE(network.open_ends(0), 6u);
+  network.run(2s);
+  EXPECT_EQ(network.a->records.losses.size(), 1u);
+}
+
+TEST(LinkLiveness, APathThatPassesOnlySmallPacketsIsFatal) {
+  for (const LinkWatch watch : {LinkWatch::kAlways, LinkWatch::kWhileInUse}) {
+    at_every_phase(watch, [](FakeNetwork& network) {
+      network.tamper = [](NodeId, std::size_t, Blob& bytes) {
+        if (bytes.size() > 500) bytes.resize(32);
+      };
+      network.a->send(8000);
+      network.run(28s);
+      EXPECT_TRUE(network.lost_anything());
+    });
+  }
+}
+
+}  // namespace
+}  // namespace sluice::testing
