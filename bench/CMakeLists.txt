@@ -18,7 +18,7 @@ target_compile_definitions(bench_common PUBLIC OMPI_SKIP_MPICXX MPICH_SKIP_MPICX
 target_link_libraries(bench_common PUBLIC ${mpi_library} fmt::fmt-header-only CLI11::CLI11
                                           nlohmann_json::nlohmann_json)
 
-foreach(program main_job)
+foreach(program main_job micro)
   file(GLOB sources CONFIGURE_DEPENDS ${program}/*.cpp)
   add_executable(${program} ${sources})
   target_link_libraries(${program} PRIVATE bench_common)

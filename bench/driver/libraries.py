@@ -1,0 +1,126 @@
+"""How to build and start a benchmark with each MPI library."""
+
+import os
+import shlex
+import shutil
+import subprocess
+from dataclasses import dataclass, field
+from pathlib import Path
+
+BENCH = Path(__file__).resolve().parent.parent
+BUILD = BENCH.parent / "build"
+CORES = len(os.sched_getaffinity(0))
+
+
+@dataclass
+class Launch:
+    """One way to start a case."""
+
+    arguments: list[str]
+    environment: dict[str, str] = field(default_factory=dict)
+
+    def __str__(self):
+        settings = [f"{name}={value}" for name, value in self.environment.items()]
+        return shlex.join(settings + self.arguments).replace(f"{BENCH.parent}/", "")
+
+
+class Sluice:
+    is_peer = False
+
+    def __init__(self, name, build=BUILD, options="", command=None):
+        self.name = name
+        self.build_folder = build
+        self.options = options
+        self.command = command
+
+    def variant(self, variant):
+        options = f"{self.options} {variant.sluice_options}"
+        return Sluice(variant.name, self.build_folder, options, variant.command)
+
+    def build(self):
+        subprocess.run(["cmake", "--build", self.build_folder], check=True, stdout=subprocess.PIPE)
+
+    def why_not(self, _case):
+        return None
+
+    def launches(self, case):
+        nodes = f"--local-nodes {case.nodes}" if case.nodes > 1 else ""
+        options = shlex.split(f"-n {case.ranks} {nodes} {self.options}")
+        command = program(self.build_folder / "bench", self.command or case.command)
+        return [Launch([str(self.build_folder / "bin/sluice"), "run", *options, *command])]
+
+
+class Peer:
+    """A subclass gives its name, and the settings worth trying, with the likeliest first."""
+
+    is_peer = True
+    name = ""
+
+    @property
+    def build_folder(self):
+        return BUILD / "peers" / self.name
+
+    def installed(self):
+        return shutil.which(f"mpicxx.{self.name}") and shutil.which(f"mpiexec.{self.name}")
+
+    def build(self):
+        if not self.installed():
+            return
+        configure = ["cmake", "-S", BENCH, "-B", self.build_folder, "-G", "Ninja",
+                     "-DCMAKE_BUILD_TYPE=Release", f"-DCMAKE_CXX_COMPILER=mpicxx.{self.name}"]
+        for command in (configure, ["cmake", "--build", self.build_folder]):
+            subprocess.run(command, check=True, stdout=subprocess.PIPE)
+
+    def why_not(self, _case):
+        return None if self.installed() else "it is not installed"
+
+    def settings(self, case):
+        raise NotImplementedError
+
+    def launches(self, case):
+        command = program(self.build_folder / "bin", case.command)
+        bindings = ["none", "core"] if case.ranks <= CORES else ["none"]
+        return [
+            Launch([f"mpiexec.{self.name}", "-n", str(case.ranks), "--bind-to", binding,
+                    *options.split(), *command], environment)
+            for options, environment in self.settings(case)
+            for binding in bindings
+        ]
+
+
+class OpenMpi(Peer):
+    name = "openmpi"
+
+    def settings(self, case):
+        transport = "vader,self" if case.nodes == 1 else "tcp,self --mca btl_tcp_if_include lo"
+        as_root = "--allow-run-as-root" if os.getuid() == 0 else ""
+        common = f"{as_root} --oversubscribe --mca pml ob1 --mca btl {transport}"
+        if case.nodes > 1:
+            return [(common, {})]
+        # By default it sends anything over 4 KiB through shared memory by rendezvous.
+        return [(common, {}), (f"{common} --mca btl_vader_eager_limit 32768", {})]
+
+
+class Mpich(Peer):
+    name = "mpich"
+
+    def why_not(self, case):
+        if case.ranks > CORES:
+            return f"it spins, so it needs a core for each rank, and there are {CORES}"
+        return super().why_not(case)
+
+    def settings(self, case):
+        transports = [{}]
+        if case.nodes > 1:
+            tcp = {"UCX_TLS": "tcp,self", "UCX_NET_DEVICES": "lo"}
+            transports = [tcp | {"MPIR_CVAR_NOLOCAL": "1"}]
+            if case.ranks > case.nodes:
+                transports.append(tcp | {"MPIR_CVAR_NUM_CLIQUES": str(case.nodes),
+                                         "MPIR_CVAR_CLIQUES_BY_BLOCK": "1"})
+        no_rendezvous = {"UCX_RNDV_THRESH": "inf"}
+        return [("", transport | extra) for transport in transports for extra in (no_rendezvous, {})]
+
+
+def program(folder, command):
+    name, *arguments = command.split()
+    return [str(folder / name), *arguments]

@@ -1,0 +1,28 @@
+// Every rank calls each of these, and gets the same result.
+#pragma once
+
+#include "micro/measure.h"
+
+namespace bench {
+
+// Between the first rank and the last.
+double ping_pong_one_way_seconds(const Trial& trial, std::size_t bytes);
+double stream_bytes_per_second(const Trial& trial, std::size_t bytes);
+
+// Back to back.
+double small_allreduce_seconds(const Trial& trial);
+double barrier_seconds(const Trial& trial);
+
+// One at a time. `bytes` is what one rank contributes.
+double allreduce_seconds(const Trial& trial, std::size_t bytes);
+double broadcast_seconds(const Trial& trial, std::size_t bytes);
+double allgather_seconds(const Trial& trial, std::size_t bytes);
+
+// Shares of a core, for the busiest process of each kind, while all ranks wait for rank 0.
+struct IdleLoad {
+  double rank;
+  double daemon;  // a rank's parent: Sluice's agent, or another library's launcher
+};
+IdleLoad idle_load(const Trial& trial);
+
+}  // namespace bench
