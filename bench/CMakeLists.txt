@@ -20,6 +20,9 @@ target_link_libraries(bench_common PUBLIC ${mpi_library} fmt::fmt-header-only CL
 
 foreach(program main_job micro)
   file(GLOB sources CONFIGURE_DEPENDS ${program}/*.cpp)
-  add_executable(${program} ${sources})
-  target_link_libraries(${program} PRIVATE bench_common)
+  add_library(${program}_objects OBJECT ${sources})
+  target_link_libraries(${program}_objects PUBLIC bench_common)
+  add_executable(${program})
+  target_link_libraries(${program} PRIVATE ${program}_objects)
+  set_target_properties(${program} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR})
 endforeach()

@@ -78,7 +78,7 @@ class Peer:
         raise NotImplementedError
 
     def launches(self, case):
-        command = program(self.build_folder / "bin", case.command)
+        command = program(self.build_folder, case.command)
         bindings = ["none", "core"] if case.ranks <= CORES else ["none"]
         return [
             Launch([f"mpiexec.{self.name}", "-n", str(case.ranks), "--bind-to", binding,

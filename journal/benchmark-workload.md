@@ -1,0 +1,33 @@
+# The main job as a benchmark
+
+**The problem.** One workload has to serve every later comparison, with the peers and with our own
+past. It must measure the library and not itself, and must not be tilted against a peer.
+
+All figures are single runs on a shared 32-core Xeon on 2027-01-04, with 16 ranks unless stated.
+
+**Checking must be nearly free.** A payload is an arithmetic progression of 16-byte blocks that a
+key decides, and the key comes from the message's identity. There is no header, and no table of what
+was sent. A collector that receives and checks every byte still took in 2.2 to 3.4 GB/s through the
+peers.
+
+**Compute is a dependent chain, not a stencil.** The three builds link different libraries, so code
+lands at different addresses, and a tight vector loop could differ for that reason alone. A chain of
+multiplications is bound by latency: 100,000 iterations took 0.40 ms. A stencil was not tried.
+
+**The first lateness was a wrong guess.** With collectors 10 ms late every 25th step, 40% of a
+16-rank run was sleep (p50 step 0.57 ms, mean 0.99 ms), which pulls every ratio towards 1. The default
+is now every 50th step, and the 16-rank cases use 2 ms.
+
+**A peer's best setting depends on the case.** MPICH over TCP, no lateness, in million steps an hour:
+
+| | unbound | bound to cores |
+|---|---|---|
+| default | 4.55 | 4.52 |
+| `UCX_RNDV_THRESH=inf` | 5.45 | 5.50 |
+| that, and 64 KiB TCP segments | 5.04 | 5.26 |
+
+Its default was 17% slower than its best, so the driver tries a peer's settings on each case and
+keeps the fastest, rather than trusting one list.
+
+**Integer sums.** Each library adds floating-point numbers in its own order. With 64-bit integers,
+Open MPI and MPICH printed the same digest, in arrival, rank and reverse order.

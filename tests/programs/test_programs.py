@@ -1,0 +1,94 @@
+"""The example and the benchmarks give right answers on Sluice, and notice wrong ones."""
+
+import json
+import os
+import re
+import subprocess
+import tempfile
+import unittest
+from pathlib import Path
+
+BUILD = Path(os.environ["BUILD_FOLDER"])
+
+
+class JobTest(unittest.TestCase):
+    def setUp(self):
+        folder = tempfile.TemporaryDirectory()
+        self.addCleanup(folder.cleanup)
+        self.folder = Path(folder.name)
+
+    def start(self, options, command, **environment):
+        program, *arguments = command.split()
+        return subprocess.run(
+            [BUILD / "bin/sluice", "run", "--report", "report.json", *options.split(),
+             BUILD / program, *arguments],
+            cwd=self.folder, env=os.environ | environment, capture_output=True, text=True,
+            timeout=300)
+
+    def run_job(self, options, command):
+        """Returns the output and the number of recoveries."""
+        job = self.start(options, command)
+        self.assertEqual(job.returncode, 0, job.stderr)
+        return job.stdout, json.loads((self.folder / "report.json").read_text())["recoveries"]
+
+    def figures(self, options, command):
+        output, recoveries = self.run_job(options, command)
+        return json.loads(output.splitlines()[-1]) | {"recoveries": recoveries}
+
+
+class Imaging(JobTest):
+    def migrate(self, options):
+        output, recoveries = self.run_job(options, "examples/rtm --shots 3 --late-ms 50")
+        digest = re.search(r"image digest (\w+)", output)[1]
+        return (digest, (self.folder / "rtm.png").read_bytes()), recoveries
+
+    def test_the_image_is_the_same_with_a_tiny_pool_and_a_huge_one(self):
+        reference, recoveries = self.migrate("-n 8 --local-nodes 4 --pool 256M")
+        self.assertEqual(recoveries, 0)
+        for shape in ("-n 8 --local-nodes 4", "-n 5"):
+            with self.subTest(shape):
+                image, recoveries = self.migrate(f"{shape} --pool 64K")
+                self.assertGreater(recoveries, 0)
+                self.assertEqual(image, reference)
+
+
+class MainJob(JobTest):
+    JOB = "bench/main_job --steps 6 --warmup 1 --burst 16 --late-every 2 --late-ms 30"
+
+    def test_the_digest_depends_on_the_data_alone(self):
+        reference = self.figures("-n 12", self.JOB)
+        for order in ("arrival", "rank", "reverse"):
+            with self.subTest(order):
+                job = self.figures("-n 12 --local-nodes 4 --pool 256K",
+                                   f"{self.JOB} --order {order}")
+                self.assertGreater(job["recoveries"], 0)
+                self.assertEqual(job["digest"], reference["digest"])
+        self.assertNotEqual(self.figures("-n 12", f"{self.JOB} --seed 2")["digest"],
+                            reference["digest"])
+
+    def test_a_storm_on_full_pools_with_bystanders(self):
+        storm = f"{self.JOB} --collectors 8 --skew 1 --stagger-ms 3 --prefill 200K --bystanders"
+        job = self.figures("-n 18 --local-nodes 6 --pool 256K", storm)
+        self.assertGreater(job["recoveries"], 0)
+        self.assertGreater(job["longest_stall_ms"], 0)
+        self.assertEqual(job["digest"], self.figures("-n 18", storm)["digest"])
+
+    def test_a_spoiled_message_fails_the_job(self):
+        command = "tests/sabotaged_main_job --steps 2 --collectors 1 --burst 32"
+        self.assertEqual(self.start("-n 2", command).returncode, 0)
+        for sabotage in ("lose", "repeat", "alter-first-byte", "alter-last-byte"):
+            with self.subTest(sabotage):
+                job = self.start("-n 2 --grace 1", command, SABOTAGE=sabotage)
+                self.assertNotEqual(job.returncode, 0)
+                self.assertIn("WRONG ANSWER", job.stderr)
+
+
+class Micro(JobTest):
+    def test_every_benchmark_gets_right_answers(self):
+        names = "pingpong stream small-collectives large-collectives idle"
+        figures = self.figures("-n 6 --local-nodes 2", f"bench/micro --seconds 0.02 {names}")
+        self.assertGreater(figures["allgather_1m_ms"], 0)
+
+
+if __name__ == "__main__":
+    unittest.main()
