@@ -9,8 +9,9 @@ namespace {
 // Leaves all blocks with each rank that has no parent.
 Step gather_up(Operation& op, const Tree& tree, const Blocks& blocks) {
   Transfers transfers(op, tree.children.size() + 2 * tree.peers.size() + 1);
-  for (const Branch& child : tree.children)
+  for (const Branch& child : tree.children) {
     transfers.receive(child.rank, blocks.range(child.ranks));
+  }
   co_await transfers.finish();
   if (tree.parent != kNobody) transfers.send(tree.parent, blocks.range(tree.ranks));
   for (const Branch& peer : tree.peers) {

@@ -39,8 +39,9 @@ Step gather_bundled(Operation& op, View input, const Blocks& output, int root,
   const Tree tree(op.team(), root);
   const Bundle bundle(op, tree, output, block_bytes);
   Transfers transfers(op, tree.children.size() + 1);
-  for (const Branch& child : tree.children)
+  for (const Branch& child : tree.children) {
     transfers.receive(child.rank, bundle.range(child.ranks));
+  }
   op.copy_own(input, bundle.block(op.self()));
   co_await transfers.finish();
   if (tree.parent != kNobody) transfers.send(tree.parent, bundle.range(tree.ranks));

@@ -4,12 +4,18 @@ namespace sluice::collective {
 
 Team::Team(const JobShape& shape, std::span<const RankId> members, int self, ContextId context,
            const Tuning& tuning)
-    : members_(members), self_(self), context_(context), tuning_(tuning) {
-  const int size = members.empty() ? shape.ranks : static_cast<int>(members.size());
+    : Team(
+          shape, members.empty() ? shape.ranks : static_cast<int>(members.size()),
+          [members](int rank) { return members.empty() ? rank : members[rank]; }, self, context,
+          tuning) {}
+
+Team::Team(const JobShape& shape, int size, std::function<RankId(int)> job_rank, int self,
+           ContextId context, const Tuning& tuning)
+    : job_rank_(std::move(job_rank)), self_(self), context_(context), tuning_(tuning) {
   SLUICE_CHECK(context % 2 == 1 && 0 <= self && self < size);
   NodeId previous = -1;
   for (int rank = 0; rank < size; ++rank) {
-    const NodeId node = shape.node_of(job_rank(rank));
+    const NodeId node = shape.node_of(job_rank_(rank));
     if (node != previous) site_starts_.push_back(rank);
     previous = node;
   }

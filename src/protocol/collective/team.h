@@ -1,6 +1,7 @@
 // The group of a communicator as its collectives see it: who is in it, and where they run.
 #pragma once
 
+#include <functional>
 #include <vector>
 
 #include "protocol/channel/envelope.h"
@@ -21,13 +22,16 @@ struct RankRange {
 // In this folder a plain `int` rank counts within the team; a RankId counts within the job.
 class Team {
  public:
-  // `members` is borrowed; if it is empty, the team is the whole job. `context` is odd.
+  // `context` is odd.
+  Team(const JobShape& shape, int size, std::function<RankId(int)> job_rank, int self,
+       ContextId context, const Tuning& tuning = {});
+  // `members` is borrowed; if it is empty, the team is the whole job.
   Team(const JobShape& shape, std::span<const RankId> members, int self, ContextId context,
        const Tuning& tuning = {});
 
   int size() const { return site_starts_.back(); }
   int self() const { return self_; }
-  RankId job_rank(int rank) const { return members_.empty() ? rank : members_[rank]; }
+  RankId job_rank(int rank) const { return job_rank_(rank); }
   ContextId context() const { return context_; }
   const Tuning& tuning() const { return tuning_; }
 
@@ -41,7 +45,7 @@ class Team {
   std::uint32_t number_next_operation() { return operations_++; }
 
  private:
-  std::span<const RankId> members_;
+  std::function<RankId(int)> job_rank_;
   int self_;
   ContextId context_;
   Tuning tuning_;

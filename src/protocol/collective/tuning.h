@@ -32,7 +32,7 @@ struct Tuning {
   std::uint32_t run_ahead = 128;
 
   // kSynchronous shows that no algorithm relies on buffering.
-  SendMode send_mode = SendMode::kNonblocking;
+  SendMode send_mode = SendMode::kBlocking;
 };
 
 }  // namespace sluice::collective

@@ -1,0 +1,54 @@
+#include "mpi/collectives/buffer_arguments.h"
+
+namespace sluice::mpi {
+namespace {
+
+Buffer displaced(Buffer buffer, MPI_Aint bytes) {
+  buffer.base = reinterpret_cast<std::byte*>(reinterpret_cast<std::uintptr_t>(buffer.base) + bytes);
+  return buffer;
+}
+
+}  // namespace
+
+collective::View BufferArguments::view(const Even& memory) {
+  return hold(memory.type).buffer(memory.address, memory.count);
+}
+
+collective::Blocks BufferArguments::blocks(const Even& memory, int ranks) {
+  check_count(memory.count);
+  return {hold(memory.type).buffer(memory.address, MPI_Count{memory.count} * ranks), ranks};
+}
+
+collective::Blocks BufferArguments::blocks(const Uneven& memory, int ranks) {
+  const auto counts = required_array(memory.counts, ranks, "counts");
+  const auto displacements = required_array(memory.displacements, ranks, "displacements");
+  const Datatype& type = hold(memory.type);
+  std::vector<Buffer> buffers(ranks);
+  for (int rank = 0; rank < ranks; ++rank) {
+    buffers[rank] =
+        displaced(type.buffer(memory.address, counts[rank]), displacements[rank] * type.extent());
+  }
+  return collective::Blocks(std::move(buffers));
+}
+
+collective::Blocks BufferArguments::blocks(const Mixed& memory, int ranks) {
+  const auto counts = required_array(memory.counts, ranks, "counts");
+  const auto displacements = required_array(memory.displacements, ranks, "displacements");
+  const auto types = required_array(memory.types, ranks, "datatypes");
+  std::vector<Buffer> buffers(ranks);
+  for (int rank = 0; rank < ranks; ++rank) {
+    if (counts[rank] == 0) continue;  // its datatype may be null
+    buffers[rank] =
+        displaced(hold(types[rank]).buffer(memory.address, counts[rank]), displacements[rank]);
+  }
+  return collective::Blocks(std::move(buffers));
+}
+
+const Datatype& BufferArguments::hold(MPI_Datatype handle) {
+  Datatype& type = Datatype::committed(handle);
+  // The buffers of a contiguous type do not refer to it.
+  if (!type.is_contiguous()) types_.emplace_back(type);
+  return type;
+}
+
+}  // namespace sluice::mpi

@@ -1,0 +1,95 @@
+#include "mpi/collectives/collective_call.h"
+
+#include "mpi/objects/operation.h"
+
+namespace sluice::mpi {
+namespace {
+
+collective::Team& team_of(Communicator& communicator) {
+  std::optional<collective::Team>& team = communicator.collectives.team;
+  if (!team) {
+    const Group& group = communicator.group();
+    team.emplace(
+        runtime().shape(), group.size(), [&group](int rank) { return group.world_rank(rank); },
+        communicator.rank(), communicator.collective_context());
+  }
+  return *team;
+}
+
+void report(collective::Mismatch mismatch) {
+  if (mismatch == collective::Mismatch::kTooLong) {
+    fail(MPI_ERR_TRUNCATE, "another rank sent more data than this rank's arguments allow for");
+  }
+  if (mismatch == collective::Mismatch::kTooShort) {
+    fail(MPI_ERR_OTHER, "the ranks' arguments disagree about the amount of data");
+  }
+}
+
+class PendingCollective final : public Operation {
+ public:
+  PendingCollective(Endpoint& endpoint, Communicator& communicator,
+                    std::unique_ptr<Collective> what)
+      : communicator_(communicator),
+        what_(std::move(what)),
+        operation_(team_of(communicator), endpoint, collective_pool()) {
+    communicator.collectives.unfinished.push_back(turn_);
+  }
+  ~PendingCollective() override { communicator_->collectives.unfinished.exclude(turn_); }
+
+  bool advance(Endpoint&) override {
+    if (!started_) {
+      if (!has_its_turn()) return false;
+      operation_.start(what_->algorithm(operation_));
+      started_ = true;
+    }
+    if (!operation_.advance()) return false;
+    if (operation_.done()) communicator_->collectives.unfinished.erase(turn_);
+    return true;
+  }
+  bool done() const override { return started_ && operation_.done(); }
+  void check_result() const override { report(operation_.mismatch()); }
+
+ private:
+  // Only a communicator's oldest few run, so that the rest hold no scratch space. That cannot
+  // deadlock: all ranks start them in the same order, and the oldest always runs.
+  bool has_its_turn() const {
+    constexpr int kRunningAtOnce = 4;
+    const CollectiveState::Turn* turn = &turn_;
+    for (int older = 0; turn && older < kRunningAtOnce; ++older) turn = turn->hook.previous;
+    return turn == nullptr;
+  }
+
+  Ref<Communicator> communicator_;
+  std::unique_ptr<Collective> what_;
+  collective::Operation operation_;
+  CollectiveState::Turn turn_;
+  bool started_ = false;
+};
+
+}  // namespace
+
+collective::BlockPool& collective_pool() {
+  // Never destroyed, since a program's exit handlers may still call MPI.
+  static auto* const pool = new collective::BlockPool;
+  return *pool;
+}
+
+void run_to_end(const char* name, Communicator& communicator, Collective& what) {
+  Call call(name);
+  collective::Operation operation(team_of(communicator), call.endpoint(), collective_pool());
+  operation.start(what.algorithm(operation));
+  for (operation.advance(); !operation.done(); operation.advance()) {
+    call.wait([&] { return operation.is_ready(); });
+  }
+  report(operation.mismatch());
+}
+
+MPI_Request run_as_request(const char* name, Communicator& communicator,
+                           std::unique_ptr<Collective> what) {
+  Call call(name);
+  return start_operation(
+      call, communicator,
+      std::make_unique<PendingCollective>(call.endpoint(), communicator, std::move(what)));
+}
+
+}  // namespace sluice::mpi

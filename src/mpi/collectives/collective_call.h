@@ -1,0 +1,57 @@
+// What all collective entry points share. Each collective is a class that checks the arguments and
+// names its algorithm; the blocking call and the nonblocking one differ only in how they run it.
+#pragma once
+
+#include "mpi/entry.h"
+#include "mpi/objects/communicator.h"
+#include "protocol/collective/collectives.h"
+
+namespace sluice::mpi {
+
+class Collective {
+ public:
+  virtual ~Collective() = default;
+  virtual collective::Step algorithm(collective::Operation& op) = 0;
+  virtual bool calls_the_program() const { return false; }
+};
+
+// For all of this process's collectives. The runtime's lock guards it.
+collective::BlockPool& collective_pool();
+
+void run_to_end(const char* name, Communicator& communicator, Collective& what);
+MPI_Request run_as_request(const char* name, Communicator& communicator,
+                           std::unique_ptr<Collective> what);
+
+template <class Kind, class... Arguments>
+int blocking(const char* pmpi_name, MPI_Comm comm, Arguments... arguments) {
+  return enter(pmpi_name, comm, [&](const char* name) {
+    Communicator& communicator = Communicator::from(comm);
+    Kind what(communicator, arguments...);
+    run_to_end(name, communicator, what);
+  });
+}
+
+template <class Kind, class... Arguments>
+int nonblocking(const char* pmpi_name, MPI_Comm comm, MPI_Request* request,
+                Arguments... arguments) {
+  return enter(pmpi_name, comm, [&](const char* name) {
+    Communicator& communicator = Communicator::from(comm);
+    MPI_Request& handle = required(request, "request");
+    handle = run_as_request(name, communicator, std::make_unique<Kind>(communicator, arguments...));
+  });
+}
+
+inline int checked_root(const Communicator& communicator, int root) {
+  communicator.checked_world_rank(root, MPI_ERR_ROOT);
+  return root;
+}
+
+[[noreturn]] inline void fail_aliased() {
+  fail(MPI_ERR_BUFFER, "the send and receive buffers are the same; use MPI_IN_PLACE");
+}
+
+inline void check_apart(const collective::View& input, const collective::View& output) {
+  if (input.bytes() > 0 && input == output) fail_aliased();
+}
+
+}  // namespace sluice::mpi

@@ -1,0 +1,20 @@
+// What a communicator keeps for its collectives. The runtime's lock guards it.
+#pragma once
+
+#include <optional>
+
+#include "base/intrusive_list.h"
+#include "protocol/collective/team.h"
+
+namespace sluice::mpi {
+
+struct CollectiveState {
+  struct Turn {
+    ListHook<Turn> hook;
+  };
+
+  std::optional<collective::Team> team;         // made on first use
+  IntrusiveList<Turn, &Turn::hook> unfinished;  // the nonblocking ones, oldest first
+};
+
+}  // namespace sluice::mpi

@@ -1,0 +1,143 @@
+// Barrier, and the collectives that move data to or from a root.
+#include "mpi/collectives/buffer_arguments.h"
+#include "mpi/collectives/collective_call.h"
+
+namespace sluice::mpi {
+namespace {
+
+class Barrier final : public Collective {
+ public:
+  explicit Barrier(const Communicator&) {}
+  collective::Step algorithm(collective::Operation& op) override { return collective::barrier(op); }
+};
+
+class Broadcast final : public Collective {
+ public:
+  Broadcast(const Communicator& communicator, const Even& data, int root)
+      : root_(checked_root(communicator, root)), data_(arguments_.view(data)) {}
+
+  collective::Step algorithm(collective::Operation& op) override {
+    return collective::broadcast(op, data_, root_);
+  }
+
+ private:
+  BufferArguments arguments_;
+  int root_;
+  collective::View data_;
+};
+
+// Gather and scatter have the same arguments: each rank's own block, and all blocks at the root.
+class RootedBlocks : public Collective {
+ public:
+  template <class All>
+  RootedBlocks(const Communicator& communicator, const Even& own, const All& all, int root)
+      : root_(checked_root(communicator, root)), uniform_(std::is_same_v<All, Even>) {
+    const bool at_root = communicator.rank() == root;
+    if (at_root) all_ = arguments_.blocks(all, communicator.size());
+    if (at_root && own.address == MPI_IN_PLACE) {
+      own_ = all_.block(root);
+      return;
+    }
+    own_ = arguments_.view(own);
+    if (at_root) check_apart(own_, all_.block(root));
+  }
+
+ protected:
+  BufferArguments arguments_;
+  int root_;
+  bool uniform_;
+  collective::Blocks all_;
+  collective::View own_;
+};
+
+class Gather final : public RootedBlocks {
+ public:
+  using RootedBlocks::RootedBlocks;
+  collective::Step algorithm(collective::Operation& op) override {
+    return collective::gather(op, own_, all_, root_, uniform_);
+  }
+};
+
+class Scatter final : public RootedBlocks {
+ public:
+  using RootedBlocks::RootedBlocks;
+  collective::Step algorithm(collective::Operation& op) override {
+    return collective::scatter(op, all_, own_, root_, uniform_);
+  }
+};
+
+}  // namespace
+
+SLUICE_MPI(Barrier)(MPI_Comm comm) { return blocking<Barrier>(__func__, comm); }
+
+SLUICE_MPI(Ibarrier)(MPI_Comm comm, MPI_Request* request) {
+  return nonblocking<Barrier>(__func__, comm, request);
+}
+
+SLUICE_MPI(Bcast)(void* buffer, int count, MPI_Datatype datatype, int root, MPI_Comm comm) {
+  return blocking<Broadcast>(__func__, comm, Even{buffer, count, datatype}, root);
+}
+
+SLUICE_MPI(Ibcast)
+(void* buffer, int count, MPI_Datatype datatype, int root, MPI_Comm comm, MPI_Request* request) {
+  return nonblocking<Broadcast>(__func__, comm, request, Even{buffer, count, datatype}, root);
+}
+
+SLUICE_MPI(Gather)
+(const void* sendbuf, int sendcount, MPI_Datatype sendtype, void* recvbuf, int recvcount,
+ MPI_Datatype recvtype, int root, MPI_Comm comm) {
+  return blocking<Gather>(__func__, comm, Even{sendbuf, sendcount, sendtype},
+                          Even{recvbuf, recvcount, recvtype}, root);
+}
+
+SLUICE_MPI(Igather)
+(const void* sendbuf, int sendcount, MPI_Datatype sendtype, void* recvbuf, int recvcount,
+ MPI_Datatype recvtype, int root, MPI_Comm comm, MPI_Request* request) {
+  return nonblocking<Gather>(__func__, comm, request, Even{sendbuf, sendcount, sendtype},
+                             Even{recvbuf, recvcount, recvtype}, root);
+}
+
+SLUICE_MPI(Gatherv)
+(const void* sendbuf, int sendcount, MPI_Datatype sendtype, void* recvbuf, const int recvcounts[],
+ const int displs[], MPI_Datatype recvtype, int root, MPI_Comm comm) {
+  return blocking<Gather>(__func__, comm, Even{sendbuf, sendcount, sendtype},
+                          Uneven{recvbuf, recvcounts, displs, recvtype}, root);
+}
+
+SLUICE_MPI(Igatherv)
+(const void* sendbuf, int sendcount, MPI_Datatype sendtype, void* recvbuf, const int recvcounts[],
+ const int displs[], MPI_Datatype recvtype, int root, MPI_Comm comm, MPI_Request* request) {
+  return nonblocking<Gather>(__func__, comm, request, Even{sendbuf, sendcount, sendtype},
+                             Uneven{recvbuf, recvcounts, displs, recvtype}, root);
+}
+
+SLUICE_MPI(Scatter)
+(const void* sendbuf, int sendcount, MPI_Datatype sendtype, void* recvbuf, int recvcount,
+ MPI_Datatype recvtype, int root, MPI_Comm comm) {
+  return blocking<Scatter>(__func__, comm, Even{recvbuf, recvcount, recvtype},
+                           Even{sendbuf, sendcount, sendtype}, root);
+}
+
+SLUICE_MPI(Iscatter)
+(const void* sendbuf, int sendcount, MPI_Datatype sendtype, void* recvbuf, int recvcount,
+ MPI_Datatype recvtype, int root, MPI_Comm comm, MPI_Request* request) {
+  return nonblocking<Scatter>(__func__, comm, request, Even{recvbuf, recvcount, recvtype},
+                              Even{sendbuf, sendcount, sendtype}, root);
+}
+
+SLUICE_MPI(Scatterv)
+(const void* sendbuf, const int sendcounts[], const int displs[], MPI_Datatype sendtype,
+ void* recvbuf, int recvcount, MPI_Datatype recvtype, int root, MPI_Comm comm) {
+  return blocking<Scatter>(__func__, comm, Even{recvbuf, recvcount, recvtype},
+                           Uneven{sendbuf, sendcounts, displs, sendtype}, root);
+}
+
+SLUICE_MPI(Iscatterv)
+(const void* sendbuf, const int sendcounts[], const int displs[], MPI_Datatype sendtype,
+ void* recvbuf, int recvcount, MPI_Datatype recvtype, int root, MPI_Comm comm,
+ MPI_Request* request) {
+  return nonblocking<Scatter>(__func__, comm, request, Even{recvbuf, recvcount, recvtype},
+                              Uneven{sendbuf, sendcounts, displs, sendtype}, root);
+}
+
+}  // namespace sluice::mpi

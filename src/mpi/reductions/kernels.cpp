@@ -1,0 +1,144 @@
+#include "mpi/reductions/kernels.h"
+
+#include <cstdint>
+
+#include "mpi/reductions/arithmetic.h"
+
+namespace sluice::mpi {
+namespace {
+
+using namespace arithmetic;  // NOLINT(google-build-using-namespace)
+
+static_assert(sizeof(int) == 4 && sizeof(long) == 8 && sizeof(bool) == 1);
+
+// Fortran's REAL*16.
+#ifdef __SIZEOF_FLOAT128__
+using Quadruple = __float128;
+#else
+using Quadruple = long double;
+#endif
+
+template <class T, class Operator>
+void loop(const std::byte* left, const std::byte* right, std::byte* out, std::size_t bytes) {
+  using Element = Packed<T>;
+  const std::size_t count = bytes / Element::kBytes;
+#ifndef __clang__
+#pragma GCC ivdep  // `out` may be an operand, but never overlaps one in part
+#endif
+  for (std::size_t index = 0; index < count; ++index) {
+    const std::size_t at = index * Element::kBytes;
+    const auto result = Operator::apply(Element::load(left + at), Element::load(right + at));
+    Element::store(out + at, static_cast<T>(result));
+  }
+}
+
+template <class T>
+Kernel algebraic(MPI_Op op) {
+  if (op == MPI_SUM) return loop<T, Sum>;
+  return op == MPI_PROD ? loop<T, Product> : nullptr;
+}
+
+template <class T>
+Kernel logical(MPI_Op op) {
+  if (op == MPI_LAND) return loop<T, LogicalAnd>;
+  if (op == MPI_LOR) return loop<T, LogicalOr>;
+  return op == MPI_LXOR ? loop<T, LogicalXor> : nullptr;
+}
+
+template <class T>
+Kernel bitwise(MPI_Op op) {
+  if (op == MPI_BAND) return loop<T, BitwiseAnd>;
+  if (op == MPI_BOR) return loop<T, BitwiseOr>;
+  return op == MPI_BXOR ? loop<T, BitwiseXor> : nullptr;
+}
+
+template <class T>
+Kernel real(MPI_Op op) {
+  if (op == MPI_MAX) return loop<T, Maximum>;
+  if (op == MPI_MIN) return loop<T, Minimum>;
+  const Kernel kernel = algebraic<T>(op);
+  return kernel ? kernel : logical<T>(op);
+}
+
+template <class T>
+Kernel integer(MPI_Op op) {
+  const Kernel kernel = real<T>(op);
+  return kernel ? kernel : bitwise<T>(op);
+}
+
+template <class Value, class Index>
+Kernel located(MPI_Op op) {
+  if (op == MPI_MAXLOC) return loop<Located<Value, Index>, MaximumAndPlace>;
+  return op == MPI_MINLOC ? loop<Located<Value, Index>, MinimumAndPlace> : nullptr;
+}
+
+}  // namespace
+
+Kernel find_kernel(MPI_Op op, MPI_Datatype element) {
+  // clang-format off
+  switch (element) {
+    case MPI_CHAR: case MPI_CHARACTER:
+      return integer<char>(op);
+    case MPI_SIGNED_CHAR: case MPI_INT8_T: case MPI_INTEGER1:
+      return integer<std::int8_t>(op);
+    case MPI_SHORT: case MPI_INT16_T: case MPI_INTEGER2:
+      return integer<std::int16_t>(op);
+    case MPI_INT: case MPI_INT32_T: case MPI_INTEGER: case MPI_INTEGER4:
+      return integer<std::int32_t>(op);
+    case MPI_LONG: case MPI_LONG_LONG: case MPI_INT64_T: case MPI_INTEGER8: case MPI_AINT: case MPI_COUNT:
+    case MPI_OFFSET:
+      return integer<std::int64_t>(op);
+    case MPI_UNSIGNED_CHAR: case MPI_UINT8_T:
+      return integer<std::uint8_t>(op);
+    case MPI_UNSIGNED_SHORT: case MPI_UINT16_T:
+      return integer<std::uint16_t>(op);
+    case MPI_UNSIGNED: case MPI_UINT32_T:
+      return integer<std::uint32_t>(op);
+    case MPI_UNSIGNED_LONG: case MPI_UNSIGNED_LONG_LONG: case MPI_UINT64_T:
+      return integer<std::uint64_t>(op);
+    case MPI_BYTE:
+      return bitwise<std::uint8_t>(op);
+    case MPI_C_BOOL: case MPI_CXX_BOOL:
+      return logical<std::uint8_t>(op);
+    case MPI_LOGICAL:
+      return logical<std::int32_t>(op);
+    case MPI_FLOAT: case MPI_REAL: case MPI_REAL4:
+      return real<float>(op);
+    case MPI_DOUBLE: case MPI_DOUBLE_PRECISION: case MPI_REAL8:
+      return real<double>(op);
+    case MPI_LONG_DOUBLE:
+      return real<long double>(op);
+    case MPI_REAL16:
+      return real<Quadruple>(op);
+    case MPI_C_FLOAT_COMPLEX: case MPI_CXX_FLOAT_COMPLEX: case MPI_COMPLEX: case MPI_COMPLEX8:
+      return algebraic<Complex<float>>(op);
+    case MPI_C_DOUBLE_COMPLEX: case MPI_CXX_DOUBLE_COMPLEX: case MPI_DOUBLE_COMPLEX:
+    case MPI_COMPLEX16:
+      return algebraic<Complex<double>>(op);
+    case MPI_C_LONG_DOUBLE_COMPLEX: case MPI_CXX_LONG_DOUBLE_COMPLEX:
+      return algebraic<Complex<long double>>(op);
+    case MPI_COMPLEX32:
+      return algebraic<Complex<Quadruple>>(op);
+    case MPI_SHORT_INT:
+      return located<short, int>(op);
+    case MPI_2INT: case MPI_2INTEGER:
+      return located<int, int>(op);
+    case MPI_LONG_INT:
+      return located<long, int>(op);
+    case MPI_FLOAT_INT:
+      return located<float, int>(op);
+    case MPI_DOUBLE_INT:
+      return located<double, int>(op);
+    case MPI_LONG_DOUBLE_INT:
+      return located<long double, int>(op);
+    case MPI_2REAL:
+      return located<float, float>(op);
+    case MPI_2DOUBLE_PRECISION:
+      return located<double, double>(op);
+    default:
+      return nullptr;
+  }
+  // clang-format on
+}
+
+}  // namespace sluice::mpi

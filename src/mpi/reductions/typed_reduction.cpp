@@ -1,0 +1,82 @@
+#include "mpi/reductions/typed_reduction.h"
+
+#include <cstdlib>
+
+namespace sluice::mpi {
+namespace {
+
+// How much memory a batch of unpacked elements may span, unless one element needs more.
+constexpr std::size_t kBatchBytes = 128 * kKiB;
+
+// Room for elements laid out as the program has them.
+class UnpackedArray {
+ public:
+  UnpackedArray(collective::BlockPool& pool, const Datatype& type, std::size_t count)
+      : type_(type),
+        storage_(pool, type.true_extent() + (count - 1) * std::abs(type.extent()) + kAlignment) {
+    const MPI_Aint last = static_cast<MPI_Aint>(count - 1) * type.extent();
+    const MPI_Aint lowest = type.true_lower_bound() + std::min<MPI_Aint>(last, 0);
+    const std::uintptr_t origin = reinterpret_cast<std::uintptr_t>(storage_.data()) - lowest;
+    origin_ = reinterpret_cast<std::byte*>((origin + kAlignment - 1) / kAlignment * kAlignment);
+  }
+
+  std::byte* origin() const { return origin_; }
+  Buffer first(std::size_t bytes) const {
+    return type_.buffer(origin_, static_cast<MPI_Count>(bytes / type_.size()));
+  }
+
+ private:
+  static constexpr std::size_t kAlignment = collective::BlockPool::kAlignment;
+
+  const Datatype& type_;
+  collective::Scratch storage_;
+  std::byte* origin_;
+};
+
+}  // namespace
+
+TypedReduction::TypedReduction(MPI_Op op, Datatype& type, collective::BlockPool& pool)
+    : Reduction(std::max<std::size_t>(type.size(), 1)), type_(type), pool_(pool) {
+  if (!UserOperator::is_predefined_operator(op)) {
+    user_function_ = UserOperator::from(op).function;
+    return;
+  }
+  kernel_ = find_kernel(op, type.element());
+  if (!kernel_) fail(MPI_ERR_OP, "the operation is not defined on this datatype");
+}
+
+void TypedReduction::combine(const std::byte* left, const std::byte* right, std::byte* out,
+                             std::size_t bytes) {
+  if (kernel_) return kernel_(left, right, out, bytes);
+  if (bytes == 0) return;
+  // A user's function leaves its result in place of the right operand.
+  if (out == left || !type_->is_contiguous() || type_->true_lower_bound() != 0) {
+    return combine_unpacked(left, right, out, bytes);
+  }
+  if (out != right) std::memcpy(out, right, bytes);
+  call_user(left, out, bytes);
+}
+
+void TypedReduction::combine_unpacked(const std::byte* left, const std::byte* right, std::byte* out,
+                                      std::size_t bytes) {
+  const std::size_t stride = std::max<std::size_t>(std::abs(type_->extent()), element_bytes());
+  const std::size_t batch =
+      std::clamp<std::size_t>(kBatchBytes / stride, 1, bytes / element_bytes());
+  const UnpackedArray in(pool_, *type_, batch);
+  const UnpackedArray in_out(pool_, *type_, batch);
+  for (std::size_t offset = 0; offset < bytes; offset += batch * element_bytes()) {
+    const std::size_t length = std::min(batch * element_bytes(), bytes - offset);
+    in.first(length).write(0, {left + offset, length});
+    in_out.first(length).write(0, {right + offset, length});
+    call_user(in.origin(), in_out.origin(), length);
+    in_out.first(length).read(0, {out + offset, length});
+  }
+}
+
+void TypedReduction::call_user(const std::byte* in, std::byte* in_out, std::size_t bytes) const {
+  int count = static_cast<int>(bytes / element_bytes());
+  MPI_Datatype handle = type_->handle();
+  user_function_(const_cast<std::byte*>(in), in_out, &count, &handle);
+}
+
+}  // namespace sluice::mpi

@@ -1,0 +1,36 @@
+// An MPI_Op applied to a datatype.
+#pragma once
+
+#include "mpi/objects/datatype.h"
+#include "mpi/reductions/kernels.h"
+#include "mpi/reductions/user_operator.h"
+#include "protocol/collective/block_pool.h"
+#include "protocol/collective/reduction.h"
+
+namespace sluice::mpi {
+
+// A predefined operation also works on a derived datatype that is made of one predefined type.
+class TypedReduction final : public collective::Reduction {
+ public:
+  // Fails unless the operation is defined on the type. The pool is used only by combine().
+  TypedReduction(MPI_Op op, Datatype& type, collective::BlockPool& pool);
+
+  const Datatype& type() const { return *type_; }
+  // Null for a predefined operation.
+  MPI_User_function* user_function() const { return user_function_; }
+
+  void combine(const std::byte* left, const std::byte* right, std::byte* out,
+               std::size_t bytes) override;
+
+ private:
+  void combine_unpacked(const std::byte* left, const std::byte* right, std::byte* out,
+                        std::size_t bytes);
+  void call_user(const std::byte* in, std::byte* in_out, std::size_t bytes) const;
+
+  Ref<Datatype> type_;
+  collective::BlockPool& pool_;
+  Kernel kernel_ = nullptr;
+  MPI_User_function* user_function_ = nullptr;
+};
+
+}  // namespace sluice::mpi
