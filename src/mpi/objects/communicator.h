@@ -1,6 +1,7 @@
 // A group with a context of its own.
 #pragma once
 
+#include "mpi/collectives/collective_state.h"
 #include "mpi/objects/attributes.h"
 #include "mpi/objects/error_handler.h"
 #include "mpi/objects/group.h"
@@ -38,6 +39,7 @@ class Communicator : public Object<Communicator, MPI_COMM_NULL> {
   int rank() const { return rank_; }
   int size() const { return group_->size(); }
   ContextId context() const { return context_; }
+  // Collectives never use negative tags there, which leaves those for making communicators.
   ContextId collective_context() const { return context_ + 1; }
 
   // Checks a rank that the program gave.
@@ -48,13 +50,10 @@ class Communicator : public Object<Communicator, MPI_COMM_NULL> {
     return group_->world_rank(rank);
   }
 
-  // Members start their collectives in the same order, so this tells concurrent ones apart. It is
-  // never negative; negative tags on the collective context are for MPI_Comm_create_group.
-  Tag next_collective_tag() { return static_cast<Tag>(collectives_started_++ & 0x7fffffffU); }
-
   Guarded<Ref<ErrorHandler>> error_handler;
   Guarded<std::string> name;
   Attributes attributes;
+  CollectiveState collectives;
   std::optional<CartesianGrid> grid;  // set before the program has the handle
 
  private:
@@ -64,7 +63,6 @@ class Communicator : public Object<Communicator, MPI_COMM_NULL> {
   Ref<Group> group_;
   int rank_;
   ContextId context_;
-  std::uint32_t collectives_started_ = 0;
 };
 
 }  // namespace sluice::mpi

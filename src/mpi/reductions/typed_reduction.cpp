@@ -1,5 +1,6 @@
 #include "mpi/reductions/typed_reduction.h"
 
+#include <algorithm>
 #include <cstdlib>
 
 namespace sluice::mpi {

@@ -1,6 +1,7 @@
 // Recycles the frames and scratch space of collectives, so that a steady loop never allocates.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <bit>
 

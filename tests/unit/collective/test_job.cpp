@@ -1,0 +1,159 @@
+#include "test_job.h"
+
+#include <numeric>
+
+namespace sluice::collective {
+
+class TestJob::Rank final : public Port {
+ public:
+  Rank(TestJob& job, RankId self)
+      : job_(job),
+        self_(self),
+        memory_(new std::byte[2 * job.plan_.pool_bytes]),
+        endpoint({.self = self,
+                  .ranks = job.plan_.shape.ranks,
+                  .pool = {memory_.get(), job.plan_.pool_bytes},
+                  .send_area = {memory_.get() + job.plan_.pool_bytes, job.plan_.pool_bytes},
+                  .max_payload = job.plan_.max_payload},
+                 *this) {}
+
+  // Takes in one packet or moves the program on. False if there was nothing to do.
+  bool step() {
+    const bool had_packet = !inbox_.empty();
+    if (had_packet) {
+      endpoint.on_packet(inbox_.front().header, inbox_.front().payload);
+      inbox_.pop_front();
+    }
+    if (!operation && operations_left > 0) {
+      operation.emplace(*team, endpoint, pool);
+      operation->start((*job_.program_)(*operation));
+    }
+    const bool advanced = operation && operation->advance();
+    if (operation && operation->done()) {
+      mismatch = operation->mismatch();
+      operation.reset();
+      --operations_left;
+      ++operations_finished;
+      return endpoint.pump(), true;
+    }
+    return endpoint.pump() || advanced || had_packet;
+  }
+
+ private:
+  struct Packet {
+    PacketHeader header;
+    std::vector<std::byte> payload;
+  };
+
+  std::optional<Bytes> reserve(RankId, std::size_t payload_bytes) override {
+    payload_.resize(payload_bytes);
+    return Bytes(payload_);
+  }
+  void commit(const PacketHeader& header) override {
+    if (header.kind == PacketKind::kMessage) count(header);
+    Rank& destination = *job_.ranks_[header.destination];
+    destination.inbox_.push_back({header, std::exchange(payload_, {})});
+    job_.wake(destination);
+  }
+  bool is_closed(RankId) const override { return false; }
+  void set_closed(bool) override {}
+  void raise_alert(Time) override { job_.alerted_ = true; }
+  bool read_memory(RankId owner, std::uint64_t address, Bytes out) override {
+    if (!shares_machine_with(owner)) return false;
+    std::copy_n(reinterpret_cast<const std::byte*>(address), out.size(), out.data());
+    return true;
+  }
+  Time now() const override { return {}; }
+
+  bool shares_machine_with(RankId other) const {
+    return job_.plan_.shape.node_of(other) == job_.plan_.shape.node_of(self_);
+  }
+  void count(const PacketHeader& header) {
+    Traffic& traffic = job_.traffic_;
+    ++traffic.messages;
+    if (shares_machine_with(header.destination)) return;
+    ++traffic.messages_between_machines;
+    traffic.bytes_into_machine[job_.plan_.shape.node_of(header.destination)] += header.amount;
+  }
+
+  TestJob& job_;
+  RankId self_;
+  std::unique_ptr<std::byte[]> memory_;
+  std::deque<Packet> inbox_;
+  std::vector<std::byte> payload_;
+
+ public:
+  Endpoint endpoint;
+  BlockPool pool;
+  std::optional<Team> team;
+  std::optional<Operation> operation;
+  int operations_left = 0;
+  int operations_finished = 0;
+  Mismatch mismatch = Mismatch::kNone;
+  bool runnable = false;
+};
+
+TestJob::TestJob(JobPlan plan) : plan_(std::move(plan)), random_(plan_.seed) {
+  for (RankId rank = 0; rank < plan_.shape.ranks; ++rank) {
+    ranks_.push_back(std::make_unique<Rank>(*this, rank));
+  }
+  if (plan_.members.empty()) {
+    plan_.members.resize(plan_.shape.ranks);
+    std::iota(plan_.members.begin(), plan_.members.end(), 0);
+  }
+  for (const RankId member : plan_.members) {
+    ranks_[member]->team.emplace(plan_.shape, plan_.members, size(), 1, plan_.tuning);
+    members_.push_back(ranks_[member].get());
+  }
+}
+
+TestJob::~TestJob() = default;
+
+bool TestJob::run(const Program& program, int times) {
+  program_ = &program;
+  traffic_ = {.bytes_into_machine = std::vector<std::uint64_t>(plan_.shape.nodes)};
+  for (int rank = 0; rank < size(); ++rank) {
+    members_[rank]->operations_left = rank == held_back_ ? 0 : times;
+    wake(*members_[rank]);
+  }
+  for (serve_until_quiet(); std::exchange(alerted_, false); serve_until_quiet()) {
+    for (const auto& rank : ranks_) {
+      rank->endpoint.on_recovered();
+      wake(*rank);
+    }
+  }
+  return std::ranges::all_of(members_, [](const Rank* rank) { return rank->operations_left == 0; });
+}
+
+void TestJob::wake(Rank& rank) {
+  if (!std::exchange(rank.runnable, true)) runnable_.push_back(&rank);
+}
+
+void TestJob::serve_until_quiet() {
+  while (!runnable_.empty()) {
+    std::swap(runnable_[random_() % runnable_.size()], runnable_.back());
+    Rank& rank = *runnable_.back();
+    runnable_.pop_back();
+    rank.runnable = false;
+    if (rank.step()) wake(rank);
+  }
+}
+
+int TestJob::operations_finished(int rank) const { return members_[rank]->operations_finished; }
+
+Mismatch TestJob::mismatch(int rank) const { return members_[rank]->mismatch; }
+
+std::size_t TestJob::peak_scratch_bytes() const {
+  std::size_t peak = 0;
+  for (const Rank* rank : members_) peak = std::max(peak, rank->pool.peak_bytes());
+  return peak;
+}
+
+std::uint64_t TestJob::peak_pool_bytes() const {
+  std::uint64_t peak = 0;
+  for (const Rank* rank : members_)
+    peak = std::max(peak, rank->endpoint.counters().pool_peak_bytes);
+  return peak;
+}
+
+}  // namespace sluice::collective
