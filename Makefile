@@ -11,5 +11,13 @@ packages:
 test: all
 	ctest --preset release
 
+.PHONY: fuzz
+FUZZ_INPUTS ?= 10000000
+fuzz:
+	@tools/install-packages build fuzz
+	@cmake --preset fuzz > /dev/null
+	@cmake --build --preset fuzz
+	tools/run-fuzzers $(FUZZ_INPUTS)
+
 clean:
 	rm -rf build build-*

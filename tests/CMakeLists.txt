@@ -1,1 +1,5 @@
 add_subdirectory(unit)
+if(SLUICE_SANITIZE MATCHES fuzzer)
+  add_subdirectory(fuzz)
+endif()
+add_subdirectory(speed)
