@@ -29,5 +29,10 @@ is now every 50th step, and the 16-rank cases use 2 ms.
 Its default was 17% slower than its best, so the driver tries a peer's settings on each case and
 keeps the fastest, rather than trusting one list.
 
+**MPICH 4.0.2 over TCP hangs in `MPI_Finalize`.** With 32 ranks, six short runs in a row never
+exited; in the two whose output was looked at, the figures had been printed, and a rank of an earlier
+run was found blocked inside `MPI_Finalize`. Counting that as a failure would remove a fast peer from
+the comparison, so the driver stops MPICH once it has its figures. Sluice must exit by itself.
+
 **Integer sums.** Each library adds floating-point numbers in its own order. With 64-bit integers,
 Open MPI and MPICH printed the same digest, in arrival, rank and reverse order.

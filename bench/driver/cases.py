@@ -90,6 +90,6 @@ CASES = (
     Case("stream-shm", 2, 1, "micro stream", STREAM),
     Case("stream-tcp", 2, 2, "micro stream", STREAM),
     Case("small-collectives", 512, 64, "micro small-collectives --seconds 1", SMALL_COLLECTIVES),
-    Case("large-collectives", 32, 4, "micro large-collectives", LARGE_COLLECTIVES),
+    Case("large-collectives", 32, 4, "micro large-collectives --seconds 0.3", LARGE_COLLECTIVES),
     Case("idle", 8, 4, "micro idle --seconds 2", IDLE),
 )

@@ -4,6 +4,7 @@
 import argparse
 import json
 import re
+import signal
 import subprocess
 import sys
 from dataclasses import asdict
@@ -87,6 +88,7 @@ def write_results(folder, outcomes, context):
 
 def main():
     arguments = parse_arguments()
+    signal.signal(signal.SIGTERM, signal.default_int_handler)  # so that the running job is stopped
     context = describe_context(arguments.repeats)
     try:
         for library in arguments.libraries:

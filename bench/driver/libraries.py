@@ -18,6 +18,7 @@ class Launch:
 
     arguments: list[str]
     environment: dict[str, str] = field(default_factory=dict)
+    may_hang_at_exit: bool = False  # then it is stopped once it has printed its checked figures
 
     def __str__(self):
         settings = [f"{name}={value}" for name, value in self.environment.items()]
@@ -55,6 +56,7 @@ class Peer:
 
     is_peer = True
     name = ""
+    may_hang_at_exit = False
 
     @property
     def build_folder(self):
@@ -82,7 +84,7 @@ class Peer:
         bindings = ["none", "core"] if case.ranks <= CORES else ["none"]
         return [
             Launch([f"mpiexec.{self.name}", "-n", str(case.ranks), "--bind-to", binding,
-                    *options.split(), *command], environment)
+                    *options.split(), *command], environment, self.may_hang_at_exit)
             for options, environment in self.settings(case)
             for binding in bindings
         ]
@@ -103,6 +105,7 @@ class OpenMpi(Peer):
 
 class Mpich(Peer):
     name = "mpich"
+    may_hang_at_exit = True  # over TCP, 4.0.2 often never returns from MPI_Finalize
 
     def why_not(self, case):
         if case.ranks > CORES:

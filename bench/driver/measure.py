@@ -19,7 +19,7 @@ class Series:
 
     name: str
     is_peer: bool
-    command: str = ""
+    commands: list[str] = field(default_factory=list)
     skipped: str | None = None
     runs: list[dict] = field(default_factory=list)
     failures: list[str] = field(default_factory=list)
@@ -59,49 +59,74 @@ def stop(process):
                 pass
 
 
-def run_once(launch, timeout):
-    """Returns the program's figures, and Sluice's report if there is one."""
-    with tempfile.TemporaryDirectory() as folder, tempfile.TemporaryFile("w+") as output:
-        report = Path(folder) / "report.json"
-        environment = os.environ | launch.environment | {"SLUICE_REPORT": str(report)}
-        start = time.monotonic()
-        process = subprocess.Popen(launch.arguments, env=environment, stdin=subprocess.DEVNULL,
-                                   stdout=output, stderr=output, start_new_session=True)
+def await_figures(process, launch, output, timeout):
+    deadline = time.monotonic() + timeout
+    while True:
         try:
-            process.wait(timeout)
+            process.wait(1)
         except subprocess.TimeoutExpired:
-            raise RunFailed(f"still running after {timeout:g} s") from None
+            pass
+        status = process.returncode
+        lines = output.read_text(errors="replace").splitlines()
+        answers = [line for line in lines if line.startswith('{"') and line.endswith("}")]
+        if answers and (status == 0 or status is None and launch.may_hang_at_exit):
+            return json.loads(answers[-1])
+        if status is not None:
+            raise RunFailed(f"exit status {status}: {' / '.join(lines[:3])}")
+        if time.monotonic() > deadline:
+            raise RunFailed(f"still running after {timeout:g} s")
+
+
+def run_once(launch, timeout):
+    """Returns the program's figures, with Sluice's report if there is one."""
+    with tempfile.TemporaryDirectory() as folder:
+        output, report = Path(folder) / "output", Path(folder) / "report.json"
+        environment = os.environ | launch.environment | {"SLUICE_REPORT": str(report)}
+        with output.open("w") as file:
+            process = subprocess.Popen(launch.arguments, env=environment, stdin=subprocess.DEVNULL,
+                                       stdout=file, stderr=file, start_new_session=True)
+        try:
+            figures = await_figures(process, launch, output, timeout)
         finally:
             stop(process)
-        output.seek(0)
-        lines = output.read().splitlines()
-        answers = [line for line in lines if line.startswith('{"')]
-        if process.returncode != 0 or not answers:
-            raise RunFailed(f"exit status {process.returncode}: {' / '.join(lines[:3])}")
-        figures = json.loads(answers[-1]) | {"wall_s": time.monotonic() - start}
         if report.exists():
             figures["report"] = json.loads(report.read_text())
         return figures
 
 
-def choose_launch(case, launches, series, timeout):
-    """Tries each setting once, and picks the best geometric mean over the rows with targets."""
-    rows = [row for row in case.rows if row.target]
-    if len(launches) == 1 or not rows:
-        return launches[0]
-
-    def speed(launch):
+def best_launches(case, launches, series, timeout):
+    """Tries each setting once. Returns those that won a row, each with the rows that it won."""
+    if len(launches) == 1 or not any(row.target for row in case.rows):
+        return [(launches[0], case.rows)]
+    tried = []
+    for launch in launches:
         attempt = {"command": str(launch)}
         series.settings_tried.append(attempt)
         try:
-            figures = attempt["figures"] = run_once(launch, timeout)
+            attempt["figures"] = run_once(launch, timeout)
+            tried.append((launch, attempt["figures"]))
         except RunFailed as failure:
             attempt["failure"] = str(failure)
-            return 0
-        return statistics.geometric_mean(
-            figures[row.figure] ** (1 if row.higher_is_better else -1) for row in rows)
+    if not tried:
+        return [(launches[0], case.rows)]
 
-    return max(launches, key=speed)
+    def winner(row):
+        best = max if row.higher_is_better else min
+        return best(tried, key=lambda attempt: attempt[1][row.figure])[0]
+
+    wins = [(launch, [row for row in case.rows if winner(row) is launch]) for launch in launches]
+    return [(launch, rows) for launch, rows in wins if rows]
+
+
+def take_turn(launches, timeout):
+    """One run's figures, each from the setting that is best for it."""
+    merged = {}
+    for launch, rows in launches:
+        figures = run_once(launch, timeout)
+        if figures.get("digest") != merged.get("digest", figures.get("digest")):
+            raise RunFailed("two settings gave different digests")
+        merged = figures | merged | {row.figure: figures[row.figure] for row in rows}
+    return merged
 
 
 def measure(case, contenders, repeats, timeout, try_settings):
@@ -114,14 +139,14 @@ def measure(case, contenders, repeats, timeout, try_settings):
             print(f"{case.name}: {series.name} is skipped: {series.skipped}", flush=True)
             continue
         launches = contender.launches(case)[: None if try_settings else 1]
-        chosen[series.name] = choose_launch(case, launches, series, timeout)
-        series.command = str(chosen[series.name])
+        chosen[series.name] = best_launches(case, launches, series, timeout)
+        series.commands = [str(launch) for launch, _ in chosen[series.name]]
 
     for _ in range(repeats):
-        for name, launch in chosen.items():
+        for name, launches in chosen.items():
             series = outcome.series[name]
             try:
-                series.runs.append(run_once(launch, timeout))
+                series.runs.append(take_turn(launches, timeout))
                 said = ", ".join(f"{series.values(row)[-1]:.4g} {row.unit}" for row in case.rows)
             except RunFailed as failure:
                 series.failures.append(str(failure))

@@ -50,8 +50,8 @@ def summary(outcomes):
 
 
 def document(outcomes, context):
-    commands = [series.command for outcome in outcomes
-                for series in outcome.series.values() if series.command]
+    commands = [command for outcome in outcomes
+                for series in outcome.series.values() for command in series.commands]
     return "\n".join([
         "# Benchmark results", "",
         *(f"- {name}: {value}" for name, value in context.items()), "",
