@@ -9,6 +9,8 @@ namespace sluice::mpi {
 
 class Datatype;
 
+inline constexpr std::uint64_t kLongestStream = std::uint64_t{1} << 62;
+
 // The part of a datatype that never changes. TypeBuilder makes these.
 struct TypeShape {
   struct Part {
@@ -46,7 +48,7 @@ class Datatype final : public Object<Datatype, MPI_DATATYPE_NULL>, private Layou
   static void create_predefined_types();
 
   static Datatype& from(MPI_Datatype handle) {
-    Datatype* type = predefined_[predefined_slot(handle)];
+    Datatype* type = predefined_types_[predefined_slot(handle)];
     if (type && type->handle() == handle) [[likely]] {
       return *type;
     }
@@ -76,8 +78,8 @@ class Datatype final : public Object<Datatype, MPI_DATATYPE_NULL>, private Layou
   // Checks the count and the address. The datatype must outlive the buffer.
   Buffer buffer(const void* address, MPI_Count count) const {
     std::uint64_t bytes = 0;
-    if (count < 0 || __builtin_mul_overflow(count, size(), &bytes) || !address ||
-        address == MPI_IN_PLACE) [[unlikely]] {
+    if (count < 0 || __builtin_mul_overflow(count, size(), &bytes) || bytes > kLongestStream ||
+        !address || address == MPI_IN_PLACE) [[unlikely]] {
       check_unusual_buffer(address, count);
     }
     const auto base = reinterpret_cast<std::uintptr_t>(address);
@@ -108,9 +110,9 @@ class Datatype final : public Object<Datatype, MPI_DATATYPE_NULL>, private Layou
   void gather(const std::byte* base, std::uint64_t offset, Bytes out) const override;
   void scatter(std::byte* base, std::uint64_t offset, ConstBytes in) const override;
 
-  static inline constinit std::array<Datatype*, 256> predefined_{};
+  static inline constinit std::array<Datatype*, 256> predefined_types_{};
 
-  bool contiguous_;
+  bool contiguous_ = true;
   std::atomic<bool> committed_ = false;
   TypeShape shape_;
   TypeMap array_map_;  // of an endless array of this type

@@ -13,6 +13,7 @@ enum class Stage : std::uint8_t { kNotStarted, kRunning, kFinalized };
 struct Process {
   std::atomic<Stage> stage = Stage::kNotStarted;
   Runtime* runtime = nullptr;  // never destroyed at exit, when other threads may still be in it
+  int thread_level = MPI_THREAD_SINGLE;
 };
 inline constinit Process this_process;
 
@@ -31,10 +32,17 @@ inline void check_job() {
   if (runtime().has_failed()) fail_job();
 }
 
+enum class Patience : std::uint8_t { kWait, kTest };
+
 // A Runtime::Call that throws JobFailed where the other returns false.
 class Call {
  public:
-  explicit Call(const char* name) : call_(runtime(), name) {
+  explicit Call(const char* name) : call_(runtime(), name) { check_job(); }
+  // For a caller that must first find out, under the lock, whose error handler would be told.
+  struct CheckLater {};
+  Call(const char* name, CheckLater) : call_(runtime(), name) {}
+
+  void check_job() const {
     if (!call_.ok()) fail_job();
   }
 
@@ -44,8 +52,13 @@ class Call {
   }
   bool test(FunctionRef<bool()> done) {
     if (call_.test(done)) return true;
-    if (!call_.ok()) fail_job();
+    check_job();
     return false;
+  }
+  bool until(Patience patience, FunctionRef<bool()> done) {
+    if (patience == Patience::kTest) return test(done);
+    wait(done);
+    return true;
   }
   void add(Task& task) { call_.add(task); }
   void remove(Task& task) { call_.remove(task); }

@@ -1,0 +1,34 @@
+# What users build against: the target `mpich` (lib/libmpich.so.12), include/mpi.h, and bin/mpicc.
+target_include_directories(sluice_mpi PUBLIC ${PROJECT_SOURCE_DIR}/include)
+set_property(SOURCE mpi/environment.cpp PROPERTY COMPILE_DEFINITIONS
+             SLUICE_LIBRARY_VERSION="${PROJECT_VERSION}")
+
+file(CONFIGURE OUTPUT libmpich.cpp CONTENT "") # CMake wants every library to have a source
+add_library(mpich SHARED ${CMAKE_CURRENT_BINARY_DIR}/libmpich.cpp)
+target_include_directories(mpich INTERFACE ${PROJECT_SOURCE_DIR}/include)
+target_link_libraries(mpich PRIVATE -Wl,--whole-archive sluice_mpi -Wl,--no-whole-archive)
+target_link_options(mpich PRIVATE LINKER:--version-script=${CMAKE_CURRENT_LIST_DIR}/exports.map
+                    LINKER:-Bsymbolic-functions)
+set_target_properties(mpich PROPERTIES SOVERSION 12
+                      LINK_DEPENDS ${CMAKE_CURRENT_LIST_DIR}/exports.map)
+if(NOT TARGET sluice_rank)
+  target_link_options(mpich INTERFACE LINKER:--allow-shlib-undefined)
+endif()
+
+# Debian calls MPICH's library libmpich, and everyone else calls it libmpi.
+file(MAKE_DIRECTORY ${CMAKE_LIBRARY_OUTPUT_DIRECTORY})
+foreach(link libmpi.so.12 libmpi.so)
+  file(CREATE_LINK libmpich.so.12 ${CMAKE_LIBRARY_OUTPUT_DIRECTORY}/${link} SYMBOLIC)
+endforeach()
+
+file(GLOB_RECURSE headers CONFIGURE_DEPENDS RELATIVE ${PROJECT_SOURCE_DIR}
+     ${PROJECT_SOURCE_DIR}/include/*.h)
+foreach(header ${headers})
+  configure_file(${PROJECT_SOURCE_DIR}/${header} ${CMAKE_BINARY_DIR}/${header} COPYONLY)
+endforeach()
+
+function(sluice_compiler_wrapper name COMPILER OPTION VARIABLE)
+  configure_file(mpi/compiler_wrapper.in ${CMAKE_RUNTIME_OUTPUT_DIRECTORY}/${name} @ONLY)
+endfunction()
+sluice_compiler_wrapper(mpicc cc cc CC)
+sluice_compiler_wrapper(mpicxx c++ cxx CXX)

@@ -1,0 +1,46 @@
+#include "mpi/objects/error_handler.h"
+
+#include <fmt/format.h>
+
+#include <cstdio>
+#include <cstdlib>
+
+#include "mpi/objects/error_codes.h"
+#include "mpi/objects/process.h"
+
+namespace sluice::mpi {
+namespace {
+
+// Exit handlers are skipped: they might call MPI, and come back here.
+[[noreturn]] void end_process(int code) {
+  std::fflush(nullptr);
+  if (code == kJobFailedCode) std::_Exit(EXIT_FAILURE);  // the launcher prints the cause, once
+  if (!is_running()) {
+    std::fprintf(stderr, "sluice: %s\n", text_of(code).c_str());
+    std::_Exit(EXIT_FAILURE);
+  }
+  std::fprintf(stderr, "sluice: rank %d: %s\n", runtime().rank(), text_of(code).c_str());
+  const int error_class = class_of(code).value_or(MPI_ERR_UNKNOWN);
+  runtime().abort(EXIT_FAILURE, fmt::format("stopped on {}", name_of_class(error_class)));
+}
+
+}  // namespace
+
+ErrorHandler& ErrorHandler::from(MPI_Errhandler handle) {
+  static const std::array predefined = {&create_predefined(MPI_ERRORS_ARE_FATAL, nullptr),
+                                        &create_predefined(MPI_ERRORS_ABORT, nullptr),
+                                        &create_predefined(MPI_ERRORS_RETURN, nullptr)};
+  for (ErrorHandler* handler : predefined) {
+    if (handler->handle() == handle) return *handler;
+  }
+  ErrorHandler* handler = find_created(handle);
+  if (!handler) fail(MPI_ERR_ARG, "{:#x} is not an error handler", static_cast<unsigned>(handle));
+  return *handler;
+}
+
+void ErrorHandler::invoke(MPI_Comm comm, int code) const {
+  if (function_) return function_(&comm, &code);
+  if (handle() != MPI_ERRORS_RETURN) end_process(code);
+}
+
+}  // namespace sluice::mpi

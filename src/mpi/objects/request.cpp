@@ -1,0 +1,135 @@
+#include "mpi/objects/request.h"
+
+#include <deque>
+
+#include "mpi/objects/attached_buffer.h"
+
+namespace sluice::mpi {
+namespace {
+
+using OwnedOperation = std::unique_ptr<Operation>;
+
+class RequestPool {
+ public:
+  Request* find(MPI_Request handle) {
+    const std::uint32_t index = index_of(MPI_REQUEST_NULL, handle);
+    return index < by_index_.size() ? by_index_[index] : nullptr;
+  }
+
+  Request& take() {
+    if (free_.empty()) return grow();
+    Request& request = *free_.back();
+    free_.pop_back();
+    return request;
+  }
+
+  void put_back(Request& request) {
+    request.work.emplace<std::monostate>();
+    request.communicator = {};
+    request.datatype = {};
+    request.is_persistent = request.is_active = false;
+    free_.push_back(&request);
+  }
+
+  // Sweeping only when the list has doubled keeps the cost for each request constant.
+  void put_back_once_done(Request& request) {
+    abandoned_.push_back(&request);
+    if (abandoned_.size() < next_sweep_) return;
+    std::erase_if(abandoned_, [&](Request* abandoned) {
+      if (!abandoned->done()) return false;
+      put_back(*abandoned);
+      return true;
+    });
+    next_sweep_ = 2 * abandoned_.size() + 1;
+  }
+
+ private:
+  Request& grow() {
+    if (by_index_.size() == kHandleIndices) fail(MPI_ERR_NO_MEM, "too many requests are pending");
+    Request& request = storage_.emplace_back();
+    request.handle = handle_at(MPI_REQUEST_NULL, by_index_.size());
+    by_index_.push_back(&request);
+    return request;
+  }
+
+  std::deque<Request> storage_;
+  std::vector<Request*> by_index_;
+  std::vector<Request*> free_;
+  std::vector<Request*> abandoned_;
+  std::size_t next_sweep_ = 0;
+};
+
+RequestPool& pool() {
+  static auto& instance = *new RequestPool;
+  return instance;
+}
+
+}  // namespace
+
+Request& Request::create(Call& /*call*/, Communicator& communicator) {
+  Request& request = pool().take();
+  request.is_held_by_program = true;
+  request.communicator = communicator;
+  return request;
+}
+
+Request& Request::from(Call& /*call*/, MPI_Request handle) {
+  Request* request = pool().find(handle);
+  if (!request || !request->is_held_by_program) {
+    fail(MPI_ERR_REQUEST, "{:#x} is not a request", static_cast<unsigned>(handle));
+  }
+  return *request;
+}
+
+void Request::release(Call& call) {
+  const bool is_pending = is_active && !done();
+  if (const auto* operation = std::get_if<OwnedOperation>(&work)) {
+    if (is_pending) fail(MPI_ERR_REQUEST, "a pending collective cannot be freed");
+    call.remove(**operation);
+  }
+  is_held_by_program = false;
+  if (is_pending) return pool().put_back_once_done(*this);
+  pool().put_back(*this);
+}
+
+void Request::start(Call& call) {
+  if (auto* receive = std::get_if<ReceiveRequest>(&work)) {
+    if (receive->done) *receive = {receive->pattern, receive->buffer};
+    mpi::start(call, *receive);
+  } else if (auto* send = std::get_if<SendRequest>(&work)) {
+    if (send->done) *send = {send->destination, send->context, send->tag, send->data, send->mode};
+    mpi::start(call, *send);
+  } else {
+    attached_buffer().send(call, std::get<BufferedSend>(work).original);
+  }
+  is_active = true;
+}
+
+void Request::cancel(Call& call) {
+  if (std::holds_alternative<OwnedOperation>(work)) {
+    fail(MPI_ERR_REQUEST, "a collective cannot be cancelled");
+  }
+  if (!is_active || done()) return;
+  if (auto* send = std::get_if<SendRequest>(&work)) return call.endpoint().cancel(*send);
+  call.endpoint().cancel(std::get<ReceiveRequest>(work));
+}
+
+void Request::report(MPI_Status* status) const {
+  if (const auto* receive = std::get_if<ReceiveRequest>(&work)) {
+    return mpi::report(*communicator, *receive, status);
+  }
+  const auto* send = std::get_if<SendRequest>(&work);
+  fill(status, MPI_ANY_SOURCE, MPI_ANY_TAG, 0, send && send->cancelled);
+  if (const auto* operation = std::get_if<OwnedOperation>(&work)) (*operation)->check_result();
+}
+
+MPI_Request start_operation(Call& call, Communicator& communicator, OwnedOperation operation) {
+  Request& request = Request::create(call, communicator);
+  Operation& task = *request.work.emplace<OwnedOperation>(std::move(operation));
+  request.is_active = true;
+  task.advance(call.endpoint());
+  call.add(task);
+  return request.handle;
+}
+
+}  // namespace sluice::mpi
