@@ -60,8 +60,9 @@ int free_key(const char* function, Keyval::Owner owner, int* key) {
 
 }  // namespace
 
-extern "C" int MPIR_Dup_fn(int /*object*/, int /*key*/, void* /*state*/, void* value, void* copy,
-                           int* keep) {
+extern "C" [[gnu::visibility("default")]] int MPIR_Dup_fn(int /*object*/, int /*key*/,
+                                                          void* /*state*/, void* value, void* copy,
+                                                          int* keep) {
   *static_cast<void**>(copy) = value;
   *keep = 1;
   return MPI_SUCCESS;

@@ -14,9 +14,10 @@
 #include "mpi/objects/process.h"
 
 // Defines PMPI_name, and MPI_name as its alias, which a profiling tool may interpose.
-#define SLUICE_MPI_RETURNING(Result, name)                                           \
-  extern "C" decltype(PMPI_##name) MPI_##name __attribute__((alias("PMPI_" #name))); \
-  extern "C" Result PMPI_##name
+#define SLUICE_MPI_RETURNING(Result, name)                                                        \
+  extern "C"                                                                                      \
+      [[gnu::visibility("default"), gnu::alias("PMPI_" #name)]] decltype(PMPI_##name) MPI_##name; \
+  extern "C" [[gnu::visibility("default")]] Result PMPI_##name
 #define SLUICE_MPI(name) SLUICE_MPI_RETURNING(int, name)
 
 namespace sluice::mpi {
