@@ -45,11 +45,11 @@ class Side : LinkListener {
   }
 
  private:
-  void on_records(NodeId, ConstBytes records) override {
+  void on_records(NodeId, ConstBytes records, Time) override {
     for (std::size_t left = records.size(); left > 0; left -= bytes_in_, ++arrived_) send();
   }
   void on_link_up(NodeId) override {}
-  void on_link_lost(NodeId, std::string_view) override { std::exit(1); }
+  void on_link_lost(NodeId, std::string_view, Time) override { std::exit(1); }
 
   NodeId peer_;
   std::size_t bytes_in_;

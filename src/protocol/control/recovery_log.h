@@ -16,7 +16,7 @@ struct Stall {
     kNone,
     kTimer,  // the machine's own timer fired this late
     kLink,   // its parent in the tree waited this long for it, beyond the time it accounts for
-    kDrain,  // data was still arriving at it this long after it had stopped
+    kDrain,  // its data reached a neighbour this long after that one had stopped
   };
   Kind kind = Kind::kNone;
   NodeId node = 0;

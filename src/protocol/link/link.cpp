@@ -73,7 +73,7 @@ void Link::check_for_hopeless_reconnects(Time now) {
   const Duration tried_for = now - first_fruitless_reconnect_;
   if (fruitless_reconnects_ < kHopelessReconnects || tried_for < kHopelessAfter) return;
   SLUICE_MARK("link: lost to hopeless reconnects");
-  lose(fmt::format("accepted connections but no data for {:.1f} s", seconds(tried_for)));
+  lose(fmt::format("accepted connections but no data for {:.1f} s", seconds(tried_for)), now);
 }
 
 void Link::drop_connection(Time now) {
@@ -89,13 +89,14 @@ void Link::on_gone(Connection& connection, Time now) {
   dialer_.give_way(now);
 }
 
-void Link::on_own_pause(Duration length) {
+void Link::on_own_pause(Duration length, Time now) {
   silence_.excuse(length);
   // The peer has given us up, unless it was stopped as well. The outcome must not depend on that.
   if (watch_ == LinkWatch::kAlways && is_up() && length >= kSilenceLimit) {
     SLUICE_MARK("link: lost to our own pause");
     lose(fmt::format("was out of reach while this machine stood still for {:.1f} s",
-                     seconds(length)));
+                     seconds(length)),
+         now);
   }
 }
 
@@ -109,7 +110,8 @@ void Link::advance(Time now) {
   if (now >= loss_due()) {
     SLUICE_MARK("link: lost to silence");
     lose(fmt::format("{} for {:.1f} s", is_up() ? "was silent" : "could not be reached",
-                     seconds(silence_.length(now))));
+                     seconds(silence_.length(now))),
+         now);
   }
   if (now >= dial_due()) {
     dialer_.dial(now).link = this;
@@ -133,8 +135,8 @@ Time Link::dial_due() const {
 }
 
 // The link stops dialling but goes on working, so that a peer that comes back is told the verdict.
-void Link::lose(std::string_view what_happened) {
-  if (!std::exchange(is_lost_, true)) context_.listener.on_link_lost(peer_, what_happened);
+void Link::lose(std::string_view what_happened, Time now) {
+  if (!std::exchange(is_lost_, true)) context_.listener.on_link_lost(peer_, what_happened, now);
 }
 
 }  // namespace sluice::link

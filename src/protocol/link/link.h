@@ -44,7 +44,7 @@ class Link {
   void on_bytes(ConstBytes bytes, Time now);
   void on_gone(Connection& connection, Time now);  // before the table forgets it
 
-  void on_own_pause(Duration length);
+  void on_own_pause(Duration length, Time now);
   void advance(Time now);
   Time deadline() const;
 
@@ -63,7 +63,7 @@ class Link {
   Time loss_due() const;
   Time dial_due() const;
   void check_for_hopeless_reconnects(Time now);
-  void lose(std::string_view what_happened);
+  void lose(std::string_view what_happened, Time now);
 
   Context& context_;
   const NodeId peer_;

@@ -34,7 +34,7 @@ struct LinkSet::Parts {
     if (!was_paused) [[likely]]
       return;
     SLUICE_MARK("link: woke from a pause");
-    links.touch_all([&](link::Link& link) { link.on_own_pause(gap); });
+    links.touch_all([&](link::Link& link) { link.on_own_pause(gap, now); });
   }
 
   // Null for a connection that was closed here while its event was on the way.

@@ -26,7 +26,7 @@ void Link::on_bytes(ConstBytes bytes, Time now) {
 
   if (!makes_sense) {
     drop_connection(now);
-    lose("broke the link protocol");
+    lose("broke the link protocol", now);
   } else if (!is_intact) {
     SLUICE_MARK("link: corrupt frame");
     ++context_.counters.corrupt_frames;
@@ -54,7 +54,7 @@ bool Link::on_frame(const FrameHeader& header, ConstBytes records, Time now) {
   }
   if (header.number != next_expected_) return false;
   ++next_expected_;
-  context_.listener.on_records(peer_, records);
+  context_.listener.on_records(peer_, records, now);
   return true;
 }
 

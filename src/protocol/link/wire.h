@@ -28,12 +28,12 @@ class LinkListener {
   virtual ~LinkListener() = default;
   // One or more whole records, back to back, exactly once and in the order of their appending.
   // They lie at any alignment, and only until this returns.
-  virtual void on_records(NodeId peer, ConstBytes records) = 0;
+  virtual void on_records(NodeId peer, ConstBytes records, Time now) = 0;
   // The first time that the link is authenticated.
   virtual void on_link_up(NodeId peer) = 0;
   // The peer has been silent past the limit. Reported once. The text follows the peer's name, as
   // in "was silent for 10.9 s".
-  virtual void on_link_lost(NodeId peer, std::string_view what_happened) = 0;
+  virtual void on_link_lost(NodeId peer, std::string_view what_happened, Time now) = 0;
 };
 
 }  // namespace sluice

@@ -23,7 +23,7 @@ class RecordStream : public LinkListener {
     std::memcpy(record.data(), &head, sizeof head);
   }
 
-  void on_records(NodeId peer, ConstBytes records) override {
+  void on_records(NodeId peer, ConstBytes records, Time) override {
     ++frames;
     while (!records.empty()) {
       Head head;
@@ -37,7 +37,7 @@ class RecordStream : public LinkListener {
     }
   }
   void on_link_up(NodeId peer) override { came_up.push_back(peer); }
-  void on_link_lost(NodeId, std::string_view what) override { losses.emplace_back(what); }
+  void on_link_lost(NodeId, std::string_view what, Time) override { losses.emplace_back(what); }
 
   std::map<NodeId, std::uint32_t> sent;
   std::map<NodeId, std::uint32_t> received;

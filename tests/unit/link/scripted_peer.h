@@ -109,11 +109,11 @@ class ScriptedPeer : Wire, LinkListener {
   }
   void fill_random(Bytes out) override { std::memcpy(out.data(), &++draws_, sizeof draws_); }
 
-  void on_records(NodeId, ConstBytes records) override {
+  void on_records(NodeId, ConstBytes records, Time) override {
     delivered.emplace_back(records.begin(), records.end());
   }
   void on_link_up(NodeId) override { ++ups; }
-  void on_link_lost(NodeId, std::string_view) override { ++losses; }
+  void on_link_lost(NodeId, std::string_view, Time) override { ++losses; }
 
   std::uint64_t origin_;
   std::uint64_t draws_ = 0;

@@ -1,0 +1,125 @@
+#include "agent/agent.h"
+
+#include <fmt/format.h>
+#include <sys/epoll.h>
+#include <sys/eventfd.h>
+#include <sys/wait.h>
+
+#include <cstring>
+
+#include "agent/network.h"
+#include "agent/shared_ranks.h"
+#include "os/clock.h"
+#include "os/scheduling.h"
+
+namespace sluice {
+namespace {
+
+// With a core to itself, the agent keeps polling for this long after it last moved a packet.
+constexpr Duration kSpinTime = std::chrono::microseconds(500);
+
+shm::MachineFacts facts_of(const AgentSetup& setup) {
+  const JobShape& shape = setup.job.shape;
+  const int ranks_on_host = std::min(shape.ranks, shape.ranks_on(0) * setup.nodes_on_host);
+  const int busy_agents = shape.nodes > 1 ? setup.nodes_on_host : 0;
+  return {.job = setup.job,
+          .node = setup.self,
+          .agent_pid = getpid(),
+          .cores_are_shared = ranks_on_host + busy_agents > os::usable_cores(),
+          .grace = setup.grace};
+}
+
+}  // namespace
+
+struct Agent::Parts {
+  Parts(AgentSetup setup, os::EventLoop& event_loop)
+      : loop(event_loop),
+        segment_fd(shm::Segment::create(facts_of(setup))),
+        segment(segment_fd.get()),
+        bell(os::checked(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "eventfd")),
+        ranks(segment),
+        network(loop, std::move(setup.listener), std::move(setup.addresses)),
+        machine({.job = setup.job,
+                 .self = setup.self,
+                 .key = setup.key,
+                 .host_names = std::move(setup.host_names)},
+                network, ranks, os::now()) {
+    segment.machine().agent_heartbeat.store(os::now());
+    network.serve(machine.links());
+    // Edge-triggered, so that it never has to be read.
+    loop.add(bell.get(), EPOLLIN | EPOLLET, [](std::uint32_t) {});
+    os::prefer_prompt_wakeups();
+  }
+  ~Parts() { loop.remove(bell.get()); }
+
+  void wait_for_events(Time deadline) {
+    if (last_turn < spin_until) {
+      if (!ranks.has_work_for(machine) || ++turns_without_polling % 4 == 0) loop.run_once({});
+      return;
+    }
+    std::atomic<bool>& asleep = segment.machine().agent_asleep;
+    asleep.store(true);
+    loop.run_once(ranks.has_work_for(machine) ? Time{} : std::min(deadline, machine.deadline()));
+    asleep.store(false, std::memory_order_relaxed);
+  }
+
+  void do_what_is_due() {
+    bool moved_packets = ranks.wake_receivers();
+    last_turn = os::now();
+    segment.machine().agent_heartbeat.store(last_turn, std::memory_order_relaxed);
+    ranks.read_news(machine, last_turn);
+    moved_packets |= ranks.read_outboxes(machine);
+    machine.advance(last_turn);
+    moved_packets |= ranks.wake_receivers();
+    if (moved_packets && !segment.facts().cores_are_shared) spin_until = last_turn + kSpinTime;
+  }
+
+  os::EventLoop& loop;
+  os::FileDescriptor segment_fd;
+  shm::Segment segment;
+  os::FileDescriptor bell;
+  SharedRanks ranks;
+  Network network;
+  Machine machine;
+  Time last_turn{};
+  Time spin_until{};
+  unsigned turns_without_polling = 0;
+};
+
+Agent::Agent(AgentSetup setup, os::EventLoop& loop)
+    : parts_(std::make_unique<Parts>(std::move(setup), loop)) {}
+
+Agent::~Agent() = default;
+
+std::vector<int> Agent::inherited_descriptors() const {
+  return {parts_->segment_fd.get(), parts_->bell.get()};
+}
+
+std::vector<std::string> Agent::environment(RankId rank) const {
+  return {fmt::format("{}={}", shm::kRankVariable, rank),
+          fmt::format("{}={}", shm::kSegmentVariable, parts_->segment_fd.get()),
+          fmt::format("{}={}", shm::kAgentBellVariable, parts_->bell.get())};
+}
+
+void Agent::on_rank_exited(RankId rank, int wait_status) {
+  const Time now = os::now();
+  parts_->segment.machine().has_news.store(true);  // its last words come first
+  parts_->ranks.read_news(parts_->machine, now);
+  if (WIFSIGNALED(wait_status)) {
+    const int signal = WTERMSIG(wait_status);
+    const std::string how = fmt::format("was killed by signal {} ({})", signal, strsignal(signal));
+    parts_->machine.on_rank_exited(rank, 128 + signal, how, now);
+  } else {
+    const int code = WEXITSTATUS(wait_status);
+    parts_->machine.on_rank_exited(rank, code, fmt::format("exited with code {}", code), now);
+  }
+}
+
+void Agent::turn(Time deadline) {
+  parts_->wait_for_events(deadline);
+  parts_->do_what_is_due();
+}
+
+Machine& Agent::machine() { return parts_->machine; }
+
+}  // namespace sluice

@@ -1,0 +1,137 @@
+#include "agent/shared_ranks.h"
+
+#include <sys/resource.h>
+
+#include <cstring>
+
+namespace sluice {
+
+SharedRanks::SharedRanks(const shm::Segment& segment)
+    : segment_(segment),
+      outboxes_in_use_(segment.facts().job.shape.nodes > 1 ? segment.rank_count() : 0),
+      phases_(segment.rank_count(), shm::RankPhase::kStarting),
+      owed_wakeups_(segment.rank_count()) {}
+
+bool SharedRanks::deliver(const PacketHeader& header, ConstBytes payload) {
+  const std::int32_t index = header.destination - segment_.first_rank();
+  const auto room = segment_.reserve_in_inbox(index, segment_.agent_index(), payload.size());
+  if (!room) return false;
+  if (!payload.empty()) std::memcpy(room->payload.data(), payload.data(), payload.size());
+  shm::PacketRing::commit(*room, header);
+
+  std::optional<Urgency>& owed = owed_wakeups_[index];
+  if (!owed) receivers_.push_back(index);
+  owed = std::max(owed.value_or(Urgency::kQuiet),
+                  room->is_filling ? Urgency::kUrgent : header.urgency);
+  return true;
+}
+
+bool SharedRanks::wake_receivers() {
+  if (receivers_.empty()) return false;
+  for (const std::int32_t index : receivers_) {
+    segment_.board(index).notify(*std::exchange(owed_wakeups_[index], std::nullopt));
+  }
+  receivers_.clear();
+  return true;
+}
+
+void SharedRanks::set_stopped(bool stopped) {
+  segment_.machine().stopped.store(stopped);
+  for (std::int32_t index = 0; !stopped && index < segment_.rank_count(); ++index) {
+    shm::RankBoard& board = segment_.board(index);
+    if (board.awaits_resume.exchange(false)) board.demand_attention();
+  }
+}
+
+void SharedRanks::on_recovered(RankId rank) {
+  board_of(rank).recovered.store(true);
+  board_of(rank).demand_attention();
+}
+
+void SharedRanks::on_job_started() {
+  segment_.machine().started.store(true);
+  segment_.wake_all_ranks();
+}
+
+void SharedRanks::on_job_finalized() {
+  segment_.machine().finalized.store(true);
+  segment_.wake_all_ranks();
+}
+
+void SharedRanks::on_job_failed(const Verdict& verdict) { segment_.declare_failure(verdict.cause); }
+
+Time SharedRanks::last_heartbeat(RankId rank) const { return board_of(rank).heartbeat.load(); }
+
+JobTotals SharedRanks::totals() const {
+  JobTotals totals;
+  for (std::int32_t index = 0; index < segment_.rank_count(); ++index) {
+    totals.ranks.merge(segment_.board(index).counters.load());
+  }
+  rusage usage{};
+  getrusage(RUSAGE_SELF, &usage);
+  totals.agent_peak_rss_bytes = static_cast<std::uint64_t>(usage.ru_maxrss) * kKiB;
+  return totals;
+}
+
+void SharedRanks::read_news(Machine& machine, Time now) {
+  shm::MachineBoard& shared = segment_.machine();
+  if (shared.failed.load() && !machine.verdict()) machine.fail(shared.cause.str(), 1, now);
+  if (!shared.has_news.load() || !shared.has_news.exchange(false)) return;
+  closed_mask_ = 0;
+  for (std::int32_t index = 0; index < segment_.rank_count(); ++index) {
+    read_board(machine, index, now);
+  }
+}
+
+void SharedRanks::read_board(Machine& machine, std::int32_t index, Time now) {
+  const RankId rank = segment_.first_rank() + index;
+  shm::RankBoard& board = segment_.board(index);
+  if (board.closed.load()) closed_mask_ |= std::uint64_t{1} << (index % 64);
+  if (board.rejected_at.load() != Time{}) machine.on_overflow(rank, board.rejected_at.exchange({}));
+
+  const shm::RankPhase phase = board.phase.load();
+  if (std::exchange(phases_[index], phase) == phase) return;
+  if (phase == shm::RankPhase::kAborted) {
+    return machine.fail("rank " + std::to_string(rank) + " " + board.abort_reason.str(),
+                        board.abort_code, now);
+  }
+  machine.on_rank_joined(rank);
+  if (phase == shm::RankPhase::kFinalizing) machine.on_rank_finalizing(rank);
+}
+
+bool SharedRanks::can_submit(const Machine& machine, std::int32_t index) const {
+  return segment_.outbox(index).has_packet() && machine.accepts_from(segment_.first_rank() + index);
+}
+
+bool SharedRanks::read_outboxes(Machine& machine) {
+  // So that one busy rank keeps neither the others nor the sockets waiting.
+  constexpr std::size_t kBytesPerTurn = 256 * kKiB;
+  bool found_any = false;
+  for (std::int32_t index = 0; index < outboxes_in_use_; ++index) {
+    shm::PacketRing& outbox = segment_.outbox(index);
+    std::size_t bytes = 0;
+    for (; bytes < kBytesPerTurn && can_submit(machine, index); outbox.pop()) {
+      const shm::PacketRing::Packet packet = outbox.front();
+      machine.submit(packet.header, packet.payload);
+      bytes += sizeof packet.header + packet.payload.size();
+    }
+    if (bytes == 0) continue;
+    found_any = true;
+    outbox.publish_pops();
+    shm::RankBoard& board = segment_.board(index);
+    if (board.awaits_outbox_room.load() && outbox.is_half_empty()) {
+      board.awaits_outbox_room.store(false);
+      board.demand_attention();
+    }
+  }
+  return found_any;
+}
+
+bool SharedRanks::has_work_for(const Machine& machine) const {
+  for (std::int32_t index = 0; index < outboxes_in_use_; ++index) {
+    if (can_submit(machine, index)) return true;
+  }
+  return segment_.machine().has_news.load();
+}
+
+}  // namespace sluice

@@ -1,0 +1,47 @@
+// The agent's side of the shared memory: its ranks' inboxes, outboxes and boards.
+#pragma once
+
+#include <vector>
+
+#include "protocol/machine.h"
+#include "shm/segment.h"
+
+namespace sluice {
+
+class SharedRanks final : public LocalRanks {
+ public:
+  explicit SharedRanks(const shm::Segment& segment);
+
+  bool deliver(const PacketHeader& header, ConstBytes payload) override;
+  std::uint64_t closed_mask() const override { return closed_mask_; }
+  void set_stopped(bool stopped) override;
+  void on_recovered(RankId rank) override;
+  void on_job_started() override;
+  void on_job_finalized() override;
+  void on_job_failed(const Verdict& verdict) override;
+  Time last_heartbeat(RankId rank) const override;
+  JobTotals totals() const override;
+
+  // Pass on to the machine what the ranks have put on their boards, and into their outboxes.
+  void read_news(Machine& machine, Time now);
+  bool read_outboxes(Machine& machine);
+  bool has_work_for(const Machine& machine) const;
+  // Once for all that was delivered since the last time. False if there was nothing.
+  bool wake_receivers();
+
+ private:
+  shm::RankBoard& board_of(RankId rank) const {
+    return segment_.board(rank - segment_.first_rank());
+  }
+  bool can_submit(const Machine& machine, std::int32_t index) const;
+  void read_board(Machine& machine, std::int32_t index, Time now);
+
+  const shm::Segment& segment_;
+  std::int32_t outboxes_in_use_;
+  std::vector<shm::RankPhase> phases_;
+  std::uint64_t closed_mask_ = 0;
+  std::vector<std::optional<Urgency>> owed_wakeups_;
+  std::vector<std::int32_t> receivers_;
+};
+
+}  // namespace sluice

@@ -1,0 +1,36 @@
+#include "os/mapping.h"
+
+#include <sys/mman.h>
+#include <sys/stat.h>
+
+namespace sluice::os {
+
+Mapping::Mapping(std::size_t bytes, int flags, int fd) {
+  if (bytes == 0) return;
+  void* start = mmap(nullptr, bytes, PROT_READ | PROT_WRITE, flags | MAP_NORESERVE, fd, 0);
+  checked(start == MAP_FAILED ? -1 : 0, "mapping memory");
+  bytes_ = {static_cast<std::byte*>(start), bytes};
+}
+
+Mapping::~Mapping() {
+  if (!bytes_.empty()) munmap(bytes_.data(), bytes_.size());
+}
+
+Mapping Mapping::private_memory(std::size_t bytes) {
+  return Mapping(bytes, MAP_PRIVATE | MAP_ANONYMOUS, -1);
+}
+
+Mapping Mapping::shared(int fd) {
+  struct stat status {};
+  checked(fstat(fd, &status), "opening shared memory");
+  return Mapping(static_cast<std::size_t>(status.st_size), MAP_SHARED, fd);
+}
+
+FileDescriptor create_shared_memory(std::size_t bytes) {
+  FileDescriptor memory(checked(memfd_create("sluice", MFD_CLOEXEC), "creating shared memory"));
+  checked(fchmod(memory.get(), S_IRUSR | S_IWUSR), "protecting shared memory");
+  checked(ftruncate(memory.get(), static_cast<off_t>(bytes)), "sizing shared memory");
+  return memory;
+}
+
+}  // namespace sluice::os

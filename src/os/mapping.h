@@ -1,0 +1,29 @@
+// Ownership of mapped memory. A page costs nothing until it is touched.
+#pragma once
+
+#include "base/types.h"
+#include "os/file_descriptor.h"
+
+namespace sluice::os {
+
+class Mapping {
+ public:
+  static Mapping private_memory(std::size_t bytes);
+  static Mapping shared(int fd);
+
+  Mapping(Mapping&& other) noexcept : bytes_(std::exchange(other.bytes_, {})) {}
+  ~Mapping();
+
+  Bytes bytes() const { return bytes_; }
+
+ private:
+  Mapping(std::size_t bytes, int flags, int fd);
+
+  Bytes bytes_;
+};
+
+// Zeroed memory with no name: only a process that is given the descriptor can reach it, and it goes
+// when the last of them does.
+FileDescriptor create_shared_memory(std::size_t bytes);
+
+}  // namespace sluice::os

@@ -1,0 +1,157 @@
+#include "protocol/control/lifecycle.h"
+
+#include <fmt/format.h>
+
+#include "base/mark.h"
+#include "protocol/liveness.h"
+
+namespace sluice {
+namespace {
+
+// A neighbour that misses the verdict reaches its own when this machine falls silent.
+constexpr Duration kVerdictLinger = std::chrono::seconds(1);
+
+double in_seconds(Duration time) { return std::chrono::duration<double>(time).count(); }
+
+}  // namespace
+
+Lifecycle::Lifecycle(const MachineConfig& config, const Tree& tree, LinkSet& links,
+                     LocalRanks& ranks, Time now)
+    : config_(config),
+      tree_(tree),
+      links_(links),
+      ranks_(ranks),
+      roster_(config.job.shape, config.self),
+      stages_(tree, config.self, links),
+      started_at_(now),
+      last_awake_(now),
+      next_watch_(now) {}
+
+void Lifecycle::require_link(NodeId peer, LinkWatch watch) {
+  links_awaited_.insert(peer);
+  links_.open(peer, watch);
+}
+
+void Lifecycle::on_link_up(NodeId peer) {
+  links_awaited_.erase(peer);
+  links_up_.insert(peer);
+  if (verdict_) send_verdict(peer);
+}
+
+void Lifecycle::on_link_lost(NodeId peer, std::string_view what_happened, Time now) {
+  links_up_.erase(peer);
+  // Once all ranks have finalized, machines leave, and only the tree still has work to do.
+  const bool in_tree = peer == tree_.parent() || std::ranges::count(tree_.children(), peer) > 0;
+  if (stages_.current() > Stage::kFinalize && !in_tree) return;
+  fail(fmt::format("{} {}", name_of(peer), what_happened), 1, now);
+}
+
+void Lifecycle::on_rank_exited(RankId rank, std::int32_t exit_code, std::string_view how,
+                               Time now) {
+  if (roster_.on_exited(rank, exit_code, stages_.current())) return;
+  const bool was_early = stages_.current() <= Stage::kFinalize && exit_code == 0;
+  fail(fmt::format("rank {} {}{}", rank, how, was_early ? " before MPI_Finalize" : ""), exit_code,
+       now);
+}
+
+void Lifecycle::on_record(NodeId from, RecordKind kind, ConstBytes body, Time now) {
+  if (kind != RecordKind::kVerdict) {
+    if (const auto job = stages_.on_record(from, kind, body)) on_stage_passed(*job, now);
+    return;
+  }
+  const auto heard = take_value<VerdictBody>(body);
+  require_of_peer(heard.exit_code != 0 && body.size() <= kMaxCauseBytes, "malformed verdict");
+  adopt({heard.judge, heard.exit_code, {reinterpret_cast<const char*>(body.data()), body.size()}},
+        now);
+}
+
+std::string Lifecycle::name_of(NodeId node) const {
+  if (config_.host_names.empty()) return fmt::format("machine {}", node);
+  return fmt::format("machine {} ({})", node, config_.host_names.at(node));
+}
+
+void Lifecycle::fail(std::string_view what, std::int32_t exit_code, Time now) {
+  std::string cause = fmt::format("{}; seen by {} at {:.1f} s into the job", what,
+                                  name_of(config_.self), in_seconds(now - started_at_));
+  cause.resize(std::min(cause.size(), kMaxCauseBytes));
+  adopt({config_.self, exit_code % 256 == 0 ? 1 : exit_code, std::move(cause)}, now);
+}
+
+void Lifecycle::adopt(Verdict verdict, Time now) {
+  if (verdict_ || stages_.current() == Stage::kOver) return;
+  verdict_ = std::move(verdict);
+  exit_code_ = verdict_->exit_code;
+  ranks_.on_job_failed(*verdict_);
+  for (const NodeId peer : links_up_) send_verdict(peer);
+  links_.begin_closing();
+  leave_by_ = now + kVerdictLinger;
+}
+
+void Lifecycle::send_verdict(NodeId peer) {
+  RecordWriter(links_, config_.self)
+      .send(peer, RecordKind::kVerdict, VerdictBody{verdict_->judge, verdict_->exit_code},
+            std::as_bytes(std::span(verdict_->cause)));
+}
+
+void Lifecycle::watch_self(Time now) {
+  const Duration pause = now - std::exchange(last_awake_, now);
+  if (pause <= kSilenceLimit) return;
+  SLUICE_MARK("failure: a machine found that it had been stopped");
+  fail(fmt::format("{} was stopped for {:.1f} s", name_of(config_.self), in_seconds(pause)), 1,
+       now);
+}
+
+void Lifecycle::watch_ranks(Time now) {
+  next_watch_ = now + kHeartbeatInterval;
+  if (stages_.current() > Stage::kFinalize) return;
+  if (const std::optional<RankId> rank = roster_.find_silent(ranks_, now)) {
+    fail(fmt::format("rank {} has been stopped for more than 10 s", *rank), 1, now);
+  }
+}
+
+void Lifecycle::advance(bool recovery_is_idle, Time now) {
+  if (now >= next_watch_) watch_ranks(now);
+  while (!verdict_ && links_awaited_.empty() && stages_.awaits_only_this_machine() &&
+         roster_.has_reached(stages_.current()) &&
+         (stages_.current() != Stage::kExit || recovery_is_idle)) {
+    StageSummary own = roster_.summary();
+    own.totals = own_totals();
+    if (const auto job = stages_.reach(own)) on_stage_passed(*job, now);
+  }
+  if (leave_by_ != kNever) has_left_ |= now >= leave_by_ || last_word_is_delivered();
+}
+
+void Lifecycle::on_stage_passed(const StageSummary& job, Time now) {
+  if (job.a_joined_rank >= 0 && job.an_absent_rank >= 0) {
+    return fail(fmt::format("rank {} exited without calling MPI_Init", job.an_absent_rank), 1, now);
+  }
+  if (job.stage == Stage::kStart) return ranks_.on_job_started();
+  if (job.stage == Stage::kFinalize) return ranks_.on_job_finalized();
+  exit_code_ = job.exit_code;
+  links_.begin_closing();
+  leave_by_ = now + kSilenceLimit;
+}
+
+bool Lifecycle::last_word_is_delivered() const {
+  const auto is_delivered = [&](NodeId peer) { return links_.is_delivered(peer); };
+  return verdict_ ? std::ranges::all_of(links_up_, is_delivered)
+                  : std::ranges::all_of(tree_.children(), is_delivered);
+}
+
+std::optional<std::int32_t> Lifecycle::exit_code() const {
+  return has_left_ ? std::optional(exit_code_) : std::nullopt;
+}
+
+JobTotals Lifecycle::own_totals() const {
+  JobTotals totals = ranks_.totals();
+  totals.links = links_.counters();
+  return totals;
+}
+
+JobTotals Lifecycle::totals() const {
+  JobTotals totals = own_totals();
+  totals.merge(stages_.totals_below());
+  return totals;
+}
+
+}  // namespace sluice

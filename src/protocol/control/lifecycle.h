@@ -1,0 +1,66 @@
+// A job's life on one machine: its stages, its failure, and when the agent may leave.
+#pragma once
+
+#include <set>
+
+#include "protocol/control/roster.h"
+#include "protocol/machine.h"
+
+namespace sluice {
+
+class Lifecycle {
+ public:
+  Lifecycle(const MachineConfig& config, const Tree& tree, LinkSet& links, LocalRanks& ranks,
+            Time now);
+
+  // The job does not start until this link is up.
+  void require_link(NodeId peer, LinkWatch watch);
+  void on_link_up(NodeId peer);
+  void on_link_lost(NodeId peer, std::string_view what_happened, Time now);
+
+  Roster& roster() { return roster_; }
+  void on_rank_exited(RankId rank, std::int32_t exit_code, std::string_view how, Time now);
+  void on_record(NodeId from, RecordKind kind, ConstBytes body, Time now);
+  void fail(std::string_view what, std::int32_t exit_code, Time now);
+  std::string name_of(NodeId node) const;
+
+  // Notices this machine's own pause, which must come before it blames anybody else.
+  void watch_self(Time now);
+  void advance(bool recovery_is_idle, Time now);
+  Time deadline() const { return std::min(next_watch_, has_left_ ? kNever : leave_by_); }
+
+  const std::optional<Verdict>& verdict() const { return verdict_; }
+  std::optional<std::int32_t> exit_code() const;
+  JobTotals totals() const;
+
+ private:
+  struct VerdictBody {
+    NodeId judge = 0;
+    std::int32_t exit_code = 0;
+  };
+
+  JobTotals own_totals() const;
+  void watch_ranks(Time now);
+  void on_stage_passed(const StageSummary& job, Time now);
+  void adopt(Verdict verdict, Time now);
+  void send_verdict(NodeId peer);
+  bool last_word_is_delivered() const;
+
+  const MachineConfig& config_;
+  const Tree& tree_;
+  LinkSet& links_;
+  LocalRanks& ranks_;
+  Roster roster_;
+  Stages stages_;
+  std::set<NodeId> links_awaited_;
+  std::set<NodeId> links_up_;
+  Time started_at_;
+  Time last_awake_;
+  Time next_watch_;
+  std::optional<Verdict> verdict_;
+  std::int32_t exit_code_ = 0;
+  Time leave_by_ = kNever;
+  bool has_left_ = false;
+};
+
+}  // namespace sluice

@@ -1,0 +1,70 @@
+// A flow is the ordered stream of packets from one machine to another. Positions in it count the
+// bytes of credit spent so far.
+#pragma once
+
+#include <memory>
+
+#include "protocol/channel/packet.h"
+#include "protocol/fabric/credit_limits.h"
+#include "protocol/record.h"
+
+namespace sluice {
+
+struct DataBody {
+  std::uint64_t position = 0;  // where this packet starts
+  PacketHeader packet;
+};
+
+// Asks for credit up to `target`, replacing any earlier request.
+struct WantBody {
+  std::uint64_t position = 0;  // ahead of the data, if unused credit is being given back
+  std::uint64_t target = 0;
+  std::uint64_t switching = 0;  // 1: the route is about to change, so say that this has arrived
+};
+
+struct CreditBody {
+  std::uint64_t limit = 0;
+  std::uint64_t closed_mask = 0;  // see LocalRanks
+  std::uint32_t serial = 0;       // credits can pass each other when the route changes
+  std::uint16_t heavy = 0;
+  std::uint16_t may_switch = 0;
+};
+
+inline std::uint64_t credit_for(std::size_t payload_bytes) {
+  return sizeof(RecordHeader) + sizeof(DataBody) + payload_bytes;
+}
+
+// What a flow may have on its way without asking.
+inline std::uint64_t standing_credit(const CreditLimits& limits, std::int32_t nodes, bool heavy) {
+  const std::uint64_t share = limits.standing_total / std::max(nodes - 1, 1);
+  return heavy ? std::max(share, limits.standing_heavy) : share;
+}
+
+// How much a packet counts towards making its pair heavy. Small messages count too: they gain the
+// most from a direct link. Replies do not, or every sender would be a collector's neighbour.
+inline std::uint64_t traffic_weight(const PacketHeader& packet, std::size_t payload_bytes) {
+  const bool is_data = packet.kind == PacketKind::kMessage || packet.kind == PacketKind::kChunk;
+  return is_data ? std::max<std::uint64_t>(payload_bytes, 8 * kKiB) : 0;
+}
+
+// A packet that has to wait in the agent: for credit, or for room in an inbox.
+class ParkedPacket {
+ public:
+  ParkedPacket(const PacketHeader& header, ConstBytes payload)
+      : header_(header), bytes_(payload.size()) {
+    if (payload.empty()) return;
+    payload_ = std::make_unique_for_overwrite<std::byte[]>(bytes_);
+    std::memcpy(payload_.get(), payload.data(), bytes_);
+  }
+
+  const PacketHeader& header() const { return header_; }
+  ConstBytes payload() const { return {payload_.get(), bytes_}; }
+  std::uint64_t credit() const { return credit_for(bytes_); }
+
+ private:
+  PacketHeader header_;
+  std::size_t bytes_;
+  std::unique_ptr<std::byte[]> payload_;
+};
+
+}  // namespace sluice

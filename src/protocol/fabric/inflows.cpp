@@ -1,0 +1,192 @@
+#include "protocol/fabric/inflows.h"
+
+#include "base/mark.h"
+
+namespace sluice {
+
+Inflows::Inflows(const MachineConfig& config, LinkSet& links, LocalRanks& ranks,
+                 const Outflows& outflows)
+    : config_(config),
+      writer_(links, config.self),
+      ranks_(ranks),
+      outflows_(outflows),
+      flows_(config.job.shape.nodes) {}
+
+Inflows::Flow& Inflows::flow_from(NodeId origin, NodeId via) {
+  std::unique_ptr<Flow>& flow = flows_[origin];
+  if (!flow) [[unlikely]] {
+    flow = std::make_unique<Flow>();
+    flow->origin = origin;
+    flow->limit = flow->standing = standing_credit(config_.credit, config_.job.shape.nodes, false);
+    flow->serial = static_cast<std::uint32_t>(config_.counter_origin);
+  }
+  if (!flow->entrance || flow->entrance->neighbour != via) [[unlikely]] {
+    Entrance& entrance = entrances_[via];
+    entrance.neighbour = via;
+    entrance.lent += flow->lent;
+    if (Entrance* old = std::exchange(flow->entrance, &entrance)) {
+      old->lent -= flow->lent;
+      if (flow->waiting.linked) {
+        old->waiting.erase(*flow);
+        entrance.waiting.push_back(*flow);
+        line_.include(entrance);
+      }
+    }
+  }
+  if (flow->told_mask != closed_mask_) credit_due_.include(*flow);
+  return *flow;
+}
+
+void Inflows::on_data(NodeId origin, NodeId via, const DataBody& body, ConstBytes payload) {
+  const JobShape& shape = config_.job.shape;
+  const auto runs_on = [&](RankId rank, NodeId node) {
+    return rank >= 0 && rank < shape.ranks && shape.node_of(rank) == node;
+  };
+  Flow& flow = flow_from(origin, via);
+  const std::uint64_t credit = credit_for(payload.size());
+  require_of_peer(body.position == flow.arrived, "packet out of order");
+  require_of_peer(credit <= flow.limit - flow.arrived, "packet without credit");
+  require_of_peer(runs_on(body.packet.source, origin) &&
+                      runs_on(body.packet.destination, config_.self) &&
+                      payload.size() <= kMaxPayload,
+                  "misrouted packet");
+  flow.arrived += credit;
+  ++packets_received_;
+  flow.weight += traffic_weight(body.packet, payload.size());
+  if (!flow.heavy) consider_heavy(flow);
+
+  const RankId rank = body.packet.destination;
+  if ((parked_.empty() || !parked_.contains(rank)) && ranks_.deliver(body.packet, payload)) {
+    return on_delivered(flow, credit);
+  }
+  SLUICE_MARK("flow: parked behind a full inbox");
+  parked_[rank].emplace_back(body.packet, payload);
+}
+
+// Neighbours in a halo exchange talk both ways, and an incast does not.
+void Inflows::consider_heavy(Flow& flow) {
+  const CreditLimits& limits = config_.credit;
+  if (heavy_flows_ == limits.heavy_pairs || flow.weight < limits.heavy_after ||
+      outflows_.weight_towards(flow.origin) < limits.heavy_after) {
+    return;
+  }
+  ++heavy_flows_;
+  flow.heavy = true;
+  flow.standing = standing_credit(limits, config_.job.shape.nodes, true);
+  account_loan(flow);
+  credit_due_.include(flow);
+}
+
+void Inflows::on_want(NodeId origin, NodeId via, const WantBody& want) {
+  Flow& flow = flow_from(origin, via);
+  const std::uint64_t largest_loan = config_.credit.lent_per_link + credit_for(kMaxPayload);
+  require_of_peer(want.position >= flow.arrived && want.position <= flow.limit &&
+                      want.target <= flow.limit + largest_loan,
+                  "impossible request for credit");
+  flow.wanted = want.target;
+  on_delivered(flow, want.position - std::exchange(flow.arrived, want.position));
+  if (want.switching) {
+    flow.switching = true;
+    credit_due_.include(flow);
+  }
+  if (flow.wanted <= flow.limit) return flow.entrance->waiting.exclude(flow);
+  flow.entrance->waiting.include(flow);
+  line_.include(*flow.entrance);
+}
+
+void Inflows::on_delivered(Flow& flow, std::uint64_t credit) {
+  flow.delivered += credit;
+  account_loan(flow);
+  const std::uint64_t standing_limit = flow.delivered + flow.standing;
+  const bool covers_want = flow.wanted > flow.limit && flow.wanted <= standing_limit;
+  if (covers_want || standing_limit > flow.limit + flow.standing / 2) credit_due_.include(flow);
+}
+
+void Inflows::account_loan(Flow& flow) {
+  const std::uint64_t lent = flow.limit - std::min(flow.limit, flow.delivered + flow.standing);
+  lent_ += lent - flow.lent;
+  flow.entrance->lent += lent - flow.lent;
+  flow.lent = lent;
+}
+
+void Inflows::advance() {
+  if (!parked_.empty()) deliver_parked();
+  announce_closed_ranks();
+  lend();
+  while (!credit_due_.empty()) send_credit(credit_due_.pop_front());
+}
+
+void Inflows::deliver_parked() {
+  for (auto entry = parked_.begin(); entry != parked_.end();) {
+    std::list<ParkedPacket>& packets = entry->second;
+    while (!packets.empty() &&
+           ranks_.deliver(packets.front().header(), packets.front().payload())) {
+      const NodeId origin = config_.job.shape.node_of(packets.front().header().source);
+      on_delivered(*flows_[origin], packets.front().credit());
+      packets.pop_front();
+    }
+    entry = packets.empty() ? parked_.erase(entry) : std::next(entry);
+  }
+}
+
+// Those waiting for credit hear at once that a rank has closed; others when they next send. All who
+// heard that it closed hear when it opens.
+void Inflows::announce_closed_ranks() {
+  const std::uint64_t before = std::exchange(closed_mask_, ranks_.closed_mask());
+  if ((before & ~closed_mask_) != 0) {
+    for (Flow* flow = told_closed_.front(); flow; flow = flow->told_closed.next) {
+      if ((flow->told_mask & ~closed_mask_) != 0) credit_due_.include(*flow);
+    }
+  }
+  if ((closed_mask_ & ~before) == 0) return;
+  for (const std::unique_ptr<Flow>& flow : flows_) {
+    if (flow && (flow->waiting.linked || flow->lent > 0 || flow->heavy)) credit_due_.include(*flow);
+  }
+}
+
+std::uint64_t Inflows::loan_needed(const Flow& flow) const {
+  return flow.wanted - std::min(flow.wanted, std::max(flow.limit, flow.delivered + flow.standing));
+}
+
+// Links take turns, and each gets all that it can at once, which its relay packs into few frames.
+void Inflows::lend() {
+  const auto fits = [](std::uint64_t lent, std::uint64_t more, std::uint64_t budget) {
+    return lent == 0 || more == 0 || lent + more <= budget;
+  };
+  for (std::size_t turns = line_.size(); turns > 0; --turns) {
+    Entrance& entrance = *line_.front();
+    bool served = false;
+    while (Flow* flow = entrance.waiting.front()) {
+      const std::uint64_t loan = loan_needed(*flow);
+      if (!fits(entrance.lent, loan, config_.credit.lent_per_link)) break;
+      if (!fits(lent_, loan, config_.credit.lent_total)) {
+        SLUICE_MARK("flow: the destination's budget is spent");
+        if (served) break;
+        return;
+      }
+      entrance.waiting.erase(*flow);
+      flow->limit = std::max(flow->limit, flow->wanted);
+      account_loan(*flow);
+      credit_due_.include(*flow);
+      served = true;
+    }
+    line_.erase(entrance);
+    if (!entrance.waiting.empty()) line_.push_back(entrance);
+  }
+}
+
+void Inflows::send_credit(Flow& flow) {
+  flow.limit = std::max(flow.limit, flow.delivered + flow.standing);
+  if (flow.wanted <= flow.limit) flow.entrance->waiting.exclude(flow);
+  flow.told_mask = closed_mask_;
+  if (closed_mask_ != 0) {
+    told_closed_.include(flow);
+  } else {
+    told_closed_.exclude(flow);
+  }
+  writer_.send_via(flow.entrance->neighbour, flow.origin, RecordKind::kCredit,
+                   CreditBody{flow.limit, closed_mask_, ++flow.serial, flow.heavy,
+                              std::exchange(flow.switching, false)});
+}
+
+}  // namespace sluice

@@ -1,0 +1,79 @@
+// The receiving ends of a machine's flows: delivery to the ranks' inboxes, and the credit that
+// bounds what is on its way here.
+#pragma once
+
+#include <list>
+#include <unordered_map>
+#include <vector>
+
+#include "protocol/fabric/outflows.h"
+
+namespace sluice {
+
+class Inflows {
+ public:
+  Inflows(const MachineConfig& config, LinkSet& links, LocalRanks& ranks, const Outflows& outflows);
+
+  void on_data(NodeId origin, NodeId via, const DataBody& body, ConstBytes payload);
+  void on_want(NodeId origin, NodeId via, const WantBody& want);
+  void advance();
+
+  std::uint64_t packets_received() const { return packets_received_; }
+
+ private:
+  struct Entrance;
+
+  struct Flow {
+    NodeId origin = 0;
+    Entrance* entrance = nullptr;
+    std::uint64_t arrived = 0;
+    std::uint64_t delivered = 0;  // a count of bytes: a full inbox holds back only its own
+    std::uint64_t limit = 0;
+    std::uint64_t wanted = 0;
+    std::uint64_t lent = 0;  // credit outstanding beyond the standing amount
+    std::uint64_t standing = 0;
+    std::uint64_t weight = 0;
+    std::uint64_t told_mask = 0;
+    std::uint32_t serial = 0;
+    bool heavy = false;
+    bool switching = false;
+    ListHook<Flow> waiting;
+    ListHook<Flow> credit_due;
+    ListHook<Flow> told_closed;
+  };
+
+  // A link by which flows come in. Its budget also bounds what the relay at its far end holds.
+  struct Entrance {
+    NodeId neighbour = 0;
+    std::uint64_t lent = 0;
+    IntrusiveList<Flow, &Flow::waiting> waiting;
+    ListHook<Entrance> in_line;
+  };
+
+  Flow& flow_from(NodeId origin, NodeId via);
+  void on_delivered(Flow& flow, std::uint64_t credit);
+  void deliver_parked();
+  void consider_heavy(Flow& flow);
+  void account_loan(Flow& flow);
+  std::uint64_t loan_needed(const Flow& flow) const;
+  void lend();
+  void announce_closed_ranks();
+  void send_credit(Flow& flow);
+
+  const MachineConfig& config_;
+  RecordWriter writer_;
+  LocalRanks& ranks_;
+  const Outflows& outflows_;
+  std::vector<std::unique_ptr<Flow>> flows_;
+  std::unordered_map<NodeId, Entrance> entrances_;
+  IntrusiveList<Entrance, &Entrance::in_line> line_;
+  IntrusiveList<Flow, &Flow::credit_due> credit_due_;
+  IntrusiveList<Flow, &Flow::told_closed> told_closed_;
+  std::unordered_map<RankId, std::list<ParkedPacket>> parked_;  // for ranks whose inbox is full
+  std::uint64_t lent_ = 0;
+  std::uint64_t closed_mask_ = 0;
+  std::uint32_t heavy_flows_ = 0;
+  std::uint64_t packets_received_ = 0;
+};
+
+}  // namespace sluice

@@ -1,0 +1,148 @@
+#include "protocol/fabric/outflows.h"
+
+#include "base/mark.h"
+
+namespace sluice {
+
+Outflows::Outflows(const MachineConfig& config, const Grid& grid, LinkSet& links)
+    : config_(config),
+      grid_(grid),
+      links_(links),
+      writer_(links, config.self),
+      first_rank_(config.job.shape.first_rank(config.self)),
+      parked_by_rank_(config.job.shape.ranks_on(config.self)),
+      quota_(std::max<std::uint64_t>(config.credit.queued_total / parked_by_rank_.size(), 1)),
+      flows_(config.job.shape.nodes) {}
+
+Outflows::Flow& Outflows::flow_to(NodeId destination) {
+  std::unique_ptr<Flow>& flow = flows_[destination];
+  if (!flow) [[unlikely]] {
+    flow = std::make_unique<Flow>();
+    flow->destination = destination;
+    flow->hop = grid_.first_hop(config_.self, destination);
+    flow->limit = standing_credit(config_.credit, config_.job.shape.nodes, false);
+    flow->credit_serial = static_cast<std::uint32_t>(config_.counter_origin);
+    if (config_.job.routing == Routing::kDirect) go_direct(*flow);
+  }
+  return *flow;
+}
+
+void Outflows::submit(PacketHeader header, ConstBytes payload) {
+  const JobShape& shape = config_.job.shape;
+  SLUICE_CHECK(header.destination >= 0 && header.destination < shape.ranks);
+  Flow& flow = flow_to(shape.node_of(header.destination));
+  flow.weight += traffic_weight(header, payload.size());
+  if (trim(flow, header, payload.size())) payload = {};
+  if (flow.parked.empty() && may_send(flow, credit_for(payload.size()))) {
+    return transmit(flow, header, payload);
+  }
+  parked_by_rank_[local(header.source)] += flow.parked.emplace_back(header, payload).credit();
+  to_serve_.include(flow);
+}
+
+// A closed receiver would reject the message. Its header alone gets it rejected just as well.
+bool Outflows::trim(const Flow& flow, PacketHeader& header, std::size_t payload_bytes) const {
+  if (flow.closed_mask == 0 || !is_worth_trimming(header, payload_bytes)) return false;
+  const RankId index = header.destination - config_.job.shape.first_rank(flow.destination);
+  if ((flow.closed_mask >> (index % 64) & 1) == 0) return false;
+  SLUICE_MARK("flow: trimmed for a closed rank");
+  header.flags |= kTrimmed;
+  return true;
+}
+
+void Outflows::trim_parked(Flow& flow) {
+  for (ParkedPacket& packet : flow.parked) {
+    PacketHeader header = packet.header();
+    if (!trim(flow, header, packet.payload().size())) continue;
+    parked_by_rank_[local(header.source)] -= packet.payload().size();
+    packet = ParkedPacket(header, {});
+    flow.want_is_stale = true;
+  }
+}
+
+void Outflows::on_credit(NodeId from, const CreditBody& credit) {
+  Flow& flow = flow_to(from);
+  flow.limit = std::max(flow.limit, credit.limit);
+  if (static_cast<std::int32_t>(credit.serial - flow.credit_serial) > 0) {
+    flow.credit_serial = credit.serial;
+    const std::uint64_t newly_closed = credit.closed_mask & ~flow.closed_mask;
+    flow.closed_mask = credit.closed_mask;
+    if (newly_closed != 0) trim_parked(flow);
+  }
+  if (credit.heavy && !std::exchange(flow.heavy, true)) go_direct(flow);
+  if (credit.may_switch) {
+    require_of_peer(flow.route == Route::kAwaitingOldRoute, "answer to no change of route");
+    SLUICE_MARK("flow: switched to a direct link");
+    flow.hop = flow.destination;
+    flow.route = Route::kSettled;
+  }
+  to_serve_.include(flow);
+}
+
+void Outflows::go_direct(Flow& flow) {
+  if (flow.hop == flow.destination || flow.route != Route::kSettled) return;
+  flow.route = Route::kAwaitingLink;
+  links_.open(flow.destination, LinkWatch::kWhileInUse);
+  if (links_.is_up(flow.destination)) on_link_up(flow.destination);
+}
+
+// Nothing may take the new link until all that took the old route has arrived.
+void Outflows::on_link_up(NodeId peer) {
+  Flow* flow = flows_[peer].get();
+  if (!flow || flow->route != Route::kAwaitingLink) return;
+  flow->route = Route::kAwaitingOldRoute;
+  writer_.send_via(flow->hop, peer, RecordKind::kWant, WantBody{flow->position, flow->wanted, 1});
+}
+
+bool Outflows::may_send(const Flow& flow, std::uint64_t credit) const {
+  return !stopped_ && flow.route != Route::kAwaitingOldRoute &&
+         credit <= flow.limit - flow.position;
+}
+
+void Outflows::transmit(Flow& flow, const PacketHeader& header, ConstBytes payload) {
+  writer_.send_via(flow.hop, flow.destination, RecordKind::kData, DataBody{flow.position, header},
+                   payload);
+  flow.position += credit_for(payload.size());
+  ++packets_sent_;
+}
+
+void Outflows::advance() {
+  while (!stopped_ && !to_serve_.empty()) serve(to_serve_.pop_front());
+}
+
+void Outflows::serve(Flow& flow) {
+  if (flow.route == Route::kAwaitingOldRoute) return;
+  while (!flow.parked.empty() && may_send(flow, flow.parked.front().credit())) {
+    const ParkedPacket& packet = flow.parked.front();
+    transmit(flow, packet.header(), packet.payload());
+    parked_by_rank_[local(packet.header().source)] -= packet.credit();
+    flow.parked.pop_front();
+  }
+  request_credit(flow);
+}
+
+// A request ends on a packet's boundary, and a loan that cannot be used at once goes back. Else a
+// thousand flows, each holding part of a packet's worth, could pin the destination's whole budget.
+void Outflows::request_credit(Flow& flow) {
+  const std::uint64_t standing =
+      standing_credit(config_.credit, config_.job.shape.nodes, flow.heavy);
+  const bool gives_back = flow.limit - flow.position > standing;
+  if (gives_back) {
+    SLUICE_MARK("flow: unused credit given back");
+    flow.position = flow.limit - standing;
+  }
+  const bool is_waiting = flow.wanted > flow.limit;
+  const bool must_revise = gives_back || (std::exchange(flow.want_is_stale, false) && is_waiting);
+  if (!must_revise && (is_waiting || flow.parked.empty())) return;
+
+  const std::uint64_t largest = flow.limit + config_.credit.lent_per_link / 2;
+  flow.wanted = flow.position;
+  for (const ParkedPacket& packet : flow.parked) {
+    if (flow.wanted > flow.position && flow.wanted + packet.credit() > largest) break;
+    flow.wanted += packet.credit();
+  }
+  writer_.send_via(flow.hop, flow.destination, RecordKind::kWant,
+                   WantBody{flow.position, flow.wanted, 0});
+}
+
+}  // namespace sluice

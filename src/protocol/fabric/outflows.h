@@ -1,0 +1,76 @@
+// The sending ends of a machine's flows. Packets wait here, at their source, until the destination
+// has given credit for them; so a relay never has to refuse one, and a drain is short.
+#pragma once
+
+#include <list>
+#include <vector>
+
+#include "base/intrusive_list.h"
+#include "protocol/fabric/flow.h"
+#include "protocol/fabric/grid.h"
+#include "protocol/machine.h"
+
+namespace sluice {
+
+class Outflows {
+ public:
+  Outflows(const MachineConfig& config, const Grid& grid, LinkSet& links);
+
+  bool accepts_from(RankId rank) const {
+    return !stopped_ && parked_by_rank_[local(rank)] < quota_;
+  }
+  void submit(PacketHeader header, ConstBytes payload);
+
+  void on_credit(NodeId from, const CreditBody& credit);
+  void on_link_up(NodeId peer);
+  void set_stopped(bool stopped) { stopped_ = stopped; }
+  void advance();
+
+  std::uint64_t packets_sent() const { return packets_sent_; }
+  std::uint64_t weight_towards(NodeId node) const {
+    return flows_[node] ? flows_[node]->weight : 0;
+  }
+
+ private:
+  enum class Route : std::uint8_t { kSettled, kAwaitingLink, kAwaitingOldRoute };
+
+  struct Flow {
+    NodeId destination = 0;
+    NodeId hop = 0;
+    Route route = Route::kSettled;
+    bool heavy = false;
+    std::uint64_t position = 0;
+    std::uint64_t limit = 0;
+    std::uint64_t wanted = 0;  // the target of the last request
+    bool want_is_stale = false;
+    std::uint64_t closed_mask = 0;
+    std::uint32_t credit_serial = 0;
+    std::uint64_t weight = 0;
+    std::list<ParkedPacket> parked;
+    ListHook<Flow> to_serve;
+  };
+
+  std::size_t local(RankId rank) const { return static_cast<std::size_t>(rank - first_rank_); }
+  Flow& flow_to(NodeId destination);
+  bool trim(const Flow& flow, PacketHeader& header, std::size_t payload_bytes) const;
+  void trim_parked(Flow& flow);
+  void go_direct(Flow& flow);
+  bool may_send(const Flow& flow, std::uint64_t credit) const;
+  void transmit(Flow& flow, const PacketHeader& header, ConstBytes payload);
+  void serve(Flow& flow);
+  void request_credit(Flow& flow);
+
+  const MachineConfig& config_;
+  const Grid& grid_;
+  LinkSet& links_;
+  RecordWriter writer_;
+  RankId first_rank_;
+  std::vector<std::uint64_t> parked_by_rank_;
+  std::uint64_t quota_;
+  std::vector<std::unique_ptr<Flow>> flows_;
+  IntrusiveList<Flow, &Flow::to_serve> to_serve_;
+  bool stopped_ = false;
+  std::uint64_t packets_sent_ = 0;
+};
+
+}  // namespace sluice

@@ -1,0 +1,164 @@
+#include "protocol/machine.h"
+
+#include <fmt/format.h>
+
+#include "protocol/control/lifecycle.h"
+#include "protocol/control/recovery.h"
+#include "protocol/fabric/inflows.h"
+
+namespace sluice {
+
+struct Machine::Parts final : LinkListener, Recovery::Traffic {
+  Parts(const MachineConfig& machine_config, Wire& wire, LocalRanks& local_ranks, Time now)
+      : config(machine_config),
+        ranks(local_ranks),
+        grid(config.job),
+        tree(config.job, config.self),
+        links({config.self, config.job.shape.nodes, config.key, config.counter_origin}, wire, *this,
+              now),
+        outflows(config, grid, links),
+        inflows(config, links, ranks, outflows),
+        recovery(tree, config.self, config.counter_origin, links, *this, now),
+        lifecycle(config, tree, links, ranks, now) {
+    if (!tree.is_root()) lifecycle.require_link(tree.parent(), LinkWatch::kAlways);
+    for (const NodeId child : tree.children()) lifecycle.require_link(child, LinkWatch::kAlways);
+    for (const NodeId neighbour : grid.neighbours(config.self)) {
+      lifecycle.require_link(neighbour, LinkWatch::kWhileInUse);
+    }
+  }
+
+  void on_records(NodeId peer, ConstBytes records, Time now) override {
+    lifecycle.watch_self(now);
+    try {
+      while (!records.empty() && !lifecycle.verdict()) on_record(peer, records, now);
+    } catch (const ProtocolViolation& violation) {
+      lifecycle.fail(
+          fmt::format("{} broke the protocol: {}", lifecycle.name_of(peer), violation.what()), 1,
+          now);
+    }
+  }
+
+  void on_record(NodeId peer, ConstBytes& records, Time now) {
+    const ConstBytes whole = records;
+    const auto header = take_value<RecordHeader>(records);
+    const auto is_machine = [&](NodeId node) { return node >= 0 && node < config.job.shape.nodes; };
+    require_of_peer(
+        header.body_bytes <= std::min(records.size(), kMaxRecordBytes - sizeof header) &&
+            is_machine(header.origin) && header.origin != config.self &&
+            is_machine(header.destination),
+        "malformed record");
+    const ConstBytes body = records.first(header.body_bytes);
+    records = records.subspan(header.body_bytes);
+    if (header.destination == config.self) return dispatch(peer, header, body, now);
+
+    // A relay keeps no state: the destination's credit has already bounded what it can be given.
+    require_of_peer(header.kind <= RecordKind::kCredit && header.origin == peer &&
+                        grid.adjacent(config.self, header.destination),
+                    "record that cannot be relayed");
+    const Bytes room = links.append(header.destination, sizeof header + header.body_bytes);
+    std::memcpy(room.data(), whole.data(), room.size());
+  }
+
+  void dispatch(NodeId peer, const RecordHeader& header, ConstBytes body, Time now) {
+    switch (header.kind) {
+      case RecordKind::kData: {
+        const auto data = take_value<DataBody>(body);
+        recovery.on_data(peer, now);
+        return inflows.on_data(header.origin, peer, data, body);
+      }
+      case RecordKind::kWant:
+        return inflows.on_want(header.origin, peer, take_value<WantBody>(body));
+      case RecordKind::kCredit:
+        return outflows.on_credit(header.origin, take_value<CreditBody>(body));
+      case RecordKind::kAlert:
+      case RecordKind::kStop:
+      case RecordKind::kDrained:
+      case RecordKind::kResume:
+      case RecordKind::kResumed:
+        return recovery.on_record(peer, header.kind, body, now);
+      case RecordKind::kStageReached:
+      case RecordKind::kStagePassed:
+      case RecordKind::kVerdict:
+        return lifecycle.on_record(peer, header.kind, body, now);
+    }
+    throw ProtocolViolation("record of an unknown kind");
+  }
+
+  void on_link_up(NodeId peer) override {
+    lifecycle.on_link_up(peer);
+    outflows.on_link_up(peer);
+  }
+  void on_link_lost(NodeId peer, std::string_view what_happened, Time now) override {
+    lifecycle.watch_self(now);
+    lifecycle.on_link_lost(peer, what_happened, now);
+  }
+
+  void set_stopped(bool stopped) override {
+    outflows.set_stopped(stopped);
+    ranks.set_stopped(stopped);
+  }
+  std::uint64_t sent_minus_received() const override {
+    return outflows.packets_sent() - inflows.packets_received();
+  }
+  void on_recovered(RankId rank) override { ranks.on_recovered(rank); }
+
+  const MachineConfig config;
+  LocalRanks& ranks;
+  Grid grid;
+  Tree tree;
+  LinkSet links;
+  Outflows outflows;
+  Inflows inflows;
+  Recovery recovery;
+  Lifecycle lifecycle;
+};
+
+Machine::Machine(const MachineConfig& config, Wire& wire, LocalRanks& ranks, Time now)
+    : parts_(std::make_unique<Parts>(config, wire, ranks, now)) {}
+
+Machine::~Machine() = default;
+
+LinkSet& Machine::links() { return parts_->links; }
+
+bool Machine::accepts_from(RankId rank) const {
+  return parts_->outflows.accepts_from(rank) && !verdict();
+}
+void Machine::submit(const PacketHeader& header, ConstBytes payload) {
+  parts_->outflows.submit(header, payload);
+}
+
+void Machine::on_overflow(RankId rank, Time rejected_at) {
+  parts_->recovery.on_overflow(rank, rejected_at);
+}
+void Machine::on_rank_joined(RankId rank) { parts_->lifecycle.roster().on_joined(rank); }
+void Machine::on_rank_finalizing(RankId rank) { parts_->lifecycle.roster().on_finalizing(rank); }
+void Machine::on_rank_exited(RankId rank, std::int32_t exit_code, std::string_view how, Time now) {
+  parts_->lifecycle.on_rank_exited(rank, exit_code, how, now);
+}
+void Machine::fail(std::string_view what, std::int32_t exit_code, Time now) {
+  parts_->lifecycle.fail(what, exit_code, now);
+}
+
+void Machine::advance(Time now) {
+  Parts& parts = *parts_;
+  parts.lifecycle.watch_self(now);
+  if (!verdict()) {
+    parts.recovery.advance(now);
+    parts.inflows.advance();
+    parts.outflows.advance();
+  }
+  parts.lifecycle.advance(parts.recovery.is_idle(), now);
+  parts.links.advance(now);
+}
+
+Time Machine::deadline() const {
+  return std::min({parts_->links.deadline(), parts_->lifecycle.deadline(),
+                   verdict() ? kNever : parts_->recovery.deadline()});
+}
+
+const std::optional<Verdict>& Machine::verdict() const { return parts_->lifecycle.verdict(); }
+std::optional<std::int32_t> Machine::exit_code() const { return parts_->lifecycle.exit_code(); }
+JobTotals Machine::totals() const { return parts_->lifecycle.totals(); }
+const RecoveryLog& Machine::recoveries() const { return parts_->recovery.log(); }
+
+}  // namespace sluice

@@ -1,0 +1,84 @@
+#include "rank/background_thread.h"
+
+#include <fmt/format.h>
+
+#include <csignal>
+
+#include "os/clock.h"
+#include "os/scheduling.h"
+#include "protocol/liveness.h"
+
+namespace sluice {
+
+BackgroundThread::BackgroundThread(const Attachment& attachment, Engine& engine)
+    : attachment_(attachment),
+      engine_(engine),
+      agent_is_parent_(getppid() == attachment.facts().agent_pid) {
+  // The program's signals belong to the program's threads.
+  sigset_t all;
+  sigset_t before;
+  sigfillset(&all);
+  pthread_sigmask(SIG_SETMASK, &all, &before);
+  thread_ = std::thread([this] { run(); });
+  pthread_sigmask(SIG_SETMASK, &before, nullptr);
+}
+
+BackgroundThread::~BackgroundThread() {
+  quit_.store(true);
+  attachment_.board().background_bell.ring();
+  thread_.join();
+}
+
+bool BackgroundThread::is_needed() const {
+  return attachment_.board().needs_attention.load() &&
+         attachment_.board().threads_in_calls.load() == 0;
+}
+
+// It never waits for the mutex, which a long copy or a user's reduction may hold past the silence
+// limit. Whoever holds it sees to the work.
+void BackgroundThread::run() {
+  pthread_setname_np(pthread_self(), "sluice");
+  os::prefer_prompt_wakeups();
+  os::Bell& bell = attachment_.board().background_bell;
+  Time next_tick{};
+  while (!quit_.load()) {
+    const Time now = os::now();
+    if (now >= next_tick) {
+      tick(now);
+      next_tick = now + kHeartbeatInterval;
+    } else if (is_needed()) {
+      const std::unique_lock lock(engine_.mutex(), std::try_to_lock);
+      if (lock) engine_.serve();
+    } else {
+      const os::Bell::Ticket ticket = bell.arm();
+      if (!is_needed() && !quit_.load()) bell.sleep(ticket, next_tick - now);
+    }
+  }
+}
+
+void BackgroundThread::tick(Time now) {
+  attachment_.beat();
+  if (attachment_.has_agent()) watch_agent(now);
+  shm::RankBoard& board = attachment_.board();
+  if (attachment_.inbox().has_packet() || board.inbox_has_waiters.load()) board.demand_attention();
+  const std::unique_lock lock(engine_.mutex(), std::try_to_lock);
+  if (lock) engine_.publish_counters();
+}
+
+void BackgroundThread::watch_agent(Time now) {
+  const shm::MachineFacts& facts = attachment_.facts();
+  const bool has_died = agent_is_parent_ && getppid() != facts.agent_pid;
+  if (!has_died && now - attachment_.machine().agent_heartbeat.load() <= kSilenceLimit) return;
+
+  const std::string cause =
+      fmt::format("the agent of machine {} {}; seen by rank {}", facts.node,
+                  has_died ? "has died" : "has been silent for more than 10 s", attachment_.rank());
+  if (attachment_.segment().declare_failure(cause)) {
+    dprintf(STDERR_FILENO, "sluice: job-fatal error: %s\n", cause.c_str());
+  }
+  // Nobody else is left to end this process after the grace period.
+  give_up_at_ = std::min(give_up_at_, now + facts.grace);
+  if (now >= give_up_at_) kill(getpid(), SIGKILL);
+}
+
+}  // namespace sluice

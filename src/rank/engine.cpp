@@ -1,0 +1,166 @@
+#include "rank/engine.h"
+
+#include <fmt/format.h>
+#include <sched.h>
+
+#include "os/clock.h"
+#include "os/scheduling.h"
+
+namespace sluice {
+namespace {
+
+// With a core to itself, a rank spins for a while before it sleeps: waking up takes far longer.
+constexpr Duration kSpinTime = std::chrono::microseconds(500);
+
+bool spin_until(FunctionRef<bool()> has_news) {
+  constexpr int kLooksPerClockReading = 64;
+  Time give_up = kNever;
+  while (true) {
+    for (int look = 0; look < kLooksPerClockReading; ++look) {
+      if (has_news()) return true;
+      os::pause_in_spin();
+    }
+    const Time now = os::now();
+    if (now > give_up) return false;
+    give_up = std::min(give_up, now + kSpinTime);
+  }
+}
+
+// A condition may act, as when it claims a message, so once it holds it is not run again.
+class Latch {
+ public:
+  explicit Latch(FunctionRef<bool()> condition) : condition_(condition) {}
+  bool operator()() const { return holds_ || (holds_ = condition_()); }
+
+ private:
+  FunctionRef<bool()> condition_;
+  mutable bool holds_ = false;
+};
+
+}  // namespace
+
+Engine::Engine(const Attachment& attachment)
+    : attachment_(attachment),
+      board_(attachment.board()),
+      inbox_(attachment.inbox()),
+      pool_(os::Mapping::private_memory(attachment.facts().job.pool_bytes)),
+      send_area_(os::Mapping::private_memory(attachment.facts().job.send_limit_bytes)),
+      port_(attachment),
+      endpoint_({.self = attachment.rank(),
+                 .ranks = attachment.facts().job.shape.ranks,
+                 .recovery = attachment.facts().job.recovery,
+                 .pool = pool_.bytes(),
+                 .send_area = send_area_.bytes()},
+                port_) {}
+
+bool Engine::wait(FunctionRef<bool()> done) {
+  const Latch is_done(done);
+  while (!has_failed()) {
+    if (is_done()) return true;
+    if (!progress(is_done)) idle();
+  }
+  return false;
+}
+
+bool Engine::test(FunctionRef<bool()> done) {
+  if (has_failed()) return false;
+  const Latch is_done(done);
+  if (is_done()) return true;
+  if (progress(is_done)) return !has_failed() && is_done();
+  if (attachment_.facts().cores_are_shared) sched_yield();  // the caller is likely to loop
+  return false;
+}
+
+void Engine::end_call() {
+  // A message may as well stay in the inbox: if its receive comes soon, that saves it a copy.
+  if (!has_failed()) progress([&] { return inbox_.front().header.kind == PacketKind::kMessage; });
+  stir_waiters();
+}
+
+void Engine::serve() {
+  if (has_failed()) return board_.needs_attention.store(false);
+  progress([] { return false; });
+}
+
+// Reads the inbox until has_enough(), or to its end if somebody is waiting for that, then sends.
+bool Engine::progress(FunctionRef<bool()> has_enough) {
+  bool progressed = false;
+  if (board_.needs_attention.load() && board_.needs_attention.exchange(false)) {
+    if (board_.recovered.exchange(false)) endpoint_.on_recovered();
+    read_inbox([] { return false; });
+    port_.wake_inbox_waiters();
+    progressed = true;
+  } else {
+    progressed = read_inbox(has_enough);
+  }
+  progressed |= endpoint_.pump();
+  while (!tasks_.empty() && run_tasks()) {
+    endpoint_.pump();
+    progressed = true;
+  }
+  port_.flush();
+  if (progressed) stir_waiters();
+  return progressed;
+}
+
+bool Engine::read_inbox(FunctionRef<bool()> has_enough) {
+  std::uint32_t packets = 0;
+  for (; inbox_.has_packet() && !has_enough(); ++packets) {
+    if (packets == shm::PacketRing::kCells) {  // a flood must not keep the replies from going out
+      board_.needs_attention.store(true);
+      break;
+    }
+    const shm::PacketRing::Packet packet = inbox_.front();
+    try {
+      endpoint_.on_packet(packet.header, packet.payload);
+    } catch (const ProtocolViolation& violation) {
+      abort(1, fmt::format("found that rank {} broke the protocol: {}", packet.header.source,
+                           violation.what()));
+    }
+    inbox_.pop();
+  }
+  return packets > 0;
+}
+
+bool Engine::run_tasks() {
+  bool progressed = false;
+  for (Task* task : tasks_) progressed |= task->advance(endpoint_);
+  return progressed;
+}
+
+// Returns, with the mutex, when there may be something new.
+void Engine::idle() {
+  const std::uint32_t stirs_seen = stirs_.load();
+  const auto has_news = [&] {
+    return inbox_.has_packet() || board_.needs_attention.load() || stirs_.load() != stirs_seen ||
+           has_failed();
+  };
+  ++idle_threads_;
+  mutex_.unlock();
+  if (attachment_.facts().cores_are_shared || !spin_until(has_news)) {
+    const os::Bell::Ticket ticket = board_.program_bell.arm();
+    if (!has_news()) board_.program_bell.sleep(ticket);
+  }
+  mutex_.lock();
+  --idle_threads_;
+}
+
+void Engine::stir_waiters() {
+  if (idle_threads_ == 0) return;
+  ++stirs_;
+  board_.program_bell.ring();
+}
+
+void Engine::abort(int exit_code, std::string_view what) const {
+  static std::mutex one_thread_only;
+  one_thread_only.lock();
+  if (!attachment_.has_agent()) fmt::print(stderr, "sluice: job-fatal error: rank 0 {}\n", what);
+  std::fflush(nullptr);
+  board_.abort_code = exit_code;
+  board_.abort_reason.assign(what);
+  board_.phase.store(shm::RankPhase::kAborted);
+  attachment_.tell_agent();
+  _exit(exit_code);
+}
+
+}  // namespace sluice

@@ -1,0 +1,55 @@
+// Moves packets between a rank's inbox and its endpoint, and lets threads wait for the result.
+#pragma once
+
+#include <mutex>
+#include <vector>
+
+#include "rank/runtime.h"
+#include "rank/shared_port.h"
+
+namespace sluice {
+
+// Everything here but has_failed() and abort() needs the mutex.
+class Engine {
+ public:
+  explicit Engine(const Attachment& attachment);
+
+  std::mutex& mutex() { return mutex_; }
+  Endpoint& endpoint() { return endpoint_; }
+  bool has_failed() const { return attachment_.machine().failed.load(std::memory_order_acquire); }
+
+  void add(Task& task) { tasks_.push_back(&task); }
+  void remove(Task& task) { std::erase(tasks_, &task); }
+
+  bool wait(FunctionRef<bool()> done);
+  bool test(FunctionRef<bool()> done);
+  // What a call must see to before it returns to the program.
+  void end_call();
+  // Handles everything that is there.
+  void serve();
+
+  void publish_counters() { board_.counters.store(endpoint_.counters()); }
+  [[noreturn]] void abort(int exit_code, std::string_view what) const;
+
+ private:
+  bool progress(FunctionRef<bool()> has_enough);
+  bool read_inbox(FunctionRef<bool()> has_enough);
+  bool run_tasks();
+  void idle();
+  void stir_waiters();
+
+  const Attachment& attachment_;
+  shm::RankBoard& board_;
+  shm::PacketRing& inbox_;
+  os::Mapping pool_;
+  os::Mapping send_area_;
+  SharedPort port_;
+  Endpoint endpoint_;
+  std::vector<Task*> tasks_;
+  std::mutex mutex_;
+  // One thread's progress may complete another's request.
+  int idle_threads_ = 0;
+  std::atomic<std::uint32_t> stirs_ = 0;
+};
+
+}  // namespace sluice

@@ -1,0 +1,74 @@
+#include "rank/runtime.h"
+
+#include "rank/background_thread.h"
+
+namespace sluice {
+
+struct Runtime::Parts {
+  // Tells the agent of the new phase, and waits until the whole job has reached it.
+  bool pass(Runtime& runtime, shm::RankPhase phase, const std::atomic<bool>& passed) {
+    Call call(runtime, phase == shm::RankPhase::kJoined ? "MPI_Init" : "MPI_Finalize");
+    engine.publish_counters();
+    attachment.beat();
+    attachment.board().phase.store(phase);
+    attachment.tell_agent();
+    const bool succeeded = call.wait([&] { return passed.load() || !attachment.has_agent(); });
+    engine.publish_counters();
+    return succeeded;
+  }
+
+  Attachment attachment = Attachment::from_environment();
+  Engine engine{attachment};
+  std::optional<BackgroundThread> background{std::in_place, attachment, engine};
+};
+
+Runtime::Runtime() : parts_(std::make_unique<Parts>()) {
+  parts_->pass(*this, shm::RankPhase::kJoined, parts_->attachment.machine().started);
+}
+
+Runtime::~Runtime() = default;
+
+RankId Runtime::rank() const { return parts_->attachment.rank(); }
+const JobShape& Runtime::shape() const { return parts_->attachment.facts().job.shape; }
+bool Runtime::cores_are_shared() const { return parts_->attachment.facts().cores_are_shared; }
+bool Runtime::has_failed() const { return parts_->engine.has_failed(); }
+
+std::string Runtime::failure() const {
+  return has_failed() ? parts_->attachment.machine().cause.str() : std::string();
+}
+
+bool Runtime::finalize() {
+  if (!parts_->pass(*this, shm::RankPhase::kFinalizing, parts_->attachment.machine().finalized)) {
+    return false;
+  }
+  parts_->background.reset();
+  return true;
+}
+
+void Runtime::abort(int exit_code, const std::string& what) {
+  parts_->engine.abort(exit_code, what);
+}
+
+Runtime::Call::Call(Runtime& runtime, const char* name) : runtime_(runtime), name_(name) {
+  ++runtime.parts_->attachment.board().threads_in_calls;
+  runtime.parts_->engine.mutex().lock();
+}
+
+Runtime::Call::~Call() {
+  Parts& parts = *runtime_.parts_;
+  parts.engine.end_call();
+  parts.engine.mutex().unlock();
+  // Whoever asked for attention during the call left the background thread asleep.
+  shm::RankBoard& board = parts.attachment.board();
+  --board.threads_in_calls;
+  if (board.needs_attention.load()) board.demand_attention();
+}
+
+Endpoint& Runtime::Call::endpoint() { return runtime_.parts_->engine.endpoint(); }
+bool Runtime::Call::ok() const { return !runtime_.has_failed(); }
+bool Runtime::Call::wait(FunctionRef<bool()> done) { return runtime_.parts_->engine.wait(done); }
+bool Runtime::Call::test(FunctionRef<bool()> done) { return runtime_.parts_->engine.test(done); }
+void Runtime::Call::add(Task& task) { runtime_.parts_->engine.add(task); }
+void Runtime::Call::remove(Task& task) { runtime_.parts_->engine.remove(task); }
+
+}  // namespace sluice

@@ -1,0 +1,91 @@
+#include "rank/shared_port.h"
+
+#include "os/clock.h"
+
+namespace sluice {
+
+std::optional<Bytes> SharedPort::reserve(RankId destination, std::size_t payload_bytes) {
+  const std::optional<std::int32_t> index = local_index(destination);
+  if (index && is_stopped()) return std::nullopt;
+  const auto room = index ? segment_.reserve_in_inbox(*index, attachment_.index(), payload_bytes)
+                          : reserve_in_outbox(payload_bytes);
+  if (!room) return std::nullopt;
+  reserved_ = *room;
+  return room->payload;
+}
+
+// The outbox needs no such test: the agent leaves it alone until the job resumes.
+bool SharedPort::is_stopped() const {
+  if (!segment_.machine().stopped.load()) return false;
+  attachment_.board().awaits_resume.store(true);
+  return segment_.machine().stopped.load();
+}
+
+std::optional<shm::PacketRing::Reservation> SharedPort::reserve_in_outbox(
+    std::size_t payload_bytes) {
+  shm::PacketRing& outbox = attachment_.outbox();
+  if (auto room = outbox.reserve(payload_bytes, shm::PacketRing::kDataBytes / 2)) return room;
+  attachment_.board().awaits_outbox_room.store(true);
+  return outbox.reserve(payload_bytes, shm::PacketRing::kDataBytes / 2);
+}
+
+void SharedPort::commit(const PacketHeader& header) {
+  shm::PacketRing::commit(reserved_, header);
+  if (const std::optional<std::int32_t> index = local_index(header.destination)) {
+    return segment_.board(*index).notify(reserved_.is_filling ? Urgency::kUrgent : header.urgency);
+  }
+  outbox_is_fresh_ = true;
+  if (reserved_.is_filling) flush();
+}
+
+// Thousands may be waiting, and only a few dozen packets fit, so it wakes one word of them at a
+// time.
+void SharedPort::wake_inbox_waiters() {
+  attachment_.inbox().publish_pops();
+  std::atomic<bool>& has_waiters = attachment_.board().inbox_has_waiters;
+  if (!has_waiters.load() || !has_waiters.exchange(false)) return;
+  const auto words = segment_.inbox_waiters(attachment_.index());
+  std::uint64_t waiters = 0;
+  std::size_t word = 0;
+  for (std::size_t looked = 0; looked < words.size() && waiters == 0; ++looked) {
+    word = next_waiter_word_++ % words.size();
+    waiters = words[word].exchange(0);
+  }
+  if (std::ranges::any_of(words, [](const auto& others) { return others.load() != 0; })) {
+    has_waiters.store(true);
+  }
+  for (; waiters != 0; waiters &= waiters - 1) {
+    const auto index = static_cast<std::int32_t>(64 * word) + std::countr_zero(waiters);
+    if (index == segment_.agent_index()) {
+      attachment_.tell_agent();
+    } else {
+      segment_.board(index).demand_attention();
+    }
+  }
+}
+
+bool SharedPort::is_closed(RankId destination) const {
+  const std::optional<std::int32_t> index = local_index(destination);
+  return index && segment_.board(*index).closed.load(std::memory_order_relaxed);
+}
+
+void SharedPort::set_closed(bool closed) {
+  attachment_.board().closed.store(closed);
+  if (segment_.facts().job.shape.nodes > 1) attachment_.tell_agent();
+}
+
+void SharedPort::raise_alert(Time rejected_at) {
+  attachment_.board().rejected_at.store(rejected_at);
+  attachment_.tell_agent();
+}
+
+bool SharedPort::read_memory(RankId owner, std::uint64_t address, Bytes out) {
+  constexpr std::size_t kWorthASystemCall = 16 * kKiB;
+  const std::optional<std::int32_t> index = local_index(owner);
+  return index && out.size() >= kWorthASystemCall &&
+         peer_memory_.read(segment_.board(*index), address, out);
+}
+
+Time SharedPort::now() const { return os::now(); }
+
+}  // namespace sluice

@@ -1,0 +1,46 @@
+// The endpoint's port: straight into the inbox of a rank on this machine, or else into this rank's
+// outbox, which the agent reads.
+#pragma once
+
+#include "protocol/channel/port.h"
+#include "rank/peer_memory.h"
+
+namespace sluice {
+
+class SharedPort final : public Port {
+ public:
+  explicit SharedPort(const Attachment& attachment)
+      : attachment_(attachment), segment_(attachment.segment()), peer_memory_(attachment) {}
+
+  std::optional<Bytes> reserve(RankId destination, std::size_t payload_bytes) override;
+  void commit(const PacketHeader& header) override;
+  bool is_closed(RankId destination) const override;
+  void set_closed(bool closed) override;
+  void raise_alert(Time rejected_at) override;
+  bool read_memory(RankId owner, std::uint64_t address, Bytes out) override;
+  Time now() const override;
+
+  // Has the agent look at what was put into the outbox.
+  void flush() {
+    if (std::exchange(outbox_is_fresh_, false)) attachment_.wake_agent();
+  }
+  // After reading the inbox.
+  void wake_inbox_waiters();
+
+ private:
+  std::optional<std::int32_t> local_index(RankId rank) const {
+    const std::int32_t index = rank - segment_.first_rank();
+    return index >= 0 && index < segment_.rank_count() ? std::optional(index) : std::nullopt;
+  }
+  std::optional<shm::PacketRing::Reservation> reserve_in_outbox(std::size_t payload_bytes);
+  bool is_stopped() const;
+
+  const Attachment& attachment_;
+  const shm::Segment& segment_;
+  PeerMemory peer_memory_;
+  shm::PacketRing::Reservation reserved_;
+  bool outbox_is_fresh_ = false;
+  std::size_t next_waiter_word_ = 0;
+};
+
+}  // namespace sluice
