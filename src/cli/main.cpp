@@ -1,0 +1,63 @@
+// `sluice`, which is also `mpiexec` and `mpirun` when it is called by those names.
+#include <fmt/format.h>
+
+#include <filesystem>
+
+#include "cli/mpiexec_command.h"
+#include "cli/run_command.h"
+#include "launch/option_values.h"
+#include "launch/run.h"
+
+namespace sluice::cli {
+namespace {
+
+using Arguments = std::vector<std::string>;
+
+constexpr const char* kHelp =
+    R"(Sluice: an MPI runtime whose receivers can overflow and lose nothing.
+
+Usage: sluice COMMAND [ARG...]
+
+  run         Run an MPI program, as in: sluice run -n 64 ./migrate
+  --version   Print the version
+
+See also: sluice run --help
+)";
+
+void run(const Arguments& arguments) {
+  if (const auto options = parse_run_command(arguments)) launch::run_job(*options);
+}
+
+void dispatch(const std::string& own_name, const Arguments& arguments) {
+  if (own_name.starts_with("mpiexec") || own_name.starts_with("mpirun")) {
+    if (const auto translated = translate_mpiexec(arguments)) run(*translated);
+    return;
+  }
+  const std::string command = arguments.empty() ? "" : arguments.front();
+  if (command == "run") {
+    run({arguments.begin() + 1, arguments.end()});
+  } else if (command == "--version") {
+    fmt::print("Sluice {}\n", launch::version());
+  } else if (command == "--help" || command == "-h" || command == "help") {
+    fmt::print("{}", kHelp);
+  } else {
+    throw launch::LaunchError(
+        (command.empty() ? "name a command" : fmt::format("unknown command '{}'", command)) +
+            "; see sluice --help",
+        launch::kExitBadUsage);
+  }
+}
+
+}  // namespace
+}  // namespace sluice::cli
+
+int main(int argc, char** argv) {
+  try {
+    sluice::cli::dispatch(std::filesystem::path(argv[0]).filename(), {argv + 1, argv + argc});
+    return 0;
+  } catch (const std::exception& error) {
+    fmt::print(stderr, "sluice: {}\n", error.what());
+    const auto* refusal = dynamic_cast<const sluice::launch::LaunchError*>(&error);
+    return refusal ? refusal->exit_code : sluice::launch::kExitFailure;
+  }
+}

@@ -1,0 +1,102 @@
+#include "launch/join/applicant.h"
+
+#include <fmt/format.h>
+#include <sodium.h>
+
+#include <fstream>
+
+#include "launch/net/sockets.h"
+#include "launch/option_values.h"
+
+namespace sluice::launch {
+namespace {
+
+// Whoever records a join can test guesses of the secret. This makes each guess cost milliseconds.
+Key stretch(const std::string& secret) {
+  constexpr unsigned char kSalt[crypto_pwhash_SALTBYTES + 1] = "sluice join key.";
+  constexpr unsigned kPasses = 3;
+  constexpr std::size_t kMemory = 4 * kMiB;  // counts towards the agent's peak
+  Key key;
+  if (crypto_pwhash(reinterpret_cast<unsigned char*>(key.data()), key.size(), secret.data(),
+                    secret.size(), kSalt, kPasses, kMemory, crypto_pwhash_ALG_ARGON2ID13) != 0) {
+    throw LaunchError("out of memory");
+  }
+  return key;
+}
+
+std::map<std::string, std::string> terms_of(const RunOptions& options) {
+  const JobSettings& job = options.job;
+  return {{kVersionTerm, version()},
+          {"-n", std::to_string(job.shape.ranks)},
+          {"--nodes", std::to_string(job.shape.nodes)},
+          {"--pool", format_size(job.pool_bytes)},
+          {"--send-limit", format_size(job.send_limit_bytes)},
+          {"--recovery", name_of(job.recovery, kRecoveryNames)},
+          {"--routing", name_of(job.routing, kRoutingNames)},
+          {"--tree-radix", std::to_string(job.tree_radix)},
+          {"--library", name_of(options.library, kLibraryNames)}};
+}
+
+std::string boot_id() {
+  std::string id;
+  std::ifstream("/proc/sys/kernel/random/boot_id") >> id;
+  return id.empty() ? own_host_name() : id;
+}
+
+// Ports next to the join's are the ones that a firewall is likely to let through.
+os::FileDescriptor listen_for_links(const Applicant& applicant) {
+  const std::uint16_t join_port = applicant.options.join->port;
+  for (std::uint16_t port = join_port + 1; port != 0; ++port) {
+    try {
+      return listen_on(applicant.listening_address(port));
+    } catch (const std::system_error& error) {
+      if (error.code() != std::errc::address_in_use) {
+        throw LaunchError(fmt::format("cannot listen on port {}: {}; give --join another address",
+                                      port, error.code().message()));
+      }
+    }
+  }
+  throw LaunchError(fmt::format("no port above {} is free; give --join a lower one", join_port));
+}
+
+}  // namespace
+
+Applicant::Applicant(const RunOptions& options)
+    : options(options),
+      join_address(resolve(options.join->host, options.join->port)),
+      key(stretch(options.join->secret)),
+      link_listener(listen_for_links(*this)),
+      application{.terms = terms_of(options),
+                  .node = options.join->self,
+                  .attempt = random_bytes(16),
+                  .host_name = own_host_name(),
+                  .boot_id = boot_id(),
+                  .link_port = port_of(local_address(link_listener.get()))} {}
+
+os::SocketAddress Applicant::listening_address(std::uint16_t port) const {
+  // A host's own name often resolves to loopback on that host alone, so only an explicit loopback
+  // address means that the job stays here.
+  const std::string& host = options.join->host;
+  const bool stays_here =
+      is_loopback(join_address) && (host == "localhost" || host == host_of(join_address));
+  return with_port(stays_here ? join_address : any_interface(join_address), port);
+}
+
+AgentSetup Applicant::take_place_in(const Roster& roster) {
+  AgentSetup setup{.job = options.job,
+                   .self = application.node,
+                   .key = derive_key(key, {"job key", roster.salt}),
+                   .listener = std::move(link_listener),
+                   .host_names = roster.host_names,
+                   .nodes_on_host = roster.nodes_on_host.at(application.node),
+                   .grace = options.grace};
+  for (NodeId node = 0; node < options.job.shape.nodes; ++node) {
+    const std::uint16_t port = roster.link_ports.at(node);
+    const os::SocketAddress seen = resolve(roster.hosts.at(node), port);
+    // Loopback there means machine 0's host, which we reach as we reached machine 0.
+    setup.addresses.push_back(is_loopback(seen) ? with_port(join_address, port) : seen);
+  }
+  return setup;
+}
+
+}  // namespace sluice::launch

@@ -1,0 +1,26 @@
+// One machine's side of a join, before and after the exchange with machine 0.
+#pragma once
+
+#include "agent/agent.h"
+#include "launch/join/join_messages.h"
+#include "launch/run_options.h"
+
+namespace sluice::launch {
+
+struct Applicant {
+  // Throws LaunchError.
+  explicit Applicant(const RunOptions& options);
+
+  // Where this machine should listen for a given port.
+  os::SocketAddress listening_address(std::uint16_t port) const;
+  // Ends the join on this side. Call it once.
+  AgentSetup take_place_in(const Roster& roster);
+
+  const RunOptions& options;
+  const os::SocketAddress join_address;
+  const Key key;  // the secret, stretched
+  os::FileDescriptor link_listener;
+  Application application;
+};
+
+}  // namespace sluice::launch

@@ -1,0 +1,119 @@
+#include "launch/join/join_guest.h"
+
+#include <fmt/format.h>
+#include <sodium.h>
+
+#include <thread>
+
+#include "launch/join/applicant.h"
+#include "launch/net/sockets.h"
+#include "launch/option_values.h"
+#include "os/clock.h"
+
+namespace sluice::launch {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kGreetingLimit = 5s;
+// Machine 0 knows who is missing, so once we have reached it, its time limit should end the join.
+constexpr Duration kAnswerAllowance = 2s;
+
+// A refused call costs machine 0's host about 0.15 ms. Together, the callers keep that to a third
+// of a core, and they do not call in step.
+Duration pause_before_call(int failed_calls, std::int32_t nodes) {
+  const Duration longest = std::max<Duration>(100ms, nodes * 600us);
+  const Duration pause = std::min<Duration>(longest, 10ms * (1 << std::min(failed_calls, 10)));
+  return pause / 2 + pause * randombytes_uniform(500) / 1000;
+}
+
+class Guest {
+ public:
+  Guest(const RunOptions& options, os::EventLoop& loop)
+      : options_(options),
+        loop_(loop),
+        applicant_(options),
+        where_(fmt::format("{}:{}", options.join->host, options.join->port)),
+        deadline_(os::now() + options.join->timeout) {}
+
+  AgentSetup join() {
+    for (int failed_calls = 0; call(), !roster_; ++failed_calls) {
+      if (refusal_) throw LaunchError(*refusal_);
+      if (os::now() >= deadline_) throw LaunchError(timeout_line());
+      std::this_thread::sleep_for(pause_before_call(failed_calls, options_.job.shape.nodes));
+    }
+    return applicant_.take_place_in(*roster_);
+  }
+
+ private:
+  void call() try {
+    bool closed = false;
+    const auto on_closed = [&](const SecureConnection::Closure& closure) {
+      closed = true;
+      trouble_ = closure.reason;
+      if (!closure.wrong_key) return;
+      refusal_ = fmt::format(
+          "machine 0 at {} has another secret; use the same SLUICE_SECRET or --secret-file on "
+          "every machine",
+          where_);
+    };
+    SecureConnection connection(loop_, start_connecting(applicant_.join_address),
+                                SecureConnection::Role::kCaller, applicant_.key,
+                                {[this](const Message& answer) { on_answer(answer); }, on_closed});
+    connection.send(applicant_.application);
+    const Time greeting_due = os::now() + kGreetingLimit;
+    while (!closed && !roster_ && !refusal_) {
+      if (connection.was_greeted() && !std::exchange(reached_, true)) {
+        deadline_ = os::now() + options_.join->timeout + kAnswerAllowance;
+      }
+      const Time until = connection.was_greeted() ? deadline_ : std::min(deadline_, greeting_due);
+      if (os::now() >= until) {
+        if (connection.was_greeted()) trouble_ = "it still waits for other machines";
+        return;
+      }
+      loop_.run_once(until);
+    }
+  } catch (const std::system_error& error) {
+    trouble_ = error.code().message();
+  }
+
+  void on_answer(const Message& answer) {
+    if (answer.contains(kRefusalKey)) {
+      refusal_ = answer.at(kRefusalKey).get<std::string>();
+    } else {
+      roster_ = answer.at(kRosterKey).get<Roster>();
+    }
+  }
+
+  std::string timeout_line() const {
+    const std::string timeout = format_duration(options_.join->timeout);
+    if (reached_) {
+      return fmt::format(
+          "the join timed out after {}: machine 0 at {} did not start the job ({}); its output "
+          "says who is missing",
+          timeout, where_, trouble_);
+    }
+    return fmt::format(
+        "the join timed out after {}: machine 0 is missing at {} ({}); start it there with "
+        "--node-id 0, or raise --join-timeout",
+        timeout, where_, trouble_);
+  }
+
+  const RunOptions& options_;
+  os::EventLoop& loop_;
+  Applicant applicant_;
+  const std::string where_;
+  Time deadline_;
+  bool reached_ = false;
+  std::string trouble_ = "no answer";
+  std::optional<std::string> refusal_;
+  std::optional<Roster> roster_;
+};
+
+}  // namespace
+
+AgentSetup join_as_guest(const RunOptions& options, os::EventLoop& loop) {
+  return Guest(options, loop).join();
+}
+
+}  // namespace sluice::launch

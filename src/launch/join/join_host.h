@@ -1,0 +1,53 @@
+// The join as machine 0 sees it.
+#pragma once
+
+#include "launch/join/applicant.h"
+#include "launch/net/door.h"
+
+namespace sluice::launch {
+
+// Keep it on the loop for the whole job. It answers a machine again whose first answer was lost,
+// turns away those that come too late, and keeps the port from another job.
+class JoinHost {
+ public:
+  JoinHost(const RunOptions& options, os::EventLoop& loop);
+
+  // Waits for all machines. Throws LaunchError, having told those that came, if some do not.
+  AgentSetup gather();
+
+ private:
+  struct Seat {
+    Application application;
+    std::string host;
+    Door::Caller caller = 0;
+  };
+  struct Disagreement {
+    std::string line;
+    Time ends_join_at;
+  };
+
+  void on_application(Door::Caller caller, const Application& application);
+  void on_closed(Door::Caller caller);
+  std::optional<std::string> reason_to_refuse(const Application& application);
+  void answer(Door::Caller caller, const Message& message);
+  void answer_everyone(const Message& message);
+  Roster make_roster() const;
+  Time deadline() const;
+  std::string failure_line() const;
+
+  const RunOptions& options_;
+  os::EventLoop& loop_;
+  Applicant own_;
+  const Time timeout_at_;
+  std::map<NodeId, Seat> seats_;
+  std::map<Door::Caller, NodeId> seat_of_;
+  std::map<NodeId, Disagreement> disagreements_;
+  std::optional<NodeId> claimed_twice_;
+  std::optional<Message> outcome_;  // the answer, once there is one
+  Door door_;
+};
+
+// "machine 3", or "machines 1-4, 7 and 12 more"
+std::string name_machines(const std::vector<NodeId>& sorted);
+
+}  // namespace sluice::launch

@@ -1,0 +1,63 @@
+#include "launch/net/door.h"
+
+#include <sys/epoll.h>
+
+#include "launch/net/sockets.h"
+#include "launch/process/file_limit.h"
+
+namespace sluice::launch {
+namespace {
+
+constexpr std::size_t kRoomForStrangers = 256;
+constexpr int kAcceptsPerTurn = 32;  // a flood must not keep an agent from its links
+
+}  // namespace
+
+Door::Door(os::EventLoop& loop, os::FileDescriptor listener, const Key& key, std::size_t expected,
+           Handlers handlers)
+    : loop_(loop),
+      listener_(std::move(listener)),
+      key_(key),
+      most_strangers_(std::min(expected + kRoomForStrangers, raise_file_limit() / 4)),
+      handlers_(std::move(handlers)) {
+  loop_.add(listener_.get(), EPOLLIN, [this](std::uint32_t) { accept_callers(); });
+}
+
+void Door::accept_callers() {
+  for (int accepted = 0; accepted < kAcceptsPerTurn; ++accepted) {
+    os::SocketAddress address;
+    socklen_t length = sizeof address;
+    os::FileDescriptor socket(
+        accept4(listener_.get(), &address.any, &length, SOCK_NONBLOCK | SOCK_CLOEXEC));
+    if (!socket) {
+      if (errno == EMFILE || errno == ENFILE) drop_oldest_stranger();
+      return;
+    }
+    if (strangers_.size() >= most_strangers_) drop_oldest_stranger();
+    admit(std::move(socket), address);
+  }
+}
+
+void Door::admit(os::FileDescriptor socket, const os::SocketAddress& address) {
+  const Caller caller = ++last_caller_;
+  const auto on_message = [this, caller](const Message& message) {
+    strangers_.erase(caller);
+    handlers_.on_message(caller, message);
+  };
+  const auto on_closed = [this, caller](const SecureConnection::Closure& closure) {
+    if (closure.wrong_key) wrong_key_from_ = host_of(this->address(caller));
+    callers_.erase(caller);
+    if (strangers_.erase(caller) == 0) handlers_.on_closed(caller);
+  };
+  strangers_.insert(caller);
+  callers_[caller] = {std::make_unique<SecureConnection>(
+                          loop_, std::move(socket), SecureConnection::Role::kAnswerer, key_,
+                          SecureConnection::Handlers{on_message, on_closed}),
+                      address};
+}
+
+void Door::drop_oldest_stranger() {
+  if (!strangers_.empty()) callers_.erase(strangers_.extract(strangers_.begin()).value());
+}
+
+}  // namespace sluice::launch

@@ -1,0 +1,54 @@
+// A listening socket that lets in only those who hold the key.
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "launch/net/secure_connection.h"
+#include "os/socket_address.h"
+
+namespace sluice::launch {
+
+// A caller is a stranger until its first message. Strangers cost a bounded number of descriptors:
+// the oldest makes way for the newest. The owner never hears of them.
+class Door {
+ public:
+  using Caller = std::uint64_t;  // never 0, never used twice
+  struct Handlers {
+    std::function<void(Caller, const Message&)> on_message;
+    std::function<void(Caller)> on_closed;
+  };
+
+  Door(os::EventLoop& loop, os::FileDescriptor listener, const Key& key, std::size_t expected,
+       Handlers handlers);
+  ~Door() { loop_.remove(listener_.get()); }
+
+  // For a caller that has not closed yet.
+  SecureConnection& connection(Caller caller) { return *callers_.at(caller).connection; }
+  const os::SocketAddress& address(Caller caller) const { return callers_.at(caller).address; }
+
+  std::size_t callers_inside() const { return callers_.size() - strangers_.size(); }
+  // The host of the latest caller that spoke our protocol with another key, or empty.
+  const std::string& wrong_key_from() const { return wrong_key_from_; }
+
+ private:
+  struct Entry {
+    std::unique_ptr<SecureConnection> connection;
+    os::SocketAddress address;
+  };
+  void accept_callers();
+  void admit(os::FileDescriptor socket, const os::SocketAddress& address);
+  void drop_oldest_stranger();
+
+  os::EventLoop& loop_;
+  os::FileDescriptor listener_;
+  const Key key_;
+  const std::size_t most_strangers_;
+  const Handlers handlers_;
+  Caller last_caller_ = 0;
+  std::map<Caller, Entry> callers_;
+  std::set<Caller> strangers_;
+  std::string wrong_key_from_;
+};
+
+}  // namespace sluice::launch

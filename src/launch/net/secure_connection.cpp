@@ -1,0 +1,178 @@
+#include "launch/net/secure_connection.h"
+
+#include <sodium.h>
+#include <sys/epoll.h>
+#include <sys/socket.h>
+
+#include <cstring>
+
+#include "base/check.h"
+
+namespace sluice::launch {
+namespace {
+
+// Every version must keep this framing, or it could not tell another that their versions differ.
+constexpr std::string_view kCallerMagic = "Sluice?\n";
+constexpr std::string_view kAnswererMagic = "Sluice!\n";
+constexpr std::size_t kNonceBytes = 24;
+constexpr std::size_t kGreetingBytes = kCallerMagic.size() + kNonceBytes;
+
+using Length = std::uint32_t;
+constexpr Length kWrongKey = ~Length{0};  // in place of a frame
+constexpr Length kLongestUnprovenFrame = 4 * kKiB;
+constexpr Length kLongestFrame = 64 * kMiB;
+
+std::string_view bytes_of(const auto& value) {
+  return {reinterpret_cast<const char*>(&value), sizeof value};
+}
+
+}  // namespace
+
+Key derive_key(const Key& key, std::initializer_list<std::string_view> pieces) {
+  crypto_generichash_state state;
+  Key result;
+  crypto_generichash_init(&state, reinterpret_cast<const unsigned char*>(key.data()), key.size(),
+                          result.size());
+  for (const std::string_view piece : pieces) {
+    crypto_generichash_update(&state, reinterpret_cast<const unsigned char*>(piece.data()),
+                              piece.size());
+  }
+  crypto_generichash_final(&state, reinterpret_cast<unsigned char*>(result.data()), result.size());
+  return result;
+}
+
+std::string random_bytes(std::size_t count) {
+  std::string bytes(count, '\0');
+  randombytes_buf(bytes.data(), count);
+  return bytes;
+}
+
+SecureConnection::SecureConnection(os::EventLoop& loop, os::FileDescriptor socket, Role role,
+                                   const Key& key, Handlers handlers)
+    : loop_(loop),
+      socket_(std::move(socket)),
+      role_(role),
+      key_(key),
+      handlers_(std::move(handlers)),
+      own_greeting_(std::string(role == Role::kCaller ? kCallerMagic : kAnswererMagic) +
+                    random_bytes(kNonceBytes)) {
+  loop_.add(socket_.get(), EPOLLIN, [this](std::uint32_t) { on_events(); });
+  if (role_ == Role::kAnswerer) {
+    outgoing_ = own_greeting_;
+    flush();
+  }
+}
+
+SecureConnection::~SecureConnection() {
+  if (socket_) loop_.remove(socket_.get());
+}
+
+void SecureConnection::send(const Message& message) {
+  SLUICE_CHECK(role_ == Role::kCaller || frames_received_ > 0);
+  if (hanging_up_ || !socket_) return;
+  Message::to_msgpack(message, unsealed_.emplace_back());
+  if (was_greeted()) seal_queued();
+}
+
+void SecureConnection::hang_up() {
+  hanging_up_ = true;
+  if (socket_) flush();
+}
+
+void SecureConnection::on_events() {
+  receive();
+  flush();
+  if (!closure_ && hanging_up_ && outgoing_.empty()) closure_ = Closure{.reason = "we hung up"};
+  if (!closure_) return;
+  loop_.remove(socket_.get());
+  socket_ = {};
+  std::function(handlers_.on_closed)(Closure(*closure_));  // copies, which outlive this object
+}
+
+void SecureConnection::receive() {
+  char chunk[64 * kKiB];
+  const ssize_t count = recv(socket_.get(), chunk, sizeof chunk, 0);
+  if (count < 0 && (errno == EAGAIN || errno == EINTR)) return;
+  if (count <= 0) {
+    closure_ = Closure{.reason = count == 0 ? "the connection was closed" : std::strerror(errno)};
+    return;
+  }
+  if (hanging_up_) return;
+  incoming_.append(chunk, count);
+  while (!closure_ && !hanging_up_ && (was_greeted() ? take_frame() : take_greeting())) continue;
+}
+
+bool SecureConnection::take_greeting() {
+  const bool is_caller = role_ == Role::kCaller;
+  const std::string_view magic = is_caller ? kAnswererMagic : kCallerMagic;
+  if (!magic.starts_with(std::string_view(incoming_).substr(0, magic.size()))) {
+    closure_ = Closure{.reason = "something other than Sluice answers there"};
+  }
+  if (closure_ || incoming_.size() < kGreetingBytes) return false;
+  const std::string theirs = incoming_.substr(0, kGreetingBytes);
+  incoming_.erase(0, kGreetingBytes);
+  session_key_ = is_caller ? derive_key(key_, {theirs, own_greeting_})
+                           : derive_key(key_, {own_greeting_, theirs});
+  if (is_caller) outgoing_ = own_greeting_;
+  seal_queued();
+  return true;
+}
+
+bool SecureConnection::take_frame() {
+  if (incoming_.size() < sizeof(Length)) return false;
+  Length length = 0;
+  std::memcpy(&length, incoming_.data(), sizeof length);
+  const bool from_stranger = role_ == Role::kAnswerer && frames_received_ == 0;
+  if (length > (from_stranger ? kLongestUnprovenFrame : kLongestFrame)) {
+    closure_ = Closure{role_ == Role::kCaller && length == kWrongKey, "a frame was refused"};
+    return false;
+  }
+  const std::size_t frame_bytes = sizeof length + length + sizeof(Key);
+  if (incoming_.size() < frame_bytes) return false;
+
+  const std::string_view body = std::string_view(incoming_).substr(sizeof length, length);
+  const Role author = role_ == Role::kCaller ? Role::kAnswerer : Role::kCaller;
+  const Key expected = mac(author, frames_received_, body);
+  if (sodium_memcmp(expected.data(), body.data() + length, expected.size()) != 0) {
+    if (from_stranger) outgoing_ += bytes_of(kWrongKey);
+    closure_ = Closure{from_stranger, "a frame failed its check"};
+    return false;
+  }
+  ++frames_received_;
+  try {
+    const Message message = Message::from_msgpack(body);
+    incoming_.erase(0, frame_bytes);
+    handlers_.on_message(message);
+  } catch (const Message::exception&) {
+    closure_ = Closure{.reason = "a message was not understood; check the versions of Sluice"};
+  }
+  return true;
+}
+
+void SecureConnection::seal_queued() {
+  for (const std::string& body : std::exchange(unsealed_, {})) {
+    outgoing_.append(bytes_of(static_cast<Length>(body.size())))
+        .append(body)
+        .append(bytes_of(mac(role_, frames_sent_++, body)));
+  }
+  flush();
+}
+
+// An error is left for receive() to find.
+void SecureConnection::flush() {
+  if (!outgoing_.empty()) {
+    const ssize_t sent = ::send(socket_.get(), outgoing_.data(), outgoing_.size(), MSG_NOSIGNAL);
+    if (sent > 0) outgoing_.erase(0, sent);
+    if (outgoing_.empty()) outgoing_.shrink_to_fit();
+  }
+  const bool awaits_room = hanging_up_ || !outgoing_.empty();
+  if (awaits_room == awaits_room_) return;
+  awaits_room_ = awaits_room;
+  loop_.change(socket_.get(), awaits_room ? EPOLLIN | EPOLLOUT : EPOLLIN);
+}
+
+Key SecureConnection::mac(Role author, std::uint64_t number, std::string_view body) const {
+  return derive_key(*session_key_, {bytes_of(author), bytes_of(number), body});
+}
+
+}  // namespace sluice::launch

@@ -1,0 +1,75 @@
+// A TCP connection that carries small structured messages between two holders of one key.
+//
+// Each side first sends a greeting with a fresh nonce, the answerer before the caller. A frame is a
+// length, a MessagePack body and a MAC over both nonces, its direction, its number and its body. So
+// the first frame each way proves the key, and nothing can be replayed or reflected. The answerer
+// sends no MAC until it has seen a good one: a stranger gets nothing to guess the key from.
+#pragma once
+
+#include <array>
+#include <functional>
+#include <nlohmann/json.hpp>
+#include <string>
+
+#include "os/event_loop.h"
+
+namespace sluice::launch {
+
+using Key = std::array<std::byte, 32>;
+using Message = nlohmann::json;
+
+// A keyed hash of the pieces, one after the other.
+Key derive_key(const Key& key, std::initializer_list<std::string_view> pieces);
+std::string random_bytes(std::size_t count);
+
+class SecureConnection {
+ public:
+  enum class Role : char { kCaller = 'c', kAnswerer = 'a' };
+  struct Closure {
+    bool wrong_key = false;
+    std::string reason;
+  };
+  // They run from the loop, never from within a call here. Only on_closed may destroy this object.
+  struct Handlers {
+    std::function<void(const Message&)> on_message;
+    std::function<void(const Closure&)> on_closed;
+  };
+
+  SecureConnection(os::EventLoop& loop, os::FileDescriptor socket, Role role, const Key& key,
+                   Handlers handlers);
+  ~SecureConnection();
+
+  bool was_greeted() const { return session_key_.has_value(); }
+
+  void send(const Message& message);
+  // Nothing more is sent or handed up. The connection closes once all before has been written.
+  void hang_up();
+
+ private:
+  void on_events();
+  void receive();
+  bool take_greeting();
+  bool take_frame();
+  void seal_queued();
+  void flush();
+  Key mac(Role author, std::uint64_t number, std::string_view body) const;
+
+  os::EventLoop& loop_;
+  os::FileDescriptor socket_;
+  const Role role_;
+  const Key key_;
+  const Handlers handlers_;
+  const std::string own_greeting_;
+  std::optional<Key> session_key_;
+  std::uint64_t frames_sent_ = 0;
+  std::uint64_t frames_received_ = 0;
+
+  std::vector<std::string> unsealed_;  // bodies that wait for the greeting
+  std::string outgoing_;
+  std::string incoming_;
+  bool awaits_room_ = false;
+  bool hanging_up_ = false;
+  std::optional<Closure> closure_;
+};
+
+}  // namespace sluice::launch

@@ -1,0 +1,35 @@
+// What stands behind one machine's ranks: our agent, or a PMI server for the system's MPICH.
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "agent/agent.h"
+#include "launch/process/rank_spawner.h"
+#include "launch/report.h"
+
+namespace sluice::launch {
+
+// Whoever starts the ranks drives this, and must not block between turns.
+class NodeService {
+ public:
+  virtual ~NodeService() = default;
+
+  // Called once for each rank, just before it is started.
+  virtual RankInheritance prepare(RankId rank) = 0;
+  virtual void on_rank_exited(RankId rank, int wait_status) = 0;
+  virtual void fail(const std::string& what, int exit_code) = 0;
+
+  // Runs the event loop once, waiting at most until the deadline.
+  virtual void turn(Time deadline) = 0;
+
+  virtual const std::optional<Verdict>& verdict() = 0;
+  // Set once this machine has nothing more to do for the others.
+  virtual std::optional<int> exit_code() = 0;
+  virtual std::optional<Measurements> measurements() = 0;
+};
+
+std::unique_ptr<NodeService> make_agent_service(AgentSetup setup, os::EventLoop& loop);
+std::unique_ptr<NodeService> make_pmi_service(AgentSetup setup, os::EventLoop& loop);
+
+}  // namespace sluice::launch

@@ -1,0 +1,55 @@
+// Runs one machine of a job: starts its ranks, keeps their service turning, and ends them.
+#pragma once
+
+#include <functional>
+#include <unordered_map>
+
+#include "launch/launch.h"
+#include "launch/node_service.h"
+#include "launch/process/descendants.h"
+#include "launch/process/signals.h"
+
+namespace sluice::launch {
+
+class NodeSupervisor {
+ public:
+  using VerdictHandler = std::function<void(const Verdict&)>;
+
+  NodeSupervisor(const Launch& launch, AgentSetup setup, os::EventLoop& loop,
+                 VerdictHandler on_verdict);
+
+  // Returns when no process of this machine is left, and machine 0 has written the report.
+  Ending run();
+
+  // For handlers on the loop.
+  void fail(const std::string& what, int exit_code);
+
+ private:
+  Time start_ranks();
+  bool start_next_rank();
+  void on_child_exited(pid_t child, int wait_status);
+  void on_interrupt(int signal);
+  void notice_verdict();
+  bool is_over();
+  int conclude();
+
+  const Launch& launch_;
+  const NodeId self_;
+  const std::vector<std::string> host_names_;
+  const VerdictHandler on_verdict_;
+  const Time began_;
+  Descendants descendants_;
+  const std::unique_ptr<NodeService> service_;
+  const SignalWatch signals_;
+
+  RankId next_rank_;
+  const RankId end_rank_;
+  std::unordered_map<pid_t, RankId> running_;
+
+  bool failed_ = false;
+  int interrupted_by_ = 0;
+  Time kill_at_ = kNever;
+  Time leave_at_ = kNever;
+};
+
+}  // namespace sluice::launch

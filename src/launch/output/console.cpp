@@ -1,0 +1,92 @@
+#include "launch/output/console.h"
+
+#include <sys/prctl.h>
+#include <sys/socket.h>
+#include <sys/stat.h>
+#include <sys/wait.h>
+
+#include <csignal>
+#include <cstdio>
+
+#include "launch/output/forwarder.h"
+#include "launch/process/signals.h"
+#include "os/clock.h"
+
+namespace sluice::launch {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr LineSink::Author kLauncher = 1;
+constexpr Duration kPatienceWhenInterrupted = 1s;
+
+bool output_and_error_are_one_file() {
+  struct stat output {};
+  struct stat error {};
+  fstat(STDOUT_FILENO, &output);
+  fstat(STDERR_FILENO, &error);
+  return output.st_dev == error.st_dev && output.st_ino == error.st_ino;
+}
+
+}  // namespace
+
+Console::Console() : error_sink_(sinks_[output_and_error_are_one_file() ? 0 : 1]) {
+  int ends[2];
+  os::checked(socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, ends), "making a socket");
+  intake_ = os::FileDescriptor(ends[0]);
+  os::FileDescriptor far_end(ends[1]);
+  forwarder_ = os::checked(fork(), "making a process");
+  if (forwarder_ == 0) become_forwarder(std::move(far_end));
+}
+
+void Console::become_forwarder(os::FileDescriptor intake) {
+  prctl(PR_SET_NAME, "sluice-output");
+  // It may outlive the agent, and must not keep the agent's ports open.
+  dup2(intake.release(), STDIN_FILENO);
+  closefrom(STDERR_FILENO + 1);
+  try {
+    forward_output(os::FileDescriptor(STDIN_FILENO), sinks_[0], error_sink_);
+  } catch (const std::exception& error) {
+    std::fprintf(stderr, "sluice: cannot forward output: %s\n", error.what());
+    _exit(kExitFailure);
+  }
+  _exit(0);
+}
+
+bool Console::adopt(const RankStreams& streams) {
+  return send_to_forwarder(intake_.get(), streams);
+}
+
+void Console::say(const std::string& line) {
+  speakers_.emplace_back([&sink = error_sink_, text = "sluice: " + line + "\n"] {
+    sink.write(STDERR_FILENO, kLauncher, text);
+  });
+}
+
+void Console::finish(bool interrupted) {
+  intake_ = {};
+  Time deadline = interrupted ? os::now() + kPatienceWhenInterrupted : kNever;
+  os::EventLoop loop;
+  const SignalWatch signals(loop, {[&](int) { deadline = os::now(); }, [](pid_t, int) {}});
+
+  // A pipe that closes when the speakers are done lets us wait for them on the loop too.
+  Pipe spoken;
+  bool speaking = true;
+  loop.add(spoken.reader.get(), 0, [&](std::uint32_t) {
+    speaking = false;
+    loop.remove(spoken.reader.get());
+  });
+  std::thread([speakers = std::move(speakers_), done = std::move(spoken.writer)]() mutable {
+    for (std::thread& speaker : speakers) speaker.join();
+  }).detach();
+
+  // In an agent that was forked, the forwarder is no child, and waitpid fails.
+  const auto forwarding = [this] { return waitpid(forwarder_, nullptr, WNOHANG) == 0; };
+  while ((speaking || forwarding()) && os::now() < deadline) loop.run_once(deadline);
+  if (forwarding()) {
+    kill(forwarder_, SIGKILL);
+    waitpid(forwarder_, nullptr, 0);
+  }
+}
+
+}  // namespace sluice::launch

@@ -1,0 +1,43 @@
+// All that `sluice run` prints once ranks exist. Until finish(), nothing here waits for a reader.
+#pragma once
+
+#include <string>
+#include <thread>
+#include <vector>
+
+#include "launch/output/line_sink.h"
+#include "launch/process/rank_spawner.h"
+#include "launch/process/shared_array.h"
+
+namespace sluice::launch {
+
+// The ranks' output goes through a process of its own, so it still arrives when their agent has
+// died. Agents that are forked later use their copy of this object.
+class Console {
+ public:
+  Console();
+
+  pid_t forwarder() const { return forwarder_; }
+
+  // False means try again soon.
+  bool adopt(const RankStreams& streams);
+
+  // "sluice: LINE" on standard error.
+  void say(const std::string& line);
+  void say_job_failed(const std::string& cause) { say("job-fatal error: " + cause); }
+
+  // Call it when the ranks are gone. Waits until all is written; if the user has interrupted us, or
+  // does so now, only briefly. The process must then end with _exit.
+  void finish(bool interrupted);
+
+ private:
+  [[noreturn]] void become_forwarder(os::FileDescriptor intake);
+
+  SharedArray<LineSink> sinks_{2};
+  LineSink& error_sink_;
+  os::FileDescriptor intake_;
+  pid_t forwarder_ = 0;
+  std::vector<std::thread> speakers_;
+};
+
+}  // namespace sluice::launch

@@ -1,0 +1,142 @@
+#include "launch/output/forwarder.h"
+
+#include <sys/epoll.h>
+#include <sys/prctl.h>
+#include <sys/socket.h>
+#include <sys/wait.h>
+
+#include <csignal>
+#include <cstring>
+#include <unordered_map>
+
+#include "launch/process/file_limit.h"
+#include "os/event_loop.h"
+
+namespace sluice::launch {
+namespace {
+
+constexpr std::size_t kSpareDescriptors = 16;
+
+// One byte, with the reading ends of a rank's output and error attached.
+struct PipesMessage {
+  using Pipes = std::array<int, 2>;
+
+  char byte = 0;
+  iovec data{&byte, 1};
+  alignas(cmsghdr) char control[CMSG_SPACE(sizeof(Pipes))] = {};
+  msghdr header{
+      .msg_iov = &data, .msg_iovlen = 1, .msg_control = control, .msg_controllen = sizeof control};
+};
+
+class Forwarder {
+ public:
+  Forwarder(os::FileDescriptor intake, LineSink& output, LineSink& error)
+      : intake_(std::move(intake)), output_(output), error_(error) {
+    loop_.add(intake_.get(), EPOLLIN, [this](std::uint32_t) { take_pipes(); });
+  }
+
+  // Returns nothing, except in a forked successor: there it returns the intake.
+  os::FileDescriptor run() {
+    while (intake_ || !streams_.empty()) {
+      loop_.run_once(kNever);
+      if (intake_ && is_full()) {
+        loop_.remove(intake_.get());
+        if (os::checked(fork(), "making a process") == 0) {
+          prctl(PR_SET_PDEATHSIG, SIGKILL);
+          return std::move(intake_);
+        }
+        intake_ = {};
+      }
+    }
+    wait(nullptr);  // for the successor, so that our exit stands for its exit too
+    return {};
+  }
+
+ private:
+  struct Stream {
+    os::FileDescriptor pipe;
+    int destination;
+    LineSink::Author author;
+    std::string unfinished;
+  };
+
+  // The hard limit on open files may be lower than two for each rank.
+  bool is_full() const { return streams_.size() + kSpareDescriptors > file_limit_; }
+
+  void take_pipes() {
+    while (!is_full()) {
+      PipesMessage message;
+      const ssize_t received = recvmsg(intake_.get(), &message.header, MSG_DONTWAIT);
+      if (received < 0) return;
+      if (received == 0) {
+        loop_.remove(intake_.get());
+        intake_ = {};
+        return;
+      }
+      PipesMessage::Pipes pipes;
+      std::memcpy(&pipes, CMSG_DATA(CMSG_FIRSTHDR(&message.header)), sizeof pipes);
+      add_stream(pipes[0], STDOUT_FILENO);
+      add_stream(pipes[1], STDERR_FILENO);
+    }
+  }
+
+  void add_stream(int pipe, int destination) {
+    Stream& stream = streams_[pipe] = {os::FileDescriptor(pipe), destination, ++last_author_};
+    loop_.add(pipe, EPOLLIN, [this, &stream](std::uint32_t) { copy_from(stream); });
+  }
+
+  void copy_from(Stream& stream) {
+    const int pipe = stream.pipe.get();
+    const ssize_t count = read(pipe, chunk_.data(), chunk_.size());
+    if (count <= 0) {
+      flush(stream);
+      loop_.remove(pipe);
+      streams_.erase(pipe);
+      return;
+    }
+    const std::string_view text(chunk_.data(), count);
+    const std::size_t whole_lines = text.rfind('\n') + 1;  // 0 if there is none
+    if (whole_lines > 0) {
+      stream.unfinished += text.substr(0, whole_lines);
+      flush(stream);
+    }
+    stream.unfinished += text.substr(whole_lines);
+    if (stream.unfinished.size() > kLongestLine) flush(stream);
+  }
+
+  void flush(Stream& stream) {
+    LineSink& sink = stream.destination == STDOUT_FILENO ? output_ : error_;
+    sink.write(stream.destination, stream.author, std::exchange(stream.unfinished, {}));
+    stream.unfinished.shrink_to_fit();
+  }
+
+  os::EventLoop loop_;
+  os::FileDescriptor intake_;
+  LineSink& output_;
+  LineSink& error_;
+  const std::size_t file_limit_ = raise_file_limit();
+  LineSink::Author last_author_ = static_cast<LineSink::Author>(getpid()) << 32;
+  std::unordered_map<int, Stream> streams_;
+  std::array<char, 64 * kKiB> chunk_;
+};
+
+}  // namespace
+
+void forward_output(os::FileDescriptor intake, LineSink& output, LineSink& error) {
+  while (intake) intake = Forwarder(std::move(intake), output, error).run();
+}
+
+bool send_to_forwarder(int intake, const RankStreams& streams) {
+  const PipesMessage::Pipes pipes{streams.output.reader.get(), streams.error.reader.get()};
+  PipesMessage message;
+  cmsghdr* attachment = CMSG_FIRSTHDR(&message.header);
+  attachment->cmsg_level = SOL_SOCKET;
+  attachment->cmsg_type = SCM_RIGHTS;
+  attachment->cmsg_len = CMSG_LEN(sizeof pipes);
+  std::memcpy(CMSG_DATA(attachment), &pipes, sizeof pipes);
+  const ssize_t sent = sendmsg(intake, &message.header, MSG_DONTWAIT | MSG_NOSIGNAL);
+  if (sent < 0 && (errno == EAGAIN || errno == ETOOMANYREFS)) return false;
+  return os::checked(sent, "reaching the output process") > 0;
+}
+
+}  // namespace sluice::launch

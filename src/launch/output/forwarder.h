@@ -1,0 +1,20 @@
+// The process that copies every rank's output to ours, line by line.
+#pragma once
+
+#include <array>
+
+#include "launch/output/line_sink.h"
+#include "launch/process/rank_spawner.h"
+
+namespace sluice::launch {
+
+// A longer line is passed on in pieces.
+inline constexpr std::size_t kLongestLine = 1 * kMiB;
+
+// Takes pipes from the intake socket. Returns when that and all the pipes have been closed.
+void forward_output(os::FileDescriptor intake, LineSink& output, LineSink& error);
+
+// Sends a rank's pipes to the other end of the intake. Never blocks: false means try again soon.
+bool send_to_forwarder(int intake, const RankStreams& streams);
+
+}  // namespace sluice::launch

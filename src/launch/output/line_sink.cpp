@@ -1,0 +1,46 @@
+#include "launch/output/line_sink.h"
+
+#include <poll.h>
+#include <unistd.h>
+
+#include <cerrno>
+
+namespace sluice::launch {
+namespace {
+
+void write_all(int fd, std::string_view text) {
+  while (!text.empty()) {
+    const ssize_t written = ::write(fd, text.data(), text.size());
+    if (written >= 0) {
+      text.remove_prefix(written);
+    } else if (errno == EAGAIN) {  // whoever shares the file made it nonblocking
+      pollfd room{.fd = fd, .events = POLLOUT};
+      poll(&room, 1, -1);
+    } else if (errno != EINTR) {
+      return;
+    }
+  }
+}
+
+}  // namespace
+
+LineSink::LineSink() {
+  pthread_mutexattr_t attributes;
+  pthread_mutexattr_init(&attributes);
+  pthread_mutexattr_setpshared(&attributes, PTHREAD_PROCESS_SHARED);
+  pthread_mutexattr_setrobust(&attributes, PTHREAD_MUTEX_ROBUST);
+  pthread_mutex_init(&mutex_, &attributes);
+  pthread_mutexattr_destroy(&attributes);
+}
+
+void LineSink::write(int fd, Author author, std::string_view text) {
+  if (text.empty()) return;
+  if (pthread_mutex_lock(&mutex_) == EOWNERDEAD) pthread_mutex_consistent(&mutex_);
+  if (unfinished_by_ != 0 && unfinished_by_ != author) write_all(fd, "\n");
+  unfinished_by_ = author;  // in case we are killed part of the way
+  write_all(fd, text);
+  if (text.back() == '\n') unfinished_by_ = 0;
+  pthread_mutex_unlock(&mutex_);
+}
+
+}  // namespace sluice::launch

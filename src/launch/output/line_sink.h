@@ -1,0 +1,27 @@
+// Our standard output or error, as a place where several processes write whole lines.
+#pragma once
+
+#include <pthread.h>
+
+#include <cstdint>
+#include <string_view>
+
+namespace sluice::launch {
+
+// Lives in shared memory. Two descriptors for one file must share one sink.
+class LineSink {
+ public:
+  using Author = std::uint64_t;  // not 0
+
+  LineSink();
+
+  // Blocks while the reader is slow, and drops the text if it is gone. Text that ends within a line
+  // is passed on as it is; the line is ended only if another author writes next.
+  void write(int fd, Author author, std::string_view text);
+
+ private:
+  pthread_mutex_t mutex_;
+  Author unfinished_by_ = 0;
+};
+
+}  // namespace sluice::launch

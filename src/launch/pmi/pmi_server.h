@@ -1,0 +1,59 @@
+// Speaks PMI-1 to one machine's ranks: a line of KEY=VALUE words for each request and reply.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <string>
+
+#include "launch/process/rank_spawner.h"
+#include "os/event_loop.h"
+
+namespace sluice::launch {
+
+using KeyValues = std::map<std::string, std::string>;
+
+// Which machine each rank is on, as MPICH reads it.
+std::string pmi_process_mapping(const JobShape& shape);
+
+class PmiServer {
+ public:
+  struct Handlers {
+    std::function<void(const KeyValues& new_entries)> on_barrier;  // every rank here is in it
+    std::function<void(const std::string& what, int exit_code)> on_failure;
+  };
+  enum class Stage { kNew, kInitialized, kFinalized };
+
+  PmiServer(os::EventLoop& loop, const JobShape& shape, NodeId self, std::string job_name,
+            Handlers handlers);
+  ~PmiServer();
+
+  RankInheritance connect(RankId rank);
+  // Serves what an exited rank had still sent, and tells how far it got.
+  Stage disconnect(RankId rank);
+
+  bool is_barrier_begun() const { return !in_barrier_.empty(); }
+  void end_barrier(const KeyValues& new_entries);
+
+ private:
+  struct Client {
+    os::FileDescriptor socket;
+    std::string unfinished;
+    Stage stage = Stage::kNew;
+  };
+  void read_requests(RankId rank);
+  void serve(RankId rank, KeyValues request);
+  void reply(RankId rank, const std::string& line);
+  void close(Client& client);
+
+  os::EventLoop& loop_;
+  const JobShape shape_;
+  const NodeId self_;
+  const std::string job_name_;
+  const Handlers handlers_;
+  std::map<RankId, Client> clients_;
+  KeyValues store_;
+  KeyValues unshared_;  // put since the last barrier
+  std::vector<RankId> in_barrier_;
+};
+
+}  // namespace sluice::launch

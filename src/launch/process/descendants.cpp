@@ -1,0 +1,64 @@
+#include "launch/process/descendants.h"
+
+#include <fmt/format.h>
+#include <sys/prctl.h>
+#include <sys/wait.h>
+
+#include <algorithm>
+#include <csignal>
+#include <filesystem>
+#include <fstream>
+#include <iterator>
+#include <vector>
+
+#include "os/file_descriptor.h"
+
+namespace sluice::launch {
+namespace {
+
+bool has_children() {
+  siginfo_t info;
+  return waitid(P_ALL, 0, &info, WEXITED | WNOHANG | WNOWAIT) == 0;
+}
+
+bool is_child(pid_t process) {
+  siginfo_t info;
+  return waitid(P_PID, process, &info, WEXITED | WNOHANG | WNOWAIT) == 0;
+}
+
+std::set<pid_t> children() {
+  if (!has_children()) return {};
+  if (std::ifstream list{fmt::format("/proc/self/task/{}/children", getpid())}) {
+    return {std::istream_iterator<pid_t>(list), {}};
+  }
+  // Not every kernel keeps that list.
+  std::set<pid_t> found;
+  std::error_code ignored;
+  for (const auto& entry : std::filesystem::directory_iterator("/proc", ignored)) {
+    const pid_t process = std::atoi(entry.path().filename().c_str());
+    if (process > 0 && is_child(process)) found.insert(process);
+  }
+  return found;
+}
+
+}  // namespace
+
+Descendants::Descendants() : spared_(children()) {
+  os::checked(prctl(PR_SET_CHILD_SUBREAPER, 1), "becoming a subreaper");
+}
+
+bool Descendants::any_left() const { return !std::ranges::includes(spared_, children()); }
+
+void Descendants::kill_all() {
+  // A generation at a time: a child's id stays ours until we reap it, a grandchild's does not.
+  while (true) {
+    std::vector<pid_t> killed;
+    for (const pid_t child : children()) {
+      if (!spared_.contains(child) && kill(child, SIGKILL) == 0) killed.push_back(child);
+    }
+    if (killed.empty()) return;
+    for (const pid_t child : killed) waitpid(child, nullptr, 0);
+  }
+}
+
+}  // namespace sluice::launch

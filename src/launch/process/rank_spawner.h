@@ -1,0 +1,25 @@
+// Starts one rank's process.
+#pragma once
+
+#include "launch/process/pipe.h"
+#include "launch/process/program.h"
+
+namespace sluice::launch {
+
+// What a rank gets beyond the program's environment and its standard streams.
+struct RankInheritance {
+  std::vector<std::string> environment;  // NAME=VALUE
+  std::vector<int> descriptors;          // under the same numbers
+  os::FileDescriptor handed_over;        // likewise, but our copy is closed afterwards
+};
+
+struct RankStreams {
+  Pipe output;
+  Pipe error;
+};
+
+// Only rank 0 reads our standard input. Throws std::system_error if the program does not start.
+pid_t spawn_rank(const Program& program, RankId rank, const RankStreams& streams,
+                 const RankInheritance& inheritance);
+
+}  // namespace sluice::launch

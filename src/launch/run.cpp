@@ -1,0 +1,74 @@
+#include "launch/run.h"
+
+#include <sodium.h>
+
+#include <csignal>
+
+#include "launch/join/join_guest.h"
+#include "launch/join/join_host.h"
+#include "launch/local_nodes.h"
+#include "launch/net/sockets.h"
+#include "launch/node_supervisor.h"
+#include "launch/process/file_limit.h"
+
+namespace sluice::launch {
+namespace {
+
+void prepare_process() {
+  // Were a standard stream closed, a socket of ours would take its number.
+  for (int fd = 0; fd <= STDERR_FILENO; ++fd) {
+    if (fcntl(fd, F_GETFD) < 0) os::checked(open("/dev/null", O_RDWR), "opening /dev/null");
+  }
+  std::signal(SIGINT, SIG_DFL);  // a shell ignores it for background commands
+  raise_file_limit();
+  if (sodium_init() < 0) throw LaunchError("libsodium cannot start");
+}
+
+[[noreturn]] void run_with_console(const RunOptions& options, const Program& program,
+                                   const std::function<Ending(const Launch&)>& run) {
+  hold_signals();
+  Console console;
+  Ending ending{kExitFailure};
+  try {
+    ending = run({options, program, console});
+  } catch (const std::exception& error) {
+    console.say(error.what());
+  }
+  console.finish(ending.interrupted);
+  _exit(ending.exit_code);
+}
+
+[[noreturn]] void run_this_machine(const RunOptions& options, const Program& program,
+                                   AgentSetup setup, os::EventLoop& loop) {
+  run_with_console(options, program, [&](const Launch& launch) {
+    const auto say = [&](const Verdict& verdict) { launch.console.say_job_failed(verdict.cause); };
+    return NodeSupervisor(launch, std::move(setup), loop, say).run();
+  });
+}
+
+AgentSetup only_machine(const RunOptions& options) {
+  AgentSetup setup{.job = options.job,
+                   .addresses = {loopback_address()},
+                   .host_names = {own_host_name()},
+                   .grace = options.grace};
+  randombytes_buf(setup.key.data(), setup.key.size());
+  return setup;
+}
+
+}  // namespace
+
+void run_job(const RunOptions& options) {
+  prepare_process();
+  const Program program = find_program(options);
+  const bool is_machine_zero = !options.join || options.join->self == 0;
+  if (is_machine_zero && !options.report_path.empty()) check_report_path(options.report_path);
+
+  if (options.local_nodes) run_with_console(options, program, run_local_nodes);
+  os::EventLoop loop;
+  if (options.job.shape.nodes == 1) run_this_machine(options, program, only_machine(options), loop);
+  if (!is_machine_zero) run_this_machine(options, program, join_as_guest(options, loop), loop);
+  JoinHost host(options, loop);  // stays on the loop for the whole job
+  run_this_machine(options, program, host.gather(), loop);
+}
+
+}  // namespace sluice::launch

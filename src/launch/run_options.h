@@ -1,0 +1,48 @@
+// What the user asked `sluice run` or `mpiexec` for.
+#pragma once
+
+#include <optional>
+#include <stdexcept>
+#include <string>
+#include <vector>
+
+#include "protocol/job_settings.h"
+
+namespace sluice::launch {
+
+inline constexpr int kExitFailure = 1;
+inline constexpr int kExitBadUsage = 2;
+inline constexpr int kExitNoProgram = 127;
+
+// The job cannot start. The text is one line, and says what to change.
+struct LaunchError : std::runtime_error {
+  explicit LaunchError(const std::string& line, int exit_code = kExitFailure)
+      : std::runtime_error(line), exit_code(exit_code) {}
+  int exit_code;
+};
+
+enum class Library : std::uint8_t {
+  kSluice,
+  kSystem,  // the MPICH that the program was built with
+};
+
+struct JoinOptions {
+  std::string host;
+  std::uint16_t port = 0;
+  NodeId self = 0;
+  std::string secret;
+  Duration timeout = std::chrono::seconds(60);
+};
+
+struct RunOptions {
+  JobSettings job;
+  Library library = Library::kSluice;
+  std::vector<std::string> command;      // the program and its arguments
+  std::vector<std::string> environment;  // NAME=VALUE for the ranks, on top of our own
+  std::string report_path;               // empty for none
+  Duration grace = std::chrono::seconds(10);
+  bool local_nodes = false;  // every machine of the job is a process here
+  std::optional<JoinOptions> join;
+};
+
+}  // namespace sluice::launch

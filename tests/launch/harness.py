@@ -1,0 +1,169 @@
+"""Starts `sluice run` for a test, and checks afterwards that it left no process behind."""
+
+import atexit
+import functools
+import os
+import random
+import shutil
+import signal
+import socket
+import subprocess
+import tempfile
+import time
+import unittest
+import uuid
+from pathlib import Path
+
+HERE = Path(__file__).resolve().parent
+BUILD = Path(os.environ.get("BUILD_DIRECTORY", HERE.parents[1] / "build")).resolve()
+SLUICE = BUILD / "bin" / "sluice"
+SECRET = "open-sesame-7f3a"
+FATAL = "sluice: job-fatal error: "
+PATIENCE = 60  # seconds; only a hang takes this long
+
+
+@functools.cache
+def subject():
+    """subject.c, built against the system's MPICH so that it runs on either library."""
+    directory = tempfile.mkdtemp()
+    atexit.register(shutil.rmtree, directory)
+    program = f"{directory}/subject"
+    subprocess.run(["mpicc.mpich", "-O1", HERE / "subject.c", "-o", program], check=True)
+    return program
+
+
+def wait_until(condition, what):
+    deadline = time.monotonic() + PATIENCE
+    while not (result := condition()):
+        assert time.monotonic() < deadline, f"gave up waiting for {what}"
+        time.sleep(0.02)
+    return result
+
+
+def free_port():
+    """Below the ephemeral range, so that no outgoing connection takes it meanwhile."""
+    while True:
+        port = random.SystemRandom().randrange(20000, 30000)
+        with socket.socket() as probe:
+            try:
+                probe.bind(("", port))
+                return port
+            except OSError:
+                continue
+
+
+def sums(ranks):
+    return sorted(f"rank {r} of {ranks}: sum {ranks * (ranks - 1) // 2}" for r in range(ranks))
+
+
+class Run:
+    """One `sluice run`. Its output goes to files, unless the test gives other streams."""
+
+    def __init__(self, command, environment, directory, **streams):
+        self.files = [directory / f"{uuid.uuid4().hex}.{name}" for name in ("out", "err")]
+        with open(self.files[0], "w") as out, open(self.files[1], "w") as err:
+            self.process = subprocess.Popen(
+                [str(word) for word in command], env=environment, cwd=directory,
+                start_new_session=True,
+                **{"stdin": subprocess.DEVNULL, "stdout": out, "stderr": err, **streams})
+        self.pid = self.process.pid
+
+    @property
+    def out(self):
+        return self.files[0].read_text()
+
+    @property
+    def err(self):
+        return self.files[1].read_text()
+
+    @property
+    def code(self):
+        return self.process.wait(PATIENCE)
+
+    def lines(self, prefix=""):
+        return sorted(line for line in self.out.splitlines() if line.startswith(prefix))
+
+    def wait_ready(self, count):
+        """{rank: (its pid, its agent's pid)}"""
+        wait_until(lambda: len(self.lines("ready ")) == count or self.process.poll(), "the ranks")
+        rows = [[int(word) for word in line.split()[1:]] for line in self.lines("ready ")]
+        assert len(rows) == count, self.err
+        return {rank: (pid, agent) for rank, pid, agent in rows}
+
+
+class LaunchTest(unittest.TestCase):
+    def setUp(self):
+        self.directory = Path(tempfile.mkdtemp())
+        self.addCleanup(shutil.rmtree, self.directory)
+        self.tag = uuid.uuid4().hex
+        self.runs = []
+
+    def tearDown(self):
+        left = self.processes()
+        for pid in left:
+            try:
+                os.kill(pid, signal.SIGKILL)
+            except ProcessLookupError:
+                pass
+        for run in self.runs:
+            run.process.wait()
+        self.assertEqual(left, {}, "processes were left behind")
+
+    def processes(self):
+        """{pid: name} of all that this test has started, however indirectly."""
+        found = {}
+        for entry in Path("/proc").glob("[0-9]*"):
+            try:
+                if self.tag.encode() in (entry / "environ").read_bytes():
+                    found[int(entry.name)] = (entry / "comm").read_text().strip()
+            except OSError:
+                continue
+        return found
+
+    def start_command(self, *command, env=None, **streams):
+        inherited = {k: v for k, v in os.environ.items() if not k.startswith("SLUICE_")}
+        environment = {**inherited, "LAUNCH_TEST_TAG": self.tag, **(env or {})}
+        self.runs.append(Run(command, environment, self.directory, **streams))
+        return self.runs[-1]
+
+    def start(self, *arguments, **keywords):
+        return self.start_command(SLUICE, "run", *arguments, **keywords)
+
+    def start_node(self, node, nodes, port, *arguments, secret=SECRET, **keywords):
+        return self.start("--nodes", nodes, "--node-id", node, "--join", f"127.0.0.1:{port}",
+                          *arguments, env={"SLUICE_SECRET": secret}, **keywords)
+
+    def start_nodes(self, nodes, *arguments):
+        port = free_port()
+        return [self.start_node(node, nodes, port, *arguments) for node in range(nodes)]
+
+    def each_form(self, ranks, *arguments):
+        """Starts a job in each of the three forms in turn, and yields its runs."""
+        yield [self.start("-n", ranks, *arguments)]
+        yield [self.start("-n", ranks, "--local-nodes", 3, *arguments)]
+        yield self.start_nodes(3, "-n", ranks, *arguments)
+
+    def assert_succeeds(self, *runs):
+        for run in runs:
+            self.assertEqual((run.code, run.err), (0, ""))
+
+    def assert_sums(self, runs, ranks):
+        self.assert_succeeds(*runs)
+        self.assertEqual(sorted(line for run in runs for line in run.lines("rank ")), sums(ranks))
+
+    def assert_refused(self, run, *words):
+        """It failed with exactly one line, which has these words."""
+        self.assertGreater(run.code, 0)
+        self.assertRegex(run.err, r"\Asluice: [^\n]*\n\Z")
+        for word in words:
+            self.assertIn(str(word), run.err)
+
+    def assert_fatal(self, run, *words, code=None):
+        """It failed with exactly one job-fatal line, which has these words."""
+        self.assertGreater(run.code, 0, run.err)
+        lines = [line for line in run.err.splitlines() if line.startswith(FATAL)]
+        self.assertEqual(len(lines), 1, run.err)
+        for word in words:
+            self.assertIn(word, lines[0])
+        if code is not None:
+            self.assertEqual(run.code, code)

@@ -1,0 +1,93 @@
+/* The MPI program that the launcher's tests start. Its first argument says what it does. */
+#include <mpi.h>
+#include <signal.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <unistd.h>
+
+static int rank, size;
+
+static void print_sum(void) {
+  int sum = 0;
+  MPI_Allreduce(&rank, &sum, 1, MPI_INT, MPI_SUM, MPI_COMM_WORLD);
+  printf("rank %d of %d: sum %d\n", rank, size, sum);
+}
+
+static void say_ready(void) {
+  MPI_Barrier(MPI_COMM_WORLD);
+  printf("ready %d %d %d\n", rank, (int)getpid(), (int)getppid());
+}
+
+/* Barriers until one fails, or until the file exists. */
+static int loop_until(const char* file) {
+  for (int stop = 0; !stop; usleep(10000)) {
+    int mine = file != NULL && access(file, F_OK) == 0;
+    if (MPI_Allreduce(&mine, &stop, 1, MPI_INT, MPI_MAX, MPI_COMM_WORLD) != MPI_SUCCESS) return 0;
+  }
+  return 1;
+}
+
+static void overflow_rank_zero(void) {
+  static char message[8000];
+  enum { kEach = 50 };
+  if (rank == 0) {
+    sleep(1);
+    for (int i = 0; i < kEach * (size - 1); ++i) {
+      MPI_Recv(message, sizeof message, MPI_BYTE, MPI_ANY_SOURCE, 0, MPI_COMM_WORLD,
+               MPI_STATUS_IGNORE);
+    }
+  } else {
+    for (int i = 0; i < kEach; ++i)
+      MPI_Send(message, sizeof message, MPI_BYTE, 0, 0, MPI_COMM_WORLD);
+  }
+}
+
+/* Outlives an error by a second, and leaves a file in the directory to show it. */
+static void survive(const char* directory) {
+  MPI_Comm_set_errhandler(MPI_COMM_WORLD, MPI_ERRORS_RETURN);
+  say_ready();
+  loop_until(NULL);
+  printf("survivor %d has its error\n", rank);
+  sleep(1);
+  char path[4096];
+  snprintf(path, sizeof path, "%s/survived.%d", directory, rank);
+  fclose(fopen(path, "w"));
+  exit(1);
+}
+
+/* Ignores all that it can, and has a child that has detached itself. */
+static void be_stubborn(void) {
+  signal(SIGINT, SIG_IGN);
+  signal(SIGTERM, SIG_IGN);
+  signal(SIGHUP, SIG_IGN);
+  if (system("setsid sleep 1000 &") != 0) abort();
+  say_ready();
+  for (;;) pause();
+}
+
+int main(int argc, char** argv) {
+  MPI_Init(&argc, &argv);
+  MPI_Comm_rank(MPI_COMM_WORLD, &rank);
+  MPI_Comm_size(MPI_COMM_WORLD, &size);
+  setvbuf(stdout, NULL, _IOLBF, 0);
+  const char* mode = argv[1];
+  const int is_last = rank == size - 1;
+
+  if (strcmp(mode, "sum") == 0) print_sum();
+  if (strcmp(mode, "overflow") == 0) overflow_rank_zero();
+  if (strcmp(mode, "survive") == 0) survive(argv[2]);
+  if (strcmp(mode, "stubborn") == 0) be_stubborn();
+  if (strcmp(mode, "until") == 0) {
+    say_ready();
+    loop_until(argv[2]);
+    print_sum();
+  }
+  if (strcmp(mode, "abort") == 0 && is_last) MPI_Abort(MPI_COMM_WORLD, atoi(argv[2]));
+  if (strcmp(mode, "crash") == 0 && is_last) raise(SIGKILL);
+  if (strcmp(mode, "quit") == 0 && is_last) _exit(0);
+
+  MPI_Barrier(MPI_COMM_WORLD);
+  MPI_Finalize();
+  return strcmp(mode, "return") == 0 && is_last ? atoi(argv[2]) : 0;
+}

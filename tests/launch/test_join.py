@@ -1,0 +1,167 @@
+"""Machines find each other through machine 0, and nobody else gets in."""
+
+import contextlib
+import os
+import signal
+import socket
+import struct
+import threading
+import time
+
+from harness import SECRET, LaunchTest, free_port, subject, wait_until
+
+
+def connect(port):
+    def attempt():
+        with contextlib.suppress(ConnectionError):
+            return socket.create_connection(("127.0.0.1", port))
+    return wait_until(attempt, "machine 0 to listen")
+
+
+def reset(connection):
+    connection.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+    connection.close()
+
+
+class Middleman:
+    """Passes one guest's calls on to machine 0, and records them. The first few lose a packet."""
+
+    def __init__(self, target, faults=()):
+        self.listener = socket.create_server(("127.0.0.1", free_port()))
+        self.port = self.listener.getsockname()[1]
+        self.packets = []
+        self.thread = threading.Thread(target=self.serve, args=(target, faults), daemon=True)
+        self.thread.start()
+
+    def serve(self, target, faults):
+        with self.listener:
+            for fault in (*faults, None):
+                self.relay(self.listener.accept()[0], connect(target), fault)
+
+    def relay(self, guest, host, fault):
+        steps = [("greeting", host, guest), ("application", guest, host), ("roster", host, guest)]
+        for name, source, destination in steps:
+            packet = bytearray(source.recv(65536))
+            self.packets.append(bytes(packet))
+            if fault == f"lose {name}" or not packet:
+                break
+            if fault == f"damage {name}":
+                packet[len(packet) // 2] ^= 1
+            destination.sendall(packet)
+        if fault and fault.startswith("lose"):
+            reset(guest)
+        guest.close()
+        host.close()
+
+
+class JoinTest(LaunchTest):
+    def setUp(self):
+        super().setUp()
+        self.port = free_port()
+
+    def node(self, node, *options, nodes=3, mode=("sum",), port=None, **keywords):
+        return self.start_node(node, nodes, port or self.port, "-n", 6, *options, subject(), *mode,
+                               **keywords)
+
+
+class Joining(JoinTest):
+    def test_machine_zero_may_come_last(self):
+        runs = [self.node(2), self.node(1)]
+        time.sleep(0.5)
+        self.assert_sums(runs + [self.node(0)], 6)
+
+    def test_a_file_and_the_variable_give_the_same_secret(self):
+        (self.directory / "secret").write_text(SECRET + "\n")
+        from_file = self.node(1, "--secret-file", "secret", nodes=2, secret="overridden")
+        self.assert_sums([self.node(0, nodes=2), from_file], 6)
+
+    def test_a_port_can_be_used_again_at_once(self):
+        for _ in range(3):
+            self.assert_sums([self.node(node) for node in range(3)], 6)
+
+    def test_a_machine_may_restart_before_the_job_begins(self):
+        host, first = self.node(0), self.node(1)
+        time.sleep(0.5)
+        os.kill(first.pid, signal.SIGINT)
+        self.assertEqual(first.code, -signal.SIGINT)
+        self.assert_sums([host, self.node(1), self.node(2)], 6)
+
+    def test_resets_and_damage_are_survived_and_the_secret_never_travels(self):
+        faults = ["lose greeting", "lose application", "lose roster", "damage roster"]
+        middleman = Middleman(self.port, faults)
+        self.assert_sums([self.node(0, nodes=2), self.node(1, nodes=2, port=middleman.port)], 6)
+        middleman.thread.join()
+        self.assertNotIn(SECRET.encode(), b"".join(middleman.packets))
+
+
+class Strangers(JoinTest):
+    def test_garbage_and_idle_connections_keep_nobody_out(self):
+        host = self.node(0)
+        idle = [connect(self.port) for _ in range(600)]
+        for prefix in (b"", b"GET / HTTP/1.0\r\n\r\n", b"Sluice?\n", b"Sluice?\n" + bytes(28)):
+            for length in (0, 1, 40, 100000):
+                with connect(self.port) as stranger, contextlib.suppress(ConnectionError):
+                    stranger.sendall(prefix + os.urandom(length))
+        self.assert_sums([host, self.node(1), self.node(2)], 6)
+        for connection in idle:
+            connection.close()
+
+    def test_a_recorded_application_is_worthless(self):
+        middleman = Middleman(self.port)
+        self.assert_sums([self.node(0, nodes=2), self.node(1, nodes=2, port=middleman.port)], 6)
+        host = self.node(0, nodes=2)
+        with connect(self.port) as replayer:
+            replayer.sendall(middleman.packets[1])
+            self.assertEqual(replayer.makefile("rb").read()[32:], b"\xff" * 4)
+        self.assert_sums([host, self.node(1, nodes=2)], 6)
+
+    def test_a_wrong_secret_is_told_and_does_no_harm(self):
+        host = self.node(0)
+        self.assert_refused(self.node(1, secret="guess"), "SLUICE_SECRET")
+        self.assert_sums([host, self.node(1), self.node(2)], 6)
+
+    def test_nobody_joins_a_job_that_has_begun(self):
+        runs = [self.node(node, mode=("until", "stop")) for node in range(3)]
+        runs[0].wait_ready(2)
+        self.assert_refused(self.node(1), "already begun")
+        self.assert_refused(self.node(4, nodes=5), "already begun")
+        self.assert_refused(self.node(0), self.port, "in use")
+        (self.directory / "stop").touch()
+        self.assert_sums(runs, 6)
+
+    def test_a_loopback_job_listens_on_loopback_just_above_its_port(self):
+        runs = [self.node(node, mode=("until", "stop")) for node in range(3)]
+        runs[0].wait_ready(2)
+        inodes = {os.readlink(entry) for run in runs for entry in os.scandir(f"/proc/{run.pid}/fd")}
+        with open("/proc/net/tcp") as table:
+            listeners = [row[1].split(":") for row in map(str.split, table)
+                         if row[3] == "0A" and f"socket:[{row[9]}]" in inodes]
+        self.assertEqual([host for host, _ in listeners], ["0100007F"] * 4)
+        self.assertTrue(all(0 <= int(port, 16) - self.port < 200 for _, port in listeners))
+        (self.directory / "stop").touch()
+        self.assert_sums(runs, 6)
+
+
+class Mistakes(JoinTest):
+    def test_a_disagreement_is_told_to_all(self):
+        for run in [self.node(0), self.node(1), self.node(2, "--pool", "32M")]:
+            self.assert_refused(run, "machine 2", "--pool 32M", "--pool 64M")
+
+    def test_a_node_id_taken_twice(self):
+        host, twins = self.node(0), [self.node(1), self.node(1)]
+        (loser,) = wait_until(lambda: [run for run in twins if run.process.poll()], "a refusal")
+        self.assert_refused(loser, "--node-id 1")
+        twins.remove(loser)
+        self.assert_sums([host, *twins, self.node(2)], 6)
+
+    def test_a_timeout_names_the_missing_on_every_machine(self):
+        for run in [self.node(node, "--join-timeout", 3, nodes=6) for node in (4, 0)]:
+            self.assert_refused(run, "machines 1-3, 5 are missing", "--join-timeout")
+
+    def test_a_timeout_without_machine_zero(self):
+        self.assert_refused(self.node(1, "--join-timeout", "500ms"), "machine 0", self.port)
+
+    def test_something_else_listens_on_the_port(self):
+        with socket.create_server(("127.0.0.1", self.port)):
+            self.assert_refused(self.node(0), self.port, "in use")
+            self.assert_refused(self.node(1, "--join-timeout", "500ms"), "machine 0", "no answer")

@@ -1,0 +1,58 @@
+"""--report"""
+
+import json
+import os
+import signal
+
+from harness import FATAL, LaunchTest, subject
+
+
+class Report(LaunchTest):
+    def take_report(self):
+        (file,) = self.directory.glob("report*")
+        report = json.loads(file.read_text())
+        file.unlink()
+        return report
+
+    def test_it_covers_the_whole_job(self):
+        for runs in self.each_form(6, "--pool", "256K", "--report", "report", subject(), "overflow"):
+            self.assert_succeeds(*runs)
+            report = self.take_report()
+            self.assertEqual((report["ranks"], report["fatal_error"]), (6, None))
+            self.assertIn(report["nodes"], (1, 3))
+            self.assertGreaterEqual(report["bytes_delivered"], 5 * 50 * 8000)
+            self.assertLessEqual(report["pool_peak_bytes"], 256 * 1024)
+            for field in ("recoveries", "quiesced_ms", "held_ms", "messages_rejected",
+                          "pool_peak_bytes", "send_copy_peak_bytes", "agent_peak_rss_bytes"):
+                self.assertGreater(report[field], 0, field)
+            self.assertIn("bytes_resent", report)
+
+            times, latest = report["recovery_ms"], report["latest_recoveries"]
+            self.assertTrue(0 < times["p50"] <= times["p99"] <= times["max"], times)
+            self.assertEqual(len(latest), report["recoveries"])
+            self.assertEqual(max(recovery["total_ms"] for recovery in latest), times["max"])
+            self.assertEqual(len(report["slow_recoveries"]), report["recoveries_over_100ms"])
+
+    def test_after_a_fatal_error_it_has_the_cause(self):
+        for runs in self.each_form(3, "--report", "report", subject(), "abort", 7):
+            self.assertEqual({run.code for run in runs}, {7})
+            report = self.take_report()
+            self.assertIn(FATAL + report["fatal_error"], runs[0].err)
+            self.assertEqual((report["exit_code"], report["recoveries"]), (7, 0))
+
+    def test_the_launcher_writes_it_if_machine_zero_is_dead(self):
+        run = self.start("-n", 2, "--local-nodes", 2, "--report", "report", subject(), "until", "x")
+        os.kill(run.wait_ready(2)[0][1], signal.SIGKILL)
+        self.assert_fatal(run, "agent of machine 0")
+        self.assertIn("agent of machine 0", self.take_report()["fatal_error"])
+
+    def test_a_pipe_is_written_to_and_not_replaced(self):
+        os.mkfifo(self.directory / "pipe")
+        run = self.start("-n", 1, "--report", "pipe", "true")
+        self.assertEqual(json.loads((self.directory / "pipe").read_text())["ranks"], 1)
+        self.assert_succeeds(run)
+        self.assertTrue((self.directory / "pipe").is_fifo())
+
+    def test_a_report_that_is_lost_fails_the_run(self):
+        (self.directory / "gone").mkdir()
+        self.assert_refused(self.start("-n", 1, "--report", "gone/r", "rmdir", "gone"), "gone/r")

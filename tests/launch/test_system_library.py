@@ -1,0 +1,49 @@
+"""--library system runs the same binary on MPICH itself."""
+
+import os
+import signal
+
+from harness import BUILD, LaunchTest, subject
+
+SYSTEM = ("--library", "system")
+
+
+class SystemLibrary(LaunchTest):
+    def test_a_job_runs_in_each_form(self):
+        for runs in self.each_form(7, *SYSTEM, subject(), "sum"):
+            self.assert_sums(runs, 7)
+
+    def test_our_library_is_not_loaded(self):
+        run = self.start("-n", 1, *SYSTEM, "ldd", subject())
+        self.assert_succeeds(run)
+        self.assertIn("libmpich", run.out)
+        self.assertNotIn(str(BUILD), run.out)
+
+    def test_ranks_are_told_their_placement(self):
+        script = ("echo cmd=get key=PMI_process_mapping >&$PMI_FD; read -u $PMI_FD reply; "
+                  "echo $PMI_RANK $MPI_LOCALRANKID $MPI_LOCALNRANKS ${reply##*=}")
+        run = self.start("-n", 3, "--local-nodes", 2, *SYSTEM, "bash", "-c", script)
+        self.assert_succeeds(run)
+        self.assertEqual(run.lines(), [f"{place} (vector,(0,1,2),(1,1,1))"
+                                       for place in ("0 0 2", "1 1 2", "2 0 1")])
+
+    def test_a_failure_ends_the_job_everywhere(self):
+        for mode, code in [(("abort", 42), 42), (("crash",), 137), (("quit",), 1)]:
+            for runs in self.each_form(3, *SYSTEM, "--grace", 0, subject(), *mode):
+                for run in runs:
+                    self.assert_fatal(run, "rank 2", code=code)
+
+    def test_a_rank_that_never_starts_mpi_is_no_hang(self):
+        script = f'[ $PMI_RANK = 1 ] || exec {subject()} sum'
+        for runs in self.each_form(3, *SYSTEM, "--grace", 0, "sh", "-c", script):
+            for run in runs:
+                self.assert_fatal(run, "rank 1", "MPI_Init")
+
+    def test_a_silent_machine_ends_the_job(self):
+        runs = self.start_nodes(3, "-n", 3, *SYSTEM, "--grace", 0, subject(), "until", "never")
+        runs[2].wait_ready(1)
+        os.kill(runs[2].pid, signal.SIGSTOP)
+        for run in runs[:2]:
+            self.assert_fatal(run, "machine 2", "silent")
+        os.kill(runs[2].pid, signal.SIGCONT)
+        self.assert_fatal(runs[2])
