@@ -1,0 +1,26 @@
+# Who admits a message to the pool
+
+**Problem.** The starting design has the agent put arrivals into a rank's pool, in shared memory, or
+reject them. But ranks on one machine must reach each other without the agent: a hop through a third
+process cannot come within 1.5 times a peer's 0.3 µs. Then senders, the agent and the receiver would
+all change the pool's free list, the channel's sequence number and its held flag, from different
+processes, and the simulator would have to model that to be worth anything.
+
+**Options.** This was decided by counting, before any code; neither of the first two was built.
+
+1. A shared pool, with admission by whoever delivers. It needs a lock or a lock-free allocator across
+   processes. A small message costs about five cache-line transfers (allocate, write, enqueue, read,
+   free). A message with a posted receive still takes a slot for a moment, so a small pool overflows
+   for no reason.
+2. A ring for each pair of ranks. One or two transfers, but L² rings, and 3,000 ranks on one machine
+   is a case that must work.
+3. One small inbox for each rank, with many writers, and a private pool behind it. In a ping-pong
+   the ring's tail stays in the one writer's cache, so it costs what option 2 does.
+
+**Choice: 3.** The whole channel protocol is one single-threaded state machine in the rank, and a
+posted receive never touches the pool. The price is one more copy for an unexpected message, and
+that a background thread must empty the inbox while the program computes.
+
+**What followed.** "Drained" now means that every packet is in its destination machine's memory, not
+that it has been judged. That keeps ranks, and their turn on a shared core, out of the recovery's
+path. It is safe because order rests on the channels' sequence numbers and not on the drain.

@@ -1,0 +1,34 @@
+# Credit from the destination, and no handing back
+
+**Problem.** Two bars pull the same way. A recovery must drain in well under 100 ms at about
+250 MB/s, so only a few MiB may be on their way to a collector. And at most 5% of the bytes delivered
+may be sent twice, which for one overflow of a 64 MiB pool is about 3 MiB.
+
+**Options**, weighed on paper.
+
+1. Credit hop by hop, with relays handing back what does not fit (the starting design). Each of
+   1,000 machines can always push one 8 KB message to its relay: 8 MB, or 12%, sent in vain in each
+   episode. Handing back also makes the path between two ranks lossy, which every rule of the channel
+   protocol would have to survive; the model behind those rules had no relays.
+2. Credit from end to end. Packets wait at their source. The path is a plain FIFO, and a relay is
+   ten lines. The price is a round trip before a burst.
+
+**Choice: 2**, with standing credit so that small messages and halo neighbours skip the round trip.
+
+**Three things that it needed.**
+
+- *Loans on packet boundaries.* With a byte window, a thousand flows can each hold part of a packet's
+  worth and together pin the budget. So a request names an exact position, is granted whole, and
+  what cannot be used goes back.
+- *Trimming.* Credit alone does not stop the waste: the rest of the burst is waiting in the source
+  agents, and would be sent after the resume only to be rejected, which for a burst of twice the pool
+  is half of all bytes. So credits carry the set of closed ranks, and the source drops those
+  payloads and sends the headers. The rank still has its copy. The idea is NDP's, moved from the
+  switch to the source.
+- *A drain by counting.* Credit returns lazily, so almost every flow ever used has unacknowledged
+  bytes, and asking each would cost the collector a packet from every machine. The tree sums packets
+  sent minus packets received instead.
+
+**Rejected: closing early.** A receiver could close just before it is full, and then nothing would
+ever be rejected and no recovery would run. The promise is that an overflow stops the job and is
+reported, so a receiver closes only after a real rejection.
