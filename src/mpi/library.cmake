@@ -2,6 +2,7 @@
 target_include_directories(sluice_mpi PUBLIC ${PROJECT_SOURCE_DIR}/include)
 set_property(SOURCE mpi/environment.cpp PROPERTY COMPILE_DEFINITIONS
              SLUICE_LIBRARY_VERSION="${PROJECT_VERSION}")
+set_property(SOURCE mpi/reductions/kernels.cpp PROPERTY COMPILE_OPTIONS -O3) # to vectorise
 
 file(CONFIGURE OUTPUT libmpich.cpp CONTENT "") # CMake wants every library to have a source
 add_library(mpich SHARED ${CMAKE_CURRENT_BINARY_DIR}/libmpich.cpp)

@@ -79,7 +79,9 @@ void Engine::end_call() {
 
 void Engine::serve() {
   if (has_failed()) return board_.needs_attention.store(false);
+  in_background_ = true;
   progress([] { return false; });
+  in_background_ = false;
 }
 
 // Reads the inbox until has_enough(), or to its end if somebody is waiting for that, then sends.
@@ -124,7 +126,9 @@ bool Engine::read_inbox(FunctionRef<bool()> has_enough) {
 
 bool Engine::run_tasks() {
   bool progressed = false;
-  for (Task* task : tasks_) progressed |= task->advance(endpoint_);
+  for (Task* task : tasks_) {
+    if (!in_background_ || !task->calls_the_program()) progressed |= task->advance(endpoint_);
+  }
   return progressed;
 }
 

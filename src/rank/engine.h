@@ -46,6 +46,7 @@ class Engine {
   SharedPort port_;
   Endpoint endpoint_;
   std::vector<Task*> tasks_;
+  bool in_background_ = false;
   std::mutex mutex_;
   // One thread's progress may complete another's request.
   int idle_threads_ = 0;

@@ -14,8 +14,10 @@ namespace sluice {
 class Task {
  public:
   virtual ~Task() = default;
-  // Runs under the runtime's lock, on any thread. True if it got anywhere.
+  // Runs under the runtime's lock. True if it got anywhere.
   virtual bool advance(Endpoint& endpoint) = 0;
+  // Whether advance() may run the program's own code, which must stay off the background thread.
+  virtual bool calls_the_program() const { return false; }
 };
 
 class Runtime {

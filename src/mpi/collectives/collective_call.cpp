@@ -46,6 +46,7 @@ class PendingCollective final : public Operation {
     if (operation_.done()) communicator_->collectives.unfinished.erase(turn_);
     return true;
   }
+  bool calls_the_program() const override { return what_->calls_the_program(); }
   bool done() const override { return started_ && operation_.done(); }
   void check_result() const override { report(operation_.mismatch()); }
 
