@@ -11,11 +11,12 @@
 namespace sluice::mpi {
 
 // In MPICH's binary interface, bits 26 to 29 of a handle tell the kind of object, as in its null
-// handle, and the top bit is set if the program created it. That leaves 26 bits for an index.
+// handle. We set both top bits if the program created it: with the top one alone, datatypes would
+// clash with MPI_FLOAT_INT and the other pairs. That leaves 26 bits for an index.
 inline constexpr std::uint32_t kHandleIndices = 1U << 26;
 
 constexpr int handle_at(int null_handle, std::uint32_t index) {
-  return static_cast<int>(0x80000000U | static_cast<std::uint32_t>(null_handle) | index);
+  return static_cast<int>(0xc0000000U | static_cast<std::uint32_t>(null_handle) | index);
 }
 // At least kHandleIndices for a handle of any other kind.
 constexpr std::uint32_t index_of(int null_handle, int handle) {
