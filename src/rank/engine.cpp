@@ -53,6 +53,16 @@ Engine::Engine(const Attachment& attachment)
                  .send_area = send_area_.bytes()},
                 port_) {}
 
+void Engine::add(Task& task) {
+  if (tasks_.empty()) board_.has_tasks.store(true);
+  tasks_.push_back(&task);
+}
+
+void Engine::remove(Task& task) {
+  std::erase(tasks_, &task);
+  if (tasks_.empty()) board_.has_tasks.store(false);
+}
+
 bool Engine::wait(FunctionRef<bool()> done) {
   const Latch is_done(done);
   while (!has_failed()) {
@@ -73,7 +83,10 @@ bool Engine::test(FunctionRef<bool()> done) {
 
 void Engine::end_call() {
   // A message may as well stay in the inbox: if its receive comes soon, that saves it a copy.
-  if (!has_failed()) progress([&] { return inbox_.front().header.kind == PacketKind::kMessage; });
+  const auto can_wait = [&] {
+    return tasks_.empty() && inbox_.front().header.kind == PacketKind::kMessage;
+  };
+  if (!has_failed()) progress(can_wait);
   stir_waiters();
 }
 

@@ -18,8 +18,8 @@ class Engine {
   Endpoint& endpoint() { return endpoint_; }
   bool has_failed() const { return attachment_.machine().failed.load(std::memory_order_acquire); }
 
-  void add(Task& task) { tasks_.push_back(&task); }
-  void remove(Task& task) { std::erase(tasks_, &task); }
+  void add(Task& task);
+  void remove(Task& task);
 
   bool wait(FunctionRef<bool()> done);
   bool test(FunctionRef<bool()> done);

@@ -80,6 +80,7 @@ struct RankBoard {
   alignas(2 * kCacheLine) os::Bell program_bell;  // threads that wait in a call
   std::atomic<bool> closed;
   std::atomic<bool> inbox_has_waiters;
+  std::atomic<bool> has_tasks;  // such as a nonblocking collective, which any message may move on
   std::atomic<std::int32_t> pid;
   // A random word in the rank's private memory. Reading it along with a message proves that the pid
   // still means that process.
@@ -106,7 +107,8 @@ struct RankBoard {
   // After a packet has been committed to the inbox.
   void notify(Urgency urgency) {
     if (urgency == Urgency::kUrgent) return demand_attention();
-    if (urgency == Urgency::kNormal) program_bell.ring();
+    if (urgency == Urgency::kQuiet) return;
+    if (!program_bell.ring() && has_tasks.load()) demand_attention();
   }
   // Gets some thread of the rank to look at everything, whatever the program is doing.
   void demand_attention() {
