@@ -7,4 +7,5 @@ include(cmake/layers.cmake)
 enable_testing()
 
 add_subdirectory(src)
+add_subdirectory(bench)
 add_subdirectory(tests)
