@@ -1,0 +1,41 @@
+# What authenticates a frame
+
+Every frame needs a tag, on a path where a small message has about 6 us in all and a stream runs at
+several GB/s. One tag with its set-up, in ns, best of five runs (Xeon with AVX-512, libsodium and
+OpenSSL 3.0 from Debian 12):
+
+| bytes | Poly1305, libsodium | Poly1305, OpenSSL | GMAC, OpenSSL | SipHash-128, libsodium |
+|---|---|---|---|---|
+| 64 | 59 | 75 | 237 | 45 |
+| 256 | 124 | 116 | 238 | 134 |
+| 512 | 200 | 140 | 259 | 254 |
+| 8,192 | 2,463 | 832 | 846 | 3,867 |
+| 262,144 | 77,190 | 23,365 | 20,563 | 122,098 |
+
+Poly1305 also needs a key for each frame: 16 of them from one ChaCha20 call cost 256 ns, 16 ns a frame.
+
+**Chosen:** Poly1305, from libsodium below 384 bytes and from OpenSSL above. Both give the same tag, so
+the threshold is no part of the wire format, and libsodium stands in where OpenSSL lacks Poly1305. GMAC
+is 12% faster on the largest frames but three times slower on the smallest, and using both would put two
+algorithms on the wire. OpenSSL's first use takes 1 ms, so it is done at start-up, not in a recovery.
+
+## The whole link
+
+`build/tests/link_speed 65536 16` and `link_speed 8 1`, alternating with variants and with a bare TCP
+loop, five runs each. The machine was busy with other work (load 10 to 16 on 32 cores), and runs differ
+by up to 2x.
+
+| Streaming 64 KiB records, MB/s | best | median | worst |
+|---|---|---|---|
+| bare TCP, 256 KiB writes | 5,376 | 4,412 | 3,132 |
+| the link | 3,924 | 3,584 | 1,997 |
+| with the rest of an unfinished frame copied, not read into place | 3,781 | 2,481 | 2,313 |
+| with 64 KiB frames and writes | 3,326 | 3,074 | 1,993 |
+| with libsodium alone | 2,168 | 1,717 | 975 |
+
+Only the last row is clearly outside the noise. Reading into place was kept because it is strictly less
+work, not because these runs prove it. In a profile of the stream the kernel has 64%, the tag 22%, and the
+link's own code 3%.
+
+Half a round trip of 8 bytes took 4.5 us (median; best 4.4), against 4.0 us (best 3.8) for bare TCP
+polled through epoll in the same way.

@@ -1,0 +1,45 @@
+# Redialling, and telling delay from death
+
+A fault of 9.5 s must be delay and one of 11.5 s fatal. After a cut heals, TCP's back-off can keep the
+old connection silent for seconds more, so waiting for it would turn the first into the second. A link
+that is overdue therefore dials fresh connections, and keeps the old one until a new one is authentic.
+
+## How soon is overdue
+
+The first plan was 1.5 s. Take a cut of 1.1 s, a gap of 300 ms and a cut of 9.5 s: the old connection is
+backing off during the gap, nobody dials in it, and the two add up to 10.9 s. With 1 s, any gap either
+sees a dial or ends early enough. `AShortFaultJustBeforeALongOneIsOnlyDelay` fails with 1.5 s, for
+two-way and one-way cuts, and passes with 1 s. A needless dial is cheap: it is dropped as soon as the old
+connection speaks.
+
+On real sockets, in a network namespace with nftables dropping all TCP, under load: three cuts of 9.5 s,
+300 ms apart, cost three reconnects and nothing else; one of 11.5 s lost the link at both ends.
+
+## Crossed dials
+
+Both ends must be able to dial, since either may be the only one that knows of trouble. "The lower
+machine's connection wins" settles a crossing, but would also prefer a dead connection to its
+replacement. So dials carry a counter that each end advances past the other's, and the machine's number
+only breaks ties. The same counter tells a new hello from a replayed one, which lets a real peer leave
+the strangers' queue with its first message. Without that, a flood of replayed hellos locks it out
+(`AFloodOfReplayedHellosCannotLockARedialOut` fails).
+
+On a path whose round trip is over the dial interval, first contact makes needless dials: 2 in all at
+30 ms, 6 at 260 ms, 14 at 800 ms, 38 at 1.8 s. All settled on one connection, with no reconnect.
+
+## Slow paths and half-broken ones
+
+If only whole frames ended a silence, a frame that takes over a second to arrive would be redialled and
+restarted for ever (`AFrameThatTakesHalfAMinuteStillArrives` fails that way). So each KiB of an unfinished
+frame counts too, though it is not yet authenticated. The price: someone on the path can put off a verdict
+by trickling bytes.
+
+The opposite trap is a path that drops only large packets. Every handshake succeeds and ends the silence,
+and the job would hang. Eight reconnects over 20 s with nothing acknowledged now lose the link.
+
+## A machine's own pause
+
+If A stands still for 9.5 s and B from the ninth second on, B wakes to 18 s without a word from A. Its
+own pause must not count (`PausesThatOverlapDoNotAddUp`). Excusing pauses without limit would let an
+overloaded machine never decide, so one silence is excused by at most 10.9 s. And if every machine is
+stopped together, nobody sees a silence at all, so a machine holds its own long pause against itself.
