@@ -3,7 +3,8 @@
 #pragma once
 
 #include <algorithm>
-#include <ranges>
+#include <numeric>
+#include <vector>
 
 #include "protocol/record.h"
 
@@ -14,11 +15,14 @@ class Tree {
   Tree(const JobSettings& job, NodeId self)
       : parent_(self == 0 ? -1 : (self - 1) / job.tree_radix),
         first_child_(first_child_of(job, self)),
-        end_child_(first_child_of(job, self + 1)) {}
+        end_child_(first_child_of(job, self + 1)),
+        children_(child_count()) {
+    std::iota(children_.begin(), children_.end(), first_child_);
+  }
 
   bool is_root() const { return parent_ < 0; }
   NodeId parent() const { return parent_; }
-  auto children() const { return std::views::iota(first_child_, end_child_); }
+  const std::vector<NodeId>& children() const { return children_; }
   std::size_t child_count() const { return static_cast<std::size_t>(end_child_ - first_child_); }
 
   std::size_t index_of_child(NodeId sender) const {
@@ -38,6 +42,7 @@ class Tree {
   NodeId parent_;
   NodeId first_child_;
   NodeId end_child_;
+  std::vector<NodeId> children_;  // not a view: Clang 14, which builds the fuzzers, rejects those
 };
 
 }  // namespace sluice
