@@ -10,6 +10,4 @@ include(mpi/library.cmake)
 sluice_layer(launch sluice_agent nlohmann_json::nlohmann_json)
 set_property(SOURCE launch/option_values.cpp
              PROPERTY COMPILE_DEFINITIONS SLUICE_VERSION="${PROJECT_VERSION}")
-if(EXISTS ${CMAKE_CURRENT_SOURCE_DIR}/agent/agent.cpp)
-  add_subdirectory(cli)
-endif()
+add_subdirectory(cli)

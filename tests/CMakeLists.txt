@@ -1,3 +1,4 @@
+add_subdirectory(launch)
 add_subdirectory(unit)
 if(SLUICE_SANITIZE MATCHES fuzzer)
   add_subdirectory(fuzz)

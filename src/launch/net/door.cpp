@@ -18,7 +18,8 @@ Door::Door(os::EventLoop& loop, os::FileDescriptor listener, const Key& key, std
     : loop_(loop),
       listener_(std::move(listener)),
       key_(key),
-      most_strangers_(std::min(expected + kRoomForStrangers, raise_file_limit() / 4)),
+      room_for_strangers_(std::min(kRoomForStrangers, raise_file_limit() / 4)),
+      still_expected_(expected),
       handlers_(std::move(handlers)) {
   loop_.add(listener_.get(), EPOLLIN, [this](std::uint32_t) { accept_callers(); });
 }
@@ -33,7 +34,7 @@ void Door::accept_callers() {
       if (errno == EMFILE || errno == ENFILE) drop_oldest_stranger();
       return;
     }
-    if (strangers_.size() >= most_strangers_) drop_oldest_stranger();
+    while (strangers_.size() >= still_expected_ + room_for_strangers_) drop_oldest_stranger();
     admit(std::move(socket), address);
   }
 }
@@ -41,7 +42,7 @@ void Door::accept_callers() {
 void Door::admit(os::FileDescriptor socket, const os::SocketAddress& address) {
   const Caller caller = ++last_caller_;
   const auto on_message = [this, caller](const Message& message) {
-    strangers_.erase(caller);
+    if (strangers_.erase(caller) > 0 && still_expected_ > 0) --still_expected_;
     handlers_.on_message(caller, message);
   };
   const auto on_closed = [this, caller](const SecureConnection::Closure& closure) {

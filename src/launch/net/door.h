@@ -43,7 +43,8 @@ class Door {
   os::EventLoop& loop_;
   os::FileDescriptor listener_;
   const Key key_;
-  const std::size_t most_strangers_;
+  const std::size_t room_for_strangers_;
+  std::size_t still_expected_;  // they may all call at once, and look like strangers at first
   const Handlers handlers_;
   Caller last_caller_ = 0;
   std::map<Caller, Entry> callers_;

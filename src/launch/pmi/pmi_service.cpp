@@ -60,7 +60,7 @@ class PmiService : public NodeService {
   void fail(const std::string& what, int exit_code) override {
     if (exit_code_) return;
     const std::string cause =
-        fmt::format("{} (seen by machine {} on {}, {:.1f} s into the job)", what, self_,
+        fmt::format("{}; seen by machine {} ({}) at {:.1f} s into the job", what, self_,
                     host_names_[self_], std::chrono::duration<double>(os::now() - began_).count());
     const Message failure{{kFailed, {self_, exit_code, cause}}};
     end_with(failure);
