@@ -3,13 +3,11 @@
 #include <fmt/format.h>
 #include <sys/epoll.h>
 #include <sys/eventfd.h>
-#include <sys/wait.h>
-
-#include <cstring>
 
 #include "agent/network.h"
 #include "agent/shared_ranks.h"
 #include "os/clock.h"
+#include "os/exit_status.h"
 #include "os/scheduling.h"
 
 namespace sluice {
@@ -26,7 +24,8 @@ shm::MachineFacts facts_of(const AgentSetup& setup) {
           .node = setup.self,
           .agent_pid = getpid(),
           .cores_are_shared = ranks_on_host + busy_agents > os::usable_cores(),
-          .grace = setup.grace};
+          .grace = setup.grace,
+          .agent_is_supervised = setup.is_supervised};
 }
 
 }  // namespace
@@ -105,14 +104,8 @@ void Agent::on_rank_exited(RankId rank, int wait_status) {
   const Time now = os::now();
   parts_->segment.machine().has_news.store(true);  // its last words come first
   parts_->ranks.read_news(parts_->machine, now);
-  if (WIFSIGNALED(wait_status)) {
-    const int signal = WTERMSIG(wait_status);
-    const std::string how = fmt::format("was killed by signal {} ({})", signal, strsignal(signal));
-    parts_->machine.on_rank_exited(rank, 128 + signal, how, now);
-  } else {
-    const int code = WEXITSTATUS(wait_status);
-    parts_->machine.on_rank_exited(rank, code, fmt::format("exited with code {}", code), now);
-  }
+  parts_->machine.on_rank_exited(rank, os::exit_code_of(wait_status),
+                                 os::describe_exit(wait_status), now);
 }
 
 void Agent::turn(Time deadline) {

@@ -20,6 +20,7 @@ struct AgentSetup {
   std::vector<std::string> host_names;        // by machine
   std::int32_t nodes_on_host = 1;             // how many of the job's machines share these cores
   Duration grace = std::chrono::seconds(10);  // a rank that lost its agent ends itself after this
+  bool is_supervised = false;                 // someone else tells the user if this agent fails
 };
 
 // The owner starts the ranks, reports their exits, and calls turn() until the machine has an exit

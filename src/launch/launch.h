@@ -2,8 +2,8 @@
 #pragma once
 
 #include "launch/output/console.h"
-#include "launch/process/signals.h"
 #include "launch/report.h"
+#include "os/exit_status.h"
 
 namespace sluice::launch {
 
@@ -24,11 +24,11 @@ struct Ending {
 };
 
 inline std::string interruption_cause(int signal) {
-  return "sluice run was interrupted by " + signal_name(signal);
+  return "sluice run was interrupted by " + os::signal_name(signal);
 }
 
 inline std::string forwarder_death_cause(int wait_status) {
-  return "the process that forwards the ranks' output " + describe_exit(wait_status);
+  return "the process that forwards the ranks' output " + os::describe_exit(wait_status);
 }
 
 // Only the low byte reaches the shell, and a failure must not turn into 0.

@@ -35,7 +35,8 @@ Ending serve_as_agent(const Launch& launch, LocalBoard& board, NodeId self,
                              .addresses = {board.addresses().begin(), board.addresses().end()},
                              .host_names = std::vector(job.shape.nodes, own_host_name()),
                              .nodes_on_host = job.shape.nodes,
-                             .grace = launch.options.grace},
+                             .grace = launch.options.grace,
+                             .is_supervised = job.shape.nodes > 1},
                             loop, on_verdict);
   board.watch_alarm(loop, [&](const Verdict& why) { supervisor.fail(why.cause, why.exit_code); });
   return supervisor.run();
@@ -97,10 +98,10 @@ class LocalLauncher {
   void on_child_exited(pid_t child, int wait_status) {
     if (const auto agent = agents_.extract(child)) {
       if (!board_.has_ended(agent.mapped())) {
-        raise_alarm(
-            fmt::format("the agent of machine {} {}", agent.mapped(), describe_exit(wait_status)));
+        raise_alarm(fmt::format("the agent of machine {} {}", agent.mapped(),
+                                os::describe_exit(wait_status)));
       } else if (exit_code_ == 0) {
-        exit_code_ = exit_code_of(wait_status);
+        exit_code_ = os::exit_code_of(wait_status);
       }
     } else if (child == launch_.console.forwarder()) {
       raise_alarm(forwarder_death_cause(wait_status));
@@ -137,7 +138,8 @@ class LocalLauncher {
     // If no agent was left to turn our reason into a verdict, we give it ourselves.
     if (alarm_) on_verdict(*alarm_);
     if (interrupted_by_ != 0) {
-      on_verdict({0, exit_code_for_signal(interrupted_by_), interruption_cause(interrupted_by_)});
+      on_verdict(
+          {0, os::exit_code_for_signal(interrupted_by_), interruption_cause(interrupted_by_)});
     }
     const int exit_code = verdict_ ? shell_exit_code(verdict_->exit_code) : exit_code_;
     if (!launch_.options.report_path.empty() && !board_.has_ended(0)) {

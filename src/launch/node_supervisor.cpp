@@ -85,7 +85,7 @@ void NodeSupervisor::on_child_exited(pid_t child, int wait_status) {
 void NodeSupervisor::on_interrupt(int signal) {
   if (interrupted_by_ != 0) return;
   interrupted_by_ = signal;
-  fail(interruption_cause(signal), exit_code_for_signal(signal));
+  fail(interruption_cause(signal), os::exit_code_for_signal(signal));
   for (const auto& [child, rank] : running_) kill(child, signal);
   kill_at_ = std::min(kill_at_, os::now() + kInterruptGrace);
 }

@@ -1,6 +1,7 @@
 #include "rank/background_thread.h"
 
 #include <fmt/format.h>
+#include <poll.h>
 
 #include <csignal>
 
@@ -9,6 +10,15 @@
 #include "protocol/liveness.h"
 
 namespace sluice {
+namespace {
+
+// With the agent gone, nobody may be reading; and this thread has yet to end the process.
+bool can_print_at_once() {
+  pollfd error{.fd = STDERR_FILENO, .events = POLLOUT};
+  return poll(&error, 1, 0) > 0;
+}
+
+}  // namespace
 
 BackgroundThread::BackgroundThread(const Attachment& attachment, Engine& engine)
     : attachment_(attachment),
@@ -73,7 +83,8 @@ void BackgroundThread::watch_agent(Time now) {
   const std::string cause =
       fmt::format("the agent of machine {} {}; seen by rank {}", facts.node,
                   has_died ? "has died" : "has been silent for more than 10 s", attachment_.rank());
-  if (attachment_.segment().declare_failure(cause)) {
+  if (attachment_.segment().declare_failure(cause) && !facts.agent_is_supervised &&
+      can_print_at_once()) {
     dprintf(STDERR_FILENO, "sluice: job-fatal error: %s\n", cause.c_str());
   }
   // Nobody else is left to end this process after the grace period.

@@ -25,6 +25,7 @@ struct MachineFacts {
   std::int32_t agent_pid = 0;  // 0: a lone process, with no agent
   bool cores_are_shared = false;
   Duration grace{};
+  bool agent_is_supervised = false;  // if not, a rank tells the user that the agent has failed
 };
 
 struct Text {

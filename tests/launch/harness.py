@@ -129,9 +129,10 @@ class LaunchTest(unittest.TestCase):
     def start(self, *arguments, **keywords):
         return self.start_command(SLUICE, "run", *arguments, **keywords)
 
-    def start_node(self, node, nodes, port, *arguments, secret=SECRET, **keywords):
-        return self.start("--nodes", nodes, "--node-id", node, "--join", f"127.0.0.1:{port}",
-                          *arguments, env={"SLUICE_SECRET": secret}, **keywords)
+    def start_node(self, node, nodes, port, *arguments, secret=SECRET, host="127.0.0.1", under=()):
+        return self.start_command(*under, SLUICE, "run", "--nodes", nodes, "--node-id", node,
+                                  "--join", f"{host}:{port}", *arguments,
+                                  env={"SLUICE_SECRET": secret})
 
     def start_nodes(self, nodes, *arguments):
         port = free_port()

@@ -5,6 +5,7 @@ import os
 import signal
 import socket
 import struct
+import subprocess
 import threading
 import time
 
@@ -92,6 +93,31 @@ class Joining(JoinTest):
         self.assert_sums([self.node(0, nodes=2), self.node(1, nodes=2, port=middleman.port)], 6)
         middleman.thread.join()
         self.assertNotIn(SECRET.encode(), b"".join(middleman.packets))
+
+
+class Addresses(JoinTest):
+    def make_hosts(self):
+        """Two network namespaces, at 10.0.0.1 and 10.0.0.2, and fd00::1 and fd00::2."""
+        names = [f"sluice-{self.tag[:8]}-{number}" for number in (1, 2)]
+        for name in names:
+            if subprocess.run(f"ip netns add {name}", shell=True, capture_output=True).returncode:
+                self.skipTest("cannot make network namespaces")
+            self.addCleanup(subprocess.run, ["ip", "netns", "delete", name])
+        script = f"ip -n {names[0]} link add wire type veth peer wire netns {names[1]}"
+        for number, name in enumerate(names, 1):
+            for step in ("link set lo up", "link set wire up", f"addr add 10.0.0.{number}/24 dev wire",
+                         f"addr add fd00::{number}/64 dev wire nodad"):
+                script += f"; ip -n {name} {step}"
+        subprocess.run(["sh", "-ec", script], check=True)
+        return [("ip", "netns", "exec", name) for name in names]
+
+    def test_machines_on_two_hosts(self):
+        here, there = self.make_hosts()
+        # "127.1" stands for a name that resolves to loopback on its own host alone.
+        for from_here, from_there in [("10.0.0.1",) * 2, ("[fd00::1]",) * 2, ("127.1", "10.0.0.1")]:
+            places = [(here, from_here), (there, from_there)] * 2
+            self.assert_sums([self.node(node, "--tree-radix", 2, nodes=4, host=host, under=under)
+                              for node, (under, host) in enumerate(places)], 6)
 
 
 class Strangers(JoinTest):

@@ -46,6 +46,12 @@ class Output(LaunchTest):
         run.process.stdout.close()
         self.assert_succeeds(run)
 
+    def test_a_full_disk_is_mentioned_once(self):
+        with open("/dev/full", "w") as full:
+            run = self.start("-n", 4, "seq", 200000, stdout=full)
+        self.assertEqual(run.code, 0)
+        self.assertRegex(run.err, r"\Asluice: .*No space left.*\n\Z")
+
     def test_a_reader_that_pauses_past_the_silence_limit_is_only_delay(self):
         run = self.start("-n", 4, "--local-nodes", 2, "sh", "-c",
                          f"seq 200000 & {subject()} sum; wait", stdout=subprocess.PIPE)

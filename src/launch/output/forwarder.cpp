@@ -1,5 +1,6 @@
 #include "launch/output/forwarder.h"
 
+#include <fmt/format.h>
 #include <sys/epoll.h>
 #include <sys/prctl.h>
 #include <sys/socket.h>
@@ -106,8 +107,15 @@ class Forwarder {
 
   void flush(Stream& stream) {
     LineSink& sink = stream.destination == STDOUT_FILENO ? output_ : error_;
-    sink.write(stream.destination, stream.author, std::exchange(stream.unfinished, {}));
+    const int error =
+        sink.write(stream.destination, stream.author, std::exchange(stream.unfinished, {}));
     stream.unfinished.shrink_to_fit();
+    // A reader that has left wanted no more. A full disk is news.
+    if (error != 0 && error != EPIPE && !std::exchange(has_warned_, true)) {
+      error_.write(
+          STDERR_FILENO, ++last_author_,
+          fmt::format("sluice: the ranks' output is being lost: {}\n", std::strerror(error)));
+    }
   }
 
   os::EventLoop loop_;
@@ -116,6 +124,7 @@ class Forwarder {
   LineSink& error_;
   const std::size_t file_limit_ = raise_file_limit();
   LineSink::Author last_author_ = static_cast<LineSink::Author>(getpid()) << 32;
+  bool has_warned_ = false;
   std::unordered_map<int, Stream> streams_;
   std::array<char, 64 * kKiB> chunk_;
 };

@@ -8,7 +8,8 @@
 namespace sluice::launch {
 namespace {
 
-void write_all(int fd, std::string_view text) {
+// Returns 0 or the error.
+int write_all(int fd, std::string_view text) {
   while (!text.empty()) {
     const ssize_t written = ::write(fd, text.data(), text.size());
     if (written >= 0) {
@@ -17,9 +18,10 @@ void write_all(int fd, std::string_view text) {
       pollfd room{.fd = fd, .events = POLLOUT};
       poll(&room, 1, -1);
     } else if (errno != EINTR) {
-      return;
+      return errno;
     }
   }
+  return 0;
 }
 
 }  // namespace
@@ -33,14 +35,15 @@ LineSink::LineSink() {
   pthread_mutexattr_destroy(&attributes);
 }
 
-void LineSink::write(int fd, Author author, std::string_view text) {
-  if (text.empty()) return;
+int LineSink::write(int fd, Author author, std::string_view text) {
+  if (text.empty()) return 0;
   if (pthread_mutex_lock(&mutex_) == EOWNERDEAD) pthread_mutex_consistent(&mutex_);
   if (unfinished_by_ != 0 && unfinished_by_ != author) write_all(fd, "\n");
   unfinished_by_ = author;  // in case we are killed part of the way
-  write_all(fd, text);
+  const int error = write_all(fd, text);
   if (text.back() == '\n') unfinished_by_ = 0;
   pthread_mutex_unlock(&mutex_);
+  return error;
 }
 
 }  // namespace sluice::launch

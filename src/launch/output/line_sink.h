@@ -15,9 +15,9 @@ class LineSink {
 
   LineSink();
 
-  // Blocks while the reader is slow, and drops the text if it is gone. Text that ends within a line
-  // is passed on as it is; the line is ended only if another author writes next.
-  void write(int fd, Author author, std::string_view text);
+  // Blocks while the reader is slow. Text that ends within a line is passed on as it is; the line
+  // is ended only if another author writes next. Returns 0, or the error for which text was lost.
+  int write(int fd, Author author, std::string_view text);
 
  private:
   pthread_mutex_t mutex_;

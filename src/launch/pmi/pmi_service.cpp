@@ -47,7 +47,8 @@ class PmiService : public NodeService {
   void on_rank_exited(RankId rank, int wait_status) override {
     const PmiServer::Stage stage = server_.disconnect(rank);
     if (wait_status != 0) {
-      fail(fmt::format("rank {} {}", rank, describe_exit(wait_status)), exit_code_of(wait_status));
+      fail(fmt::format("rank {} {}", rank, os::describe_exit(wait_status)),
+           os::exit_code_of(wait_status));
     } else if (stage == PmiServer::Stage::kInitialized) {
       fail(fmt::format("rank {} exited without MPI_Finalize", rank), kExitFailure);
     } else if (stage == PmiServer::Stage::kNew && !absent_) {

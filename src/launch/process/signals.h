@@ -2,7 +2,6 @@
 #pragma once
 
 #include <functional>
-#include <string>
 
 #include "os/event_loop.h"
 
@@ -28,13 +27,5 @@ class SignalWatch {
   Handlers handlers_;
   os::FileDescriptor signals_;
 };
-
-// "SIGINT"
-std::string signal_name(int signal);
-// "was killed by SIGSEGV", or "exited with code 3"
-std::string describe_exit(int wait_status);
-// As a shell would give it.
-int exit_code_for_signal(int signal);
-int exit_code_of(int wait_status);
 
 }  // namespace sluice::launch

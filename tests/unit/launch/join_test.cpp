@@ -1,0 +1,69 @@
+// What tests/launch cannot see from outside: the setup that a join yields, and other versions.
+#include <gtest/gtest.h>
+#include <sodium.h>
+
+#include <future>
+
+#include "launch/join/join_guest.h"
+#include "launch/join/join_host.h"
+#include "launch/net/sockets.h"
+
+namespace sluice::launch {
+
+class Join : public testing::Test {
+ protected:
+  void SetUp() override { ASSERT_GE(sodium_init(), 0); }
+
+  RunOptions options_of(NodeId node) const {
+    return {.job = {.shape = {4, 2}}, .join = JoinOptions{"localhost", port_, node, "secret"}};
+  }
+
+  std::array<AgentSetup, 2> join_both() {
+    const RunOptions options = options_of(0);
+    JoinHost host(options, loop_);
+    auto guest = std::async([this] {
+      os::EventLoop loop;
+      return join_as_guest(options_of(1), loop);
+    });
+    return {host.gather(), guest.get()};
+  }
+
+  os::EventLoop loop_;
+  const std::uint16_t port_ = port_of(local_address(listen_on(loopback_address()).get()));
+};
+
+TEST_F(Join, MachinesShareATableAndAKeyThatNoOtherJobHas) {
+  const auto [host, guest] = join_both();
+  EXPECT_EQ(host.key, guest.key);
+  EXPECT_NE(host.key, join_both()[0].key);
+  EXPECT_EQ(host.nodes_on_host, 2);
+  EXPECT_EQ(guest.nodes_on_host, 2);
+  EXPECT_EQ(port_of(host.addresses[1]), port_of(local_address(guest.listener.get())));
+  EXPECT_EQ(port_of(guest.addresses[0]), port_of(local_address(host.listener.get())));
+}
+
+TEST_F(Join, AnotherVersionIsNamedBeforeAnyOtherDifference) {
+  const RunOptions host_options = options_of(0);
+  const RunOptions guest_options = options_of(1);
+  JoinHost host(host_options, loop_);
+  Applicant guest(guest_options);
+  guest.application.terms = {{kVersionTerm, "99.0"}};
+
+  Message answer;
+  SecureConnection connection(loop_, start_connecting(guest.join_address),
+                              SecureConnection::Role::kCaller, guest.key,
+                              {[&](const Message& message) { answer = message; }, [](auto) {}});
+  connection.send(guest.application);
+  while (answer.is_null()) loop_.run_once(kNever);
+  EXPECT_NE(answer.at(kRefusalKey).get<std::string>().find("version 99.0"), std::string::npos);
+}
+
+TEST(NameMachines, FoldsRunsAndStaysShort) {
+  EXPECT_EQ(name_machines({3}), "machine 3");
+  EXPECT_EQ(name_machines({1, 2, 4, 5, 6, 9}), "machines 1, 2, 4-6, 9");
+  std::vector<NodeId> odd;
+  for (NodeId node = 1; node < 1000; node += 2) odd.push_back(node);
+  EXPECT_TRUE(name_machines(odd).ends_with("61, 63 and 468 more"));
+}
+
+}  // namespace sluice::launch
