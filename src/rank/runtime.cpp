@@ -1,8 +1,20 @@
 #include "rank/runtime.h"
 
+#include <cstdio>
+
 #include "rank/background_thread.h"
 
 namespace sluice {
+namespace {
+
+// Under a launcher, standard output is a pipe, for which the C library would hold lines back until
+// a block is full, and lose them in a crash.
+void flush_output_by_line() {
+  static char* const buffer = new char[BUFSIZ];  // with its old buffer, glibc switches too late
+  std::setvbuf(stdout, buffer, _IOLBF, BUFSIZ);
+}
+
+}  // namespace
 
 struct Runtime::Parts {
   // Tells the agent of the new phase, and waits until the whole job has reached it.
@@ -23,6 +35,7 @@ struct Runtime::Parts {
 };
 
 Runtime::Runtime() : parts_(std::make_unique<Parts>()) {
+  if (parts_->attachment.has_agent()) flush_output_by_line();
   parts_->pass(*this, shm::RankPhase::kJoined, parts_->attachment.machine().started);
 }
 

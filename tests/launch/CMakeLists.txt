@@ -6,7 +6,11 @@ foreach(suite ${suites})
   string(REPLACE "test_" "launch." name ${module})
   add_test(NAME ${name} COMMAND Python3::Interpreter -B -m unittest ${module}
            WORKING_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR})
-  set_tests_properties(${name} PROPERTIES
-    ENVIRONMENT "BUILD_DIRECTORY=${CMAKE_BINARY_DIR}" TIMEOUT 600)
+  set_tests_properties(${name} PROPERTIES TIMEOUT 600
+    ENVIRONMENT "BUILD_DIRECTORY=${CMAKE_BINARY_DIR};SANITIZERS=${SLUICE_SANITIZE}")
 endforeach()
 set_tests_properties(launch.scale PROPERTIES RUN_SERIAL TRUE)
+if(SLUICE_SANITIZE)
+  # Thousands of sanitized processes do not fit in memory, and MPICH's faults are not ours.
+  set_tests_properties(launch.scale launch.system_library PROPERTIES DISABLED TRUE)
+endif()

@@ -28,7 +28,8 @@ def subject():
     directory = tempfile.mkdtemp()
     atexit.register(shutil.rmtree, directory)
     program = f"{directory}/subject"
-    subprocess.run(["mpicc.mpich", "-O1", HERE / "subject.c", "-o", program], check=True)
+    flags = [f"-fsanitize={names}"] if (names := os.environ.get("SANITIZERS")) else []
+    subprocess.run(["mpicc.mpich", *flags, HERE / "subject.c", "-o", program], check=True)
     return program
 
 

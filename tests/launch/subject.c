@@ -67,10 +67,10 @@ static void be_stubborn(void) {
 }
 
 int main(int argc, char** argv) {
+  if (strcmp(argv[1], "last-words") == 0) puts("before");
   MPI_Init(&argc, &argv);
   MPI_Comm_rank(MPI_COMM_WORLD, &rank);
   MPI_Comm_size(MPI_COMM_WORLD, &size);
-  setvbuf(stdout, NULL, _IOLBF, 0);
   const char* mode = argv[1];
   const int is_last = rank == size - 1;
 
@@ -85,6 +85,7 @@ int main(int argc, char** argv) {
   }
   if (strcmp(mode, "abort") == 0 && is_last) MPI_Abort(MPI_COMM_WORLD, atoi(argv[2]));
   if (strcmp(mode, "crash") == 0 && is_last) raise(SIGKILL);
+  if (strcmp(mode, "last-words") == 0 && puts("after") >= 0) raise(SIGKILL);
   if (strcmp(mode, "quit") == 0 && is_last) _exit(0);
 
   MPI_Barrier(MPI_COMM_WORLD);

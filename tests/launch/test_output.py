@@ -33,6 +33,11 @@ class Output(LaunchTest):
         self.assert_succeeds(one, three)
         self.assertEqual((one.out, three.out), ("end", "end\nend\nend"))
 
+    def test_lines_that_were_never_flushed_survive_a_crash(self):
+        run = self.start("-n", 1, subject(), "last-words")
+        self.assert_fatal(run)
+        self.assertEqual(run.out, "before\nafter\n")
+
     def test_an_endless_line_is_passed_on_before_it_ends(self):
         script = "head -c 5000000 /dev/zero; until [ -e seen ]; do sleep 0.05; done"
         run = self.start("-n", 1, "sh", "-c", script)
