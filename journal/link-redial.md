@@ -25,7 +25,11 @@ the strangers' queue with its first message. Without that, a flood of replayed h
 (`AFloodOfReplayedHellosCannotLockARedialOut` fails).
 
 On a path whose round trip is over the dial interval, first contact makes needless dials: 2 in all at
-30 ms, 6 at 260 ms, 14 at 800 ms, 38 at 1.8 s. All settled on one connection, with no reconnect.
+30 ms, 6 at 260 ms, 14 at 800 ms, 38 at 1.8 s. All settled on one connection.
+
+A healthy job of 512 local nodes on 32 busy cores reported 773 reconnects. The suspicion was that overload
+made links overdue, but in a second run all 981 were first dials that had crossed: a 20 ms head start is
+little when 512 agents start at once. That costs one handshake each, and is no longer counted.
 
 ## Slow paths and half-broken ones
 

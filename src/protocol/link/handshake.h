@@ -27,6 +27,7 @@ static_assert(sizeof(Greeting) == 96);
 inline std::uint64_t precedence_of(const Greeting& hello) {
   return hello.generation * 2 + (hello.from < hello.to ? 1 : 0);
 }
+inline std::uint64_t generation_of(std::uint64_t precedence) { return precedence / 2; }
 
 // What a message or key is for. Nothing made for one purpose passes for another.
 enum class Purpose : std::uint8_t { kHello, kWelcome, kProof, kDialerFrames, kAcceptorFrames };

@@ -52,12 +52,13 @@ void Link::adopt(Connection& connection, const Greeting& from_peer, Time now) {
   dialer_.forget(connection);
   dialer_.stop(now);
   connection_ = &connection;
+  const bool dials_crossed = connection.transcript.hello.generation == generation_of(precedence_);
   precedence_ = precedence_of(connection.transcript.hello);
   silence_.restart(now);
   must_speak_ = true;  // the last acknowledgement may have gone down with the old connection
 
   if (is_up()) {
-    ++context_.counters.reconnects;
+    if (!dials_crossed) ++context_.counters.reconnects;
     check_for_hopeless_reconnects(now);
     return;
   }

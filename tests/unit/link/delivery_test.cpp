@@ -55,6 +55,7 @@ TEST_F(LinkDelivery, CrossedDialsSettleOnOneConnection) {
     EXPECT_EQ(network.open_ends(0) + network.open_ends(1), 2u);
     network.run(60s);
     EXPECT_EQ(network.a->dials + network.b->dials, dials);
+    EXPECT_EQ(network.a->links.counters().reconnects + network.b->links.counters().reconnects, 0u);
     EXPECT_FALSE(network.lost_anything());
   }
 }
