@@ -1,5 +1,6 @@
 add_subdirectory(launch)
 add_subdirectory(unit)
+add_subdirectory(sim)
 if(SLUICE_SANITIZE MATCHES fuzzer)
   add_subdirectory(fuzz)
 endif()

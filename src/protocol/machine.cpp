@@ -158,6 +158,9 @@ Time Machine::deadline() const {
 
 const std::optional<Verdict>& Machine::verdict() const { return parts_->lifecycle.verdict(); }
 std::optional<std::int32_t> Machine::exit_code() const { return parts_->lifecycle.exit_code(); }
+PacketCounts Machine::traffic() const {
+  return {parts_->outflows.packets_sent(), parts_->inflows.packets_received()};
+}
 JobTotals Machine::totals() const { return parts_->lifecycle.totals(); }
 const RecoveryLog& Machine::recoveries() const { return parts_->recovery.log(); }
 

@@ -24,6 +24,12 @@ struct MachineConfig {
   std::uint64_t counter_origin = 0;  // tests start the counters near their wrap-around
 };
 
+// Ranks' packets that this machine has put on the network, and taken off it.
+struct PacketCounts {
+  std::uint64_t packets_sent = 0;
+  std::uint64_t packets_received = 0;
+};
+
 // Call advance() after any event, and at the deadline.
 class Machine {
  public:
@@ -54,6 +60,7 @@ class Machine {
   // exited with 0. After a verdict, ranks may still be running here.
   std::optional<std::int32_t> exit_code() const;
 
+  PacketCounts traffic() const;
   // At machine 0, and after MPI_Finalize, these cover the whole job.
   JobTotals totals() const;
   const RecoveryLog& recoveries() const;

@@ -1,0 +1,230 @@
+// One machine among three peers that hold the job's key and send any records they like, while its
+// own ranks send, overflow, finalize and exit. It may reach a verdict, but must never crash.
+#include <fuzzer/FuzzedDataProvider.h>
+
+#include <deque>
+#include <vector>
+
+#include "protocol/fabric/flow.h"
+#include "protocol/machine.h"
+
+namespace sluice::testing {
+namespace {
+
+using Blob = std::vector<std::byte>;
+constexpr JobShape kShape{.ranks = 8, .nodes = 4};
+
+// Joins the machine's links to its peers' without delay. A connection's ends are 2n and 2n + 1.
+struct Switchboard {
+  struct End {
+    NodeId node;
+    bool is_new = true;
+    bool is_open = true;
+    Blob unread{};
+  };
+
+  struct Socket : Wire {
+    Socket(Switchboard& on, NodeId at) : board(on), node(at) {}
+    ConnectionId dial(NodeId peer) override {
+      SLUICE_CHECK(peer >= 0 && peer < kShape.nodes && peer != node);
+      board.ends.insert(board.ends.end(), {{node}, {peer}});
+      return board.ends.size() - 2;
+    }
+    std::size_t write(ConnectionId id, std::span<const ConstBytes> pieces) override {
+      Blob& unread = board.ends[id ^ 1].unread;
+      const std::size_t before = unread.size();
+      for (ConstBytes piece : pieces) unread.insert(unread.end(), piece.begin(), piece.end());
+      return unread.size() - before;
+    }
+    void close(ConnectionId id) override { board.ends[id].is_open = false; }
+    void fill_random(Bytes out) override { std::memcpy(out.data(), &++draws, sizeof draws); }
+
+    Switchboard& board;
+    NodeId node;
+    std::uint64_t draws = 0;
+    LinkSet* links = nullptr;
+  };
+
+  // True if anything happened.
+  bool deliver(Time now) {
+    bool happened = false;
+    for (ConnectionId id = 0; id < ends.size(); ++id) {
+      End& end = ends[id];
+      LinkSet& links = *sockets[end.node].links;
+      if (!end.is_open || (!end.is_new && end.unread.empty())) continue;
+      happened = true;
+      if (std::exchange(end.is_new, false)) {
+        id % 2 == 0 ? links.on_connected(id, now) : links.on_accepted(id, now);
+      } else {
+        links.on_bytes(id, std::exchange(end.unread, {}), now);
+      }
+    }
+    return happened;
+  }
+
+  std::deque<End> ends;
+  std::deque<Socket> sockets;
+};
+
+struct Deaf : LinkListener {
+  void on_records(NodeId, ConstBytes, Time) override {}
+  void on_link_up(NodeId) override {}
+  void on_link_lost(NodeId, std::string_view, Time) override {}
+};
+
+struct Ranks : LocalRanks {
+  bool deliver(const PacketHeader& header, ConstBytes payload) override {
+    SLUICE_CHECK(kShape.node_of(header.destination) == node && payload.size() <= kMaxPayload);
+    return has_room;
+  }
+  std::uint64_t closed_mask() const override { return closed; }
+  void set_stopped(bool) override {}
+  void on_recovered(RankId rank) override { SLUICE_CHECK(kShape.node_of(rank) == node); }
+  void on_job_started() override {}
+  void on_job_finalized() override {}
+  void on_job_failed(const Verdict& verdict) override {
+    SLUICE_CHECK(verdict.exit_code % 256 != 0 && verdict.cause.size() <= kMaxCauseBytes);
+  }
+  Time last_heartbeat(RankId) const override { return now; }
+  JobTotals totals() const override { return {}; }
+
+  NodeId node = 0;
+  Time now{};
+  bool has_room = true;
+  std::uint64_t closed = 0;
+};
+
+class MachineScript {
+ public:
+  explicit MachineScript(FuzzedDataProvider& input) : input_(input) {
+    const int choice = byte();
+    self_ = ranks_.node = choice % 2;  // the root, or a machine with a parent and a child
+    const MachineConfig config{
+        .job = {.shape = kShape, .tree_radix = 2, .routing = static_cast<Routing>(choice / 2 % 3)},
+        .self = self_,
+        .credit = {900, 2000, 1, 8 * kKiB, 1500, 1000, 4000}};
+    for (NodeId node = 0; node < kShape.nodes; ++node) {
+      Switchboard::Socket& socket = board_.sockets.emplace_back(board_, node);
+      socket.links = node == self_
+                         ? &machine_.emplace(config, socket, ranks_, ranks_.now).links()
+                         : &peers_.emplace_back(LinkConfig{node, kShape.nodes}, socket, deaf_, ranks_.now);
+    }
+    if (choice >= 128) settle();
+  }
+
+  void step() {
+    const int choice = byte();
+    choice % 2 == 0 ? send_record() : act_locally(kShape.first_rank(self_) + choice / 2 % 2);
+    if (choice < 192) settle();
+  }
+
+  void settle() {
+    do {
+      machine_->advance(ranks_.now);
+      for (LinkSet& peer : peers_) peer.advance(ranks_.now);
+    } while (board_.deliver(ranks_.now));
+    machine_->deadline();
+    machine_->totals();
+    machine_->recoveries().percentile(0.5);
+  }
+
+  bool is_over() const { return machine_->exit_code().has_value(); }
+
+ private:
+  std::uint8_t byte() { return input_.ConsumeIntegral<std::uint8_t>(); }
+
+  // Bodies are mostly small numbers.
+  std::uint64_t word() {
+    const std::uint64_t choice = byte();
+    if (choice < 128) return choice % 4;
+    if (choice < 224) return (choice - 128) * credit_for(0);
+    if (choice < 240) return (choice % 4) << 32 | choice / 4 % 4;
+    return input_.ConsumeIntegral<std::uint64_t>();
+  }
+
+  Blob body_of(RecordKind kind, NodeId origin) {
+    const std::size_t bytes = std::size_t{byte()} * 2;
+    Blob body(bytes);
+    for (std::size_t at = 0, words = byte() % 32; at < words * 8 && at + 8 <= bytes; at += 8) {
+      const std::uint64_t value = word();
+      std::memcpy(&body[at], &value, sizeof value);
+    }
+    if (kind == RecordKind::kData && bytes >= sizeof(DataBody) && byte() < 224) {
+      const DataBody data{positions_[origin % kShape.nodes],
+                          {.kind = PacketKind::kMessage,
+                           .source = kShape.first_rank(origin),
+                           .destination = kShape.first_rank(self_) + byte() % 2}};
+      std::memcpy(body.data(), &data, sizeof data);
+      positions_[origin % kShape.nodes] += credit_for(bytes - sizeof data);
+    }
+    return body;
+  }
+
+  void send_record() {
+    const NodeId peer = (self_ + 1 + byte() % 3) % kShape.nodes;
+    const auto or_any = [&](NodeId usual) { return byte() < 192 ? usual : byte() % 5; };
+    RecordHeader header{static_cast<RecordKind>(byte() % 16), 0, or_any(peer), or_any(self_)};
+    const Blob body = body_of(header.kind, header.origin);
+    header.body_bytes = static_cast<std::uint32_t>(byte() == 255 ? word() : body.size());
+    LinkSet& links = *board_.sockets[peer].links;
+    links.open(self_, LinkWatch::kWhileInUse);
+    const Bytes record = links.append(self_, sizeof header + body.size());
+    std::memcpy(record.data(), &header, sizeof header);
+    std::copy(body.begin(), body.end(), record.begin() + sizeof header);
+  }
+
+  void act_locally(RankId rank) {
+    Machine& machine = *machine_;
+    switch (byte() % 8) {
+      case 0:
+        return submit(rank);
+      case 1:
+        return machine.on_overflow(rank, ranks_.now);
+      case 2:
+        return machine.on_rank_joined(rank);
+      case 3:
+        return machine.on_rank_finalizing(rank);
+      case 4:
+        return machine.on_rank_exited(rank, byte() / 128, "exited", ranks_.now);
+      case 5:
+        ranks_.has_room = !ranks_.has_room;
+        return;
+      case 6:
+        ranks_.closed = byte();
+        return;
+      default:
+        ranks_.now += std::chrono::milliseconds(byte() * 16);
+    }
+  }
+
+  void submit(RankId rank) {
+    const NodeId node = (self_ + 1 + byte() % 3) % kShape.nodes;
+    const Blob payload(std::size_t{byte()} * 4);
+    if (!machine_->accepts_from(rank)) return;
+    machine_->submit(
+        {.kind = PacketKind::kMessage, .source = rank, .destination = kShape.first_rank(node)},
+        payload);
+  }
+
+  FuzzedDataProvider& input_;
+  NodeId self_ = 0;
+  Switchboard board_;
+  Deaf deaf_;
+  Ranks ranks_;
+  std::array<std::uint64_t, kShape.nodes> positions_{};
+  std::deque<LinkSet> peers_;
+  std::optional<Machine> machine_;
+};
+
+}  // namespace
+}  // namespace sluice::testing
+
+extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
+  FuzzedDataProvider input(data, size);
+  sluice::testing::MachineScript script(input);
+  for (int steps = 0; steps < 32 && input.remaining_bytes() > 0 && !script.is_over(); ++steps) {
+    script.step();
+  }
+  script.settle();
+  return 0;
+}

@@ -1,0 +1,9 @@
+# The simulator is an object library so that it can also be linked with planted bugs.
+file(GLOB sources CONFIGURE_DEPENDS *.cpp check/*.cpp engine/*.cpp program/*.cpp world/*.cpp)
+add_library(simulator_objects OBJECT ${sources})
+target_include_directories(simulator_objects PRIVATE .)
+target_link_libraries(simulator_objects PUBLIC sluice_protocol CLI11::CLI11)
+
+set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/tests)
+add_executable(simulator)
+target_link_libraries(simulator PRIVATE simulator_objects)

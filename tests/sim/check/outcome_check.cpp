@@ -1,0 +1,156 @@
+#include "check/outcome_check.h"
+
+#include "base/mark.h"
+#include "engine/violation.h"
+#include "protocol/liveness.h"
+#include "world/world.h"
+
+namespace sluice::sim {
+namespace {
+
+// Shorter than a heartbeat, so that a timer cannot cover for a wake-up that is missing.
+constexpr Duration kLongestStandstill = 200ms;
+static_assert(kLongestStandstill < kHeartbeatInterval);
+constexpr Duration kTimeToReconnect = 12s;
+constexpr std::uint64_t kMostEventsPerStep = 1'000'000;
+constexpr Duration kFailureLimit = 30s;
+constexpr Duration kAgentExitLimit = 45s;
+
+}  // namespace
+
+OutcomeCheck::OutcomeCheck(World& world)
+    : world_(world),
+      excused_until_(world.scenario.start_skew),
+      rank_due_(world.scenario.job.shape.ranks, kForever),
+      agent_due_(world.scenario.job.shape.nodes, kForever),
+      agents_left_(world.scenario.job.shape.nodes) {}
+
+void OutcomeCheck::begin_watching() {
+  world_.timeline.after(20ms, [this] { watch(); });
+}
+
+void OutcomeCheck::watch() {
+  const Instant now = world_.timeline.now();
+  for (RankId rank = 0; fatal_at_ && rank < std::ssize(rank_due_); ++rank) {
+    SIM_EXPECT(now <= rank_due_[rank] || world_.ranks[rank].state() >= Rank::State::kFailed,
+               "P6: rank {} has not failed 30 s after the fault{}", rank, standstill());
+  }
+  for (NodeId node = 0; fatal_at_ && node < std::ssize(agent_due_); ++node) {
+    SIM_EXPECT(now <= agent_due_[node], "P6: machine {} never ends{}", node, standstill());
+  }
+  if (!fatal_at_) {
+    const Instant last = std::max({last_activity_, last_step_, excused_until_});
+    SIM_EXPECT(now - last <= kLongestStandstill, "P2: the job hangs{}", standstill());
+    SIM_EXPECT(now - std::max(last_step_, excused_until_) <= 30s,
+               "P2: packets move, but no program does{}", standstill());
+  }
+  begin_watching();
+}
+
+std::string OutcomeCheck::standstill() const {
+  std::string text;
+  if (!world_.timeline.is_tracing()) return text;
+  for (const Rank& rank : world_.ranks) text += "\n  " + rank.describe();
+  return text;
+}
+
+void OutcomeCheck::on_activity() { last_activity_ = world_.timeline.now(); }
+
+void OutcomeCheck::on_step() {
+  last_step_ = world_.timeline.now();
+  events_at_last_step_ = world_.timeline.events_run();
+}
+
+void OutcomeCheck::on_delay(Duration length) {
+  excused_until_ = std::max(excused_until_, world_.timeline.now() + length + kTimeToReconnect);
+}
+
+// Before the job has started, machines are more patient with each other. Once all its programs
+// have ended, it may succeed or fail.
+bool OutcomeCheck::is_under_way() const {
+  return started_ == std::ssize(agent_due_) && !programs_finished();
+}
+
+void OutcomeCheck::on_fatal(bool must_fail) {
+  fatal_at_ = world_.timeline.now();
+  must_fail_ = must_fail;
+  std::ranges::fill(rank_due_, *fatal_at_ + kFailureLimit);
+  for (const Host& host : world_.hosts) {
+    if (!host.is_gone()) agent_due_[host.node()] = *fatal_at_ + kAgentExitLimit;
+  }
+  // An outage that the job may outlive leaves it its work to do.
+  if (must_fail) return;
+  const Duration work = world_.scenario.long_compute + world_.scenario.start_skew;
+  for (Instant& due : rank_due_) due += work;
+  for (Instant& due : agent_due_) due += work;
+}
+
+void OutcomeCheck::on_fatal_cut() { on_fatal(is_under_way()); }
+
+void OutcomeCheck::on_machine_lost(NodeId node, Duration length) {
+  on_fatal(is_under_way() && world_.hosts.size() > 1);
+  for (RankId rank : world_.hosts[node].ranks()) rank_due_[rank] += length;
+  agent_due_[node] += length;
+  if (length == kForever) --agents_left_;
+}
+
+void OutcomeCheck::on_rank_lost(RankId rank, Duration length) {
+  on_fatal(world_.ranks[rank].state() < Rank::State::kFinalizing);
+  lost_rank_ = rank;
+  rank_due_[rank] += length;
+}
+
+void OutcomeCheck::on_job_started() {
+  ++started_;
+  for (RankId rank = 0; rank < std::ssize(rank_due_); ++rank) {
+    SIM_EXPECT(world_.ranks[rank].state() != Rank::State::kUnborn,
+               "the job started without rank {}", rank);
+  }
+}
+
+void OutcomeCheck::on_verdict(const Verdict& verdict) {
+  SIM_EXPECT(fatal_at_, "P6: the job failed without a fatal fault: {}", verdict.cause);
+  SIM_EXPECT(verdict.exit_code != 0 && !verdict.cause.empty(), "P6: the verdict says nothing");
+  SIM_EXPECT(!lost_rank_ || !must_fail_ ||
+                 verdict.cause.find(fmt::format("rank {} ", *lost_rank_)) != std::string::npos,
+             "P6: rank {} was lost, but the verdict is: {}", *lost_rank_, verdict.cause);
+}
+
+void OutcomeCheck::on_finalizing(RankId rank) {
+  SIM_TRACE(world_.timeline, "rank {} finalizes", rank);
+  ++finalizing_;
+  on_step();
+}
+
+void OutcomeCheck::on_finalized(RankId rank) {
+  SIM_EXPECT(programs_finished(), "P6: rank {} left MPI_Finalize before all had entered it", rank);
+  SIM_EXPECT(!must_fail_, "P6: rank {} finished in spite of a fatal fault", rank);
+  on_step();
+}
+
+void OutcomeCheck::on_failed(RankId rank) {
+  SIM_EXPECT(world_.timeline.now() <= rank_due_[rank], "P6: rank {} failed too late", rank);
+}
+
+void OutcomeCheck::on_agent_exit(NodeId node, std::int32_t exit_code) {
+  SIM_EXPECT(exit_code == 0 || fatal_at_, "machine {} ended with {}", node, exit_code);
+  SIM_EXPECT(exit_code != 0 || !must_fail_, "P6: machine {} ended with 0 after a fatal fault", node);
+  clean_exits_ += exit_code == 0;
+  agent_due_[node] = kForever;
+  --agents_left_;
+  on_step();
+}
+
+bool OutcomeCheck::is_over() const {
+  SIM_EXPECT(world_.timeline.events_run() - events_at_last_step_ < kMostEventsPerStep,
+             "P2: the job is busy, but gets nowhere{}", standstill());
+  return agents_left_ == 0;
+}
+
+void OutcomeCheck::finish() const {
+  if (succeeded()) SLUICE_MARK("sim: the job succeeded");
+  if (must_fail_) SLUICE_MARK("sim: the job failed, as it had to");
+  if (fatal_at_ && !must_fail_) SLUICE_MARK("sim: a fatal fault struck at the job's start or end");
+}
+
+}  // namespace sluice::sim

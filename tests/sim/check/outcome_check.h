@@ -1,0 +1,66 @@
+// P2 and P6: the job keeps moving and succeeds, unless a fatal fault ends it everywhere in time.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "engine/timeline.h"
+#include "protocol/control/verdict.h"
+
+namespace sluice::sim {
+
+struct World;
+
+class OutcomeCheck {
+ public:
+  explicit OutcomeCheck(World& world);
+  void begin_watching();
+
+  // A packet or a control message has arrived.
+  void on_activity();
+  // A program has got further.
+  void on_step();
+
+  // Excuses a standstill of this length, and the time that links need to come back.
+  void on_delay(Duration length);
+  void on_fatal_cut();
+  void on_machine_lost(NodeId node, Duration length);
+  void on_rank_lost(RankId rank, Duration length);
+
+  void on_job_started();
+  void on_verdict(const Verdict& verdict);
+  void on_finalizing(RankId rank);
+  void on_finalized(RankId rank);
+  void on_failed(RankId rank);
+  void on_agent_exit(NodeId node, std::int32_t exit_code);
+
+  bool is_over() const;
+  void finish() const;
+  bool programs_finished() const { return finalizing_ == std::ssize(rank_due_); }
+  bool succeeded() const { return clean_exits_ == std::ssize(agent_due_) && !fatal_at_; }
+
+ private:
+  void watch();
+  void on_fatal(bool must_fail);
+  bool is_under_way() const;
+  std::string standstill() const;
+
+  World& world_;
+  Instant last_activity_{};
+  Instant last_step_{};
+  std::uint64_t events_at_last_step_ = 0;
+  Instant excused_until_{};
+
+  std::optional<Instant> fatal_at_;
+  bool must_fail_ = false;
+  std::optional<RankId> lost_rank_;
+  // When each must know how the job has ended; kForever once it does, or if it need not.
+  std::vector<Instant> rank_due_;
+  std::vector<Instant> agent_due_;
+  NodeId agents_left_;
+  NodeId started_ = 0;
+  NodeId clean_exits_ = 0;
+  RankId finalizing_ = 0;
+};
+
+}  // namespace sluice::sim

@@ -1,0 +1,48 @@
+#include "check/path_check.h"
+
+#include "base/mark.h"
+#include "engine/violation.h"
+#include "world/world.h"
+
+namespace sluice::sim {
+
+std::string describe_packet(const Packet& packet) {
+  constexpr std::array kKinds = {"message", "grant-end", "demand", "offer",    "none", "news",
+                                 "chunk",   "nudge",     "withdraw", "ack",  "reject",
+                                 "grant",   "ask",       "take",     "pull", "withdrawn"};
+  const PacketHeader& header = packet.header;
+  const auto kind = static_cast<std::size_t>(header.kind);
+  return fmt::format(
+      "{} {}>{} flags {:02x} urgency {} context {} tag {} sequence {} ack {} id {} amount {} +{}",
+      kind < kKinds.size() ? kKinds[kind] : "?", header.source, header.destination, header.flags,
+      static_cast<int>(header.urgency), header.context, header.tag,
+      static_cast<std::int32_t>(header.sequence), static_cast<std::int32_t>(header.ack),
+      static_cast<std::int32_t>(header.id), header.amount, packet.payload.size());
+}
+
+std::deque<Packet>& PathCheck::path_of(const PacketHeader& header) {
+  return paths_[static_cast<std::uint64_t>(header.source) << 32 | header.destination];
+}
+
+void PathCheck::on_sent(const Packet& packet) {
+  world_.timeline.note(packet.header.sequence + packet.header.amount);
+  path_of(packet.header).push_back(packet);
+}
+
+void PathCheck::on_delivered(const Packet& packet) {
+  world_.outcome.on_activity();
+  std::deque<Packet>& path = path_of(packet.header);
+  SIM_EXPECT(!path.empty(), "P1: nobody sent {}", describe_packet(packet));
+  Packet& sent = path.front();
+  if (packet.header.has(kTrimmed) && is_worth_trimming(sent.header, sent.payload.size())) {
+    SLUICE_MARK("sim: a packet was trimmed on its way");
+    sent.header.flags |= kTrimmed;
+    sent.payload.clear();
+  }
+  SIM_EXPECT(std::memcmp(&sent.header, &packet.header, sizeof(PacketHeader)) == 0 &&
+                 sent.payload == packet.payload,
+             "P1: {} arrived in place of {}", describe_packet(packet), describe_packet(sent));
+  path.pop_front();
+}
+
+}  // namespace sluice::sim

@@ -1,0 +1,21 @@
+# Writes to OUTPUT a copy of SOURCE with the bug that the file BUG describes: its "-" lines, which
+# must be found in the source, are replaced by its "+" lines.
+function(lines_marked mark result)
+  string(REGEX MATCHALL "\n[${mark}][^\n]*" lines "${bug}")
+  list(TRANSFORM lines REPLACE "^\n." "\n")
+  list(JOIN lines "" text)
+  string(REPLACE "<semicolon>" ";" text "${text}")
+  set(${result} "${text}" PARENT_SCOPE)
+endfunction()
+
+file(READ ${BUG} bug)
+string(REPLACE ";" "<semicolon>" bug "${bug}")
+lines_marked(- right)
+lines_marked(+ wrong)
+file(READ ${SOURCE} source)
+string(FIND "${source}" "${right}" place)
+if(place EQUAL -1)
+  message(WARNING "${BUG} no longer fits ${SOURCE}, so its test will fail until it is updated")
+endif()
+string(REPLACE "${right}" "${wrong}" source "${source}")
+file(WRITE ${OUTPUT} "${source}")

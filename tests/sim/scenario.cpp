@@ -1,0 +1,162 @@
+#include "scenario.h"
+
+#include <array>
+
+#include "protocol/channel/packet.h"
+#include "protocol/channel/slot_arena.h"
+
+namespace sluice::sim {
+namespace {
+
+using Kind = Fault::Kind;
+
+JobShape choose_shape(Random& random) {
+  if (random.percent(1)) {  // more ranks on a machine than its closed mask has bits
+    const int nodes = random.between(1, 2);
+    return {.ranks = nodes * random.between(65, 70), .nodes = nodes};
+  }
+  const int nodes = random.percent(8) ? random.between(8, 20) : random.between(1, 7);
+  const int extra_ranks = random.percent(30) ? 0 : random.between(0, nodes + 4);
+  return {.ranks = nodes + extra_ranks, .nodes = nodes};
+}
+
+void choose_memory(Scenario& scenario, Random& random) {
+  scenario.max_payload = random.percent(1) ? kMaxPayload : random.spread(16, 2048);
+  const std::uint64_t largest = SlotArena::slots_for(scenario.max_payload);
+  const auto arena = [&] {
+    const std::uint64_t slots =
+        random.percent(85) ? random.spread(1, 8 * largest) : random.spread(largest, 64 * largest);
+    return slots * SlotArena::kFootprint;
+  };
+  scenario.job.pool_bytes = arena();
+  scenario.job.send_limit_bytes = random.percent(10) ? 0 : arena() * random.one_of({1, 1, 8});
+  const std::size_t packet = sizeof(PacketHeader) + scenario.max_payload;
+  scenario.inbox_bytes = random.spread(packet, 32 * packet);
+  scenario.outbox_bytes = random.spread(packet, 32 * packet);
+  scenario.socket_bytes = random.spread(packet / 4 + 64, 256 * packet);
+  scenario.memory_is_readable = random.percent(50);
+}
+
+CreditLimits choose_credit(const Scenario& scenario, Random& random) {
+  CreditLimits credit;
+  if (random.percent(20)) return credit;
+  const std::uint64_t packet = sizeof(PacketHeader) + scenario.max_payload;
+  const auto packets = [&](std::uint64_t most) { return random.spread(packet / 4, most * packet); };
+  credit.standing_total = random.percent(15) ? 0 : packets(8) * scenario.job.shape.nodes;
+  credit.standing_heavy = packets(16);
+  credit.heavy_pairs = random.between(0, 4);
+  credit.heavy_after = packets(8);
+  credit.lent_total = packets(32);
+  credit.lent_per_link = packets(16);
+  credit.queued_total = packets(64);
+  return credit;
+}
+
+void choose_timing(Scenario& scenario, Random& random) {
+  scenario.network = {random.spread(2us, 500us)};
+  scenario.agent = {random.spread(1us, 200us)};
+  scenario.rank = {random.spread(1us, 300us)};
+  scenario.start_skew = random.percent(3) ? random.spread(10ms, 3s) : random.up_to(1ms);
+  scenario.long_compute = random.percent(2) ? random.spread(1s, 40s) : 0s;
+  scenario.short_write_percent = random.one_of({0, 0, 5, 40});
+  scenario.split_read_percent = random.one_of({0, 0, 5, 40});
+}
+
+Fault choose_fault(Kind kind, Duration length, Random& random) {
+  using enum Milestone;
+  Fault fault{.kind = kind, .length = length};
+  fault.milestone = random.one_of({kDial, kPacket, kPacket, kPacket, kPacket, kPacket, kAlert,
+                                   kStop, kResume, kFinalizing, kExit});
+  fault.occurrence = random.spread(1, fault.milestone == kPacket ? 500 : 7);
+  fault.lag = random.percent(30) ? 0s : random.spread(1us, 2ms);
+  return fault;
+}
+
+Kind choose_outage(Random& random) {
+  return random.one_of(
+      {Kind::kCut, Kind::kOneWayCut, Kind::kMachinePause, Kind::kAgentPause, Kind::kRankPause});
+}
+
+// Silences add up, so a run has one outage, and with a long one nothing else that silences a link.
+void choose_faults(Scenario& scenario, Random& random) {
+  const int weather = random.below(100);
+  if (weather < 35) return;
+  bool may_silence = true;
+  if (weather >= 85) {
+    const Kind crash =
+        random.one_of({Kind::kRankCrash, Kind::kEarlyExit, Kind::kAgentCrash, Kind::kPowerLoss});
+    const Kind kind = random.percent(40) ? crash : choose_outage(random);
+    const Duration length = random.one_of({kShortestFatal, kShortestFatal + random.up_to(15s), kForever});
+    scenario.faults.push_back(choose_fault(kind, length, random));
+  } else if (weather >= 65) {
+    const Duration length = random.percent(50) ? kLongestDelay : random.spread(1ms, kLongestDelay);
+    Fault outage = choose_fault(choose_outage(random), length, random);
+    if (random.percent(15)) {
+      outage.repeats = random.between(1, 2);
+      scenario.long_compute = (length + 2s) * (outage.repeats + 1);
+    }
+    scenario.faults.push_back(outage);
+    may_silence = length < 3s;
+  }
+  if (!scenario.faults.empty() && random.percent(50)) return;
+  for (std::uint64_t count = random.spread(1, 15); count > 0; --count) {
+    const Kind kind = may_silence && random.percent(50)
+                          ? random.one_of({Kind::kCorruption, Kind::kCorruption, Kind::kStall})
+                          : random.one_of({Kind::kReset, Kind::kReset, Kind::kStrangers});
+    const Duration length = random.percent(20) ? kForever : random.spread(100us, 2s);
+    scenario.faults.push_back(choose_fault(kind, length, random));
+  }
+}
+
+}  // namespace
+
+Scenario choose_scenario(Random& random) {
+  Scenario scenario;
+  scenario.job.shape = choose_shape(random);
+  scenario.job.tree_radix = random.one_of({2, 2, 3, 4, 32});
+  scenario.job.routing =
+      random.one_of({Routing::kAutomatic, Routing::kDirect, Routing::kRelayed, Routing::kRelayed});
+  scenario.job.recovery = random.percent(80) ? RecoveryScope::kGlobal : RecoveryScope::kLocal;
+  choose_memory(scenario, random);
+  scenario.credit = choose_credit(scenario, random);
+  if (random.percent(70)) {
+    scenario.channel_origin = static_cast<std::uint32_t>(-random.spread(1, 60));
+    const std::uint64_t wrap = random.percent(50) ? 0 : std::uint64_t{1} << 32;
+    scenario.machine_origin = wrap - random.spread(1, 20'000);
+  }
+  choose_timing(scenario, random);
+  choose_faults(scenario, random);
+  return scenario;
+}
+
+std::string describe(const Fault& fault) {
+  constexpr std::array kKinds = {"reset",      "corruption",  "stall",         "strangers",
+                                 "cut",        "one-way cut", "machine pause", "agent pause",
+                                 "rank pause", "rank crash",  "early exit",    "agent crash",
+                                 "power loss"};
+  constexpr std::array kMilestones = {"dial",   "packet",     "alert", "stop",
+                                      "resume", "finalizing", "exit"};
+  return fmt::format("{} for {:.1f} ms at {} {}", kKinds[static_cast<int>(fault.kind)],
+                     in_ms(fault.length), kMilestones[static_cast<int>(fault.milestone)],
+                     fault.occurrence);
+}
+
+std::string describe(const Scenario& scenario) {
+  constexpr std::array kRoutings = {"automatic", "direct", "relayed"};
+  const JobSettings& job = scenario.job;
+  const CreditLimits& credit = scenario.credit;
+  std::string text = fmt::format(
+      "{} ranks on {} machines, radix {}, {} routing, {} recovery\n"
+      "pool {} slots, send area {} slots, payloads up to {}, inbox {}, outbox {}, sockets {}\n"
+      "credit: standing {}, heavy {} for {} pairs after {}, lent {} ({} a link), queued {}",
+      job.shape.ranks, job.shape.nodes, job.tree_radix, kRoutings[static_cast<int>(job.routing)],
+      job.recovery == RecoveryScope::kGlobal ? "global" : "local",
+      job.pool_bytes / SlotArena::kFootprint, job.send_limit_bytes / SlotArena::kFootprint,
+      scenario.max_payload, scenario.inbox_bytes, scenario.outbox_bytes, scenario.socket_bytes,
+      credit.standing_total, credit.standing_heavy, credit.heavy_pairs, credit.heavy_after,
+      credit.lent_total, credit.lent_per_link, credit.queued_total);
+  for (const Fault& fault : scenario.faults) text += "\nfault: " + describe(fault);
+  return text;
+}
+
+}  // namespace sluice::sim

@@ -1,0 +1,85 @@
+// What a seed chooses before the run begins, apart from the program.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "engine/timeline.h"
+#include "protocol/fabric/credit_limits.h"
+#include "protocol/job_settings.h"
+
+namespace sluice::sim {
+
+// The longest outage that must be only delay, and the shortest that must be fatal.
+inline constexpr Duration kLongestDelay = 9500ms;
+inline constexpr Duration kShortestFatal = 11500ms;
+
+// Faults are set off by what the job does, so that they strike while it is busy.
+enum class Milestone : std::uint8_t { kDial, kPacket, kAlert, kStop, kResume, kFinalizing, kExit };
+
+struct Fault {
+  enum class Kind : std::uint8_t {
+    // These strike one connection, and are always only delay.
+    kReset,
+    kCorruption,
+    kStall,
+    kStrangers,
+    // Outages: their length decides.
+    kCut,
+    kOneWayCut,
+    kMachinePause,
+    kAgentPause,
+    kRankPause,
+    // Always fatal.
+    kRankCrash,
+    kEarlyExit,
+    kAgentCrash,
+    kPowerLoss,
+  };
+
+  Kind kind = Kind::kReset;
+  Milestone milestone = Milestone::kPacket;
+  std::uint64_t occurrence = 1;  // of the milestone
+  Duration lag{};                // after it
+  Duration length{};
+  int repeats = 0;
+
+  bool is_outage() const { return kind >= Kind::kCut && kind <= Kind::kRankPause; }
+  bool is_fatal() const { return kind >= Kind::kRankCrash || (is_outage() && length > kLongestDelay); }
+};
+
+// A typical delay. Each draw is up to twice that, and now and then much more.
+struct Delay {
+  Duration typical{};
+  Duration draw(Random& random) const {
+    return 1ns + random.up_to(typical * (random.percent(3) ? 12 : 2));
+  }
+};
+
+struct Scenario {
+  JobSettings job;
+  CreditLimits credit;
+  std::size_t max_payload = 0;
+  std::size_t inbox_bytes = 0;
+  std::size_t outbox_bytes = 0;
+  std::size_t socket_bytes = 0;
+  int short_write_percent = 0;
+  int split_read_percent = 0;
+  bool memory_is_readable = false;
+  std::uint32_t channel_origin = 0;
+  std::uint64_t machine_origin = 0;
+
+  Delay network;
+  Delay agent;  // from being woken to running
+  Delay rank;
+  Duration start_skew{};
+  Duration long_compute{};  // some rank spends this long outside the library
+
+  std::vector<Fault> faults;
+};
+
+Scenario choose_scenario(Random& random);
+std::string describe(const Scenario& scenario);
+std::string describe(const Fault& fault);
+
+}  // namespace sluice::sim

@@ -1,0 +1,110 @@
+#include "world/faults.h"
+
+#include "base/mark.h"
+#include "world/world.h"
+
+namespace sluice::sim {
+
+using Kind = Fault::Kind;
+
+Faults::Faults(World& world) : world_(world), random_(world.random.fork()) {}
+
+void Faults::on(Milestone milestone, NodeId where) {
+  const std::uint64_t occurrence = ++occurrences_[static_cast<int>(milestone)];
+  for (const Fault& fault : world_.scenario.faults) {
+    if (fault.milestone != milestone || fault.occurrence != occurrence) continue;
+    world_.timeline.after(fault.lag, [this, &fault, where] { strike(fault, where, fault.repeats); });
+  }
+}
+
+void Faults::strike(const Fault& fault, NodeId where, int repeats) {
+  const JobShape& shape = world_.scenario.job.shape;
+  const NodeId node = random_.one_of({where, 0, random_.below(shape.nodes)});
+  const RankId rank = shape.first_rank(node) + random_.below(shape.ranks_on(node));
+  SIM_TRACE(world_.timeline, "fault near rank {} on machine {}: {}", rank, node, describe(fault));
+  if (fault.is_outage() || fault.is_fatal()) world_.recoveries.on_fault(fault.is_fatal());
+  switch (fault.kind) {
+    case Kind::kReset:
+    case Kind::kCorruption:
+    case Kind::kStall:
+    case Kind::kStrangers:
+      return strike_connection(fault);
+    case Kind::kCut:
+    case Kind::kOneWayCut:
+      strike_network(fault, node);
+      break;
+    case Kind::kMachinePause:
+    case Kind::kAgentPause:
+    case Kind::kAgentCrash:
+    case Kind::kPowerLoss:
+      strike_machine(fault, node);
+      break;
+    case Kind::kRankPause:
+    case Kind::kRankCrash:
+    case Kind::kEarlyExit:
+      strike_rank(fault, rank);
+      break;
+  }
+  if (repeats == 0) return;
+  world_.timeline.after(fault.length + 1s + random_.up_to(1s), [this, &fault, node, repeats] {
+    SLUICE_MARK("sim: an outage was repeated");
+    strike(fault, node, repeats - 1);
+  });
+}
+
+void Faults::strike_connection(const Fault& fault) {
+  Network& network = world_.network;
+  if (fault.kind == Kind::kStrangers) {
+    for (auto count = random_.spread(1, 200); count > 0; --count) network.connect_stranger();
+    return;
+  }
+  world_.outcome.on_delay(0s);
+  if (fault.kind == Kind::kReset) network.reset_one();
+  if (fault.kind == Kind::kCorruption) network.corrupt_one();
+  if (fault.kind == Kind::kStall) network.stall_one(fault.length);
+}
+
+void Faults::strike_network(const Fault& fault, NodeId node) {
+  const NodeId nodes = world_.scenario.job.shape.nodes;
+  if (nodes == 1) return;
+  const int company = random_.one_of({0, 50, 100});
+  std::vector<bool> side(nodes);
+  for (NodeId other = 0; other < nodes; ++other) side[other] = random_.percent(company);
+  side[node] = !side[(node + random_.between(1, nodes - 1)) % nodes];
+  world_.network.cut(side, fault.kind == Kind::kCut, fault.length);
+  fault.is_fatal() ? world_.outcome.on_fatal_cut() : world_.outcome.on_delay(fault.length);
+}
+
+// Ranks that lose their agent fail by themselves. That is not protocol, so here they just end.
+void Faults::strike_machine(const Fault& fault, NodeId node) {
+  Host& host = world_.hosts[node];
+  if (host.is_gone()) return;
+  const Duration length = fault.is_outage() ? fault.length : kForever;
+  fault.is_fatal() ? world_.outcome.on_machine_lost(node, length) : world_.outcome.on_delay(length);
+  if (fault.kind == Kind::kPowerLoss) {
+    std::vector<bool> side(world_.hosts.size());
+    side[node] = true;
+    world_.network.cut(side, true, kForever);
+  }
+  fault.is_outage() ? host.pause(length) : host.crash();
+  if (fault.kind == Kind::kAgentPause) return;
+  for (RankId rank : host.ranks()) world_.ranks[rank].pause(length);
+}
+
+void Faults::strike_rank(const Fault& fault, RankId id) {
+  Rank& rank = world_.ranks[id];
+  if (rank.state() == Rank::State::kGone) return;
+  if (fault.kind != Kind::kRankPause) {
+    if (fault.kind == Kind::kEarlyExit && rank.state() != Rank::State::kRunning) return;
+    world_.outcome.on_rank_lost(id, kForever);
+    return fault.kind == Kind::kEarlyExit ? rank.exit(0, "exited") : rank.exit(139, "was killed");
+  }
+  if (rank.state() == Rank::State::kUnborn) return;  // a slow start is the launcher's affair
+  rank.pause(fault.length);
+  if (!fault.is_fatal()) return world_.outcome.on_delay(fault.length);
+  world_.outcome.on_rank_lost(id, fault.length);
+  // The launcher ends what is still there when the grace period is over.
+  world_.timeline.after(28s, [&rank] { rank.exit(137, "was killed"); });
+}
+
+}  // namespace sluice::sim

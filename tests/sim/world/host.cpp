@@ -1,0 +1,164 @@
+#include "world/host.h"
+
+#include "engine/violation.h"
+#include "world/world.h"
+
+namespace sluice::sim {
+
+Host::Host(World& world, NodeId self)
+    : world_(world),
+      self_(self),
+      first_rank_(world.scenario.job.shape.first_rank(self)),
+      end_rank_(world.scenario.job.shape.first_rank(self + 1)),
+      random_(world.random.fork()),
+      boot_(random_.spread(1ms, 10'000h)),
+      delay_{world.scenario.agent.typical * random_.one_of({1, 1, 1, 4})},
+      machine_(machine_config(), world.network.wire(self), *this, boot_) {
+  wake();
+}
+
+MachineConfig Host::machine_config() const {
+  MachineConfig config{.job = world_.scenario.job,
+                       .self = self_,
+                       .credit = world_.scenario.credit,
+                       .counter_origin = world_.scenario.machine_origin};
+  Random(world_.seed).fill(config.key);
+  return config;
+}
+
+void Host::wake() {
+  if (gone_ || std::exchange(woken_, true)) return;
+  const Instant start = std::max(world_.timeline.now(), paused_until_);
+  world_.timeline.at(start + delay_.draw(random_), [this] {
+    woken_ = false;
+    world_.timeline.now() < paused_until_ ? wake() : run();
+  });
+}
+
+void Host::tell(std::function<void(Machine&, Time)> event) {
+  events_.push_back(std::move(event));
+  wake();
+}
+
+void Host::run() {
+  if (gone_) return;
+  const Time now = clock(world_.timeline.now());
+  // A process can be stopped anywhere, so its timers may run before it has read what is waiting.
+  if (random_.percent(20)) machine_.advance(now);
+  world_.network.poll(self_, machine_.links(), now);
+  for (const auto& event : std::exchange(events_, {})) event(machine_, now);
+  submit_outgoing();
+  do {
+    machine_.advance(now);
+  } while (submit_outgoing());
+
+  if (machine_.exit_code() && reaped_ == end_rank_ - first_rank_) {
+    SIM_TRACE(world_.timeline, "machine {} exits with {}", self_, *machine_.exit_code());
+    world_.outcome.on_agent_exit(self_, *machine_.exit_code());
+    return crash();
+  }
+  set_timer();
+}
+
+bool Host::submit_outgoing() {
+  bool submitted = false;
+  for (RankId id : ranks()) {
+    Rank& rank = world_.ranks[id];
+    while (rank.has_outgoing() && machine_.accepts_from(id)) {
+      const Packet packet = rank.take_outgoing();
+      machine_.submit(packet.header, packet.payload);
+      submitted = true;
+    }
+  }
+  return submitted;
+}
+
+// A timer that has become too early is left to go off, but then wakes nobody.
+void Host::set_timer() {
+  const Time deadline = machine_.deadline();
+  if (deadline == kNever || deadline - boot_ >= timer_) return;
+  timer_ = deadline - boot_;
+  world_.timeline.at(timer_, [this, due = timer_] {
+    if (gone_ || due != timer_) return;
+    timer_ = kForever;
+    machine_.deadline() <= clock(world_.timeline.now()) ? wake() : set_timer();
+  });
+}
+
+void Host::on_inbox_room() {
+  for (RankId id : ranks()) world_.ranks[id].on_cleared(Rank::kFullInbox);
+  if (std::exchange(wants_room_, false)) wake();
+}
+
+void Host::pause(Duration length) { paused_until_ = world_.timeline.now() + length; }
+
+void Host::crash() {
+  gone_ = true;
+  world_.network.close_all(self_);
+}
+
+bool Host::deliver(const PacketHeader& header, ConstBytes payload) {
+  SIM_EXPECT(header.destination >= first_rank_ && header.destination < end_rank_,
+             "machine {} delivered a packet for rank {}", self_, header.destination);
+  Rank& rank = world_.ranks[header.destination];
+  if (!rank.inbox_has_room(payload.size())) {
+    wants_room_ = true;
+    return false;
+  }
+  rank.receive({header, ByteString(payload.begin(), payload.end())});
+  return true;
+}
+
+std::uint64_t Host::closed_mask() const {
+  std::uint64_t mask = 0;
+  for (RankId id : ranks()) mask |= std::uint64_t{world_.ranks[id].closed()} << (id - first_rank_) % 64;
+  return mask;
+}
+
+void Host::set_stopped(bool stopped) {
+  if (std::exchange(stopped_, stopped) == stopped) return;
+  SIM_TRACE(world_.timeline, "machine {} {}", self_, stopped ? "stops" : "resumes");
+  world_.faults.on(stopped ? Milestone::kStop : Milestone::kResume, self_);
+  if (stopped) return world_.recoveries.on_stop(self_);
+  world_.recoveries.on_resume(self_);
+  for (RankId id : ranks()) world_.ranks[id].on_cleared(Rank::kStop);
+}
+
+void Host::on_recovered(RankId rank) {
+  world_.recoveries.on_recovered(rank, self_);
+  world_.ranks[rank].on_recovered();
+}
+
+void Host::announce(bool& event) {
+  event = true;
+  world_.outcome.on_activity();
+  for (RankId id : ranks()) world_.ranks[id].on_job_event();
+}
+
+void Host::on_job_started() {
+  SIM_TRACE(world_.timeline, "machine {} sees the job start", self_);
+  world_.outcome.on_job_started();
+  announce(started_);
+}
+
+void Host::on_job_finalized() {
+  SIM_TRACE(world_.timeline, "machine {} sees the job finalized", self_);
+  announce(finalized_);
+}
+
+void Host::on_job_failed(const Verdict& verdict) {
+  SIM_TRACE(world_.timeline, "machine {} has the verdict: {}", self_, verdict.cause);
+  SIM_EXPECT(!failed_, "P6: machine {} announced a second verdict", self_);
+  world_.outcome.on_verdict(verdict);
+  announce(failed_);
+}
+
+Time Host::last_heartbeat(RankId rank) const { return clock(world_.ranks[rank].last_heartbeat()); }
+
+JobTotals Host::totals() const {
+  JobTotals totals;
+  for (RankId id : ranks()) totals.ranks.merge(world_.ranks[id].counters());
+  return totals;
+}
+
+}  // namespace sluice::sim

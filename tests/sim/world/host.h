@@ -1,0 +1,77 @@
+// One machine: the shipped Machine, and a model of the agent's process around it.
+#pragma once
+
+#include <functional>
+#include <ranges>
+
+#include "protocol/machine.h"
+#include "scenario.h"
+
+namespace sluice::sim {
+
+struct World;
+
+class Host final : private LocalRanks {
+ public:
+  Host(World& world, NodeId self);
+
+  NodeId node() const { return self_; }
+  Time clock(Instant instant) const { return boot_ + instant; }
+  auto ranks() const { return std::views::iota(first_rank_, end_rank_); }
+  const Machine& machine() const { return machine_; }
+
+  // What its ranks see in shared memory.
+  bool is_stopped() const { return stopped_; }
+  bool job_started() const { return started_; }
+  bool job_finalized() const { return finalized_; }
+  bool job_failed() const { return failed_; }
+
+  void wake();
+  // Runs when the agent next does.
+  void tell(std::function<void(Machine&, Time)> event);
+  void on_inbox_room();
+  void on_rank_reaped() { ++reaped_; }
+
+  void pause(Duration length);
+  void crash();
+  bool is_gone() const { return gone_; }
+
+ private:
+  bool deliver(const PacketHeader& header, ConstBytes payload) override;
+  std::uint64_t closed_mask() const override;
+  void set_stopped(bool stopped) override;
+  void on_recovered(RankId rank) override;
+  void on_job_started() override;
+  void on_job_finalized() override;
+  void on_job_failed(const Verdict& verdict) override;
+  Time last_heartbeat(RankId rank) const override;
+  JobTotals totals() const override;
+
+  MachineConfig machine_config() const;
+  void run();
+  bool submit_outgoing();
+  void set_timer();
+  void announce(bool& event);
+
+  World& world_;
+  const NodeId self_;
+  const RankId first_rank_;
+  const RankId end_rank_;
+  Random random_;
+  const Time boot_;
+  const Delay delay_;
+  std::vector<std::function<void(Machine&, Time)>> events_;
+  Instant timer_ = kForever;
+  Instant paused_until_{};
+  int reaped_ = 0;
+  bool woken_ = false;
+  bool wants_room_ = false;
+  bool stopped_ = false;
+  bool started_ = false;
+  bool finalized_ = false;
+  bool failed_ = false;
+  bool gone_ = false;
+  Machine machine_;
+};
+
+}  // namespace sluice::sim

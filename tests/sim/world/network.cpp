@@ -1,0 +1,270 @@
+#include "world/network.h"
+
+#include "base/mark.h"
+#include "engine/violation.h"
+#include "world/world.h"
+
+namespace sluice::sim {
+
+class Network::Interface final : public Wire {
+ public:
+  Interface(Network& network, NodeId node) : network_(network), node_(node) {}
+
+  ConnectionId dial(NodeId peer) override { return network_.dial(node_, peer); }
+  std::size_t write(ConnectionId connection, std::span<const ConstBytes> pieces) override {
+    return network_.write(connection, pieces);
+  }
+  void close(ConnectionId connection) override { network_.close(connection); }
+  void fill_random(Bytes out) override { network_.random_.fill(out); }
+
+  std::vector<ConnectionId> ready;
+  bool listening = true;
+
+ private:
+  Network& network_;
+  NodeId node_;
+};
+
+Network::Network(World& world)
+    : world_(world),
+      timeline_(world.timeline),
+      scenario_(world.scenario),
+      random_(world.random.fork()),
+      sockets_(1),
+      cuts_(scenario_.job.shape.nodes * scenario_.job.shape.nodes) {
+  sockets_[0].open = false;
+  for (NodeId node = 0; node < scenario_.job.shape.nodes; ++node) {
+    interfaces_.push_back(std::make_unique<Interface>(*this, node));
+    retransmits_late_.push_back(random_.percent(70));
+  }
+}
+
+Network::~Network() = default;
+
+Wire& Network::wire(NodeId node) { return *interfaces_[node]; }
+
+Instant& Network::cut_until(NodeId from, NodeId to) {
+  return cuts_[from * scenario_.job.shape.nodes + to];
+}
+
+ConnectionId Network::add_socket(NodeId node, NodeId peer_node) {
+  sockets_.push_back({.node = node, .peer_node = peer_node});
+  return sockets_.size() - 1;
+}
+
+void Network::raise(ConnectionId id, bool Socket::*event) {
+  Socket& socket = sockets_[id];
+  if (!socket.open) return;
+  if (event) socket.*event = true;
+  if (!std::exchange(socket.listed, true)) interfaces_[socket.node]->ready.push_back(id);
+  world_.hosts[socket.node].wake();
+}
+
+ConnectionId Network::dial(NodeId from, NodeId to) {
+  SIM_EXPECT(to >= 0 && to < scenario_.job.shape.nodes && to != from, "machine {} dialled {}", from,
+             to);
+  const ConnectionId id = add_socket(from, to);
+  sockets_[id].dialled = true;
+  SIM_TRACE(timeline_, "machine {} dials {} on connection {}", from, to, id);
+  timeline_.after(scenario_.network.draw(random_), [this, id] { send_syn(id, 1s); });
+  world_.faults.on(Milestone::kDial, from);
+  return id;
+}
+
+void Network::send_syn(ConnectionId id, Duration retry_after) {
+  Socket& socket = sockets_[id];
+  if (!socket.open) return;
+  const NodeId from = socket.node;
+  const NodeId to = socket.peer_node;
+  if (std::max(cut_until(from, to), cut_until(to, from)) > timeline_.now()) {
+    return timeline_.after(retry_after, [=, this] { send_syn(id, 2 * retry_after); });
+  }
+  if (!interfaces_[to]->listening) return raise(id, &Socket::ended);
+  socket.peer = add_socket(to, from);
+  sockets_[socket.peer].peer = id;
+  raise(socket.peer, &Socket::accepted);
+  raise(id, &Socket::connected);
+}
+
+std::size_t Network::write(ConnectionId id, std::span<const ConstBytes> pieces) {
+  Socket& socket = sockets_[id];
+  SIM_EXPECT(socket.open, "a write to connection {}, which is closed", id);
+  std::size_t offered = 0;
+  for (ConstBytes piece : pieces) offered += piece.size();
+  Socket& peer = sockets_[socket.peer];
+  if (!peer.open) return offered;
+
+  std::size_t taken = std::min(offered, scenario_.socket_bytes - peer.buffered);
+  if (taken > 1 && random_.percent(scenario_.short_write_percent)) {
+    taken = random_.between<std::size_t>(1, taken);
+  }
+  if (taken < offered) peer.writer_waits = true;
+  if (taken == 0) return 0;
+
+  ByteString bytes;
+  bytes.reserve(taken);
+  for (ConstBytes piece : pieces) {
+    piece = piece.first(std::min(piece.size(), taken - bytes.size()));
+    bytes.insert(bytes.end(), piece.begin(), piece.end());
+  }
+  if (socket.dialled && overheard_on_ == 0) overheard_on_ = id;
+  if (id == overheard_on_ && overheard_.size() < kKiB) {
+    overheard_.insert(overheard_.end(), bytes.begin(), bytes.end());
+  }
+  transmit(socket.peer, std::move(bytes));
+  return taken;
+}
+
+void Network::transmit(ConnectionId to, ByteString bytes) {
+  Socket& socket = sockets_[to];
+  socket.buffered += bytes.size();
+  timeline_.note(bytes.size());
+  const Instant due = timeline_.now() + scenario_.network.draw(random_);
+  if (socket.arriving.empty()) timeline_.at(due, [this, to] { arrive(to); });
+  socket.arriving.push_back({due, std::move(bytes)});
+}
+
+void Network::arrive(ConnectionId id) {
+  Socket& socket = sockets_[id];
+  const Instant now = timeline_.now();
+  if (const Instant healed = cut_until(socket.peer_node, socket.node); healed > now) {
+    // TCP doubles its wait after each loss, so a connection stays silent long after a cut.
+    Instant retry = now;
+    for (Duration wait = 200ms; retry < healed; wait *= 2) retry += wait;
+    socket.stalled_until = std::max(socket.stalled_until,
+                                    retransmits_late_[socket.peer_node] ? retry : healed);
+  }
+  while (!socket.arriving.empty()) {
+    Segment& segment = socket.arriving.front();
+    if (const Instant due = std::max(segment.due, socket.stalled_until); due > now) {
+      return timeline_.at(due, [this, id] { arrive(id); });
+    }
+    if (!segment.bytes.empty() && std::exchange(socket.corrupt_next, false)) {
+      SLUICE_MARK("sim: bytes were corrupted");
+      segment.bytes[random_.below(segment.bytes.size())] ^= std::byte(1 << random_.below(8));
+    }
+    socket.readable.insert(socket.readable.end(), segment.bytes.begin(), segment.bytes.end());
+    raise(id, segment.bytes.empty() ? &Socket::ended : nullptr);
+    socket.arriving.pop_front();
+  }
+}
+
+void Network::close(ConnectionId id) {
+  Socket& socket = sockets_[id];
+  if (!std::exchange(socket.open, false)) return;
+  SIM_TRACE(timeline_, "machine {} closes connection {}", socket.node, id);
+  Socket& peer = sockets_[socket.peer];
+  if (!peer.open) return;
+  // Closing with unread input sends a reset, which throws away what has not left yet.
+  if (!socket.readable.empty() && random_.percent(50)) peer.arriving.clear();
+  transmit(socket.peer, {});
+}
+
+void Network::close_all(NodeId node) {
+  interfaces_[node]->listening = false;
+  for (ConnectionId id = 1; id < sockets_.size(); ++id) {
+    if (sockets_[id].node == node) close(id);
+  }
+}
+
+void Network::poll(NodeId node, LinkSet& links, Time now) {
+  std::vector<ConnectionId> ready = std::exchange(interfaces_[node]->ready, {});
+  random_.shuffle(ready);
+  for (ConnectionId id : ready) dispatch(id, links, now);
+}
+
+void Network::dispatch(ConnectionId id, LinkSet& links, Time now) {
+  Socket& socket = sockets_[id];
+  const auto has = [&](bool& event) { return socket.open && std::exchange(event, false); };
+  socket.listed = false;
+  if (has(socket.accepted)) links.on_accepted(id, now);
+  if (has(socket.connected)) links.on_connected(id, now);
+  read(id, links, now);
+  if (has(socket.writable)) links.on_writable(id, now);
+  if (socket.readable.empty() && has(socket.ended)) {
+    SIM_TRACE(timeline_, "machine {} sees the end of connection {}", socket.node, id);
+    socket.open = false;
+    links.on_closed(id, now);
+  }
+}
+
+void Network::read(ConnectionId id, LinkSet& links, Time now) {
+  Socket& socket = sockets_[id];
+  if (!socket.open || socket.readable.empty()) return;
+  ByteString bytes = std::exchange(socket.readable, {});
+  if (bytes.size() > 1 && random_.percent(scenario_.split_read_percent)) {
+    const auto length = random_.between<std::ptrdiff_t>(1, std::ssize(bytes) - 1);
+    socket.readable.assign(bytes.begin() + length, bytes.end());
+    bytes.resize(length);
+    raise(id, nullptr);
+  }
+  make_room(socket, bytes.size());
+  links.on_bytes(id, bytes, now);
+}
+
+// The writer learns of the room from an acknowledgement, which a cut holds back too.
+void Network::make_room(Socket& socket, std::size_t bytes) {
+  const auto free_them = [this, &socket, bytes] {
+    socket.buffered -= bytes;
+    if (std::exchange(socket.writer_waits, false)) raise(socket.peer, &Socket::writable);
+  };
+  const Instant healed = cut_until(socket.node, socket.peer_node);
+  healed > timeline_.now() ? timeline_.at(healed, free_them) : free_them();
+}
+
+void Network::cut(const std::vector<bool>& side, bool both_ways, Duration length) {
+  for (NodeId from = 0; from < std::ssize(side); ++from) {
+    for (NodeId to = 0; to < std::ssize(side); ++to) {
+      if (side[from] == side[to] || !(side[from] || both_ways)) continue;
+      cut_until(from, to) = std::max(cut_until(from, to), timeline_.now() + length);
+    }
+  }
+}
+
+// Prefers one that is carrying something. 0 if there is none.
+ConnectionId Network::choose_connection() {
+  std::vector<ConnectionId> idle;
+  std::vector<ConnectionId> busy;
+  for (ConnectionId id = 1; id < sockets_.size(); ++id) {
+    const Socket& socket = sockets_[id];
+    if (socket.open && socket.peer != 0) (socket.arriving.empty() ? idle : busy).push_back(id);
+  }
+  if (!busy.empty() && (idle.empty() || random_.percent(80))) return random_.one_of(busy);
+  return idle.empty() ? 0 : random_.one_of(idle);
+}
+
+// The two ends learn of it at different times.
+void Network::reset_one() {
+  const ConnectionId chosen = choose_connection();
+  if (chosen == 0) return;
+  for (ConnectionId id : {chosen, sockets_[chosen].peer}) {
+    sockets_[id].arriving.clear();
+    transmit(id, {});
+  }
+}
+
+void Network::corrupt_one() { sockets_[choose_connection()].corrupt_next = true; }
+
+void Network::stall_one(Duration length) {
+  sockets_[choose_connection()].stalled_until = timeline_.now() + length;
+}
+
+// It says nothing, or garbage, or what it overheard on a real connection, perhaps a little changed.
+void Network::connect_stranger() {
+  const NodeId node = random_.percent(50) && overheard_on_ != 0
+                          ? sockets_[overheard_on_].peer_node
+                          : random_.below(scenario_.job.shape.nodes);
+  if (!interfaces_[node]->listening) return;
+  const ConnectionId id = add_socket(node, node);
+  raise(id, &Socket::accepted);
+  ByteString bytes = overheard_;
+  if (bytes.empty() || random_.percent(40)) {
+    bytes.resize(random_.spread(1, 2000));
+    random_.fill(bytes);
+  }
+  sockets_[id].corrupt_next = random_.percent(30);
+  if (random_.percent(80)) transmit(id, std::move(bytes));
+  if (random_.percent(30)) transmit(id, {});
+}
+
+}  // namespace sluice::sim

@@ -1,0 +1,91 @@
+// TCP between the machines: latency, socket buffers, short writes, resets, cuts and back-off.
+#pragma once
+
+#include <deque>
+#include <memory>
+#include <vector>
+
+#include "program/user_memory.h"
+#include "protocol/link/link_set.h"
+#include "scenario.h"
+
+namespace sluice::sim {
+
+struct World;
+
+class Network {
+ public:
+  explicit Network(World& world);
+  ~Network();
+
+  Wire& wire(NodeId node);
+  // Hands a machine's waiting events to its links.
+  void poll(NodeId node, LinkSet& links, Time now);
+  // The agent's process has ended, and its kernel closes its sockets.
+  void close_all(NodeId node);
+
+  // Drops packets from the machines on one side to all others, or both ways.
+  void cut(const std::vector<bool>& side, bool both_ways, Duration length);
+  // These strike one connection, chosen at random.
+  void reset_one();
+  void corrupt_one();
+  void stall_one(Duration length);
+  void connect_stranger();
+
+ private:
+  class Interface;
+
+  struct Segment {
+    Instant due;
+    ByteString bytes;  // empty: the end of the stream
+  };
+
+  // One end of a connection, with all that is on its way to it.
+  struct Socket {
+    NodeId node = 0;
+    NodeId peer_node = 0;
+    ConnectionId peer = 0;  // 0: none yet, or a stranger
+    bool open = true;
+    std::deque<Segment> arriving;
+    ByteString readable;
+    std::size_t buffered = 0;  // arriving and readable
+    Instant stalled_until{};
+    bool corrupt_next = false;
+    bool writer_waits = false;
+    bool dialled = false;
+    // Events that its machine has not seen yet.
+    bool listed = false;
+    bool accepted = false;
+    bool connected = false;
+    bool writable = false;
+    bool ended = false;
+  };
+
+  ConnectionId dial(NodeId from, NodeId to);
+  void send_syn(ConnectionId id, Duration retry_after);
+  std::size_t write(ConnectionId id, std::span<const ConstBytes> pieces);
+  void close(ConnectionId id);
+
+  ConnectionId add_socket(NodeId node, NodeId peer_node);
+  void transmit(ConnectionId to, ByteString bytes);
+  void arrive(ConnectionId id);
+  void raise(ConnectionId id, bool Socket::*event);
+  void make_room(Socket& socket, std::size_t bytes);
+  void dispatch(ConnectionId id, LinkSet& links, Time now);
+  void read(ConnectionId id, LinkSet& links, Time now);
+  Instant& cut_until(NodeId from, NodeId to);
+  ConnectionId choose_connection();
+
+  World& world_;
+  Timeline& timeline_;
+  const Scenario& scenario_;
+  Random random_;
+  std::vector<std::unique_ptr<Interface>> interfaces_;
+  std::deque<Socket> sockets_;  // by ConnectionId
+  std::vector<Instant> cuts_;
+  std::vector<bool> retransmits_late_;  // by machine
+  ByteString overheard_;                // what some machine said as it dialled
+  ConnectionId overheard_on_ = 0;
+};
+
+}  // namespace sluice::sim

@@ -1,0 +1,305 @@
+#include "world/rank.h"
+
+#include "base/mark.h"
+#include "engine/violation.h"
+#include "program/program.h"
+#include "protocol/liveness.h"
+#include "world/world.h"
+
+namespace sluice::sim {
+
+Rank::Rank(World& world, RankId self)
+    : world_(world),
+      self_(self),
+      host_(world.hosts[world.scenario.job.shape.node_of(self)]),
+      random_(world.random.fork()),
+      inbox_(world.scenario.inbox_bytes),
+      outbox_(world.scenario.outbox_bytes),
+      program_(std::make_unique<Program>(world, *this, self)),
+      endpoint_(endpoint_config(), *this),
+      routine_(program_->run()),
+      program_at_(routine_.beginning()) {
+  when_running(random_.up_to(world.scenario.start_skew), &Rank::join);
+}
+
+Rank::~Rank() = default;
+
+EndpointConfig Rank::endpoint_config() {
+  const Scenario& scenario = world_.scenario;
+  const auto allocate = [](std::vector<std::uint64_t>& memory, std::size_t bytes) {
+    memory.assign((bytes + 7) / 8, 0xdededededededede);
+    return std::as_writable_bytes(std::span(memory)).first(bytes);
+  };
+  return {.self = self_,
+          .ranks = scenario.job.shape.ranks,
+          .recovery = scenario.job.recovery,
+          .pool = allocate(pool_, scenario.job.pool_bytes),
+          .send_area = allocate(send_area_, scenario.job.send_limit_bytes),
+          .max_payload = scenario.max_payload,
+          .counter_origin = scenario.channel_origin};
+}
+
+void Rank::when_running(Duration delay, void (Rank::*action)()) {
+  world_.timeline.after(delay, [this, action] {
+    if (state_ == State::kGone) return;
+    const Duration pause_left = paused_until_ - world_.timeline.now();
+    if (pause_left <= 0s) return (this->*action)();
+    when_running(pause_left + world_.scenario.rank.draw(random_), action);
+  });
+}
+
+void Rank::join() {
+  state_ = State::kJoining;
+  host_.tell([this](Machine& machine, Time) { machine.on_rank_joined(self_); });
+  wake();
+}
+
+void Rank::wake() {
+  if (state_ == State::kUnborn || std::exchange(woken_, true)) return;
+  when_running(world_.scenario.rank.draw(random_), &Rank::run);
+}
+
+void Rank::run() {
+  woken_ = false;
+  follow_job();
+  serve();
+}
+
+void Rank::follow_job() {
+  if (state_ == State::kFailed || state_ == State::kGone) return;
+  if (state_ == State::kFinalizing && host_.job_finalized()) {
+    world_.outcome.on_finalized(self_);
+    return exit(0, "exited");
+  }
+  if (host_.job_failed()) {
+    state_ = State::kFailed;
+    world_.outcome.on_failed(self_);
+    when_running(random_.spread(1us, 2s), &Rank::leave);
+  } else if (state_ == State::kJoining && host_.job_started()) {
+    state_ = State::kRunning;
+    resume_program();
+  }
+}
+
+void Rank::leave() { exit(1, "exited with 1"); }
+
+// A thread that waits in a call, and else the background thread.
+void Rank::serve() {
+  if (state_ == State::kFailed || state_ == State::kGone) return;
+  while (awaited_) {
+    bool is_done = false;
+    const auto check = [&] { return is_done = is_done || awaited_(); };
+    while (!check()) {
+      if (!make_progress(check)) return;
+    }
+    awaited_ = nullptr;
+    in_call_ = true;
+    resume_program();
+  }
+  while (needs_attention_) make_progress([] { return false; });
+}
+
+// Like the real engine, it leaves packets in the inbox unless somebody is waiting for them.
+bool Rank::make_progress(FunctionRef<bool()> has_enough) {
+  const bool reads_all = std::exchange(needs_attention_, false);
+  bool progressed = reads_all;
+  if (reads_all && std::exchange(recovered_, false)) endpoint_.on_recovered();
+  for (; !inbox_.empty() && (reads_all || !has_enough()); progressed = true) {
+    const Packet packet = inbox_.pop();
+    SIM_TRACE(world_.timeline, "rank {} takes {}", self_, describe_packet(packet));
+    endpoint_.on_packet(packet.header, packet.payload);
+    if (!reads_all || !random_.percent(3)) continue;
+    demand_attention();  // a flood must not keep the replies from going out
+    break;
+  }
+  if (reads_all && std::exchange(inbox_is_wanted_, false)) host_.on_inbox_room();
+  progressed |= endpoint_.pump();
+  for (; program_->advance_tasks(); progressed = true) endpoint_.pump();
+  return progressed;
+}
+
+void Rank::demand_attention() {
+  needs_attention_ = true;
+  wake();
+}
+
+void Rank::resume_program() {
+  program_at_.resume();
+  if (routine_.has_ended()) {
+    routine_.rethrow();
+    state_ = State::kFinalizing;
+    awaited_ = [] { return false; };
+    world_.outcome.on_finalizing(self_);
+    world_.faults.on(Milestone::kFinalizing, host_.node());
+    host_.tell([this](Machine& machine, Time) { machine.on_rank_finalizing(self_); });
+  }
+  if (!awaited_) end_call();
+}
+
+void Rank::continue_after_compute() {
+  follow_job();
+  if (state_ != State::kRunning) return;
+  resume_program();
+  if (awaited_) serve();
+}
+
+Endpoint& Rank::endpoint() {
+  in_call_ = true;
+  return endpoint_;
+}
+
+void Rank::end_call() {
+  if (!std::exchange(in_call_, false)) return;
+  make_progress([this] { return inbox_.front().header.kind == PacketKind::kMessage; });
+}
+
+bool Rank::test(FunctionRef<bool()> done) {
+  bool is_done = false;
+  const auto check = [&] { return is_done = is_done || done(); };
+  in_call_ = true;
+  if (!check() && make_progress(check)) check();
+  end_call();
+  return is_done;
+}
+
+Rank::Suspend Rank::wait(std::function<bool()> done) {
+  awaited_ = std::move(done);
+  return {{}, *this};
+}
+
+Rank::Suspend Rank::compute(Duration length) {
+  when_running(length, &Rank::continue_after_compute);
+  return {{}, *this};
+}
+
+bool Rank::inbox_has_room(std::size_t payload_bytes) {
+  if (inbox_.has_room(payload_bytes)) return true;
+  SLUICE_MARK("sim: an inbox was full");
+  inbox_is_wanted_ = true;
+  demand_attention();
+  return false;
+}
+
+void Rank::receive(Packet packet) {
+  world_.paths.on_delivered(packet);
+  const Urgency urgency = packet.header.urgency;
+  inbox_.push(std::move(packet));
+  if (urgency == Urgency::kUrgent || inbox_.is_filling()) demand_attention();
+  if (urgency == Urgency::kNormal && awaited_) wake();
+}
+
+Packet Rank::take_outgoing() {
+  Packet packet = outbox_.pop();
+  if (!outbox_.is_filling()) on_cleared(kFullOutbox);
+  return packet;
+}
+
+void Rank::on_cleared(Obstacle obstacle) {
+  if (std::exchange(obstacles_[obstacle], false)) demand_attention();
+}
+
+void Rank::on_recovered() {
+  recovered_ = true;
+  demand_attention();
+}
+
+void Rank::on_job_event() { wake(); }
+
+bool Rank::is_local(RankId other) const {
+  return world_.scenario.job.shape.node_of(other) == host_.node();
+}
+
+std::optional<Bytes> Rank::reserve(RankId destination, std::size_t payload_bytes) {
+  SIM_EXPECT(!reserved_, "rank {} reserved twice without a commit", self_);
+  SIM_EXPECT(destination >= 0 && destination < world_.scenario.job.shape.ranks &&
+                 payload_bytes <= world_.scenario.max_payload,
+             "rank {} reserved {} bytes for rank {}", self_, payload_bytes, destination);
+  std::optional<Obstacle> obstacle;
+  if (!is_local(destination)) {
+    if (!outbox_.has_room(payload_bytes)) obstacle = kFullOutbox;
+  } else if (host_.is_stopped()) {
+    obstacle = kStop;
+  } else if (!world_.ranks[destination].inbox_has_room(payload_bytes)) {
+    obstacle = kFullInbox;
+  }
+  if (obstacle) {
+    obstacles_[*obstacle] = true;
+    return std::nullopt;
+  }
+  reserved_ = {{.destination = destination}, ByteString(payload_bytes)};
+  return reserved_->payload;
+}
+
+void Rank::commit(const PacketHeader& header) {
+  SIM_EXPECT(reserved_ && reserved_->header.destination == header.destination &&
+                 header.source == self_,
+             "rank {} committed a packet that it had not reserved", self_);
+  Packet packet{header, std::move(reserved_->payload)};
+  reserved_.reset();
+  SIM_TRACE(world_.timeline, "rank {} sends {}", self_, describe_packet(packet));
+  world_.paths.on_sent(packet);
+  world_.faults.on(Milestone::kPacket, host_.node());
+  if (is_local(header.destination)) return world_.ranks[header.destination].receive(std::move(packet));
+  outbox_.push(std::move(packet));
+  host_.wake();
+}
+
+bool Rank::is_closed(RankId destination) const {
+  return is_local(destination) && world_.ranks[destination].closed();
+}
+
+void Rank::set_closed(bool closed) {
+  SIM_TRACE(world_.timeline, "rank {} is {}", self_, closed ? "closed" : "open");
+  closed_ = closed;
+  host_.wake();
+}
+
+void Rank::raise_alert(Time rejected_at) {
+  SIM_TRACE(world_.timeline, "rank {} raises an alert", self_);
+  world_.recoveries.on_alert(self_);
+  world_.faults.on(Milestone::kAlert, host_.node());
+  host_.tell([=, this](Machine& machine, Time) { machine.on_overflow(self_, rejected_at); });
+}
+
+bool Rank::read_memory(RankId owner, std::uint64_t address, Bytes out) {
+  if (!world_.scenario.memory_is_readable || !is_local(owner) || host_.job_failed()) return false;
+  if (world_.ranks[owner].state() == State::kGone) return false;
+  const auto* source = reinterpret_cast<const std::byte*>(address);
+  std::copy_n(source, out.size(), out.begin());
+  return true;
+}
+
+Time Rank::now() const { return host_.clock(world_.timeline.now()); }
+
+Instant Rank::last_heartbeat() const {
+  const Instant now = world_.timeline.now();
+  return now < silent_until_ ? frozen_heartbeat_ : now - now % kHeartbeatInterval;
+}
+
+void Rank::pause(Duration length) {
+  frozen_heartbeat_ = last_heartbeat();
+  paused_until_ = world_.timeline.now() + length;
+  silent_until_ = paused_until_ + world_.scenario.rank.draw(random_);
+}
+
+void Rank::exit(int code, const char* how) {
+  if (state_ == State::kGone) return;
+  SIM_TRACE(world_.timeline, "rank {} {}", self_, how);
+  pause(kForever);
+  state_ = State::kGone;
+  world_.faults.on(Milestone::kExit, host_.node());
+  host_.tell([=, this](Machine& machine, Time now) {
+    machine.on_rank_exited(self_, code, how, now);
+    host_.on_rank_reaped();
+  });
+}
+
+std::string Rank::describe() const {
+  constexpr std::array kStates = {"unborn", "joining", "running", "finalizing", "failed", "gone"};
+  return fmt::format("rank {}: {} in round {}{}{}{}{}{}", self_, kStates[static_cast<int>(state_)],
+                     program_->round(), awaited_ ? ", waiting" : "", closed_ ? ", closed" : "",
+                     endpoint_.has_output() ? ", wants room" : "", inbox_.empty() ? "" : ", unread packets",
+                     outbox_.empty() ? "" : ", unsent packets");
+}
+
+}  // namespace sluice::sim

@@ -1,0 +1,111 @@
+// One process: the shipped Endpoint, and a model of the runtime around it. It runs only when the
+// real one would be woken, so a missing wake-up shows as a hang.
+#pragma once
+
+#include <array>
+#include <functional>
+#include <memory>
+
+#include "base/function_ref.h"
+#include "engine/routine.h"
+#include "protocol/channel/endpoint.h"
+#include "scenario.h"
+#include "world/ring.h"
+
+namespace sluice::sim {
+
+struct World;
+class Host;
+class Program;
+
+class Rank final : private Port {
+ public:
+  enum class State : std::uint8_t { kUnborn, kJoining, kRunning, kFinalizing, kFailed, kGone };
+  enum Obstacle : std::uint8_t { kFullOutbox, kFullInbox, kStop };
+
+  Rank(World& world, RankId self);
+  ~Rank() override;
+
+  // For its program.
+  struct Suspend : std::suspend_always {
+    Rank& rank;
+    void await_suspend(std::coroutine_handle<> program) { rank.program_at_ = program; }
+  };
+  Endpoint& endpoint();
+  Suspend wait(std::function<bool()> done);
+  Suspend compute(Duration length);
+  bool test(FunctionRef<bool()> done);  // makes progress without waiting
+  void end_call();  // sends what was started
+
+  // For its machine, and the other ranks on it.
+  bool inbox_has_room(std::size_t payload_bytes);
+  void receive(Packet packet);
+  bool has_outgoing() const { return !outbox_.empty(); }
+  Packet take_outgoing();
+  bool closed() const { return closed_; }
+  Instant last_heartbeat() const;
+  RankCounters counters() const { return endpoint_.counters(); }
+  void on_cleared(Obstacle obstacle);
+  void on_recovered();
+  void on_job_event();
+
+  // For faults.
+  void pause(Duration length);
+  void exit(int code, const char* how);
+
+  State state() const { return state_; }
+  const Program& program() const { return *program_; }
+  std::string describe() const;
+
+ private:
+  std::optional<Bytes> reserve(RankId destination, std::size_t payload_bytes) override;
+  void commit(const PacketHeader& header) override;
+  bool is_closed(RankId destination) const override;
+  void set_closed(bool closed) override;
+  void raise_alert(Time rejected_at) override;
+  bool read_memory(RankId owner, std::uint64_t address, Bytes out) override;
+  Time now() const override;
+
+  EndpointConfig endpoint_config();
+  bool is_local(RankId other) const;
+  void when_running(Duration delay, void (Rank::*action)());
+  void join();
+  void wake();
+  void run();
+  void follow_job();
+  void serve();
+  bool make_progress(FunctionRef<bool()> has_enough);
+  void demand_attention();
+  void resume_program();
+  void continue_after_compute();
+  void leave();
+
+  World& world_;
+  const RankId self_;
+  Host& host_;
+  Random random_;
+  std::vector<std::uint64_t> pool_;
+  std::vector<std::uint64_t> send_area_;
+  Ring inbox_;
+  Ring outbox_;
+  std::optional<Packet> reserved_;
+  std::unique_ptr<Program> program_;  // owns requests, and so outlives the endpoint
+  Endpoint endpoint_;
+  Routine routine_;
+  std::coroutine_handle<> program_at_;
+  std::function<bool()> awaited_;
+
+  State state_ = State::kUnborn;
+  bool closed_ = false;
+  bool woken_ = false;
+  bool needs_attention_ = false;
+  std::array<bool, 3> obstacles_{};
+  bool inbox_is_wanted_ = false;
+  bool recovered_ = false;
+  bool in_call_ = false;
+  Instant paused_until_{};
+  Instant frozen_heartbeat_{};
+  Instant silent_until_{};
+};
+
+}  // namespace sluice::sim
