@@ -30,7 +30,7 @@ struct Machine::Parts final : LinkListener, Recovery::Traffic {
   void on_records(NodeId peer, ConstBytes records, Time now) override {
     lifecycle.watch_self(now);
     try {
-      while (!records.empty() && !lifecycle.verdict()) on_record(peer, records, now);
+      while (!records.empty() && !lifecycle.has_ended()) on_record(peer, records, now);
     } catch (const ProtocolViolation& violation) {
       lifecycle.fail(
           fmt::format("{} broke the protocol: {}", lifecycle.name_of(peer), violation.what()), 1,
@@ -121,7 +121,7 @@ Machine::~Machine() = default;
 LinkSet& Machine::links() { return parts_->links; }
 
 bool Machine::accepts_from(RankId rank) const {
-  return parts_->outflows.accepts_from(rank) && !verdict();
+  return parts_->outflows.accepts_from(rank) && !parts_->lifecycle.has_ended();
 }
 void Machine::submit(const PacketHeader& header, ConstBytes payload) {
   parts_->outflows.submit(header, payload);
@@ -142,18 +142,19 @@ void Machine::fail(std::string_view what, std::int32_t exit_code, Time now) {
 void Machine::advance(Time now) {
   Parts& parts = *parts_;
   parts.lifecycle.watch_self(now);
-  if (!verdict()) {
+  if (!parts.lifecycle.has_ended()) {
     parts.recovery.advance(now);
     parts.inflows.advance();
     parts.outflows.advance();
   }
   parts.lifecycle.advance(parts.recovery.is_idle(), now);
   parts.links.advance(now);
+  parts.lifecycle.consider_leaving(now);
 }
 
 Time Machine::deadline() const {
   return std::min({parts_->links.deadline(), parts_->lifecycle.deadline(),
-                   verdict() ? kNever : parts_->recovery.deadline()});
+                   parts_->lifecycle.has_ended() ? kNever : parts_->recovery.deadline()});
 }
 
 const std::optional<Verdict>& Machine::verdict() const { return parts_->lifecycle.verdict(); }

@@ -78,7 +78,7 @@ void Lifecycle::fail(std::string_view what, std::int32_t exit_code, Time now) {
 }
 
 void Lifecycle::adopt(Verdict verdict, Time now) {
-  if (verdict_ || stages_.current() == Stage::kOver) return;
+  if (has_ended()) return;
   verdict_ = std::move(verdict);
   exit_code_ = verdict_->exit_code;
   ranks_.on_job_failed(*verdict_);
@@ -118,7 +118,10 @@ void Lifecycle::advance(bool recovery_is_idle, Time now) {
     own.totals = own_totals();
     if (const auto job = stages_.reach(own)) on_stage_passed(*job, now);
   }
-  if (leave_by_ != kNever) has_left_ |= now >= leave_by_ || last_word_is_delivered();
+}
+
+void Lifecycle::consider_leaving(Time now) {
+  if (has_ended()) has_left_ |= now >= leave_by_ || last_word_is_delivered();
 }
 
 void Lifecycle::on_stage_passed(const StageSummary& job, Time now) {
@@ -134,8 +137,10 @@ void Lifecycle::on_stage_passed(const StageSummary& job, Time now) {
 
 bool Lifecycle::last_word_is_delivered() const {
   const auto is_delivered = [&](NodeId peer) { return links_.is_delivered(peer); };
-  return verdict_ ? std::ranges::all_of(links_up_, is_delivered)
-                  : std::ranges::all_of(tree_.children(), is_delivered);
+  if (verdict_) return links_awaited_.empty() && std::ranges::all_of(links_up_, is_delivered);
+  // The parent stays until it has this machine's acknowledgement.
+  return std::ranges::all_of(tree_.children(), is_delivered) &&
+         (tree_.is_root() || links_.is_written(tree_.parent()));
 }
 
 std::optional<std::int32_t> Lifecycle::exit_code() const {

@@ -27,9 +27,13 @@ class Lifecycle {
   // Notices this machine's own pause, which must come before it blames anybody else.
   void watch_self(Time now);
   void advance(bool recovery_is_idle, Time now);
+  // After the links have written what they had.
+  void consider_leaving(Time now);
   Time deadline() const { return std::min(next_watch_, has_left_ ? kNever : leave_by_); }
 
   const std::optional<Verdict>& verdict() const { return verdict_; }
+  // By a verdict or the last stage. Nothing is sent after the last word: its hearer may have left.
+  bool has_ended() const { return leave_by_ != kNever; }
   std::optional<std::int32_t> exit_code() const;
   JobTotals totals() const;
 

@@ -33,6 +33,9 @@ class Link {
   bool is_open() const { return is_open_; }
   bool is_up() const { return peer_incarnation_.has_value(); }
   bool is_delivered() const { return outgoing_.is_delivered(); }
+  bool is_written() const {
+    return !connection_ || (!connection_->blocked && unacknowledged_bytes_ == 0);
+  }
 
   // From handshakes.
   bool recognises(const Greeting& from_peer) const;

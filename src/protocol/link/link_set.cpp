@@ -78,6 +78,11 @@ bool LinkSet::is_delivered(NodeId peer) const {
   return !link || link->is_delivered();
 }
 
+bool LinkSet::is_written(NodeId peer) const {
+  const link::Link* link = parts_->links.find(peer);
+  return !link || link->is_written();
+}
+
 void LinkSet::begin_closing() {
   if (!std::exchange(parts_->context.closing, true)) parts_->links.touch_all([](link::Link&) {});
 }

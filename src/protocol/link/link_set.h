@@ -43,6 +43,8 @@ class LinkSet {
   Bytes append(NodeId peer, std::size_t record_bytes);
   // Whether the peer has acknowledged all that was appended.
   bool is_delivered(NodeId peer) const;
+  // Whether the connection, if there is one, has taken all that was to be written.
+  bool is_written(NodeId peer) const;
   // The job is ending: from now on, acknowledge at once.
   void begin_closing();
 

@@ -21,6 +21,7 @@ constexpr Duration kAgentExitLimit = 45s;
 OutcomeCheck::OutcomeCheck(World& world)
     : world_(world),
       excused_until_(world.scenario.start_skew),
+      doomed_(world.scenario.job.shape.ranks),
       rank_due_(world.scenario.job.shape.ranks, kForever),
       agent_due_(world.scenario.job.shape.nodes, kForever),
       agents_left_(world.scenario.job.shape.nodes) {}
@@ -85,10 +86,25 @@ void OutcomeCheck::on_fatal(bool must_fail) {
   for (Instant& due : agent_due_) due += work;
 }
 
-void OutcomeCheck::on_fatal_cut() { on_fatal(is_under_way()); }
+// A machine whose programs have all ended may have said so already, and others may then finalize.
+void OutcomeCheck::silence(NodeId speaker, NodeId listener) {
+  const auto is_working = [&](RankId id) { return world_.ranks[id].state() < Rank::State::kFinalizing; };
+  if (!must_fail_ || std::ranges::none_of(world_.hosts[speaker].ranks(), is_working)) return;
+  for (RankId rank : world_.hosts[listener].ranks()) doomed_[rank] = true;
+}
+
+void OutcomeCheck::on_fatal_cut(const std::vector<bool>& side, bool both_ways) {
+  on_fatal(is_under_way());
+  for (NodeId from = 0; from < std::ssize(side); ++from) {
+    for (NodeId to = 0; to < std::ssize(side); ++to) {
+      if (side[from] != side[to] && (side[from] || both_ways)) silence(from, to);
+    }
+  }
+}
 
 void OutcomeCheck::on_machine_lost(NodeId node, Duration length) {
   on_fatal(is_under_way() && world_.hosts.size() > 1);
+  for (const Host& host : world_.hosts) silence(node, host.node());
   for (RankId rank : world_.hosts[node].ranks()) rank_due_[rank] += length;
   agent_due_[node] += length;
   if (length == kForever) --agents_left_;
@@ -96,6 +112,7 @@ void OutcomeCheck::on_machine_lost(NodeId node, Duration length) {
 
 void OutcomeCheck::on_rank_lost(RankId rank, Duration length) {
   on_fatal(world_.ranks[rank].state() < Rank::State::kFinalizing);
+  doomed_.assign(doomed_.size(), must_fail_);
   lost_rank_ = rank;
   rank_due_[rank] += length;
 }
@@ -111,7 +128,8 @@ void OutcomeCheck::on_job_started() {
 void OutcomeCheck::on_verdict(const Verdict& verdict) {
   SIM_EXPECT(fatal_at_, "P6: the job failed without a fatal fault: {}", verdict.cause);
   SIM_EXPECT(verdict.exit_code != 0 && !verdict.cause.empty(), "P6: the verdict says nothing");
-  SIM_EXPECT(!lost_rank_ || !must_fail_ ||
+  // Other faults may keep the verdict from a machine, which then reaches one of its own.
+  SIM_EXPECT(!lost_rank_ || !must_fail_ || world_.scenario.faults.size() > 1 ||
                  verdict.cause.find(fmt::format("rank {} ", *lost_rank_)) != std::string::npos,
              "P6: rank {} was lost, but the verdict is: {}", *lost_rank_, verdict.cause);
 }
@@ -124,7 +142,7 @@ void OutcomeCheck::on_finalizing(RankId rank) {
 
 void OutcomeCheck::on_finalized(RankId rank) {
   SIM_EXPECT(programs_finished(), "P6: rank {} left MPI_Finalize before all had entered it", rank);
-  SIM_EXPECT(!must_fail_, "P6: rank {} finished in spite of a fatal fault", rank);
+  SIM_EXPECT(!doomed_[rank], "P6: rank {} finished in spite of a fatal fault", rank);
   on_step();
 }
 

@@ -23,7 +23,7 @@ class OutcomeCheck {
 
   // Excuses a standstill of this length, and the time that links need to come back.
   void on_delay(Duration length);
-  void on_fatal_cut();
+  void on_fatal_cut(const std::vector<bool>& side, bool both_ways);
   void on_machine_lost(NodeId node, Duration length);
   void on_rank_lost(RankId rank, Duration length);
 
@@ -42,6 +42,7 @@ class OutcomeCheck {
  private:
   void watch();
   void on_fatal(bool must_fail);
+  void silence(NodeId speaker, NodeId listener);
   bool is_under_way() const;
   std::string standstill() const;
 
@@ -53,6 +54,7 @@ class OutcomeCheck {
 
   std::optional<Instant> fatal_at_;
   bool must_fail_ = false;
+  std::vector<bool> doomed_;  // ranks whose MPI_Finalize must not succeed
   std::optional<RankId> lost_rank_;
   // When each must know how the job has ended; kForever once it does, or if it need not.
   std::vector<Instant> rank_due_;

@@ -71,8 +71,9 @@ void Faults::strike_network(const Fault& fault, NodeId node) {
   std::vector<bool> side(nodes);
   for (NodeId other = 0; other < nodes; ++other) side[other] = random_.percent(company);
   side[node] = !side[(node + random_.between(1, nodes - 1)) % nodes];
-  world_.network.cut(side, fault.kind == Kind::kCut, fault.length);
-  fault.is_fatal() ? world_.outcome.on_fatal_cut() : world_.outcome.on_delay(fault.length);
+  const bool both_ways = fault.kind == Kind::kCut;
+  world_.network.cut(side, both_ways, fault.length);
+  fault.is_fatal() ? world_.outcome.on_fatal_cut(side, both_ways) : world_.outcome.on_delay(fault.length);
 }
 
 // Ranks that lose their agent fail by themselves. That is not protocol, so here they just end.

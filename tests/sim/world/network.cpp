@@ -156,7 +156,10 @@ void Network::close(ConnectionId id) {
   Socket& peer = sockets_[socket.peer];
   if (!peer.open) return;
   // Closing with unread input sends a reset, which throws away what has not left yet.
-  if (!socket.readable.empty() && random_.percent(50)) peer.arriving.clear();
+  if (!socket.readable.empty() && random_.percent(50)) {
+    peer.arriving.clear();
+    world_.outcome.on_delay(0s);
+  }
   transmit(socket.peer, {});
 }
 
