@@ -11,6 +11,12 @@ packages:
 test: all
 	ctest --preset release
 
+.PHONY: sim
+SIM_SEEDS ?= 1000000
+SIM_JOBS ?= $(shell nproc)
+sim: all
+	nice build/tests/simulator --seeds $(SIM_SEEDS) --jobs $(SIM_JOBS) --marks
+
 .PHONY: fuzz
 FUZZ_INPUTS ?= 10000000
 fuzz:

@@ -122,7 +122,8 @@ class EndpointScript {
 
   template <class List>
   void cancel_one(Process& process, List& list) {
-    if (!list.empty()) process.endpoint.cancel(std::next(list.begin(), byte() % list.size())->request);
+    if (!list.empty())
+      process.endpoint.cancel(std::next(list.begin(), byte() % list.size())->request);
   }
 
   void call(Process& process, int action) {

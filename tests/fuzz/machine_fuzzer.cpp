@@ -105,9 +105,9 @@ class MachineScript {
         .credit = {900, 2000, 1, 8 * kKiB, 1500, 1000, 4000}};
     for (NodeId node = 0; node < kShape.nodes; ++node) {
       Switchboard::Socket& socket = board_.sockets.emplace_back(board_, node);
-      socket.links = node == self_
-                         ? &machine_.emplace(config, socket, ranks_, ranks_.now).links()
-                         : &peers_.emplace_back(LinkConfig{node, kShape.nodes}, socket, deaf_, ranks_.now);
+      socket.links = node == self_ ? &machine_.emplace(config, socket, ranks_, ranks_.now).links()
+                                   : &peers_.emplace_back(LinkConfig{node, kShape.nodes}, socket,
+                                                          deaf_, ranks_.now);
     }
     if (choice >= 128) settle();
   }

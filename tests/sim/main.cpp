@@ -15,7 +15,7 @@ namespace {
 using namespace sluice::sim;
 
 // Branches that honest machines on the simulated network cannot reach. Unit tests cover them.
-const std::set<std::string> kUnreachableMarks = {};
+const std::set<std::string> kUnreachableMarks = {"link: lost to hopeless reconnects"};
 
 int trace(std::uint64_t seed) {
   const SeedResult result = run_seed(seed, true);

@@ -86,7 +86,8 @@ void choose_faults(Scenario& scenario, Random& random) {
     const Kind crash =
         random.one_of({Kind::kRankCrash, Kind::kEarlyExit, Kind::kAgentCrash, Kind::kPowerLoss});
     const Kind kind = random.percent(40) ? crash : choose_outage(random);
-    const Duration length = random.one_of({kShortestFatal, kShortestFatal + random.up_to(15s), kForever});
+    const Duration length =
+        random.one_of({kShortestFatal, kShortestFatal + random.up_to(15s), kForever});
     scenario.faults.push_back(choose_fault(kind, length, random));
   } else if (weather >= 65) {
     const Duration length = random.percent(50) ? kLongestDelay : random.spread(1ms, kLongestDelay);

@@ -45,7 +45,9 @@ struct Fault {
   int repeats = 0;
 
   bool is_outage() const { return kind >= Kind::kCut && kind <= Kind::kRankPause; }
-  bool is_fatal() const { return kind >= Kind::kRankCrash || (is_outage() && length > kLongestDelay); }
+  bool is_fatal() const {
+    return kind >= Kind::kRankCrash || (is_outage() && length > kLongestDelay);
+  }
 };
 
 // A typical delay. Each draw is up to twice that, and now and then much more.

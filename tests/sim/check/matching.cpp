@@ -74,8 +74,8 @@ class MatchingCheck {
     Stream& stream = streams_[key_of(receive.envelope)];
     for (;;) {
       SIM_EXPECT(stream.next < stream.messages.size(),
-                 "P1: receive {} of rank {} got a duplicate, or a message that was cancelled", index,
-                 rank_);
+                 "P1: receive {} of rank {} got a duplicate, or a message that was cancelled",
+                 index, rank_);
       const MessageId id = stream.messages[stream.next++];
       const bool in_doubt = is_in_doubt(id, receive.posted);
       if (in_doubt) doubtful_sources_.push_back(envelope(id).source);
@@ -83,12 +83,15 @@ class MatchingCheck {
         if (!is_doubtful(envelope(id).source)) taker_[id] = index;
         return;
       }
-      SIM_EXPECT(in_doubt, "P1: receive {} of rank {} should hold message {}, but holds other bytes",
-                 index, rank_, id);
+      SIM_EXPECT(in_doubt,
+                 "P1: receive {} of rank {} should hold message {}, but holds other bytes", index,
+                 rank_, id);
     }
   }
 
-  bool is_doubtful(RankId source) const { return std::ranges::count(doubtful_sources_, source) > 0; }
+  bool is_doubtful(RankId source) const {
+    return std::ranges::count(doubtful_sources_, source) > 0;
+  }
 
   void check_causality(MessageId id, std::size_t index) const {
     SIM_EXPECT(sent(id).started < receives_[index].done,
@@ -113,8 +116,8 @@ class MatchingCheck {
       SIM_EXPECT(!receive.pattern.fits(envelope(earlier)) ||
                      was_taken_before(earlier, receive.posted) ||
                      is_in_doubt(earlier, receive.posted),
-                 "P1: message {} overtook message {} into receive {} of rank {}", id, earlier, index,
-                 rank_);
+                 "P1: message {} overtook message {} into receive {} of rank {}", id, earlier,
+                 index, rank_);
     }
   }
 
@@ -137,7 +140,8 @@ class MatchingCheck {
   void check_probe(const ProbeEntry& probe) const {
     if (is_doubtful(probe.envelope.source)) return;
     for (MessageId id : messages_) {
-      if (envelope(id).source != probe.envelope.source || !probe.pattern.fits(envelope(id))) continue;
+      if (envelope(id).source != probe.envelope.source || !probe.pattern.fits(envelope(id)))
+        continue;
       if (sent(id).started > probe.tick || was_taken_before(id, probe.tick)) continue;
       if (sent(id).cancelled && sent(id).done < probe.tick) continue;
       if (key_of(envelope(id)) == key_of(probe.envelope) &&

@@ -88,7 +88,9 @@ void OutcomeCheck::on_fatal(bool must_fail) {
 
 // A machine whose programs have all ended may have said so already, and others may then finalize.
 void OutcomeCheck::silence(NodeId speaker, NodeId listener) {
-  const auto is_working = [&](RankId id) { return world_.ranks[id].state() < Rank::State::kFinalizing; };
+  const auto is_working = [&](RankId id) {
+    return world_.ranks[id].state() < Rank::State::kFinalizing;
+  };
   if (!must_fail_ || std::ranges::none_of(world_.hosts[speaker].ranks(), is_working)) return;
   for (RankId rank : world_.hosts[listener].ranks()) doomed_[rank] = true;
 }
@@ -152,7 +154,8 @@ void OutcomeCheck::on_failed(RankId rank) {
 
 void OutcomeCheck::on_agent_exit(NodeId node, std::int32_t exit_code) {
   SIM_EXPECT(exit_code == 0 || fatal_at_, "machine {} ended with {}", node, exit_code);
-  SIM_EXPECT(exit_code != 0 || !must_fail_, "P6: machine {} ended with 0 after a fatal fault", node);
+  SIM_EXPECT(exit_code != 0 || !must_fail_, "P6: machine {} ended with 0 after a fatal fault",
+             node);
   clean_exits_ += exit_code == 0;
   agent_due_[node] = kForever;
   --agents_left_;

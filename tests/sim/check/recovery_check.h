@@ -42,7 +42,7 @@ class RecoveryCheck {
   World& world_;
   std::vector<Recovery> recoveries_;
   std::vector<std::size_t> stops_;              // by machine
-  std::vector<std::uint64_t> sent_at_stop_;  // by machine
+  std::vector<std::uint64_t> sent_at_stop_;     // by machine
   std::vector<std::optional<Instant>> alerts_;  // by rank, while unanswered
   std::uint64_t alert_count_ = 0;
 };

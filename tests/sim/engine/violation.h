@@ -6,8 +6,8 @@
 #include <stdexcept>
 
 // The arguments are fmt's, and are evaluated only on failure.
-#define SIM_EXPECT(condition, ...)                                             \
-  do {                                                                         \
+#define SIM_EXPECT(condition, ...)                                              \
+  do {                                                                          \
     if (!(condition)) throw ::sluice::sim::Violation(fmt::format(__VA_ARGS__)); \
   } while (false)
 

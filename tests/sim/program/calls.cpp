@@ -40,10 +40,10 @@ Calls::Send& Calls::send(MessageId id) {
             message.destination, static_cast<int>(message.mode), describe(envelope));
   UserMemory& memory = allocate(envelope.bytes);
   memory.buffer().write(0, content_of(id, envelope.bytes));
-  Send& send = sends_.emplace_back(Send{
-      id,
-      &memory,
-      {message.destination, envelope.context, envelope.tag, memory.buffer(), message.mode}});
+  Send& send = sends_.emplace_back(
+      Send{id,
+           &memory,
+           {message.destination, envelope.context, envelope.tag, memory.buffer(), message.mode}});
   world_.ledger.sends[id].started = world_.ledger.tick();
   rank_.endpoint().start(send.request);
   end_call();

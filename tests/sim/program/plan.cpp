@@ -40,7 +40,9 @@ class Planner {
 
   // So that little data reaches every algorithm.
   void shrink_tuning() {
-    const auto bytes = [&] { return 8 * random_.spread(scenario_.max_payload / 32 + 1, scenario_.max_payload / 2); };
+    const auto bytes = [&] {
+      return 8 * random_.spread(scenario_.max_payload / 32 + 1, scenario_.max_payload / 2);
+    };
     collective::Tuning& tuning = plan_.tuning;
     tuning.short_bytes = bytes();
     tuning.local_radix = random_.between(2, 8);
@@ -132,7 +134,9 @@ class Planner {
                                  .context = static_cast<ContextId>(2 * plan_.rounds.size() + 1)};
     for (std::uint64_t count = random_.spread(1, 6); count > 0; --count) {
       if (random_.percent(60)) {
-        collective.kind = random_.one_of({kBarrier, kBroadcast, kBroadcast, kReduce, kAllreduce, kAllreduce, kScan, kGather, kAllgather, kScatter, kAlltoall, kReduceScatter});
+        collective.kind =
+            random_.one_of({kBarrier, kBroadcast, kBroadcast, kReduce, kAllreduce, kAllreduce,
+                            kScan, kGather, kAllgather, kScatter, kAlltoall, kReduceScatter});
         collective.root = static_cast<int>(random_.below(collective.members.size()));
       }
       collective.count = size() / sizeof(double);

@@ -26,10 +26,18 @@ struct PlannedMessage {
 };
 
 struct PlannedCollective {
-  enum class Kind : std::uint8_t { 
-    kBarrier, kBroadcast, kReduce, kAllreduce, kScan, kGather, kAllgather,
+  enum class Kind : std::uint8_t {
+    kBarrier,
+    kBroadcast,
+    kReduce,
+    kAllreduce,
+    kScan,
+    kGather,
+    kAllgather,
     // The input of these has a block for each member.
-    kScatter, kAlltoall, kReduceScatter,
+    kScatter,
+    kAlltoall,
+    kReduceScatter,
   };
 
   Kind kind = Kind::kBarrier;

@@ -135,8 +135,11 @@ Routine Program::start_collective() {
   if (random_.percent(20)) co_await rank_.compute(random_.spread(1us, 3ms));
   SIM_TRACE(world_.timeline, "rank {} starts the collective of round {}", self_, round_);
   const auto member = static_cast<int>(place - planned.members.begin());
-  collective::Team& team = teams_.try_emplace(planned.context, world_.scenario.job.shape,
-      std::span(planned.members), member, planned.context, world_.plan.tuning).first->second;
+  collective::Team& team =
+      teams_
+          .try_emplace(planned.context, world_.scenario.job.shape, std::span(planned.members),
+                       member, planned.context, world_.plan.tuning)
+          .first->second;
   const CollectiveCall& call = collectives_.emplace_back(planned, team, rank_.endpoint(), blocks_);
   advance_tasks();
   if (planned.blocks) co_await rank_.wait([&] { return call.is_done(); });

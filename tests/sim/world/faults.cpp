@@ -13,7 +13,8 @@ void Faults::on(Milestone milestone, NodeId where) {
   const std::uint64_t occurrence = ++occurrences_[static_cast<int>(milestone)];
   for (const Fault& fault : world_.scenario.faults) {
     if (fault.milestone != milestone || fault.occurrence != occurrence) continue;
-    world_.timeline.after(fault.lag, [this, &fault, where] { strike(fault, where, fault.repeats); });
+    world_.timeline.after(fault.lag,
+                          [this, &fault, where] { strike(fault, where, fault.repeats); });
   }
 }
 
@@ -73,7 +74,8 @@ void Faults::strike_network(const Fault& fault, NodeId node) {
   side[node] = !side[(node + random_.between(1, nodes - 1)) % nodes];
   const bool both_ways = fault.kind == Kind::kCut;
   world_.network.cut(side, both_ways, fault.length);
-  fault.is_fatal() ? world_.outcome.on_fatal_cut(side, both_ways) : world_.outcome.on_delay(fault.length);
+  fault.is_fatal() ? world_.outcome.on_fatal_cut(side, both_ways)
+                   : world_.outcome.on_delay(fault.length);
 }
 
 // Ranks that lose their agent fail by themselves. That is not protocol, so here they just end.

@@ -111,7 +111,8 @@ bool Host::deliver(const PacketHeader& header, ConstBytes payload) {
 
 std::uint64_t Host::closed_mask() const {
   std::uint64_t mask = 0;
-  for (RankId id : ranks()) mask |= std::uint64_t{world_.ranks[id].closed()} << (id - first_rank_) % 64;
+  for (RankId id : ranks())
+    mask |= std::uint64_t{world_.ranks[id].closed()} << (id - first_rank_) % 64;
   return mask;
 }
 

@@ -131,8 +131,8 @@ void Network::arrive(ConnectionId id) {
     // TCP doubles its wait after each loss, so a connection stays silent long after a cut.
     Instant retry = now;
     for (Duration wait = 200ms; retry < healed; wait *= 2) retry += wait;
-    socket.stalled_until = std::max(socket.stalled_until,
-                                    retransmits_late_[socket.peer_node] ? retry : healed);
+    socket.stalled_until =
+        std::max(socket.stalled_until, retransmits_late_[socket.peer_node] ? retry : healed);
   }
   while (!socket.arriving.empty()) {
     Segment& segment = socket.arriving.front();

@@ -231,15 +231,16 @@ std::optional<Bytes> Rank::reserve(RankId destination, std::size_t payload_bytes
 }
 
 void Rank::commit(const PacketHeader& header) {
-  SIM_EXPECT(reserved_ && reserved_->header.destination == header.destination &&
-                 header.source == self_,
-             "rank {} committed a packet that it had not reserved", self_);
+  SIM_EXPECT(
+      reserved_ && reserved_->header.destination == header.destination && header.source == self_,
+      "rank {} committed a packet that it had not reserved", self_);
   Packet packet{header, std::move(reserved_->payload)};
   reserved_.reset();
   SIM_TRACE(world_.timeline, "rank {} sends {}", self_, describe_packet(packet));
   world_.paths.on_sent(packet);
   world_.faults.on(Milestone::kPacket, host_.node());
-  if (is_local(header.destination)) return world_.ranks[header.destination].receive(std::move(packet));
+  if (is_local(header.destination))
+    return world_.ranks[header.destination].receive(std::move(packet));
   outbox_.push(std::move(packet));
   host_.wake();
 }
@@ -298,7 +299,8 @@ std::string Rank::describe() const {
   constexpr std::array kStates = {"unborn", "joining", "running", "finalizing", "failed", "gone"};
   return fmt::format("rank {}: {} in round {}{}{}{}{}{}", self_, kStates[static_cast<int>(state_)],
                      program_->round(), awaited_ ? ", waiting" : "", closed_ ? ", closed" : "",
-                     endpoint_.has_output() ? ", wants room" : "", inbox_.empty() ? "" : ", unread packets",
+                     endpoint_.has_output() ? ", wants room" : "",
+                     inbox_.empty() ? "" : ", unread packets",
                      outbox_.empty() ? "" : ", unsent packets");
 }
 

@@ -35,7 +35,7 @@ class Rank final : private Port {
   Suspend wait(std::function<bool()> done);
   Suspend compute(Duration length);
   bool test(FunctionRef<bool()> done);  // makes progress without waiting
-  void end_call();  // sends what was started
+  void end_call();                      // sends what was started
 
   // For its machine, and the other ranks on it.
   bool inbox_has_room(std::size_t payload_bytes);
