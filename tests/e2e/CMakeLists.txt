@@ -1,0 +1,31 @@
+include(../support/job_tests.cmake)
+
+foreach(program flood full_pool incast progress staggered timesteps)
+  sluice_test_program(e2e_${program} programs/${program}.cpp)
+endforeach()
+
+# ctest runs a test that asks for more processors than it has all alone.
+set(whole_machine 1024)
+sluice_job_tests(overflow Incast ${whole_machine})
+sluice_job_tests(overflow FullPool 4)
+sluice_job_tests(overflow Recoveries 8)
+sluice_job_tests(overflow Memory 8)
+sluice_job_tests(progress Progress 4)
+sluice_job_tests(progress Idle 2)
+sluice_job_tests(timesteps SameBits 8)
+if(NOT SLUICE_SANITIZE)
+  sluice_job_tests(timesteps Scale ${whole_machine} 1000_nodes)
+endif()
+
+# Only the tests need MPICH. A sanitized library cannot be loaded into a plain program.
+find_program(MPICH_CXX mpicxx.mpich)
+if(MPICH_CXX AND NOT SLUICE_SANITIZE)
+  set(binary ${CMAKE_BINARY_DIR}/tests/e2e_timesteps_mpich)
+  add_custom_command(
+    OUTPUT ${binary} DEPFILE ${binary}.d
+    COMMAND ${MPICH_CXX} -std=c++20 -O2 -DMPICH_SKIP_MPICXX -I${PROJECT_SOURCE_DIR}/tests
+            -MMD -MF ${binary}.d -Wl,--as-needed -o ${binary}
+            ${CMAKE_CURRENT_SOURCE_DIR}/programs/timesteps.cpp)
+  add_custom_target(e2e_built_against_mpich ALL DEPENDS ${binary})
+  sluice_job_tests(timesteps BuiltAgainstMpich 4)
+endif()

@@ -1,0 +1,47 @@
+"""Nobody waits for a rank that computes, nobody starves, and waiting is free (P2)."""
+
+import subprocess
+import time
+
+import processes
+from job_test import KIB, MIB, SANITIZED, JobTest, sluice_run
+
+
+class Progress(JobTest):
+    def run_everywhere(self, case):
+        for pool in (256 * KIB, 64 * MIB):
+            for nodes in (1, 4):
+                with self.subTest(pool=pool, nodes=nodes):
+                    self.run_job("e2e_progress", case, pool, ranks=8, nodes=nodes, pool=pool,
+                                 seconds=60)
+
+    def test_blocking_sends_return_without_their_receiver(self):
+        self.run_everywhere("blocking-sends")
+
+    def test_receiver_computes(self):
+        self.run_everywhere("receiver-computes")
+
+    def test_sender_computes(self):
+        self.run_everywhere("sender-computes")
+
+    def test_no_sender_starves(self):
+        self.run_everywhere("no-sender-starves")
+
+
+class Idle(JobTest):
+    def test_waiting_ranks_and_agents_use_under_one_percent_of_a_core(self):
+        pool, window = 256 * KIB, 4
+        job = subprocess.Popen(
+            sluice_run("e2e_progress", "idle", pool, ranks=16, local_nodes=4, pool=pool),
+            cwd=self.scratch, stdin=subprocess.DEVNULL)
+        processes.wait_until((self.scratch / "waiting").exists, 60, "the job to start")
+        time.sleep(2)
+        pids = [job.pid, *processes.descendants(job.pid)]
+        self.assertGreaterEqual(len(pids), 16 + 4)
+        before = [processes.cpu_seconds(pid) for pid in pids]
+        time.sleep(window)
+        busiest = max(processes.cpu_seconds(pid) - start for pid, start in zip(pids, before))
+        (self.scratch / "go").touch()
+        self.assertEqual(job.wait(60), 0)
+        print(f"the busiest process used {busiest / window:.2%} of a core")
+        self.assertLess(busiest / window, 0.05 if SANITIZED else 0.01)

@@ -1,0 +1,130 @@
+"""Pretend machines: network namespaces on a bridge, inside a namespace of the test's own.
+
+Nothing here can reach a real network, and all of it vanishes with the test's processes.
+"""
+
+import ctypes
+import os
+import subprocess
+import unittest
+from pathlib import Path
+
+import processes
+
+CLONE_NEWUSER, CLONE_NEWNET = 0x10000000, 0x40000000
+HUB = "192.0.2.254"  # the test's own address, from which it plays the stranger
+IS_REAL_ROOT = os.geteuid() == 0
+os.environ["PATH"] += ":/usr/sbin:/sbin"
+
+
+def run(*command, script=None):
+    return subprocess.run(command, input=script, text=True, check=True,
+                          stdout=subprocess.PIPE).stdout
+
+
+def isolate():
+    """Moves this process into a network of its own, with loopback only."""
+    uid, gid = os.geteuid(), os.getegid()
+    flags = CLONE_NEWNET | (0 if uid == 0 else CLONE_NEWUSER)
+    if ctypes.CDLL(None).unshare(flags) != 0:
+        raise unittest.SkipTest("this user may not make network namespaces")
+    if uid != 0:
+        Path("/proc/self/setgroups").write_text("deny")
+        Path("/proc/self/uid_map").write_text(f"0 {uid} 1")
+        Path("/proc/self/gid_map").write_text(f"0 {gid} 1")
+    run("ip", "link", "set", "lo", "up")
+
+
+def address(machine):
+    return f"192.0.2.{machine + 1}"
+
+
+class Network:
+    """Faults act on the bridge, so a machine's own kernel learns of them no sooner than it would
+    on a real network."""
+
+    def __init__(self, machines, mtu=1500):
+        isolate()
+        self.machines = range(machines)
+        self.holders = [subprocess.Popen(["unshare", "--net", "sleep", "infinity"])
+                        for _ in self.machines]
+        run("ip", "-batch", "-", script=f"link add hub mtu {mtu} type bridge\n"
+            f"address add {HUB}/24 dev hub\nlink set hub up\n")
+        for machine in self.machines:
+            self._plug_in(machine, mtu)
+        self._nft("""table bridge faults {
+            set cuts { type ipv4_addr . ipv4_addr; flags timeout; }
+            counter hits {}
+            chain forward { type filter hook forward priority 0; ip saddr . ip daddr @cuts drop; }
+        }""")
+
+    def _plug_in(self, machine, mtu):
+        pid, ours = self.holders[machine].pid, os.readlink("/proc/self/ns/net")
+        processes.wait_until(lambda: os.readlink(f"/proc/{pid}/ns/net") != ours, 30, "a namespace")
+        run("ip", "-batch", "-", script=f"link add port{machine} mtu {mtu} type veth "
+            f"peer name eth0 mtu {mtu} netns {pid}\nlink set port{machine} master hub up\n")
+        # Without the limit on segments, TCP's 64 KiB bundles would cross the bridge whole.
+        run(*self.on(machine), "ip", "-batch", "-", script="link set lo up\n"
+            f"address add {address(machine)}/24 dev eth0\nlink set eth0 gso_max_segs 1 up\n")
+
+    def on(self, machine):
+        """What to put before a command to run it on a machine."""
+        return ["nsenter", f"--net=/proc/{self.holders[machine].pid}/ns/net"]
+
+    def _nft(self, script):
+        return run("nft", "-f", "-", script=script + "\n")
+
+    def cut(self, side, seconds, outward=True, inward=True):
+        """Drops packets between `side` and the rest. The kernel times the cut, so it is exact."""
+        pairs = [(inside, outside) for inside in side for outside in self.machines
+                 if outside not in side]
+        pairs = pairs * outward + [pair[::-1] for pair in pairs] * inward
+        elements = ", ".join(f"{address(source)} . {address(target)} timeout {seconds * 1000:.0f}ms"
+                             for source, target in pairs)
+        self._nft(f"add element bridge faults cuts {{ {elements} }}")
+
+    def _sometimes(self, per_mille, action, only=""):
+        self._nft(f"add rule bridge faults forward meta l4proto tcp {only} "
+                  f"numgen random mod 1000 < {per_mille} counter name hits {action}")
+
+    def lose(self, per_mille):
+        self._sometimes(per_mille, "drop")
+
+    def corrupt(self, per_mille):
+        """Overwrites payload bytes. A veth does not verify checksums, so TCP lets them through."""
+        for offset in (0, 2, 8, 20, 40, 700):
+            self._sometimes(per_mille, f"@ih,{offset * 8},16 set 0x5aa5",
+                            only=f"ip length > {offset + 60}")
+
+    def reorder(self, per_mille):
+        """Sends some packets through a slow lane, where the others overtake them."""
+        for machine in self.machines:
+            run("tc", "-batch", "-", script=f"qdisc add dev port{machine} root handle 1: htb\n"
+                f"class add dev port{machine} parent 1: classid 1:2 htb rate 3mbit burst 1 cburst 1"
+                " quantum 1500\n")
+        self._sometimes(per_mille, "meta priority set 1:2")
+
+    def duplicate(self, per_mille):
+        for machine in self.machines:
+            rules = "\n".join(f"ip daddr {address(target)} numgen random mod 1000 < {per_mille} "
+                              f"counter name hits dup to port{target}" for target in self.machines)
+            self._nft(f"table netdev faults {{ counter hits {{}}\nchain from{machine} {{ type "
+                      f"filter hook ingress device port{machine} priority 0;\n{rules}\n}}\n}}")
+
+    def packets_hit(self):
+        words = run("nft", "list", "counters").split()
+        return sum(int(count) for word, count in zip(words, words[1:]) if word == "packets")
+
+    def reset_connections(self, machine):
+        """Resets the machine's connections to other machines. Returns how many there were."""
+        return len(run(*self.on(machine), "ss", "--kill", "-Htn", "state", "established",
+                       "not", "dst", HUB).splitlines())
+
+    def listening_ports(self, machine):
+        return [port for _, port in listeners(self.on(machine))]
+
+
+def listeners(prefix=()):
+    """The (address, port) of each TCP or UDP socket that waits for callers."""
+    local = [line.split()[4] for line in run(*prefix, "ss", "-Hltun").splitlines()]
+    return [(name.rpartition(":")[0], int(name.rpartition(":")[2])) for name in local]

@@ -1,0 +1,163 @@
+"""P6 with faults in processes: ranks, agents, the tree's root and the launcher."""
+
+import os
+import subprocess
+import time
+from signal import SIGCONT, SIGKILL, SIGSTOP, SIGUSR1, SIGUSR2
+
+import processes
+from check_record import ERROR_DEADLINE_S
+from recorded_job import FATAL_S, ONLY_DELAY_S, FaultTest, machine_named, ranks_of, stop_for, strike
+
+RANK, COLLECTOR, MACHINE, ROOT = 7, 12, 5, 0
+
+
+class Fatal(FaultTest):
+    def strike_rank(self, rank, number, what):
+        job = self.busy_job()
+        at = strike(job.rank_pids([rank]), number)
+        self.assert_fatal(job, at, [rank], rf"[Rr]ank {rank}\b.*({what})")
+        return job
+
+    def strike_agent(self, machine, number):
+        """The agent's own ranks count as survivors: each must fail by itself."""
+        job = self.busy_job()
+        self.assert_fatal(job, strike([job.agent_pid(machine)], number), [], machine_named(machine))
+
+    def stop_too_long(self, job, pids, victims, cause):
+        at = time.time()
+        stop_for(pids, FATAL_S)
+        self.assert_fatal(job, at, victims, cause)
+
+    def test_rank_killed(self):
+        self.strike_rank(RANK, SIGKILL, "[Kk]ill")
+
+    def test_collector_killed(self):
+        self.strike_rank(COLLECTOR, SIGKILL, "[Kk]ill")
+
+    def test_rank_killed_in_finalize(self):
+        self.strike_rank(23, SIGKILL, "[Kk]ill")
+
+    def test_rank_exits_early(self):
+        self.strike_rank(RANK, SIGUSR1, "exit")
+
+    def test_rank_aborts(self):
+        job = self.strike_rank(RANK, SIGUSR2, "[Aa]bort")
+        self.assertEqual(job.launchers[0].returncode, 7, "the code given to MPI_Abort")
+
+    def test_rank_stopped_for_good(self):
+        self.strike_rank(COLLECTOR, SIGSTOP, "")
+
+    def test_rank_stopped_too_long(self):
+        job = self.busy_job()
+        self.stop_too_long(job, job.rank_pids([RANK]), [], rf"[Rr]ank {RANK}\b")
+
+    def test_agent_killed(self):
+        self.strike_agent(MACHINE, SIGKILL)
+
+    def test_root_agent_killed(self):
+        self.strike_agent(ROOT, SIGKILL)
+
+    def test_agent_stopped_for_good(self):
+        self.strike_agent(MACHINE, SIGSTOP)
+
+    def test_root_agent_stopped_for_good(self):
+        self.strike_agent(ROOT, SIGSTOP)
+
+    def test_agent_stopped_too_long(self):
+        job = self.busy_job()
+        self.stop_too_long(job, [job.agent_pid(MACHINE)], [], machine_named(MACHINE))
+
+    def test_root_machine_stopped_too_long(self):
+        job = self.busy_job()
+        self.stop_too_long(job, job.machine_pids(ROOT), [], machine_named(ROOT))
+
+    def test_root_machine_killed(self):
+        job = self.busy_job()
+        at = strike(job.machine_pids(ROOT), SIGKILL)
+        self.assert_fatal(job, at, ranks_of(ROOT), machine_named(ROOT))
+
+    def test_launcher_and_rank_killed(self):
+        """The job may end with its launcher or live on. Either way it must notice the rank."""
+        job = self.busy_job()
+        at = strike([job.launchers[0].pid], SIGKILL)
+        time.sleep(1)
+        strike(job.rank_pids([RANK]), SIGKILL)
+        self.assert_fatal(job, at, [RANK])
+
+    def test_launcher_stopped_and_agent_killed(self):
+        job = self.busy_job()
+        strike([job.launchers[0].pid], SIGSTOP)
+        at = strike([job.agent_pid(MACHINE)], SIGKILL)
+        self.assert_fatal(job, at, [], machine_named(MACHINE))
+
+    def test_default_handler_ends_every_process(self):
+        """The grace period is long, so it is not the launcher that ends them."""
+        job = self.busy_job("--errors-are-fatal", grace=300)
+        pids = job.rank_pids()
+        at = strike(job.rank_pids([RANK]), SIGKILL)
+        processes.wait_until(lambda: not any(map(processes.is_alive, pids)), ERROR_DEADLINE_S,
+                             "every rank to end")
+        self.assert_ended_badly(job, at)
+        self.assert_names_cause(job, at, rf"[Rr]ank {RANK}\b")
+
+
+class OnlyDelay(FaultTest):
+    def stop_twice(self, choose):
+        """The second stop comes as soon as the job has moved at all."""
+        job = self.busy_job()
+        pids = choose(job)
+        stop_for(pids, ONLY_DELAY_S)
+        job.advance(1)
+        stop_for(pids, ONLY_DELAY_S)
+        return self.assert_only_delay(job)
+
+    def test_no_fault(self):
+        self.assert_only_delay(self.busy_job())
+
+    def test_collector_stopped(self):
+        self.stop_twice(lambda job: job.rank_pids([COLLECTOR]))
+
+    def test_agent_stopped(self):
+        self.stop_twice(lambda job: [job.agent_pid(MACHINE)])
+
+    def test_root_machine_stopped(self):
+        self.stop_twice(lambda job: job.machine_pids(ROOT))
+
+    def test_launcher_stopped(self):
+        self.stop_twice(lambda job: [job.launchers[0].pid])
+
+    def test_everything_stopped(self):
+        self.stop_twice(lambda job: job.all_pids())
+
+    def test_stops_that_overlap(self):
+        """An agent, and then one of its ranks: 16 s in all, but neither for over 9.5 s."""
+        job = self.busy_job()
+        agent, rank = [job.agent_pid(MACHINE)], job.rank_pids(ranks_of(MACHINE)[:1])
+        steps = [(0, agent, SIGSTOP), (6.5, rank, SIGSTOP), (ONLY_DELAY_S, agent, SIGCONT),
+                 (6.5 + ONLY_DELAY_S, rank, SIGCONT)]
+        start = time.monotonic()
+        for offset, pids, number in steps:
+            time.sleep(max(0, start + offset - time.monotonic()))
+            processes.send_signal(pids, number)
+        self.assert_only_delay(job)
+
+    def test_overloaded_core(self):
+        """The whole job shares one core with 16 busy loops."""
+        cores = os.sched_getaffinity(0)
+        os.sched_setaffinity(0, {sorted(cores)[os.getpid() % len(cores)]})
+        job = self.job().start()
+        loops = [subprocess.Popen(["sh", "-c", "while :; do :; done"]) for _ in range(16)]
+        os.sched_setaffinity(0, cores)
+        job.advance(seconds=120)
+        time.sleep(15)
+        for loop in loops:
+            loop.kill()
+            loop.wait()
+        self.assert_only_delay(job)
+
+    def test_rank_computes(self):
+        seconds = float(os.environ.get("TEST_COMPUTE_SECONDS", 15))
+        job = self.busy_job("--compute-seconds", seconds)
+        job.advance(25, seconds + 60)
+        self.assert_only_delay(job)

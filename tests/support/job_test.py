@@ -1,0 +1,76 @@
+"""What every test of a whole job needs: the build's paths, a scratch folder, and cleaning up."""
+
+import json
+import os
+import shutil
+import signal
+import subprocess
+import tempfile
+import unittest
+from pathlib import Path
+
+import processes
+
+BUILD = Path(os.environ.get("TEST_BUILD_DIR", Path(__file__).parents[2] / "build")).resolve()
+SLUICE = BUILD / "bin" / "sluice"
+SANITIZED = bool(os.environ.get("TEST_SANITIZERS"))
+KIB, MIB = 1 << 10, 1 << 20
+
+
+def sluice_run(program, *arguments, **options):
+    """The command line for a program of build/tests; `local_nodes=4` is `--local-nodes 4`."""
+    command = [SLUICE, "run"]
+    for name, value in options.items():
+        if value is not None:
+            command += ["-n" if name == "ranks" else "--" + name.replace("_", "-"), value]
+    return [str(word) for word in [*command, BUILD / "tests" / program, *arguments]]
+
+
+class JobTest(unittest.TestCase):
+    def setUp(self):
+        processes.adopt_orphans()
+        self.scratch = Path(tempfile.mkdtemp(prefix="sluice-test-"))
+        if os.environ.get("TEST_KEEP_FILES"):
+            print(f"files are kept in {self.scratch}")
+        else:
+            self.addCleanup(shutil.rmtree, self.scratch)
+        self.addCleanup(processes.kill_descendants)
+
+    def run_job(self, program, *arguments, ranks, nodes=1, pool=64 * MIB, send_limit=16 * MIB,
+                seconds=120):
+        """Runs a job that must succeed, in a fresh folder. Returns its report, with "output"."""
+        folder = Path(tempfile.mkdtemp(dir=self.scratch))
+        command = sluice_run(program, *arguments, ranks=ranks, pool=pool, send_limit=send_limit,
+                             local_nodes=nodes if nodes > 1 else None, report="report.json")
+        others = set(processes.descendants(os.getpid()))
+        with open(folder / "output", "w") as log:
+            job = subprocess.Popen(command, cwd=folder, stdin=subprocess.DEVNULL, stdout=log,
+                                   stderr=log)
+        try:
+            outcome = job.wait(seconds)
+        except subprocess.TimeoutExpired:
+            outcome = f"still running after {seconds} s"
+        left_behind = [pid for pid in processes.descendants(os.getpid()) if pid not in others]
+        processes.send_signal(left_behind, signal.SIGKILL)
+        output = (folder / "output").read_text(errors="replace")
+        self.assertEqual(outcome, 0, f"\n{' '.join(command)}\n{output[-3000:]}")
+        self.assertEqual(left_behind, [], "processes outlived the job")
+        report = json.loads((folder / "report.json").read_text())
+        self.assert_sound_report(report, ranks, nodes, pool, send_limit)
+        return {**report, "output": output}
+
+    def assert_sound_report(self, report, ranks, nodes, pool, send_limit):
+        self.assertEqual((report["ranks"], report["nodes"]), (ranks, nodes))
+        self.assertLessEqual(report["pool_peak_bytes"], pool)
+        self.assertLessEqual(report["send_copy_peak_bytes"], send_limit)
+        self.assertGreater(report["agent_peak_rss_bytes"], 0)
+        times = report["recovery_ms"]
+        self.assertTrue(times["p50"] <= times["p99"] <= times["max"], times)
+        self.assertEqual(report["recoveries_over_100ms"] > 0, times["max"] > 100, report)
+        self.assertLessEqual(report["recoveries_over_100ms"], report["recoveries"])
+        self.assertEqual(report["recoveries"] > 0, report["messages_rejected"] > 0, report)
+        self.assertEqual(report["recoveries"] > 0, times["max"] > 0, report)
+
+    def assert_overflowed(self, report):
+        for field in ("recoveries", "messages_rejected", "quiesced_ms", "held_ms"):
+            self.assertGreater(report[field], 0, field)

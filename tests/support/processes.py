@@ -1,0 +1,74 @@
+"""Finds, measures and ends the processes that this test started, and no others."""
+
+import contextlib
+import ctypes
+import os
+import resource
+import signal
+import time
+from pathlib import Path
+
+PR_SET_CHILD_SUBREAPER = 36
+USUAL_OPEN_FILES = 1024
+
+
+def adopt_orphans():
+    """Keeps a job's processes among our descendants even when their parents are killed."""
+    ctypes.CDLL(None).prctl(PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0)
+
+
+def status(pid):
+    """The fields of /proc/PID/status, or none once the process is gone."""
+    try:
+        lines = Path(f"/proc/{pid}/status").read_text().splitlines()
+    except OSError:
+        return {}
+    return {name: value.strip() for name, _, value in (line.partition(":") for line in lines)}
+
+
+def is_alive(pid):
+    return status(pid).get("State", "Z")[0] not in "ZX"
+
+
+def descendants(pid):
+    children = []
+    with contextlib.suppress(OSError):
+        for task in Path(f"/proc/{pid}/task").iterdir():
+            with contextlib.suppress(OSError):
+                children += map(int, (task / "children").read_text().split())
+    found = [child for child in children if is_alive(child)]
+    for child in children:
+        found += descendants(child)
+    return found
+
+
+def send_signal(pids, number):
+    for pid in pids:
+        with contextlib.suppress(ProcessLookupError):
+            os.kill(pid, number)
+
+
+def kill_descendants():
+    while pids := descendants(os.getpid()):
+        send_signal(pids, signal.SIGKILL)
+        time.sleep(0.05)
+
+
+def limit_open_files(count):
+    """Sets the soft limit for this process and its later children, as far as it may be raised."""
+    _, hard = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (min(count, hard), hard))
+    return min(count, hard)
+
+
+def cpu_seconds(pid):
+    process_cpu_clock = (~pid << 3) | 2  # what clock_getcpuclockid(3) returns
+    return time.clock_gettime(process_cpu_clock)
+
+
+def wait_until(condition, seconds, what):
+    deadline = time.monotonic() + seconds
+    while not condition():
+        if time.monotonic() > deadline:
+            raise AssertionError(f"waited {seconds:.0f} s in vain for {what}")
+        time.sleep(0.05)
