@@ -8,8 +8,19 @@ all: packages
 packages:
 	@tools/install-packages build
 
-test: all
-	ctest --preset release
+test:
+	@tools/install-packages test
+	@$(MAKE) --no-print-directory all
+	ctest --preset release -j $(shell nproc)
+
+.PHONY: test-1000-nodes soak
+unittest = PYTHONPATH=../support python3 -m unittest
+test-1000-nodes: all
+	cd tests/e2e && $(unittest) test_timesteps.Scale.test_1000_nodes
+
+soak: all
+	cd tests/fault && TEST_COMPUTE_SECONDS=180 \
+	  $(unittest) soak test_processes.OnlyDelay.test_rank_computes
 
 .PHONY: sim
 SIM_SEEDS ?= 1000000
