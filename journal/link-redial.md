@@ -31,6 +31,10 @@ A healthy job of 512 local nodes on 32 busy cores reported 773 reconnects. The s
 made links overdue, but in a second run all 981 were first dials that had crossed: a 20 ms head start is
 little when 512 agents start at once. That costs one handshake each, and is no longer counted.
 
+At 1,000 local nodes 2,690 reconnects remained, all second dials in the job's first second: a machine that
+had answered a hello gave up waiting for the proof after 100 ms and dialled itself. With a second's patience
+at first contact, three runs had 0, 2 and 18.
+
 ## Slow paths and half-broken ones
 
 If only whole frames ended a silence, a frame that takes over a second to arrive would be redialled and

@@ -7,6 +7,14 @@
 namespace sluice::testing {
 namespace {
 
+// Loops over bytes are very slow under the fuzzer's instrumentation; the C library's are not.
+void fill(Bytes bytes, int value) {
+  if (!bytes.empty()) std::memset(bytes.data(), value, bytes.size());
+}
+bool same(ConstBytes a, ConstBytes b) {
+  return a.size() == b.size() && std::memcmp(a.data(), b.data(), a.size()) == 0;
+}
+
 class FrameScript {
  public:
   explicit FrameScript(FuzzedDataProvider& input) : input_(input), peer_(~0ull - byte() % 8) {
@@ -24,8 +32,7 @@ class FrameScript {
       case 3:
         return say_two_frames_at_once();
       case 4:
-        std::ranges::fill(peer_.links.append(0, 1 + size()), std::byte{});
-        return;
+        return fill(peer_.links.append(0, 1 + size()), 0);
       case 5:
         peer_.write_limit = size();
         return peer_.links.on_writable(peer_.connection, peer_.now);
@@ -42,7 +49,9 @@ class FrameScript {
   void check() const {
     SLUICE_CHECK(peer_.ups == 1 && peer_.losses <= 1);
     for (std::size_t number = 0; number < peer_.delivered.size(); ++number) {
-      SLUICE_CHECK(std::ranges::count(authentic_, std::pair(number, peer_.delivered[number])) > 0);
+      SLUICE_CHECK(std::ranges::any_of(authentic_, [&](const auto& frame) {
+        return frame.first == number && same(frame.second, peer_.delivered[number]);
+      }));
     }
   }
 
@@ -60,7 +69,8 @@ class FrameScript {
 
   Blob authentic_frame() {
     const std::uint64_t number = near(peer_.delivered.size());
-    const Blob records(size(), std::byte(authentic_.size()));
+    Blob records(size());
+    fill(records, static_cast<int>(authentic_.size()));
     authentic_.emplace_back(number, records);
     acknowledged_ = near(acknowledged_);
     return peer_.frame(number, acknowledged_, records, byte());

@@ -11,6 +11,7 @@ constexpr Duration kDialInterval = 250ms;
 constexpr Duration kPatienceOnceConnected = 750ms;
 constexpr Duration kGiveWay = 20ms;
 constexpr Duration kPatienceWithPeersDial = 100ms;
+constexpr Duration kPatienceAtFirstContact = 1s;  // a starting job's machines are very busy
 constexpr Duration kRestAfterSuccess = 5ms;  // a wire that breaks every connection is no busy loop
 constexpr std::size_t kMaxAttempts = 6;
 
@@ -44,11 +45,12 @@ void Dialer::give_way(Time now) {
   if (gives_way_) not_before_ = std::max(not_before_, now + kGiveWay);
 }
 
-bool Dialer::on_hello(const Greeting& hello, Time now) {
+bool Dialer::on_hello(const Greeting& hello, bool is_first_contact, Time now) {
   if (hello.generation <= peer_generation_) return false;
   peer_generation_ = hello.generation;
   generation_ = std::max(generation_, hello.generation);
-  not_before_ = std::max(not_before_, now + kPatienceWithPeersDial);
+  const Duration patience = is_first_contact ? kPatienceAtFirstContact : kPatienceWithPeersDial;
+  not_before_ = std::max(not_before_, now + patience);
   return true;
 }
 

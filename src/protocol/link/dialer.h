@@ -19,7 +19,7 @@ class Dialer {
   // Both ends are likely to want a connection now. One of them waits a moment.
   void give_way(Time now);
   // True unless this hello, or a later one, was seen before.
-  bool on_hello(const Greeting& hello, Time now);
+  bool on_hello(const Greeting& hello, bool is_first_contact, Time now);
   // The link has a working connection.
   void stop(Time now);
   void forget(Connection& attempt) { std::erase(attempts_, &attempt); }

@@ -39,7 +39,7 @@ class Link {
 
   // From handshakes.
   bool recognises(const Greeting& from_peer) const;
-  bool on_hello(const Greeting& hello, Time now) { return dialer_.on_hello(hello, now); }
+  bool on_hello(const Greeting& hello, Time now) { return dialer_.on_hello(hello, !is_up(), now); }
   bool prefers(const Connection& connection) const;
   void adopt(Connection& connection, const Greeting& from_peer, Time now);
 

@@ -70,7 +70,7 @@ class ScriptedPeer : Wire, LinkListener {
     header.flags = flags;
     Blob bytes(link::frame_bytes(header));
     link::store_header(bytes.data(), header);
-    std::ranges::copy(records, bytes.begin() + sizeof header);
+    std::copy(records.begin(), records.end(), bytes.begin() + sizeof header);
     sealer_->seal(bytes);
     return bytes;
   }
