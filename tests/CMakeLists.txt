@@ -1,4 +1,5 @@
 add_subdirectory(launch)
+add_subdirectory(mpi)
 add_subdirectory(unit)
 add_subdirectory(sim)
 if(SLUICE_SANITIZE MATCHES fuzzer)

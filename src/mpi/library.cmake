@@ -12,8 +12,8 @@ target_link_options(mpich PRIVATE LINKER:--version-script=${CMAKE_CURRENT_LIST_D
                     LINKER:-Bsymbolic-functions)
 set_target_properties(mpich PROPERTIES SOVERSION 12
                       LINK_DEPENDS ${CMAKE_CURRENT_LIST_DIR}/exports.map)
-if(NOT TARGET sluice_rank)
-  target_link_options(mpich INTERFACE LINKER:--allow-shlib-undefined)
+if(NOT SLUICE_SANITIZE)
+  target_link_options(mpich PRIVATE LINKER:--no-undefined)
 endif()
 
 # Debian calls MPICH's library libmpich, and everyone else calls it libmpi.

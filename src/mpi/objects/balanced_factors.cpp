@@ -28,7 +28,7 @@ class Search {
       if (factor < mean - kRounding || factor == 1 || rest % factor != 0) continue;
       if (!chosen_.empty() && factor > chosen_.back()) return;
       const int first = chosen_.empty() ? factor : chosen_.front();
-      if (!best_.empty() && first - static_cast<int>(mean + kRounding) >= gap(best_)) return;
+      if (!best_.empty() && first - static_cast<int>(mean + kRounding) > gap(best_)) return;
       chosen_.push_back(factor);
       extend(rest / factor, count - 1);
       chosen_.pop_back();
@@ -39,11 +39,15 @@ class Search {
 
  private:
   static int gap(const std::vector<int>& factors) { return factors.front() - factors.back(); }
+  // Ties go as in MPICH, so that a program that moves here keeps its grid.
+  static std::pair<int, int> badness(const std::vector<int>& factors) {
+    return {gap(factors), -factors.back()};
+  }
 
   void consider(int ones) {
     std::vector<int> factors = chosen_;
     factors.insert(factors.end(), ones, 1);
-    if (best_.empty() || gap(factors) < gap(best_)) best_ = std::move(factors);
+    if (best_.empty() || badness(factors) < badness(best_)) best_ = std::move(factors);
   }
 
   std::vector<int> divisors_;

@@ -1,0 +1,51 @@
+# Every NAME.c here is an MPI program that checks itself, and runs in each of the ways below.
+# Those in special/ are for test_library.py.
+set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR})
+
+function(add_mpi_program source)
+  cmake_path(GET source STEM name)
+  add_executable(mpi_test_${name} ${source})
+  target_link_libraries(mpi_test_${name} PRIVATE mpich Threads::Threads m)
+  # GCC takes MPI_STATUSES_IGNORE for an array that is too short.
+  target_compile_options(mpi_test_${name} PRIVATE $<$<C_COMPILER_ID:GNU>:-Wno-stringop-overflow>)
+  set_target_properties(mpi_test_${name} PROPERTIES OUTPUT_NAME ${name})
+endfunction()
+
+function(add_mpi_test name)
+  add_test(NAME mpi.${name} COMMAND ${CMAKE_BINARY_DIR}/bin/sluice run ${ARGN})
+  set_tests_properties(mpi.${name} PROPERTIES TIMEOUT 120 PROCESSORS 4)
+endfunction()
+
+file(GLOB programs CONFIGURE_DEPENDS *.c)
+foreach(source ${programs})
+  add_mpi_program(${source})
+  cmake_path(GET source STEM name)
+  set(program ${CMAKE_CURRENT_BINARY_DIR}/${name})
+  add_mpi_test(${name} -n 4 ${program})
+  add_mpi_test(${name}.small_pool -n 5 --pool 16K ${program})
+  add_mpi_test(${name}.nodes -n 7 --local-nodes 3 ${program})
+  add_mpi_test(${name}.nodes_small_pool -n 6 --local-nodes 6 --pool 16K ${program})
+
+  # A sanitized library cannot be loaded by a program that is not.
+  if(NOT SLUICE_SANITIZE)
+    add_test(NAME mpi.${name}.build_with_mpich
+             COMMAND mpicc.mpich -w -pthread -Wl,-z,now ${source} -lm -o ${program}.mpich)
+    add_mpi_test(${name}.mpich_binary -n 4 --local-nodes 2 ${program}.mpich)
+    set_tests_properties(mpi.${name}.build_with_mpich PROPERTIES FIXTURES_SETUP ${name}.mpich)
+    set_tests_properties(mpi.${name}.mpich_binary PROPERTIES FIXTURES_REQUIRED ${name}.mpich)
+  endif()
+endforeach()
+
+file(GLOB programs CONFIGURE_DEPENDS special/*.c)
+foreach(source ${programs})
+  add_mpi_program(${source})
+endforeach()
+
+set(suites Interface Endings)
+if(NOT SLUICE_SANITIZE)
+  list(APPEND suites Wrappers)
+endif()
+foreach(suite ${suites})
+  add_test(NAME mpi.${suite} COMMAND python3 ${CMAKE_CURRENT_SOURCE_DIR}/test_library.py ${suite})
+  set_tests_properties(mpi.${suite} PROPERTIES ENVIRONMENT BUILD_FOLDER=${CMAKE_BINARY_DIR})
+endforeach()

@@ -1,0 +1,37 @@
+/* Calls every function that is listed as unsupported. */
+#include "../check.h"
+
+static int last_code;
+
+static void record(MPI_Comm* comm, int* code, ...) {
+  (void)comm;
+  last_code = *code;
+}
+
+/* They look at no argument but a communicator, and an invalid one stands for the world. */
+static void expect_refusal(const char* name_and_colon, void (*function)(void)) {
+  typedef int Caller(long, long, long, long, long, long, long, long, long, long, long, long, long,
+                     long);
+  last_code = MPI_SUCCESS;
+  const int returned = ((Caller*)function)(0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0);
+  CHECK_CLASS(MPI_ERR_UNSUPPORTED_OPERATION, last_code);
+  CHECK(text_has(last_code, name_and_colon));
+  CHECK(returned == last_code || strcmp(name_and_colon, "MPI_File_f2c:") == 0);
+}
+
+int main(void) {
+  MPI_Errhandler handler;
+  MPI_Win window;
+  MPI_Init(NULL, NULL);
+  MPI_Comm_create_errhandler(record, &handler);
+  MPI_Comm_set_errhandler(MPI_COMM_SELF, handler);
+  MPI_Win_create_dynamic(MPI_INFO_NULL, MPI_COMM_SELF, &window);
+  CHECK_CLASS(MPI_ERR_UNSUPPORTED_OPERATION, last_code);
+
+  MPI_Comm_set_errhandler(WORLD, handler);
+#define SLUICE_FUNCTION(result, name, parameters) \
+  expect_refusal("MPI_" #name ":", (void (*)(void))MPI_##name);
+#include <sluice_mpi/unsupported.h>
+  MPI_Errhandler_free(&handler);
+  return MPI_Finalize();
+}

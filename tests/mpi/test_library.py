@@ -1,0 +1,167 @@
+"""The library as a whole: its binary interface, its wrappers, its list, and how jobs end."""
+import os
+import re
+import shutil
+import subprocess
+import tempfile
+import unittest
+from pathlib import Path
+
+BUILD = Path(os.environ["BUILD_FOLDER"])
+SOURCE = Path(__file__).resolve().parents[2]
+HEADERS = SOURCE / "include/sluice_mpi"
+LIBRARY = BUILD / "lib/libmpich.so.12"
+
+
+def run(*command, check=True, **options):
+    result = subprocess.run(command, capture_output=True, text=True, timeout=120, **options)
+    if check and result.returncode != 0:
+        raise AssertionError(f"{command} gave {result.returncode}:\n{result.stdout}{result.stderr}")
+    return result
+
+
+def sluice_run(ranks, *command, **options):
+    return run(BUILD / "bin/sluice", "run", "-n", str(ranks), *command, **options)
+
+
+def functions_in(header):
+    return set(re.findall(r"^SLUICE_FUNCTION\(\w+, (\w+),", (HEADERS / header).read_text(), re.M))
+
+
+def exports(library):
+    lines = run("nm", "-D", "--defined-only", library).stdout.splitlines()
+    return {line.split()[-1] for line in lines}
+
+
+class InFolder(unittest.TestCase):
+    def setUp(self):
+        folder = tempfile.TemporaryDirectory()
+        self.addCleanup(folder.cleanup)
+        self.folder = Path(folder.name).resolve()
+
+
+class Interface(InFolder):
+    def test_constants_and_layouts_are_mpichs(self):
+        names = re.findall(r"^#define (MPI_\w+)", (HEADERS / "constants.h").read_text(), re.M)
+        self.assertGreater(len(names), 250)
+        values = [name for name in names if not name.endswith("DUP_FN")]
+        values += [f"sizeof(MPI_{kind})" for kind in "Status Aint Count Offset Fint Comm".split()]
+        values += [f"offsetof(MPI_Status, MPI_{field})" for field in ("SOURCE", "TAG", "ERROR")]
+        program = "#include <mpi.h>\n#include <stddef.h>\n#include <stdio.h>\nint main(void) {\n"
+        program += "".join(f'printf("{value} %ld\\n", (long)({value}));\n' for value in values) + "}"
+
+        def output_with(*compiler):
+            run(*compiler, "-xc", "-", "-o", self.folder / "values", input=program)
+            return run(self.folder / "values").stdout.splitlines()
+
+        self.assertEqual(output_with("cc", f"-I{BUILD}/include"), output_with("mpicc.mpich"))
+
+    def test_prototypes_agree_with_mpichs(self):
+        # A compiler refuses to see a function declared again with other types.
+        program = f"""
+            #include <mpi.h>
+            #define SLUICE_FUNCTION(result, name, parameters) result (MPI_##name) parameters;
+            #include "{HEADERS}/functions.h"
+            #include "{HEADERS}/unsupported.h"
+        """
+        run("mpicc.mpich", "-fsyntax-only", "-xc", "-", input=program)
+
+    def test_exports_are_mpichs_and_no_others(self):
+        mpich = run("cc", "-print-file-name=libmpich.so.12").stdout.strip()
+        ours = exports(LIBRARY)
+        self.assertEqual({name for name in exports(mpich) if re.match("P?MPI_", name)} - ours, set())
+        declared = functions_in("functions.h") | functions_in("unsupported.h")
+        self.assertEqual({name[5:] for name in ours if name.startswith("PMPI_")}, declared)
+        self.assertEqual({name for name in ours if not re.match("P?MPI[IR]?_", name)}, set())
+
+    def test_the_library_has_both_names_and_needs_no_cryptography(self):
+        dynamic = run("readelf", "-d", BUILD / "lib/libmpi.so.12").stdout
+        self.assertIn("soname: [libmpich.so.12]", dynamic)
+        self.assertNotRegex(dynamic, "sodium|crypto|libfmt")
+
+    def test_the_header_suits_old_and_new_languages(self):
+        for language, standard in ("c", "c89"), ("c", "c17"), ("c++", "c++98"), ("c++", "c++20"):
+            run("cc", f"-x{language}", f"-std={standard}", "-pedantic", "-Wall", "-Wextra",
+                "-Werror", "-fsyntax-only", BUILD / "include/mpi.h")
+
+    def test_the_document_lists_what_is_supported(self):
+        table = (SOURCE / "docs/mpi.md").read_text().split("## Supported")[1].split("\n## ")[0]
+        rows = [line for line in table.splitlines() if line.startswith("|")]
+        listed = {name for row in rows[2:] for name in row.split("|")[2].split()}
+        self.assertEqual(listed, functions_in("functions.h"))
+
+    def test_all_others_refuse_by_name(self):
+        sluice_run(1, BUILD / "tests/mpi/unsupported")
+
+    def test_datatypes_and_grids_come_out_as_with_mpich(self):
+        program = self.folder / "describe"
+        run("mpicc.mpich", SOURCE / "tests/mpi/special/describe.c", "-o", program)
+        expected = run(program).stdout.splitlines()
+        # It never frees its datatypes.
+        environment = {**os.environ, "ASAN_OPTIONS": "detect_leaks=0"}
+        actual = sluice_run(1, BUILD / "tests/mpi/describe", env=environment).stdout.splitlines()
+        self.assertEqual(len(actual), len(expected))
+        self.assertEqual([pair for pair in zip(actual, expected) if pair[0] != pair[1]][:10], [])
+
+
+class Wrappers(InFolder):
+    def setUp(self):
+        super().setUp()
+        self.prefix = self.folder / "moved here"
+        for part in "include", "lib":
+            shutil.copytree(BUILD / part, self.prefix / part, symlinks=True)
+        (self.prefix / "bin").mkdir()
+        for wrapper in "mpicc", "mpicxx":
+            shutil.copy(BUILD / "bin" / wrapper, self.prefix / "bin")
+
+    def test_they_build_programs_after_a_move(self):
+        (self.folder / "link").symlink_to(self.prefix / "bin/mpicxx")
+        for wrapper, source in (self.prefix / "bin/mpicc", "a b.c"), (self.folder / "link", "a.cpp"):
+            (self.folder / source).write_text(
+                "#include <mpi.h>\nint main(void) { return MPI_Wtick() > 0 ? SLUICE_MPI_H - 1 : 1; }")
+            self.assertEqual(run(wrapper, "-c", source, "-o", "a.o", cwd=self.folder).stderr, "")
+            run(wrapper, "a.o", cwd=self.folder)
+            self.assertIn(f"{self.prefix}/lib/libmpich.so.12", run("ldd", self.folder / "a.out").stdout)
+            run(self.folder / "a.out")
+
+    def test_they_show_their_command(self):
+        mpicc = BUILD / "bin/mpicc"
+        self.assertRegex(run(mpicc, "-show", "-cc=clang", "a.c").stdout, r"^clang -I.* a.c .*-lmpich$")
+        self.assertNotIn("-lmpich", run(mpicc, "-compile-info").stdout)
+        run(mpicc, "-v")
+
+    def test_cmake_finds_the_library_through_them(self):
+        (self.folder / "CMakeLists.txt").write_text(
+            "cmake_minimum_required(VERSION 3.22)\nproject(User C)\nfind_package(MPI REQUIRED)\n")
+        found = run("cmake", "-S.", "-Bb", f"-DMPI_C_COMPILER={BUILD}/bin/mpicc", cwd=self.folder)
+        self.assertIn(f"{BUILD}/lib/libmpich.so", found.stdout)
+
+
+class Endings(unittest.TestCase):
+    def end(self, how):
+        result = sluice_run(4, "--local-nodes", "2", BUILD / "tests/mpi/endings", how, check=False)
+        self.assertNotEqual(result.returncode, 0)
+        self.assertNotIn("went on", result.stdout)
+        return result
+
+    def test_a_bad_argument_gives_one_line_and_the_others_leave_quietly(self):
+        result = self.end("bad-rank")
+        self.assertEqual(result.stdout.count("left in the buffer"), 4)
+        self.assertEqual(result.stderr.count("MPI_Send: rank 99 is not in a communicator of size 4"), 1)
+        self.assertLessEqual(len(result.stderr.splitlines()), 2, result.stderr)
+
+    def test_abort_gives_its_code(self):
+        result = self.end("abort")
+        self.assertEqual(result.returncode, 42)
+        self.assertEqual(result.stderr.count("rank 1 "), 1, result.stderr)
+
+    def test_a_call_before_init_is_named(self):
+        self.assertIn("MPI_Comm_rank: called before MPI_Init", self.end("early").stderr)
+
+    def test_every_call_fails_after_a_crash(self):
+        result = self.end("returned")
+        self.assertEqual(result.stdout.count("every call failed"), 3, result.stderr)
+
+
+if __name__ == "__main__":
+    unittest.main()
