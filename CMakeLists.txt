@@ -8,4 +8,5 @@ enable_testing()
 
 add_subdirectory(src)
 add_subdirectory(bench)
+add_subdirectory(examples)
 add_subdirectory(tests)

@@ -22,6 +22,18 @@ soak: all
 	cd tests/fault && TEST_COMPUTE_SECONDS=180 \
 	  $(unittest) soak test_processes.OnlyDelay.test_rank_computes
 
+.PHONY: demo
+demo: packages
+	@cmake --preset release > /dev/null
+	@cmake --build --preset release --target sluice rtm
+	@examples/demo
+
+# For example: make bench BENCH_OPTIONS='--quick main-16-tcp'
+.PHONY: bench
+bench: all
+	@tools/install-packages bench
+	bench/driver/compare.py $(BENCH_OPTIONS)
+
 .PHONY: sim
 SIM_SEEDS ?= 1000000
 SIM_JOBS ?= $(shell nproc)
