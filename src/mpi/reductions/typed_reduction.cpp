@@ -8,6 +8,8 @@ namespace {
 
 // How much memory a batch of unpacked elements may span, unless one element needs more.
 constexpr std::size_t kBatchBytes = 128 * kKiB;
+// Only a type made of absolute addresses, some on the stack and some not, is wider than this.
+constexpr MPI_Aint kWidestElement = MPI_Aint{1} << 36;
 
 // Room for elements laid out as the program has them.
 class UnpackedArray {
@@ -34,12 +36,23 @@ class UnpackedArray {
   std::byte* origin_;
 };
 
+// The smallest part of the data that the operation can be applied to.
+std::size_t grain_of(MPI_Op op, const Datatype& type) {
+  const bool splits = !type.is_predefined() && UserOperator::is_predefined_operator(op) &&
+                      type.element() != MPI_DATATYPE_NULL;
+  return std::max<std::size_t>(splits ? Datatype::from(type.element()).size() : type.size(), 1);
+}
+
 }  // namespace
 
 TypedReduction::TypedReduction(MPI_Op op, Datatype& type, collective::BlockPool& pool)
-    : Reduction(std::max<std::size_t>(type.size(), 1)), type_(type), pool_(pool) {
+    : Reduction(grain_of(op, type)), type_(type), pool_(pool) {
   if (!UserOperator::is_predefined_operator(op)) {
     user_function_ = UserOperator::from(op).function;
+    if (type.true_extent() > kWidestElement) {
+      fail(MPI_ERR_TYPE, "one element spans {} bytes, too many to unpack for a user's operation",
+           type.true_extent());
+    }
     return;
   }
   kernel_ = find_kernel(op, type.element());

@@ -68,15 +68,23 @@ Step pass_round_sites(Operation& op, const Blocks& blocks) {
   }
 }
 
+// A ring takes a step for each site, so a long one pays only if each step carries a lot.
+bool is_worth_a_ring(const Operation& op, std::uint64_t total_bytes) {
+  const Tuning& tuning = op.tuning();
+  const int sites = op.team().sites();
+  return total_bytes > op.size() * tuning.bundled_allgather_bytes &&
+         (sites <= tuning.window || total_bytes / sites >= tuning.piece_bytes);
+}
+
 }  // namespace
 
 Step allgather(Operation& op, View input, const Blocks& output) {
   op.copy_own(input, output.block(op.self()));
-  if (output.range({0, op.size()}).bytes() <= op.size() * op.tuning().bundled_allgather_bytes) {
-    co_await allgather_by_tree(op, output);
-  } else {
+  if (is_worth_a_ring(op, output.range({0, op.size()}).bytes())) {
     co_await swap_within_site(op, output);
     co_await pass_round_sites(op, output);
+  } else {
+    co_await allgather_by_tree(op, output);
   }
 }
 

@@ -15,8 +15,9 @@ void send_to_children(Transfers& sends, const View& data, const Branches& childr
   }
 }
 
+// The last piece is never full, and may be empty, so that ranks with different lengths find out.
 std::uint64_t count_pieces(const Operation& op, const View& data) {
-  return (data.bytes() + op.tuning().piece_bytes - 1) / op.tuning().piece_bytes;
+  return data.bytes() / op.tuning().piece_bytes + 1;
 }
 
 Step spread_short(Operation& op, View data, int root) {
@@ -26,7 +27,7 @@ Step spread_short(Operation& op, View data, int root) {
 
 Step spread_long(Operation& op, View data, int root) {
   // In a chain each site sends the data once instead of twice, but the last starts late.
-  const bool chain = count_pieces(op, data) + 1 >= static_cast<std::uint64_t>(op.team().sites());
+  const bool chain = count_pieces(op, data) >= static_cast<std::uint64_t>(op.team().sites());
   const Pipeline pipeline(op.team(), root, chain ? 1 : 2);
   co_await spread_in_pieces(op, data, pipeline);
 }

@@ -116,5 +116,15 @@ TEST(CollectiveMismatch, ReachesEveryRankWhoseDataCameThroughTheWrongOne) {
   }
 }
 
+TEST(CollectiveMismatch, IsSeenWhenLengthsDifferByWholePieces) {
+  const std::size_t piece = Tuning().piece_bytes;
+  TestJob job({.shape = {2, 1}});
+  Buffers data(2, 2 * piece);
+  static_cast<void>(job.run([&](Operation& op) {
+    return broadcast(op, View(data.of(op)).part(0, op.self() == 0 ? 2 * piece : piece), 0);
+  }));
+  EXPECT_EQ(job.mismatch(1), Mismatch::kTooLong);
+}
+
 }  // namespace
 }  // namespace sluice::collective
