@@ -1,0 +1,82 @@
+/* The program's own operations: not commutative, and on datatypes with and without gaps. */
+#include <stdbool.h>
+#include <stdint.h>
+
+#include "collective_helpers.h"
+
+/* The map x -> scale * x + shift. Composing these is associative, but not commutative. */
+typedef struct {
+  uint32_t before, scale, between, shift;
+} Map;
+
+static MPI_Datatype map_type;
+
+static Map map_from(int source, int index) {
+  return (Map){rank, 2 * (source + index) + 3, rank, source * 5 + index};
+}
+
+static void compose(void* in, void* in_out, int* count, MPI_Datatype* type) {
+  CHECK(*type == map_type);
+  const Map* first = in;
+  Map* second = in_out;
+  for (int i = 0; i < *count; ++i) {
+    second[i].shift += second[i].scale * first[i].shift;
+    second[i].scale *= first[i].scale;
+  }
+}
+
+static void check_composition(const Map* maps, int count, int sources, MPI_Op op) {
+  for (int i = 0; i < count; ++i) {
+    Map expected = map_from(sources - 1, i);
+    for (int source = sources - 2; source >= 0; --source) {
+      const Map earlier = map_from(source, i);
+      MPI_Reduce_local(&earlier, &expected, 1, map_type, op);
+    }
+    CHECK(memcmp(&maps[i], &expected, sizeof expected) == 0);
+  }
+}
+
+/* With gaps, the datatype covers only a map's scale and shift. */
+static void test_composition(int count, bool with_gaps) {
+  const int places[] = {1, 3};
+  MPI_Datatype fields;
+  MPI_Type_create_indexed_block(2, 1, places, MPI_UINT32_T, &fields);
+  if (with_gaps) {
+    MPI_Type_create_resized(fields, 0, sizeof(Map), &map_type);
+  } else {
+    MPI_Type_contiguous(4, MPI_UINT32_T, &map_type);
+  }
+  MPI_Type_commit(&map_type);
+  MPI_Op op;
+  int commutes;
+  MPI_Op_create(compose, 0, &op);
+  MPI_Op_commutative(op, &commutes);
+  CHECK(!commutes);
+
+  Map* maps = malloc(count * sizeof(Map));
+  for (int call = 0; call < 3; ++call) {
+    for (int i = 0; i < count; ++i) maps[i] = map_from(rank, i);
+    if (call < 2) {
+      EITHER(call, Allreduce, Iallreduce, MPI_IN_PLACE, maps, count, map_type, op, WORLD);
+    } else {
+      MPI_Scan(MPI_IN_PLACE, maps, count, map_type, op, WORLD);
+    }
+    for (int i = 0; !with_gaps && i < count; ++i) maps[i].before = maps[i].between = rank;
+    check_composition(maps, count, call < 2 ? size : rank + 1, op);
+  }
+  free(maps);
+  MPI_Op_free(&op);
+  CHECK(op == MPI_OP_NULL);
+  MPI_Type_free(&map_type);
+  MPI_Type_free(&fields);
+}
+
+int main(void) {
+  start_test(MPI_THREAD_SINGLE);
+  for (int count = 1; count < 200000; count *= 55) {
+    test_composition(count, false);
+    test_composition(count, true);
+  }
+  MPI_Finalize();
+  return 0;
+}
