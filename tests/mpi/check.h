@@ -1,5 +1,6 @@
 /* What the MPI test programs share. Each is a list of cases that all ranks run, and each passes
-   with MPICH too, apart from what is under `if (is_sluice())`. They need at least 4 ranks. */
+   with MPICH too, apart from what is under `if (is_sluice())` and the tests of collectives, which
+   hold Sluice to its own promises. They need at least 4 ranks. */
 #pragma once
 
 #include <mpi.h>
