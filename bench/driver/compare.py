@@ -101,7 +101,9 @@ def main():
         for case in arguments.cases:
             outcomes.append(measure(case, contenders(case, arguments.libraries), arguments.repeats,
                                     arguments.timeout, try_settings=not arguments.quick))
-    finally:  # an interrupted run keeps the cases that it finished
+    except KeyboardInterrupt:
+        sys.exit(f"interrupted; the finished cases are in {arguments.output}")
+    finally:
         write_results(arguments.output, outcomes, context)
     print(f"\n{table.summary(outcomes)}\nThe results are in {arguments.output}")
     return 1 if any(problems(outcome) for outcome in outcomes) else 0
