@@ -69,7 +69,6 @@ def describe_context(repeats):
         "date": datetime.now(timezone.utc).strftime("%Y-%m-%d %H:%M UTC"),
         "commit": said_by("git", "describe", "--always", "--dirty"),
         "machine": f"{CORES} cores of {model[1] if model else said_by('uname', '-m')}",
-        "load before the runs": Path("/proc/loadavg").read_text().split()[0],
         "peers": said_by("dpkg-query", "-W", "-f", "${Package} ${Version} ", "mpich", "openmpi-bin"),
         "runs of each": repeats,
     }

@@ -39,6 +39,7 @@ class Series:
 class Outcome:
     case: Case
     series: dict[str, Series]
+    busy_cores_before: float = 0
 
     def digests_agree(self):
         return len({run.get("digest") for each in self.series.values() for run in each.runs}) <= 1
@@ -46,6 +47,17 @@ class Outcome:
 
 class RunFailed(Exception):
     pass
+
+
+def busy_cores():
+    """How many cores other programs are using just now."""
+    def busy_seconds():
+        user, nice, system = map(int, Path("/proc/stat").read_text().split()[1:4])
+        return (user + nice + system) / os.sysconf("SC_CLK_TCK")
+
+    before, interval = busy_seconds(), 0.2
+    time.sleep(interval)
+    return (busy_seconds() - before) / interval
 
 
 def stop(process):
@@ -130,7 +142,7 @@ def take_turn(launches, timeout):
 
 
 def measure(case, contenders, repeats, timeout, try_settings):
-    outcome = Outcome(case, {})
+    outcome = Outcome(case, {}, busy_cores())
     chosen = {}
     for contender in contenders:
         series = Series(contender.name, contender.is_peer, skipped=contender.why_not(case))

@@ -30,6 +30,8 @@ def table_line(score, names):
 
 def notes(outcome):
     found = [f"**{problem}**" for problem in problems(outcome)]
+    if outcome.busy_cores_before >= 1:
+        found.append(f"**other programs were using {outcome.busy_cores_before:.0f} cores**")
     for series in outcome.series.values():
         if series.skipped:
             found.append(f"{series.name} was skipped: {series.skipped}")
