@@ -5,6 +5,7 @@
 #include <csignal>
 
 #include "os/clock.h"
+#include "protocol/liveness.h"
 
 namespace sluice::launch {
 namespace {
@@ -31,14 +32,21 @@ NodeSupervisor::NodeSupervisor(const Launch& launch, AgentSetup setup, os::Event
       began_(os::now()),
       service_(make_service(launch.options.library, std::move(setup), loop)),
       signals_(loop, {[this](int signal) { on_interrupt(signal); },
-                      [this](pid_t child, int status) { on_child_exited(child, status); }}),
+                      [this](pid_t child, int status) { on_child_exited(child, status); },
+                      [this](pid_t child, bool stopped) {
+                        on_child_stopped_or_continued(child, stopped);
+                      }}),
       next_rank_(launch.options.job.shape.first_rank(self_)),
       end_rank_(launch.options.job.shape.first_rank(self_ + 1)) {}
 
 Ending NodeSupervisor::run() {
   do {
     const Time next_start = start_ranks();
-    service_->turn(std::min({next_start, kill_at_, leave_at_}));
+    service_->turn(std::min({next_start, check_stopped_at_, kill_at_, leave_at_}));
+    if (check_stopped_at_ != kNever && os::now() >= check_stopped_at_) {
+      check_stopped_ranks();
+      service_->turn(kAtOnce);
+    }
     notice_verdict();
   } while (!is_over());
   const int exit_code = conclude();
@@ -76,9 +84,33 @@ bool NodeSupervisor::start_next_rank() {
 
 void NodeSupervisor::on_child_exited(pid_t child, int wait_status) {
   if (const auto rank = running_.extract(child)) {
+    stopped_.erase(rank.mapped());
     service_->on_rank_exited(rank.mapped(), wait_status);
   } else if (child == launch_.console.forwarder()) {
     fail(forwarder_death_cause(wait_status), kExitFailure);
+  }
+}
+
+// Before MPI_Init and after MPI_Finalize a rank has no heartbeat, so only its parent can tell.
+void NodeSupervisor::on_child_stopped_or_continued(pid_t child, bool is_stopped) {
+  const auto rank = running_.find(child);
+  if (rank == running_.end()) return;
+  stopped_.erase(rank->second);
+  if (!is_stopped) return;
+  const Time limit = stopped_[rank->second] = os::now() + kSilenceLimit;
+  check_stopped_at_ = std::min(check_stopped_at_, limit);
+}
+
+void NodeSupervisor::check_stopped_ranks() {
+  const Time now = os::now();
+  signals_.poll();  // we may have been paused ourselves while a rank was continued
+  check_stopped_at_ = kNever;
+  for (const auto& [rank, limit] : stopped_) {
+    if (limit > now) {
+      check_stopped_at_ = std::min(check_stopped_at_, limit);
+    } else {
+      fail(fmt::format("rank {} has been stopped for more than 10 s", rank), kExitFailure);
+    }
   }
 }
 

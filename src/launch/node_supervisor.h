@@ -2,6 +2,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <unordered_map>
 
 #include "launch/launch.h"
@@ -28,6 +29,8 @@ class NodeSupervisor {
   Time start_ranks();
   bool start_next_rank();
   void on_child_exited(pid_t child, int wait_status);
+  void on_child_stopped_or_continued(pid_t child, bool is_stopped);
+  void check_stopped_ranks();
   void on_interrupt(int signal);
   void notice_verdict();
   bool is_over();
@@ -40,11 +43,13 @@ class NodeSupervisor {
   const Time began_;
   Descendants descendants_;
   const std::unique_ptr<NodeService> service_;
-  const SignalWatch signals_;
+  SignalWatch signals_;
 
   RankId next_rank_;
   const RankId end_rank_;
   std::unordered_map<pid_t, RankId> running_;
+  std::map<RankId, Time> stopped_;  // until when that is only delay
+  Time check_stopped_at_ = kNever;
 
   bool failed_ = false;
   int interrupted_by_ = 0;

@@ -86,6 +86,7 @@ int main(int argc, char** argv) {
   if (strcmp(mode, "abort") == 0 && is_last) MPI_Abort(MPI_COMM_WORLD, atoi(argv[2]));
   if (strcmp(mode, "crash") == 0 && is_last) raise(SIGKILL);
   if (strcmp(mode, "last-words") == 0 && puts("after") >= 0) raise(SIGKILL);
+  if (strcmp(mode, "misuse") == 0 && is_last) MPI_Send(NULL, 0, MPI_INT, size, 0, MPI_COMM_WORLD);
   if (strcmp(mode, "quit") == 0 && is_last) _exit(0);
 
   MPI_Barrier(MPI_COMM_WORLD);

@@ -33,6 +33,16 @@ class SystemLibrary(LaunchTest):
                 for run in runs:
                     self.assert_fatal(run, "rank 2", code=code)
 
+    def test_an_mpi_error_ends_the_job(self):
+        run = self.start("-n", 3, "--local-nodes", 3, *SYSTEM, "--grace", 0, subject(), "misuse")
+        self.assert_fatal(run, "rank 2")
+
+    def test_a_death_is_named_before_the_mpi_errors_that_it_causes(self):
+        script = ("if [ $PMI_RANK = 0 ]; then echo cmd=abort exitcode=339332623 >&$PMI_FD; "
+                  "touch aborted; exit 15; fi; until [ -e aborted ]; do sleep 0.05; done; kill -9 $$")
+        run = self.start("-n", 2, "--local-nodes", 2, *SYSTEM, "bash", "-c", script)
+        self.assert_fatal(run, "rank 1", "SIGKILL")
+
     def test_a_rank_that_never_starts_mpi_is_no_hang(self):
         script = f'[ $PMI_RANK = 1 ] || exec {subject()} sum'
         for runs in self.each_form(3, *SYSTEM, "--grace", 0, "sh", "-c", script):

@@ -118,9 +118,8 @@ void PmiServer::serve(RankId rank, KeyValues request) {
     clients_.at(rank).stage = Stage::kFinalized;
     reply(rank, "cmd=finalize_ack");
   } else if (command == "abort") {
-    const int code = std::atoi(request["exitcode"].c_str());
-    handlers_.on_failure(fmt::format("rank {} aborted with code {}", rank, code),
-                         code != 0 ? code : kExitFailure);
+    clients_.at(rank).stage = Stage::kAborted;
+    handlers_.on_abort(rank, std::atoi(request["exitcode"].c_str()));
   } else {
     handlers_.on_failure(
         fmt::format("rank {} made the PMI request '{}', which is not served", rank, command),

@@ -20,8 +20,9 @@ class PmiServer {
   struct Handlers {
     std::function<void(const KeyValues& new_entries)> on_barrier;  // every rank here is in it
     std::function<void(const std::string& what, int exit_code)> on_failure;
+    std::function<void(RankId, int code)> on_abort;
   };
-  enum class Stage { kNew, kInitialized, kFinalized };
+  enum class Stage { kNew, kInitialized, kFinalized, kAborted };
 
   PmiServer(os::EventLoop& loop, const JobShape& shape, NodeId self, std::string job_name,
             Handlers handlers);

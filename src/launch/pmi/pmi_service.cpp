@@ -17,6 +17,9 @@ constexpr const char* kAbsent = "absent";    // a rank that exited without MPI_I
 constexpr const char* kFinished = "finished";
 constexpr const char* kFailed = "failed";
 
+constexpr int kLeastErrorCode = 1 << 16;
+constexpr Duration kWaitForFirstCause = std::chrono::seconds(2);
+
 std::string job_name(const JobKey& key) {
   const Key digest = derive_key(key, {"job name"});
   return fmt::format("sluice_{:02x}", fmt::join(std::span(digest).first(8), ""));
@@ -33,7 +36,8 @@ class PmiService : public NodeService {
                 {[this](const KeyValues& entries) {
                    star_.report({{kBarrier, entries}});
                  },
-                 [this](const std::string& what, int code) { fail(what, code); }}),
+                 [this](const std::string& what, int code) { fail(what, code); },
+                 [this](RankId rank, int code) { on_abort(rank, code); }}),
         star_(setup, loop,
               {[this](const Message& message) { on_report(message); },
                [this](const Message& message) { on_announcement(message); },
@@ -46,6 +50,7 @@ class PmiService : public NodeService {
 
   void on_rank_exited(RankId rank, int wait_status) override {
     const PmiServer::Stage stage = server_.disconnect(rank);
+    if (stage == PmiServer::Stage::kAborted) return;
     if (wait_status != 0) {
       fail(fmt::format("rank {} {}", rank, os::describe_exit(wait_status)),
            os::exit_code_of(wait_status));
@@ -69,8 +74,12 @@ class PmiService : public NodeService {
   }
 
   void turn(Time deadline) override {
-    loop_.run_once(std::min(deadline, star_.deadline()));
+    loop_.run_once(std::min({deadline, star_.deadline(), blame_at_}));
     star_.advance(os::now());
+    if (os::now() >= blame_at_) {
+      blame_at_ = kNever;
+      fail(suspect_, kExitFailure);
+    }
     if (absent_ && (server_.is_barrier_begun() || nodes_in_barrier_ > 0)) {
       fail(fmt::format("rank {} exited without MPI_Init", *absent_), kExitFailure);
     }
@@ -83,6 +92,18 @@ class PmiService : public NodeService {
   std::optional<Measurements> measurements() override { return std::nullopt; }
 
  private:
+  // MPICH's error handler aborts with an error code, far above any exit code. The error is often
+  // that another rank has died, so news of that gets a moment to arrive first.
+  void on_abort(RankId rank, int code) {
+    if (code < kLeastErrorCode) {
+      fail(fmt::format("rank {} aborted with code {}", rank, code),
+           code != 0 ? code : kExitFailure);
+    } else if (suspect_.empty()) {
+      suspect_ = fmt::format("rank {} aborted with the MPI error {}", rank, code);
+      blame_at_ = os::now() + kWaitForFirstCause;
+    }
+  }
+
   void on_report(const Message& message) {
     if (message.contains(kFailed)) {
       star_.announce_last(message);
@@ -124,6 +145,8 @@ class PmiService : public NodeService {
 
   std::int32_t ranks_exited_ = 0;
   std::optional<RankId> absent_;
+  std::string suspect_;
+  Time blame_at_ = kNever;
   std::optional<Verdict> verdict_;
   std::optional<int> exit_code_;
   Time leave_at_ = kNever;

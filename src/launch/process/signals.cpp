@@ -34,10 +34,10 @@ SignalWatch::SignalWatch(os::EventLoop& loop, Handlers handlers)
   const sigset_t signals = watched_signals();
   signals_ = os::FileDescriptor(
       os::checked(signalfd(-1, &signals, SFD_CLOEXEC | SFD_NONBLOCK), "watching signals"));
-  loop_.add(signals_.get(), EPOLLIN, [this](std::uint32_t) { on_readable(); });
+  loop_.add(signals_.get(), EPOLLIN, [this](std::uint32_t) { poll(); });
 }
 
-void SignalWatch::on_readable() {
+void SignalWatch::poll() {
   const auto take_interrupts = [this] {
     signalfd_siginfo info;
     while (read(signals_.get(), &info, sizeof info) == sizeof info) {
@@ -47,9 +47,13 @@ void SignalWatch::on_readable() {
   // Ctrl-C kills the children too. It is the cause, so it is always reported before their deaths.
   take_interrupts();
   int status = 0;
-  for (pid_t child; (child = waitpid(-1, &status, WNOHANG)) > 0;) {
+  for (pid_t child; (child = waitpid(-1, &status, WNOHANG | WUNTRACED | WCONTINUED)) > 0;) {
     if (WIFSIGNALED(status)) take_interrupts();
-    handlers_.on_child_exited(child, status);
+    if (WIFSIGNALED(status) || WIFEXITED(status)) {
+      handlers_.on_child_exited(child, status);
+    } else if (handlers_.on_child_stopped_or_continued) {
+      handlers_.on_child_stopped_or_continued(child, WIFSTOPPED(status));
+    }
   }
 }
 

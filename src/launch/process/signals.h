@@ -1,4 +1,4 @@
-// Interrupts and the exits of children, as events on the loop.
+// Interrupts and what becomes of children, as events on the loop.
 #pragma once
 
 #include <functional>
@@ -15,14 +15,16 @@ class SignalWatch {
   struct Handlers {
     std::function<void(int signal)> on_interrupt;  // SIGINT, SIGTERM or SIGHUP
     std::function<void(pid_t child, int wait_status)> on_child_exited;
+    std::function<void(pid_t child, bool is_stopped)> on_child_stopped_or_continued;  // optional
   };
 
   SignalWatch(os::EventLoop& loop, Handlers handlers);
   ~SignalWatch() { loop_.remove(signals_.get()); }
 
- private:
-  void on_readable();
+  // Runs the handlers for all that has happened by now. The loop calls it too.
+  void poll();
 
+ private:
   os::EventLoop& loop_;
   Handlers handlers_;
   os::FileDescriptor signals_;
