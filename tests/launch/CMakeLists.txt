@@ -6,7 +6,7 @@ foreach(suite ${suites})
   string(REPLACE "test_" "launch." name ${module})
   add_test(NAME ${name} COMMAND Python3::Interpreter -B -m unittest ${module}
            WORKING_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR})
-  set_tests_properties(${name} PROPERTIES TIMEOUT 600
+  set_tests_properties(${name} PROPERTIES TIMEOUT 600 PROCESSORS 2
     ENVIRONMENT "BUILD_DIRECTORY=${CMAKE_BINARY_DIR};SANITIZERS=${SLUICE_SANITIZE}")
 endforeach()
 set_tests_properties(launch.scale PROPERTIES RUN_SERIAL TRUE)
