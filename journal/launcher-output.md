@@ -19,8 +19,9 @@ SIGPIPE.
 
 **Figures**, with both limits on open files at 1,024, on 32 cores that other work kept at a load of
 about 80: start, `MPI_Init`, a barrier, `MPI_Finalize` and exit took 2.0 s for 4,096 ranks as 1,000
-local nodes, and 1.8 s as 512. 3,001 ranks on one node took 7.7 s; in a later run with the usual limit,
-1.6 s. One agent starts its ranks one after another, and each `vfork` waits for a core.
+local nodes, and 1.8 s as 512. 3,001 ranks on one node took from 1.4 to 8 s. We suspected the low limit,
+but alternating runs showed it to be the load: one agent starts its ranks one after another, and
+each `vfork` waits for a core.
 
 **What went wrong.**
 - Killing a local agent gave two job-fatal lines: the launcher's, and one from an orphaned rank. Ranks
