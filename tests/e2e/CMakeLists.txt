@@ -1,6 +1,6 @@
 include(../support/job_tests.cmake)
 
-foreach(program flood full_pool incast progress staggered timesteps)
+foreach(program flood full_pool incast progress staggered stalled timesteps)
   sluice_test_program(e2e_${program} programs/${program}.cpp)
 endforeach()
 
@@ -10,6 +10,7 @@ sluice_job_tests(overflow Incast ${whole_machine})
 sluice_job_tests(overflow FullPool 4)
 sluice_job_tests(overflow Recoveries 8)
 sluice_job_tests(overflow Memory 8)
+sluice_job_tests(overflow StalledRecovery 2)
 sluice_job_tests(progress Progress 4)
 sluice_job_tests(progress Idle 2)
 sluice_job_tests(timesteps SameBits 8)

@@ -1,8 +1,13 @@
 """Overflow is only delay (P1, P2, P3, P5). The programs check every byte and its order."""
 
 import json
+import os
+import signal
+import subprocess
+import time
 
-from job_test import KIB, MIB, SANITIZED, JobTest
+import processes
+from job_test import KIB, MIB, SANITIZED, JobTest, sluice_run
 
 RESULT_BYTES = 8000
 
@@ -69,6 +74,40 @@ class Recoveries(JobTest):
                 self.assert_overflowed(report)
                 self.assertLessEqual(report["recoveries"], 5)
                 self.assertLessEqual(report["bytes_resent"], report["bytes_delivered"] / 4)
+
+
+class StalledRecovery(JobTest):
+    def flags(self, pattern):
+        return [path.name for path in self.scratch.glob(pattern)]
+
+    def test_is_global_and_is_reported_in_full(self):
+        """A machine that has no part in the overflow stands still, so the recovery cannot end."""
+        job = subprocess.Popen(
+            sluice_run("e2e_stalled", ranks=8, local_nodes=4, pool=256 * KIB, report="report.json"),
+            cwd=self.scratch, stdin=subprocess.DEVNULL)
+        processes.wait_until(lambda: len(self.flags("ready-*")) == 8, 60, "the job to start")
+        agent = int(self.flags("ready-7-*")[0].rpartition("-")[2])
+        os.kill(agent, signal.SIGSTOP)
+        (self.scratch / "flood").touch()
+        processes.wait_until(lambda: self.flags("flooded"), 5, "the blocking sends to return")
+        time.sleep(2)
+
+        stuck_since = time.monotonic()
+        (self.scratch / "chat").touch()
+        time.sleep(1)
+        self.assertEqual(self.flags("heard-*"), [], "a bystander sent during the recovery")
+        stuck_ms = (time.monotonic() - stuck_since) * 1000
+        os.kill(agent, signal.SIGCONT)
+        processes.wait_until(lambda: len(self.flags("heard-*")) == 2, 30,
+                             "the recovery to end with the pool still full")
+        (self.scratch / "collect").touch()
+        self.assertEqual(job.wait(60), 0)
+
+        report = json.loads((self.scratch / "report.json").read_text())
+        self.assertEqual((report["recoveries"], report["recoveries_over_100ms"]), (1, 1))
+        self.assertGreater(report["recovery_ms"]["max"], stuck_ms)
+        self.assertGreater(report["quiesced_ms"], stuck_ms)
+        self.assertEqual(report["slow_recoveries"][0]["stall"]["machine"], 3)
 
 
 class Memory(JobTest):

@@ -74,9 +74,9 @@ class Network:
     def _nft(self, script):
         return run("nft", "-f", "-", script=script + "\n")
 
-    def cut(self, side, seconds, outward=True, inward=True):
-        """Drops packets between `side` and the rest. The kernel times the cut, so it is exact."""
-        pairs = [(inside, outside) for inside in side for outside in self.machines
+    def cut(self, side, seconds, outward=True, inward=True, others=None):
+        """Drops packets between `side` and the others. The kernel times the cut exactly."""
+        pairs = [(inside, outside) for inside in side for outside in others or self.machines
                  if outside not in side]
         pairs = pairs * outward + [pair[::-1] for pair in pairs] * inward
         elements = ", ".join(f"{address(source)} . {address(target)} timeout {seconds * 1000:.0f}ms"

@@ -13,16 +13,18 @@ import processes
 from check_record import ERROR_DEADLINE_S, Fault
 from job_test import KIB, MIB, JobTest, sluice_run
 from network import Network, address
-from record import Kind, Record, read_records
+from record import Call, Kind, Record, read_records
 
 CLIENT = "recording_client"
 MACHINES, RANKS_EACH = 8, 3  # so each machine has two working ranks and one that is parked
 RANKS = MACHINES * RANKS_EACH
 POOL, SEND_LIMIT, FLOOD = 64 * KIB, 256 * KIB, ("--flood-mib", 1)
+PARKED_IN_WAIT, PARKED_IN_FINALIZE = 5, 23
 JOIN_PORT = 7000
 GRACE_S = 10
 WHEN = r"([\d.]+) s into the job"
 ONLY_DELAY_S, FATAL_S, FOR_GOOD_S = 9.5, 11.5, 600
+DEEP = {"routing": "relayed", "tree_radix": 2}  # so that machines depend on others in between
 
 
 def ranks_of(*machines):
@@ -79,6 +81,16 @@ class RecordedJob:
         processes.wait_until(reached, seconds, f"step {goal}")
         return self
 
+    def hold_at_the_end(self):
+        """Brings all ranks but one into MPI_Finalize, and returns that one's pid, stopped."""
+        last = self.rank_pids([PARKED_IN_WAIT])
+        strike(last, signal.SIGSTOP)
+        (self.folder / "finish").touch()
+        processes.wait_until(lambda: all(self.record(rank).pending == Call.FINALIZE
+                                         for rank in range(RANKS) if rank != PARKED_IN_WAIT),
+                             9, "the other ranks to finish")
+        return last
+
     def rank_pids(self, ranks=range(RANKS)):
         return [self.record(rank).pid for rank in ranks]
 
@@ -117,6 +129,16 @@ def stop_for(pids, seconds):
     processes.send_signal(pids, signal.SIGCONT)
 
 
+def stop_overlapping(first, second):
+    """16 s in all, but neither is stopped for over 9.5 s."""
+    start = time.monotonic()
+    for offset, pids, number in ((0, first, signal.SIGSTOP), (6.5, second, signal.SIGSTOP),
+                                 (ONLY_DELAY_S, first, signal.SIGCONT),
+                                 (6.5 + ONLY_DELAY_S, second, signal.SIGCONT)):
+        time.sleep(max(0, start + offset - time.monotonic()))
+        processes.send_signal(pids, number)
+
+
 class FaultTest(JobTest):
     def job(self, *arguments, name="job", **options):
         return RecordedJob(self.scratch / name, *arguments, **options)
@@ -126,9 +148,10 @@ class FaultTest(JobTest):
 
     def assert_only_delay(self, job):
         """The job runs on, ends well, and has the bits of a run with no fault and no overflow."""
-        job.advance()
+        if not (job.folder / "finish").exists():
+            job.advance()
+            (job.folder / "finish").touch()
         pids = job.all_pids()
-        (job.folder / "finish").touch()
         codes = [launcher.wait(60) for launcher in job.launchers.values()]
         self.assertFalse(any(codes), f"exit codes {codes}\n{job.logs()}")
         self.assertEqual(list(filter(processes.is_alive, pids)), [], "left behind")

@@ -5,7 +5,7 @@ from signal import SIGCONT, SIGKILL, SIGSTOP
 
 import processes
 from record import read_records
-from recorded_job import (FATAL_S, FOR_GOOD_S, MACHINES, ONLY_DELAY_S, NetworkTest,
+from recorded_job import (DEEP, FATAL_S, FOR_GOOD_S, MACHINES, ONLY_DELAY_S, NetworkTest,
                           machine_named, ranks_of, strike)
 
 MACHINE, COLLECTOR_MACHINE, ROOT = 5, 4, 0
@@ -16,9 +16,9 @@ def all_but(*machines):
 
 
 class Fatal(NetworkTest):
-    def cut(self, side, seconds, routing=None, **directions):
+    def cut(self, side, seconds, layout=None, **directions):
         """Nobody dies, so every rank on both sides must be told."""
-        job = self.busy_job(routing=routing)
+        job = self.busy_job(**layout or {})
         at = time.time()
         self.network.cut(side, seconds, **directions)
         self.assert_fatal(job, at, [], machine_named(r"\d+"), range(MACHINES))
@@ -32,16 +32,28 @@ class Fatal(NetworkTest):
         self.cut([COLLECTOR_MACHINE], FATAL_S, inward=False)
 
     def test_inward_cut_too_long(self):
-        self.cut([MACHINE], FATAL_S, outward=False, routing="relayed")
+        self.cut([MACHINE], FATAL_S, outward=False, layout=DEEP)
 
     def test_root_cut_off_for_good(self):
-        self.cut([ROOT], FOR_GOOD_S, routing="relayed")
+        self.cut([ROOT], FOR_GOOD_S, layout=DEEP)
 
     def test_halves_cut_for_good(self):
         self.cut([4, 5, 6, 7], FOR_GOOD_S)
 
     def test_one_way_cut_for_good(self):
         self.cut([2, 3], FOR_GOOD_S, inward=False)
+
+    def test_one_pair_cut_for_good(self):
+        """Neither is the other's parent in the tree, and both still reach everyone else."""
+        self.cut([MACHINE], FOR_GOOD_S, others=[COLLECTOR_MACHINE])
+
+    def test_cut_while_nothing_is_sent(self):
+        job = self.busy_job("--compute-seconds", 20)
+        processes.wait_until(lambda: job.steps() == 20, 60, "a rank to start computing")
+        time.sleep(2)
+        at = time.time()
+        self.network.cut([MACHINE], FATAL_S)
+        self.assert_fatal(job, at, [], machine_named(MACHINE))
 
     def test_rank_killed(self):
         job = self.busy_job()
@@ -78,17 +90,17 @@ class Fatal(NetworkTest):
 
 
 class OnlyDelay(NetworkTest):
-    def cut_repeatedly(self, side, times, routing=None, **directions):
+    def cut_repeatedly(self, side, times, layout=None, **directions):
         """Each cut comes as soon as the job has moved at all."""
-        job = self.busy_job(routing=routing)
+        job = self.busy_job(**layout or {})
         for _ in range(times):
             self.network.cut(side, ONLY_DELAY_S, **directions)
             time.sleep(ONLY_DELAY_S)
             job.advance(1)
         self.assert_only_delay(job)
 
-    def endure(self, *faults, routing=None):
-        job = self.busy_job(routing=routing)
+    def endure(self, *faults, layout=None):
+        job = self.busy_job(**layout or {})
         for fault, per_mille in faults:
             fault(per_mille)
         time.sleep(12)
@@ -101,10 +113,10 @@ class OnlyDelay(NetworkTest):
         self.cut_repeatedly([COLLECTOR_MACHINE], 3)
 
     def test_cuts_of_the_root(self):
-        self.cut_repeatedly([ROOT], 2, routing="relayed")
+        self.cut_repeatedly([ROOT], 2, layout=DEEP)
 
     def test_cuts_in_halves(self):
-        self.cut_repeatedly([4, 5, 6, 7], 2, routing="relayed")
+        self.cut_repeatedly([4, 5, 6, 7], 2, layout=DEEP)
 
     def test_outward_cuts(self):
         self.cut_repeatedly([MACHINE], 2, inward=False)
@@ -120,8 +132,23 @@ class OnlyDelay(NetworkTest):
         time.sleep(ONLY_DELAY_S)
         self.assert_only_delay(job)
 
+    def cut_as_the_job_ends(self, **directions):
+        """The rest may be done long before, but must not leave the cut machine without an answer."""
+        job = self.busy_job()
+        last = job.hold_at_the_end()
+        time.sleep(0.5)
+        self.network.cut([MACHINE], ONLY_DELAY_S, **directions)
+        strike(last, SIGCONT)
+        self.assert_only_delay(job)
+
+    def test_cut_as_the_job_ends(self):
+        self.cut_as_the_job_ends()
+
+    def test_outward_cut_as_the_job_ends(self):
+        self.cut_as_the_job_ends(inward=False)
+
     def test_resets(self):
-        job = self.busy_job(routing="relayed")
+        job = self.busy_job(**DEEP)
         resets = 0
         for turn in range(80):
             resets += self.network.reset_connections(turn * 3 % MACHINES)
@@ -144,7 +171,17 @@ class OnlyDelay(NetworkTest):
     def test_all_at_once(self):
         network = self.network
         self.endure((network.reorder, 30), (network.duplicate, 30), (network.lose, 10),
-                    (network.corrupt, 1), routing="relayed")
+                    (network.corrupt, 1), layout=DEEP)
+
+    def test_all_at_once_at_peak_traffic(self):
+        job = self.busy_job("--step-ms", 1, **DEEP)
+        self.network.lose(3)
+        self.network.corrupt(1)
+        for turn in range(20):
+            self.network.reset_connections(turn * 3 % MACHINES)
+            self.network.cut([turn * 5 % MACHINES], 0.1)
+            job.advance(2)
+        self.assert_only_delay(job)
 
     def test_second_copy_of_a_machine(self):
         job = self.busy_job()

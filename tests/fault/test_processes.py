@@ -1,15 +1,18 @@
 """P6 with faults in processes: ranks, agents, the tree's root and the launcher."""
 
 import os
+import random
 import subprocess
 import time
 from signal import SIGCONT, SIGKILL, SIGSTOP, SIGUSR1, SIGUSR2
 
 import processes
 from check_record import ERROR_DEADLINE_S
-from recorded_job import FATAL_S, ONLY_DELAY_S, FaultTest, machine_named, ranks_of, stop_for, strike
+from recorded_job import (DEEP, FATAL_S, MACHINES, ONLY_DELAY_S, PARKED_IN_FINALIZE,
+                          PARKED_IN_WAIT, RANKS, FaultTest, machine_named, ranks_of, stop_for,
+                          stop_overlapping, strike)
 
-RANK, COLLECTOR, MACHINE, ROOT = 7, 12, 5, 0
+RANK, COLLECTOR, MACHINE, INNER_MACHINE, ROOT = 7, 12, 5, 2, 0
 
 
 class Fatal(FaultTest):
@@ -36,7 +39,7 @@ class Fatal(FaultTest):
         self.strike_rank(COLLECTOR, SIGKILL, "[Kk]ill")
 
     def test_rank_killed_in_finalize(self):
-        self.strike_rank(23, SIGKILL, "[Kk]ill")
+        self.strike_rank(PARKED_IN_FINALIZE, SIGKILL, "[Kk]ill")
 
     def test_rank_exits_early(self):
         self.strike_rank(RANK, SIGUSR1, "exit")
@@ -76,6 +79,29 @@ class Fatal(FaultTest):
         job = self.busy_job()
         at = strike(job.machine_pids(ROOT), SIGKILL)
         self.assert_fatal(job, at, ranks_of(ROOT), machine_named(ROOT))
+
+    def test_inner_agent_stopped_for_good(self):
+        job = self.busy_job(**DEEP)
+        at = strike([job.agent_pid(INNER_MACHINE)], SIGSTOP)
+        self.assert_fatal(job, at, [], machine_named(INNER_MACHINE))
+
+    def test_kills_at_peak_traffic(self):
+        """Recoveries take up much of this job's time, so some of the kills land in one."""
+        dice = random.Random(1)
+        for turn in range(12):
+            job = self.busy_job("--step-ms", 1, name=f"job-{turn}", **DEEP)
+            rank = dice.randrange(RANKS)
+            if turn % 2:
+                at = strike(job.rank_pids([rank]), SIGKILL)
+                self.assert_fatal(job, at, [rank], rf"[Rr]ank {rank}\b")
+            else:
+                at = strike([job.record(rank).parent_pid], SIGKILL)
+                self.assert_fatal(job, at, [], machine_named(rank * MACHINES // RANKS))
+
+    def test_last_rank_killed_as_the_job_ends(self):
+        job = self.busy_job()
+        at = strike(job.hold_at_the_end(), SIGKILL)
+        self.assert_fatal(job, at, [PARKED_IN_WAIT], rf"[Rr]ank {PARKED_IN_WAIT}\b")
 
     def test_launcher_and_rank_killed(self):
         """The job may end with its launcher or live on. Either way it must notice the rank."""
@@ -130,16 +156,43 @@ class OnlyDelay(FaultTest):
     def test_everything_stopped(self):
         self.stop_twice(lambda job: job.all_pids())
 
-    def test_stops_that_overlap(self):
-        """An agent, and then one of its ranks: 16 s in all, but neither for over 9.5 s."""
+    def test_agent_and_then_its_rank_stopped(self):
         job = self.busy_job()
-        agent, rank = [job.agent_pid(MACHINE)], job.rank_pids(ranks_of(MACHINE)[:1])
-        steps = [(0, agent, SIGSTOP), (6.5, rank, SIGSTOP), (ONLY_DELAY_S, agent, SIGCONT),
-                 (6.5 + ONLY_DELAY_S, rank, SIGCONT)]
-        start = time.monotonic()
-        for offset, pids, number in steps:
-            time.sleep(max(0, start + offset - time.monotonic()))
-            processes.send_signal(pids, number)
+        stop_overlapping([job.agent_pid(MACHINE)], job.rank_pids(ranks_of(MACHINE)))
+        self.assert_only_delay(job)
+
+    def test_ranks_and_then_their_agent_stopped(self):
+        job = self.busy_job()
+        stop_overlapping(job.rank_pids(ranks_of(MACHINE)), [job.agent_pid(MACHINE)])
+        self.assert_only_delay(job)
+
+    def test_machine_and_then_the_root_stopped(self):
+        job = self.busy_job()
+        stop_overlapping(job.machine_pids(MACHINE), job.machine_pids(ROOT))
+        self.assert_only_delay(job)
+
+    def test_stutter_at_peak_traffic(self):
+        job, dice = self.busy_job("--step-ms", 3, **DEEP), random.Random(1)
+        pids = sorted(job.all_pids())
+        for _ in range(200):
+            stop_for(dice.sample(pids, 3), dice.expovariate(1 / 0.04))
+        self.assert_only_delay(job)
+
+    def test_stopped_during_start_up(self):
+        job = self.job().start()
+        launcher = job.launchers[0].pid
+        while len(pids := processes.descendants(launcher)) < MACHINES and job.steps() == 0:
+            self.assertIsNone(job.launchers[0].poll())
+        stop_for(pids[::3], ONLY_DELAY_S)
+        self.assert_only_delay(job)
+
+    def test_agent_stopped_as_the_job_ends(self):
+        job = self.busy_job(**DEEP)
+        last, agent = job.hold_at_the_end(), [job.agent_pid(INNER_MACHINE)]
+        at = strike(agent, SIGSTOP)
+        strike(last, SIGCONT)
+        time.sleep(at + ONLY_DELAY_S - time.time())
+        strike(agent, SIGCONT)
         self.assert_only_delay(job)
 
     def test_overloaded_core(self):
