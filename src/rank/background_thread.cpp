@@ -71,6 +71,12 @@ void BackgroundThread::tick(Time now) {
   if (attachment_.has_agent()) watch_agent(now);
   shm::RankBoard& board = attachment_.board();
   if (attachment_.inbox().has_packet() || board.inbox_has_waiters.load()) board.demand_attention();
+  if (attachment_.machine().failed.load()) {
+    // Whoever declared the failure may have ended before it woke everyone, or in the midst of a
+    // ring.
+    board.program_bell.arm();
+    board.program_bell.ring();
+  }
   const std::unique_lock lock(engine_.mutex(), std::try_to_lock);
   if (lock) engine_.publish_counters();
 }

@@ -133,7 +133,7 @@ class OnlyDelay(NetworkTest):
         self.assert_only_delay(job)
 
     def cut_as_the_job_ends(self, **directions):
-        """The rest may be done long before, but must not leave the cut machine without an answer."""
+        """The rest are done long before, but must not leave the cut machine without an answer."""
         job = self.busy_job()
         last = job.hold_at_the_end()
         time.sleep(0.5)
