@@ -125,7 +125,7 @@ def strike(pids, number):
 def stop_for(pids, seconds):
     start = time.monotonic()
     processes.send_signal(pids, signal.SIGSTOP)
-    time.sleep(seconds - (time.monotonic() - start))
+    time.sleep(max(0, start + seconds - time.monotonic()))
     processes.send_signal(pids, signal.SIGCONT)
 
 
