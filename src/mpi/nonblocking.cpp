@@ -7,16 +7,21 @@ namespace {
 
 enum class Use : std::uint8_t { kOnce, kPersistent };
 
-template <class Work>
-void create_request(const char* name, Communicator& communicator, Datatype& type, const Work& work,
-                    Use use, MPI_Request* handle) {
+// describe() builds the work straight in the request, since copying it there showed in profiles.
+template <class Describe>
+void create_request(const char* name, Communicator& communicator, Datatype& type, Use use,
+                    MPI_Request* handle, const Describe& describe) {
+  struct InPlace {
+    operator std::invoke_result_t<Describe>() const { return describe(); }  // NOLINT
+    const Describe& describe;
+  };
   required(handle, "request") = MPI_REQUEST_NULL;
   Call call(name);
   Request& request = Request::create(call, communicator);
   request.datatype = type;
-  request.work.emplace<Work>(work);
   request.is_persistent = use == Use::kPersistent;
   try {
+    request.work.emplace<std::invoke_result_t<Describe>>(InPlace{describe});
     if (use == Use::kOnce) request.start(call);
   } catch (const Error&) {
     request.release(call);
@@ -32,8 +37,9 @@ int create_send(const char* function, const void* data, int count, MPI_Datatype 
   return enter(function, comm, [&](const char* name) {
     Communicator& communicator = Communicator::from(comm);
     Datatype& type = Datatype::committed(datatype);
-    const Work send{send_of(communicator, destination, tag, type.buffer(data, count), mode)};
-    create_request(name, communicator, type, send, use, handle);
+    create_request(name, communicator, type, use, handle, [&] {
+      return Work{send_of(communicator, destination, tag, type.buffer(data, count), mode)};
+    });
   });
 }
 
@@ -42,8 +48,9 @@ int create_receive(const char* function, void* buffer, int count, MPI_Datatype d
   return enter(function, comm, [&](const char* name) {
     Communicator& communicator = Communicator::from(comm);
     Datatype& type = Datatype::committed(datatype);
-    const ReceiveRequest receive{pattern_of(communicator, source, tag), type.buffer(buffer, count)};
-    create_request(name, communicator, type, receive, use, handle);
+    create_request(name, communicator, type, use, handle, [&] {
+      return ReceiveRequest{pattern_of(communicator, source, tag), type.buffer(buffer, count)};
+    });
   });
 }
 

@@ -41,6 +41,10 @@ void move_runs(std::uintptr_t memory, std::int64_t stride, std::uint64_t run_byt
       return move_all(std::integral_constant<std::size_t, 12>());
     case 16:
       return move_all(std::integral_constant<std::size_t, 16>());
+    case 20:
+      return move_all(std::integral_constant<std::size_t, 20>());
+    case 24:
+      return move_all(std::integral_constant<std::size_t, 24>());
     case 32:
       return move_all(std::integral_constant<std::size_t, 32>());
     default:

@@ -1,0 +1,27 @@
+# The MPI layer: errors, handles, and the cost of a call
+
+**Problem.** An 8-byte hop inside a machine takes about 0.3 us, so this layer may add only a few
+nanoseconds. It must still check every argument, and never run an error handler under the runtime's lock.
+
+**Choice.** Errors are C++ exceptions that stop at `enter()`. The good path has no return codes to pass
+along, and unwinding drops the lock before the handler runs. Handles are looked up without a lock, and
+predefined objects are not reference-counted. Requests come from a pool under the runtime's lock, which
+their calls hold anyway. Return codes were not tried.
+
+**Measured** with calls to `MPI_PROC_NULL`, which run the whole layer and take the lock but send nothing
+(thread CPU time, best of 9, on a heavily loaded machine, so only the proportions are reliable):
+
+| | Sluice | MPICH 4.0.2 |
+|---|---|---|
+| `MPI_Send` | 47 to 60 ns | 8 ns |
+| `MPI_Irecv` + `MPI_Wait`, request copied into the pool | 176 to 179 ns | 25 ns |
+| the same, request built in place | 153 ns | |
+
+In the profile, the layer's own code for `MPI_Send` has under 3% of the samples. The mutex and the
+counter in `Runtime::Call` have 45%, shared by four calls. That is where to look for more.
+
+**What went wrong.**
+- Created handles first had only their top bit set. The first five datatypes then had the handles of
+  `MPI_FLOAT_INT` and the other pairs. They now have both top bits.
+- The first library exported no function at all: a definition inside a namespace did not get the
+  visibility of its declaration in mpi.h. A test now compares the exports with MPICH's.
