@@ -11,7 +11,7 @@ struct Tuning {
   // Up to here a broadcast or a reduction is bound by latency, and goes whole along a wide tree.
   std::size_t short_bytes = 8 * kKiB;
   int local_radix = 8;
-  int machine_radix = 8;
+  int machine_radix = 4;
   // Short allreduces use recursive doubling in teams up to this size on one machine.
   int doubling_ranks = 16;
 
