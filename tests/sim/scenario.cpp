@@ -74,30 +74,47 @@ Fault choose_fault(Kind kind, Duration length, Random& random) {
 
 Kind choose_outage(Random& random) {
   return random.one_of(
-      {Kind::kCut, Kind::kOneWayCut, Kind::kMachinePause, Kind::kAgentPause, Kind::kRankPause});
+      {Kind::kCut, Kind::kOneWayCut, Kind::kPairCut, Kind::kJobPause, Kind::kMachinePause, Kind::kAgentPause, Kind::kRankPause});
 }
 
-// Silences add up, so a run has one outage, and with a long one nothing else that silences a link.
+Fault choose_fatal_fault(bool is_permanent, Random& random) {
+  const Kind crash =
+      random.one_of({Kind::kRankCrash, Kind::kEarlyExit, Kind::kAgentCrash, Kind::kPowerLoss});
+  Kind kind = random.percent(40) ? crash : choose_outage(random);
+  if (is_permanent && kind == Kind::kJobPause) kind = crash;
+  const bool ends = kind == Kind::kJobPause || (!is_permanent && random.percent(65));
+  const Duration length = kShortestFatal + random.up_to(15s) * random.below(2);
+  return choose_fault(kind, ends ? length : kForever, random);
+}
+
+void choose_short_outage(Scenario& scenario, Random& random) {
+  const Duration length = random.percent(50) ? kLongestDelay : random.spread(1ms, kLongestDelay);
+  Fault outage = choose_fault(choose_outage(random), length, random);
+  if (random.percent(25)) {
+    outage.repeats = random.between(1, 3);
+    outage.overlaps = outage.kind >= Kind::kMachinePause && random.percent(60);
+    if (!outage.overlaps) scenario.long_compute = (length + 2s) * (outage.repeats + 1);
+  }
+  scenario.faults.push_back(outage);
+  if (outage.repeats > 0 || !random.percent(15)) return;
+  Fault fatal = choose_fatal_fault(true, random);
+  fatal.milestone = outage.milestone;
+  fatal.occurrence = outage.occurrence;
+  fatal.lag = outage.lag + random.up_to(length);
+  scenario.faults.push_back(fatal);
+}
+
+// Silences add up, so a long outage that must be only delay has nothing beside it that silences
+// a link.
 void choose_faults(Scenario& scenario, Random& random) {
   const int weather = random.below(100);
   if (weather < 35) return;
   bool may_silence = true;
   if (weather >= 85) {
-    const Kind crash =
-        random.one_of({Kind::kRankCrash, Kind::kEarlyExit, Kind::kAgentCrash, Kind::kPowerLoss});
-    const Kind kind = random.percent(40) ? crash : choose_outage(random);
-    const Duration length =
-        random.one_of({kShortestFatal, kShortestFatal + random.up_to(15s), kForever});
-    scenario.faults.push_back(choose_fault(kind, length, random));
+    scenario.faults.push_back(choose_fatal_fault(false, random));
   } else if (weather >= 65) {
-    const Duration length = random.percent(50) ? kLongestDelay : random.spread(1ms, kLongestDelay);
-    Fault outage = choose_fault(choose_outage(random), length, random);
-    if (random.percent(15)) {
-      outage.repeats = random.between(1, 2);
-      scenario.long_compute = (length + 2s) * (outage.repeats + 1);
-    }
-    scenario.faults.push_back(outage);
-    may_silence = length < 3s;
+    choose_short_outage(scenario, random);
+    may_silence = scenario.faults[0].length < 3s;
   }
   if (!scenario.faults.empty() && random.percent(50)) return;
   for (std::uint64_t count = random.spread(1, 15); count > 0; --count) {
@@ -132,7 +149,7 @@ Scenario choose_scenario(Random& random) {
 
 std::string describe(const Fault& fault) {
   constexpr std::array kKinds = {"reset",      "corruption",  "stall",         "strangers",
-                                 "cut",        "one-way cut", "machine pause", "agent pause",
+                                 "cut",        "one-way cut", "cut of one pair", "job pause", "machine pause", "agent pause",
                                  "rank pause", "rank crash",  "early exit",    "agent crash",
                                  "power loss"};
   constexpr std::array kMilestones = {"dial",   "packet",     "alert", "stop",

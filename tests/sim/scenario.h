@@ -27,6 +27,8 @@ struct Fault {
     // Outages: their length decides.
     kCut,
     kOneWayCut,
+    kPairCut,
+    kJobPause,
     kMachinePause,
     kAgentPause,
     kRankPause,
@@ -43,6 +45,7 @@ struct Fault {
   Duration lag{};                // after it
   Duration length{};
   int repeats = 0;
+  bool overlaps = false;  // the repeats strike other machines before it is over
 
   bool is_outage() const { return kind >= Kind::kCut && kind <= Kind::kRankPause; }
   bool is_fatal() const {

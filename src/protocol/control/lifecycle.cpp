@@ -60,7 +60,7 @@ void Lifecycle::on_record(NodeId from, RecordKind kind, ConstBytes body, Time no
     return;
   }
   const auto heard = take_value<VerdictBody>(body);
-  require_of_peer(heard.exit_code != 0 && body.size() <= kMaxCauseBytes, "malformed verdict");
+  require_of_peer(heard.exit_code % 256 != 0 && body.size() <= kMaxCauseBytes, "malformed verdict");
   adopt({heard.judge, heard.exit_code, {reinterpret_cast<const char*>(body.data()), body.size()}},
         now);
 }

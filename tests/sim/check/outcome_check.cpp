@@ -104,6 +104,12 @@ void OutcomeCheck::on_fatal_cut(const std::vector<bool>& side, bool both_ways) {
   }
 }
 
+void OutcomeCheck::on_job_lost(Duration length) {
+  on_fatal(is_under_way());
+  for (Instant& due : rank_due_) due += length;
+  for (Instant& due : agent_due_) due += length;
+}
+
 void OutcomeCheck::on_machine_lost(NodeId node, Duration length) {
   on_fatal(is_under_way() && world_.hosts.size() > 1);
   for (const Host& host : world_.hosts) silence(node, host.node());

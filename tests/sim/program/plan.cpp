@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <numeric>
 
+#include "protocol/channel/packet.h"
+
 namespace sluice::sim {
 namespace {
 
@@ -31,6 +33,7 @@ class Planner {
     plan_.scattered_percent = random_.one_of({0, 30});
     plan_.truncated_percent = random_.one_of({0, 15});
     plan_.think_time = random_.spread(1us, 300us);
+    if (scenario_.max_payload < kMaxPayload && random_.percent(2)) bulk_ = random_.between(2, 16);
     contexts_ = random_.between(1, 3);
     large_percent_ = random_.one_of({0, 5, 30});
     synchronous_percent_ = random_.one_of({0, 5, 40});
@@ -63,7 +66,7 @@ class Planner {
   void add_exchange() {
     begin_round();
     const std::vector<RankId> group = choose_group();
-    for (std::uint64_t count = random_.spread(1, 60); count > 0; --count) {
+    for (std::uint64_t count = bulk_ * random_.spread(1, 60); count > 0; --count) {
       const RankId source = random_.one_of(group);
       add_message(source, random_.one_of(group)).cancels = random_.percent(cancel_percent_);
     }
@@ -73,7 +76,7 @@ class Planner {
   void add_incast() {
     begin_round().manner.lateness = random_.spread(100us, 20ms);
     const std::vector<RankId> senders = choose_group();
-    for (std::uint64_t count = random_.spread(8, 120); count > 0; --count) {
+    for (std::uint64_t count = bulk_ * random_.spread(8, 120); count > 0; --count) {
       const RankId source = random_.one_of(senders);
       add_message(source, random_.one_of(collectors_)).cancels = random_.percent(cancel_percent_);
     }
@@ -84,7 +87,7 @@ class Planner {
     std::vector<RankId> senders = choose_group();
     std::erase_if(senders, [&](RankId rank) { return std::ranges::count(collectors_, rank) > 0; });
     const Manner manner = choose_manner();
-    const std::uint64_t rounds = random_.spread(1, 1 + 100 / (senders.size() + 1));
+    const std::uint64_t rounds = random_.spread(1, 1 + bulk_ * 100 / (senders.size() + 1));
     for (std::uint64_t i = 0; i < rounds; ++i) {
       Round& round = begin_round();
       round.manner = manner;
@@ -115,7 +118,7 @@ class Planner {
     begin_round();
     const std::vector<RankId> group = choose_group();
     std::vector<std::uint64_t> room(ranks_, scenario_.job.send_limit_bytes / SlotArena::kFootprint);
-    for (std::uint64_t count = random_.spread(4, 80); count > 0; --count) {
+    for (std::uint64_t count = bulk_ * random_.spread(4, 80); count > 0; --count) {
       const RankId source = random_.one_of(group);
       const std::uint64_t bytes = small_size();
       if (SlotArena::slots_for(bytes) > room[source]) continue;
@@ -212,6 +215,7 @@ class Planner {
   Plan plan_;
   std::vector<RankId> collectors_;
   ContextId contexts_ = 1;
+  std::uint64_t bulk_ = 1;
   int large_percent_ = 0;
   int synchronous_percent_ = 0;
   int cancel_percent_ = 0;

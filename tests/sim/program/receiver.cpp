@@ -100,6 +100,10 @@ Routine Receiver::probe_and_receive(Pattern sure) {
     for (auto count = random_.spread(1, 24); count > 0; --count) {
       patterns.push_back(choose_any_pattern());
     }
+    // Now and then more than an endpoint watches at once.
+    for (Tag extra = random_.below(3000) == 0 ? 320 : 0; extra > 0; --extra) {
+      patterns.push_back({sure.source, sure.context, world_.plan.tags + extra});
+    }
     random_.shuffle(patterns);
   }
   const bool claiming = random_.percent(40);

@@ -7,20 +7,19 @@ namespace sluice::sim {
 
 using Kind = Fault::Kind;
 
-Faults::Faults(World& world) : world_(world), random_(world.random.fork()) {}
+Faults::Faults(World& world) : world_(world), random_(world.random.fork()), spared_until_(world.scenario.job.shape.nodes) {}
 
 void Faults::on(Milestone milestone, NodeId where) {
   const std::uint64_t occurrence = ++occurrences_[static_cast<int>(milestone)];
   for (const Fault& fault : world_.scenario.faults) {
     if (fault.milestone != milestone || fault.occurrence != occurrence) continue;
-    world_.timeline.after(fault.lag,
-                          [this, &fault, where] { strike(fault, where, fault.repeats); });
+    const NodeId node = random_.one_of({where, 0, random_.below(world_.scenario.job.shape.nodes)});
+    world_.timeline.after(fault.lag, [this, &fault, node] { strike(fault, node, fault.repeats); });
   }
 }
 
-void Faults::strike(const Fault& fault, NodeId where, int repeats) {
+void Faults::strike(const Fault& fault, NodeId node, int repeats) {
   const JobShape& shape = world_.scenario.job.shape;
-  const NodeId node = random_.one_of({where, 0, random_.below(shape.nodes)});
   const RankId rank = shape.first_rank(node) + random_.below(shape.ranks_on(node));
   SIM_TRACE(world_.timeline, "fault near rank {} on machine {}: {}", rank, node, describe(fault));
   if (fault.is_outage() || fault.is_fatal()) world_.recoveries.on_fault(fault.is_fatal());
@@ -32,7 +31,11 @@ void Faults::strike(const Fault& fault, NodeId where, int repeats) {
       return strike_connection(fault);
     case Kind::kCut:
     case Kind::kOneWayCut:
+    case Kind::kPairCut:
       strike_network(fault, node);
+      break;
+    case Kind::kJobPause:
+      strike_job(fault);
       break;
     case Kind::kMachinePause:
     case Kind::kAgentPause:
@@ -46,10 +49,19 @@ void Faults::strike(const Fault& fault, NodeId where, int repeats) {
       strike_rank(fault, rank);
       break;
   }
-  if (repeats == 0) return;
-  world_.timeline.after(fault.length + 1s + random_.up_to(1s), [this, &fault, node, repeats] {
-    SLUICE_MARK("sim: an outage was repeated");
-    strike(fault, node, repeats - 1);
+  if (repeats > 0) repeat(fault, node, repeats - 1);
+}
+
+// A cut link needs time to be dialled again; a paused process needs only a moment to run.
+void Faults::repeat(const Fault& fault, NodeId node, int repeats) {
+  const Duration gap = random_.spread(fault.kind <= Kind::kPairCut ? 700ms : 50ms, 2s);
+  spared_until_[node] = world_.timeline.now() + fault.length + gap;
+  const Duration delay = fault.overlaps ? random_.up_to(fault.length) : fault.length + gap;
+  if (fault.overlaps || random_.percent(30)) node = random_.below(world_.scenario.job.shape.nodes);
+  world_.timeline.after(delay, [this, &fault, node, repeats] {
+    if (world_.timeline.now() < spared_until_[node]) return;
+    fault.overlaps ? SLUICE_MARK("sim: two pauses overlapped") : SLUICE_MARK("sim: an outage was repeated");
+    strike(fault, node, repeats);
   });
 }
 
@@ -68,14 +80,27 @@ void Faults::strike_connection(const Fault& fault) {
 void Faults::strike_network(const Fault& fault, NodeId node) {
   const NodeId nodes = world_.scenario.job.shape.nodes;
   if (nodes == 1) return;
+  const NodeId peer = (node + random_.between(1, nodes - 1)) % nodes;
+  if (fault.kind == Kind::kPairCut) {
+    world_.network.cut(node, peer, fault.length);
+    if (random_.percent(50)) world_.network.cut(peer, node, fault.length);
+    return fault.is_fatal() ? world_.outcome.on_fatal_if_noticed() : world_.outcome.on_delay(fault.length);
+  }
   const int company = random_.one_of({0, 50, 100});
   std::vector<bool> side(nodes);
   for (NodeId other = 0; other < nodes; ++other) side[other] = random_.percent(company);
-  side[node] = !side[(node + random_.between(1, nodes - 1)) % nodes];
+  side[node] = !side[peer];
   const bool both_ways = fault.kind == Kind::kCut;
   world_.network.cut(side, both_ways, fault.length);
   fault.is_fatal() ? world_.outcome.on_fatal_cut(side, both_ways)
                    : world_.outcome.on_delay(fault.length);
+}
+
+// As when the one host of a job is suspended.
+void Faults::strike_job(const Fault& fault) {
+  for (Host& host : world_.hosts) host.pause(fault.length);
+  for (Rank& rank : world_.ranks) rank.pause(fault.length);
+  fault.is_fatal() ? world_.outcome.on_job_lost(fault.length) : world_.outcome.on_delay(fault.length);
 }
 
 // Ranks that lose their agent fail by themselves. That is not protocol, so here they just end.

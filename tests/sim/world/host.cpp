@@ -27,6 +27,7 @@ MachineConfig Host::machine_config() const {
 }
 
 void Host::wake() {
+  last_event_ = world_.timeline.now();
   if (gone_ || std::exchange(woken_, true)) return;
   const Instant start = std::max(world_.timeline.now(), paused_until_);
   world_.timeline.at(start + delay_.draw(random_), [this] {
@@ -43,9 +44,11 @@ void Host::tell(std::function<void(Machine&, Time)> event) {
 void Host::run() {
   if (gone_) return;
   const Time now = clock(world_.timeline.now());
-  // A process can be stopped anywhere, so its timers may run before it has read what is waiting.
-  if (random_.percent(20)) machine_.advance(now);
-  world_.network.poll(self_, machine_.links(), now);
+  // A process can be held up anywhere: after it has read the clock, or before it has read what is
+  // waiting.
+  const Time earlier = random_.percent(20) ? clock(last_event_) : now;
+  if (random_.percent(20)) machine_.advance(earlier);
+  world_.network.poll(self_, machine_.links(), earlier);
   for (const auto& event : std::exchange(events_, {})) event(machine_, now);
   submit_outgoing();
   do {
@@ -90,7 +93,7 @@ void Host::on_inbox_room() {
   if (std::exchange(wants_room_, false)) wake();
 }
 
-void Host::pause(Duration length) { paused_until_ = world_.timeline.now() + length; }
+void Host::pause(Duration length) { paused_until_ = std::max(paused_until_, world_.timeline.now() + length); }
 
 void Host::crash() {
   gone_ = true;

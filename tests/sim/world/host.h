@@ -61,6 +61,7 @@ class Host final : private LocalRanks {
   const Time boot_;
   const Delay delay_;
   std::vector<std::function<void(Machine&, Time)>> events_;
+  Instant last_event_{};
   Instant timer_ = kForever;
   Instant paused_until_{};
   int reaped_ = 0;

@@ -215,11 +215,14 @@ void Network::make_room(Socket& socket, std::size_t bytes) {
   healed > timeline_.now() ? timeline_.at(healed, free_them) : free_them();
 }
 
+void Network::cut(NodeId from, NodeId to, Duration length) {
+  cut_until(from, to) = std::max(cut_until(from, to), timeline_.now() + length);
+}
+
 void Network::cut(const std::vector<bool>& side, bool both_ways, Duration length) {
   for (NodeId from = 0; from < std::ssize(side); ++from) {
     for (NodeId to = 0; to < std::ssize(side); ++to) {
-      if (side[from] == side[to] || !(side[from] || both_ways)) continue;
-      cut_until(from, to) = std::max(cut_until(from, to), timeline_.now() + length);
+      if (side[from] != side[to] && (side[from] || both_ways)) cut(from, to, length);
     }
   }
 }

@@ -26,6 +26,7 @@ class Network {
 
   // Drops packets from the machines on one side to all others, or both ways.
   void cut(const std::vector<bool>& side, bool both_ways, Duration length);
+  void cut(NodeId from, NodeId to, Duration length);
   // These strike one connection, chosen at random.
   void reset_one();
   void corrupt_one();

@@ -279,7 +279,7 @@ Instant Rank::last_heartbeat() const {
 
 void Rank::pause(Duration length) {
   frozen_heartbeat_ = last_heartbeat();
-  paused_until_ = world_.timeline.now() + length;
+  paused_until_ = std::max(paused_until_, world_.timeline.now() + length);
   silent_until_ = paused_until_ + world_.scenario.rank.draw(random_);
 }
 
