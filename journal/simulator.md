@@ -34,9 +34,37 @@ The first runs, of 3,000 seeds each, found three in how a job ends, and none in 
    25 s later the others blamed it, not the rank that had crashed. It now lingers for the links that
    it is still waiting for.
 
+With those fixed, 100,000 seeds passed. I then widened what a seed may do: bulkier programs, polling
+more patterns than an endpoint watches, pauses that overlap, a fatal fault within a pause. The next
+100,000 had 16 failures.
+
+4. **A polled matched probe could starve for ever** (9 seeds). It would not take a message while an
+   ask was outstanding on that channel, and a program that polls enough other patterns always has one
+   outstanding. I first blamed the random eviction of watches, and designed two cures for that, before
+   noticing that all nine were matched probes. A take may now cross an ask, whose answer is then void.
+5. **A blocking send stayed blocked although its copy fitted** (2 seeds). It had been waiting at the
+   send limit when a matched probe took it, and a take ended the wait for room. If the receiver then
+   waited for that sender's next message before `MPI_Mrecv`, both hung. It now waits for room until
+   it is pulled or cancelled.
+6. **A direct link that came up after the last word** made its machine send a record to a child that
+   had left (1 seed), with the same 10.9 s wait as in 2.
+7. **A parent that was paused while it lingered** left as it woke, with its last word unwritten, and
+   its child failed a job that had succeeded (1 seed). Its own pauses no longer count.
+8. **A pause before the first contact was added to the 25 s limit,** so a machine lost during it was
+   noticed only after 34.5 s (2 seeds). That limit has room for a pause, and is no longer extended.
+
+The fuzzer for machines found one more: a peer's verdict with exit code 256 was adopted, and would
+have ended the process with 0.
+
 ## Where the checker was wrong
 
 It first demanded that no rank finish `MPI_Finalize` once any machine was lost while some program was
 still running. But a machine whose own ranks have all finalized may have said so already, and then the
 others rightly finish, with all their data. It now demands this only if the silenced machine still had
 a program running. In both cases it still demands that no machine ends with 0.
+
+Chains of overlapping pauses first struck anywhere. One seed reset a connection and then kept its two
+machines from being awake together for 22 s. No handshake can finish so, and to wait longer would break
+the 30 s limit, so the verdict was right. Chains of more than two pauses now strike only jobs whose links
+are up; chains of two still strike anywhere. Another seed failed because the model let a random short
+write block the writer until its paused peer read, which a kernel with an empty buffer does not do.

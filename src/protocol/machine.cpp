@@ -86,7 +86,7 @@ struct Machine::Parts final : LinkListener, Recovery::Traffic {
 
   void on_link_up(NodeId peer) override {
     lifecycle.on_link_up(peer);
-    outflows.on_link_up(peer);
+    if (!lifecycle.has_ended()) outflows.on_link_up(peer);
   }
   void on_link_lost(NodeId peer, std::string_view what_happened, Time now) override {
     lifecycle.watch_self(now);

@@ -73,8 +73,8 @@ Fault choose_fault(Kind kind, Duration length, Random& random) {
 }
 
 Kind choose_outage(Random& random) {
-  return random.one_of(
-      {Kind::kCut, Kind::kOneWayCut, Kind::kPairCut, Kind::kJobPause, Kind::kMachinePause, Kind::kAgentPause, Kind::kRankPause});
+  return random.one_of({Kind::kCut, Kind::kOneWayCut, Kind::kPairCut, Kind::kJobPause,
+                        Kind::kMachinePause, Kind::kAgentPause, Kind::kRankPause});
 }
 
 Fault choose_fatal_fault(bool is_permanent, Random& random) {
@@ -114,7 +114,14 @@ void choose_faults(Scenario& scenario, Random& random) {
     scenario.faults.push_back(choose_fatal_fault(false, random));
   } else if (weather >= 65) {
     choose_short_outage(scenario, random);
-    may_silence = scenario.faults[0].length < 3s;
+    Fault& outage = scenario.faults[0];
+    may_silence = outage.length < 3s;
+    // Two machines that are never awake together for over 20 s cannot shake hands, and are rightly
+    // taken for unreachable. So a chain of more than two pauses strikes only links that are up.
+    if (outage.overlaps &&
+        (outage.milestone == Milestone::kDial || scenario.job.routing == Routing::kDirect))
+      outage.repeats = 1;
+    if (outage.overlaps && outage.repeats > 1) return;
   }
   if (!scenario.faults.empty() && random.percent(50)) return;
   for (std::uint64_t count = random.spread(1, 15); count > 0; --count) {
@@ -148,10 +155,10 @@ Scenario choose_scenario(Random& random) {
 }
 
 std::string describe(const Fault& fault) {
-  constexpr std::array kKinds = {"reset",      "corruption",  "stall",         "strangers",
-                                 "cut",        "one-way cut", "cut of one pair", "job pause", "machine pause", "agent pause",
-                                 "rank pause", "rank crash",  "early exit",    "agent crash",
-                                 "power loss"};
+  constexpr std::array kKinds = {"reset",         "corruption",  "stall",           "strangers",
+                                 "cut",           "one-way cut", "cut of one pair", "job pause",
+                                 "machine pause", "agent pause", "rank pause",      "rank crash",
+                                 "early exit",    "agent crash", "power loss"};
   constexpr std::array kMilestones = {"dial",   "packet",     "alert", "stop",
                                       "resume", "finalizing", "exit"};
   return fmt::format("{} for {:.1f} ms at {} {}", kKinds[static_cast<int>(fault.kind)],

@@ -91,6 +91,7 @@ struct Inbound {
   bool request_due = false;
   std::uint64_t reserved_slots = 0;
   Ask ask;
+  bool ask_is_void = false;  // a take has crossed it, so its reply may offer the taken message
   std::optional<Answer> answer;
   std::optional<Take> take_due;
   Sweep sweep;

@@ -25,10 +25,14 @@ void KeptMessages::copy(SendRequest& send) {
   copy->request = nullptr;
   copy->copy = chain;
 
-  Outbound& out = channels_.get(send.destination, lane_of(send.context)).out;
-  MessageList& list = copy->place == OutgoingMessage::Place::kUnsent ? out.unsent : out.in_flight;
-  list.insert_before(&send.message, *copy);
-  list.erase(send.message);
+  if (copy->place == OutgoingMessage::Place::kAwaitingPull) {
+    SLUICE_MARK("send: copied after a matched probe had taken it");
+  } else {
+    Outbound& out = channels_.get(send.destination, lane_of(send.context)).out;
+    MessageList& list = copy->place == OutgoingMessage::Place::kUnsent ? out.unsent : out.in_flight;
+    list.insert_before(&send.message, *copy);
+    list.erase(send.message);
+  }
   if (copy->id != 0) by_id_.at(copy->id).message = copy;
   send.done = true;
 }

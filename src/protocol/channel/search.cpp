@@ -59,7 +59,7 @@ void Search::on_left_backlog(Channel& channel, std::uint32_t id) {
   watches_.forget(channel.peer, id);
 }
 
-// False for the reply to an ask that a grant has overridden.
+// False for the reply to an ask that a grant has overridden, or a take has crossed.
 bool Search::accept_reply(Channel& channel) {
   Inbound& in = channel.in;
   if (in.request == Inbound::Request::kGrant) {
@@ -69,7 +69,8 @@ bool Search::accept_reply(Channel& channel) {
   require_of_peer(in.request == Inbound::Request::kAsk && !in.request_due, "answer to no ask");
   in.request = Inbound::Request::kNone;
   to_examine_.include(channel);
-  return true;
+  if (in.ask_is_void) SLUICE_MARK("search: a claim crossed the answer");
+  return !in.ask_is_void;
 }
 
 void Search::on_offer(Channel& channel, const PacketHeader& header, ConstBytes payload) {
@@ -200,13 +201,15 @@ void Search::ask(Channel& channel, const Want& want) {
   Inbound& in = channel.in;
   in.request = Inbound::Request::kAsk;
   in.request_due = true;
+  in.ask_is_void = false;
   // A receive that names its sender will almost surely take the answer, so the data comes with it.
   in.ask = {want.pattern, want.receive && want.pattern.source != kAnySource};
   channels_.note_output(channel);
 }
 
 void Search::take(Channel& channel, std::uint32_t id, bool had_data) {
-  SLUICE_CHECK(channel.in.request == Inbound::Request::kNone && !channel.in.take_due);
+  SLUICE_CHECK(channel.in.request != Inbound::Request::kGrant && !channel.in.take_due);
+  channel.in.ask_is_void = true;
   channel.in.take_due = {id, had_data};
   channels_.note_output(channel);
   on_left_backlog(channel, id);
@@ -233,8 +236,9 @@ std::optional<Answer> Search::claim(const Pattern& pattern) {
   const std::optional<Answer> answer = probe(pattern);
   if (!answer) return std::nullopt;
   Channel& channel = channels_.get(answer->envelope.source, lane_of(pattern.context));
-  // A take must not cross a grant or an ask, whose reply could hold the same message.
-  if (channel.in.request != Inbound::Request::kNone || channel.in.take_due) return std::nullopt;
+  // A take must not cross a grant, whose reply could hold the same message. It cannot wait for asks
+  // too: a program that polls other patterns may always have one outstanding.
+  if (channel.in.request == Inbound::Request::kGrant || channel.in.take_due) return std::nullopt;
   SLUICE_MARK("probe: claimed a held message");
   take(channel, answer->id, false);
   return answer;

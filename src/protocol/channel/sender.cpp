@@ -121,6 +121,7 @@ void Sender::on_pull(Channel& channel, std::uint32_t id, std::uint64_t bytes) {
                       bytes <= message->bytes,
                   "pull of a message that is not awaiting one");
   if (bytes == 0) return kept_.finish(channel, *message);
+  if (message->request) kept_.stop_waiting(*message->request);
   message->place = Place::kStreaming;
   message->pulled_bytes = bytes;
   channel.out.streaming.push_back(*message);

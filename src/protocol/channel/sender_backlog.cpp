@@ -67,7 +67,6 @@ void Sender::remove_from_backlog(Channel& channel, OutgoingMessage& message) {
   out.unsent.erase(message);
   out.unsent_slots -= pool_slots(message);
   message.place = Place::kAwaitingPull;
-  if (message.request) kept_.stop_waiting(*message.request);
 }
 
 bool Sender::serve_backlog(Channel& channel) {

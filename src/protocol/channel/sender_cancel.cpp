@@ -9,6 +9,7 @@ void Sender::cancel(SendRequest& send) {
   if (send.done || std::exchange(send.cancelling, true)) return;
   Channel& channel = channels_.get(send.destination, lane_of(send.context));
   OutgoingMessage& message = send.message;
+  kept_.stop_waiting(send);
   switch (message.place) {
     case Place::kStreaming:
       return;

@@ -95,6 +95,7 @@ void Lifecycle::send_verdict(NodeId peer) {
 
 void Lifecycle::watch_self(Time now) {
   const Duration pause = now - std::exchange(last_awake_, now);
+  if (has_ended() && pause > 2 * kHeartbeatInterval) leave_by_ += pause;  // it could not speak
   if (pause <= kSilenceLimit) return;
   SLUICE_MARK("failure: a machine found that it had been stopped");
   fail(fmt::format("{} was stopped for {:.1f} s", name_of(config_.self), in_seconds(pause)), 1,

@@ -91,7 +91,8 @@ void Link::on_gone(Connection& connection, Time now) {
 }
 
 void Link::on_own_pause(Duration length, Time now) {
-  silence_.excuse(length);
+  if (is_up())
+    silence_.excuse(length);  // the wait for a first contact has room for a pause already
   // The peer has given us up, unless it was stopped as well. The outcome must not depend on that.
   if (watch_ == LinkWatch::kAlways && is_up() && length >= kSilenceLimit) {
     SLUICE_MARK("link: lost to our own pause");

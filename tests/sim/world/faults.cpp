@@ -7,7 +7,8 @@ namespace sluice::sim {
 
 using Kind = Fault::Kind;
 
-Faults::Faults(World& world) : world_(world), random_(world.random.fork()), spared_until_(world.scenario.job.shape.nodes) {}
+Faults::Faults(World& world)
+    : world_(world), random_(world.random.fork()), spared_until_(world.scenario.job.shape.nodes) {}
 
 void Faults::on(Milestone milestone, NodeId where) {
   const std::uint64_t occurrence = ++occurrences_[static_cast<int>(milestone)];
@@ -60,7 +61,8 @@ void Faults::repeat(const Fault& fault, NodeId node, int repeats) {
   if (fault.overlaps || random_.percent(30)) node = random_.below(world_.scenario.job.shape.nodes);
   world_.timeline.after(delay, [this, &fault, node, repeats] {
     if (world_.timeline.now() < spared_until_[node]) return;
-    fault.overlaps ? SLUICE_MARK("sim: two pauses overlapped") : SLUICE_MARK("sim: an outage was repeated");
+    fault.overlaps ? SLUICE_MARK("sim: two pauses overlapped")
+                   : SLUICE_MARK("sim: an outage was repeated");
     strike(fault, node, repeats);
   });
 }
@@ -84,7 +86,8 @@ void Faults::strike_network(const Fault& fault, NodeId node) {
   if (fault.kind == Kind::kPairCut) {
     world_.network.cut(node, peer, fault.length);
     if (random_.percent(50)) world_.network.cut(peer, node, fault.length);
-    return fault.is_fatal() ? world_.outcome.on_fatal_if_noticed() : world_.outcome.on_delay(fault.length);
+    return fault.is_fatal() ? world_.outcome.on_fatal_if_noticed()
+                            : world_.outcome.on_delay(fault.length);
   }
   const int company = random_.one_of({0, 50, 100});
   std::vector<bool> side(nodes);
@@ -100,7 +103,8 @@ void Faults::strike_network(const Fault& fault, NodeId node) {
 void Faults::strike_job(const Fault& fault) {
   for (Host& host : world_.hosts) host.pause(fault.length);
   for (Rank& rank : world_.ranks) rank.pause(fault.length);
-  fault.is_fatal() ? world_.outcome.on_job_lost(fault.length) : world_.outcome.on_delay(fault.length);
+  fault.is_fatal() ? world_.outcome.on_job_lost(fault.length)
+                   : world_.outcome.on_delay(fault.length);
 }
 
 // Ranks that lose their agent fail by themselves. That is not protocol, so here they just end.

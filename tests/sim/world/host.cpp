@@ -93,7 +93,9 @@ void Host::on_inbox_room() {
   if (std::exchange(wants_room_, false)) wake();
 }
 
-void Host::pause(Duration length) { paused_until_ = std::max(paused_until_, world_.timeline.now() + length); }
+void Host::pause(Duration length) {
+  paused_until_ = std::max(paused_until_, world_.timeline.now() + length);
+}
 
 void Host::crash() {
   gone_ = true;

@@ -96,9 +96,12 @@ std::size_t Network::write(ConnectionId id, std::span<const ConstBytes> pieces) 
 
   std::size_t taken = std::min(offered, scenario_.socket_bytes - peer.buffered);
   if (taken > 1 && random_.percent(scenario_.short_write_percent)) {
-    taken = random_.between<std::size_t>(1, taken);
+    // The kernel was short of memory, which passes whether or not the peer reads.
+    taken = random_.between<std::size_t>(1, taken - 1);
+    timeline_.after(scenario_.network.draw(random_), [this, id] { raise(id, &Socket::writable); });
+  } else if (taken < offered) {
+    peer.writer_waits = true;
   }
-  if (taken < offered) peer.writer_waits = true;
   if (taken == 0) return 0;
 
   ByteString bytes;
