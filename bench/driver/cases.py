@@ -63,6 +63,11 @@ LARGE_COLLECTIVES = (
     Row("broadcast of 1 MiB", "broadcast_1m_ms", "ms", target=1),
     Row("allgather of 1 MiB each", "allgather_1m_ms", "ms", target=1),
 )
+# The lateness is most of such a step, so the second row shows the cost of overflow without it.
+OVERFLOW = (
+    throughput("overflow in every step", 0.9),
+    Row("intake after an overflow", "intake_receiving_mb_s", "MB/s", higher_is_better=True),
+)
 RANK_ORDER = (
     Row("a full collector in rank order", "intake_receiving_mb_s", "MB/s", higher_is_better=True,
         target=0.5),
@@ -81,7 +86,7 @@ CASES = (
     Case("main-512", 512, 64, "main_job --steps 200", main_job_rows(2, p99_target=1)),
     Case("main-16-tcp", 16, 16, SMALL_JOB, main_job_rows(1)),
     Case("main-16-shm", 16, 1, SMALL_JOB, main_job_rows(0.95)),
-    Case("overflow", 512, 64, FLOOD, (throughput("overflow in every step", 0.9),),
+    Case("overflow", 512, 64, FLOOD, OVERFLOW,
          against=Variant("huge pool", sluice_options="--pool 1G"), least_recoveries=15),
     Case("rank-order", 512, 64, f"{FLOOD} --order rank", RANK_ORDER,
          against=Variant("arrival order", command=FLOOD), least_recoveries=15),
