@@ -39,6 +39,8 @@ int main(int argc, char** argv) {
   using namespace bench;
   const auto launched = std::chrono::steady_clock::now();
   MPI_Init(&argc, &argv);
+  const std::chrono::duration<double> initialized_at =
+      std::chrono::system_clock::now().time_since_epoch();
   const Group world(MPI_COMM_WORLD);
   MPI_Barrier(world.comm);
   const std::chrono::duration<double> startup = std::chrono::steady_clock::now() - launched;
@@ -51,6 +53,10 @@ int main(int argc, char** argv) {
     work(world.comm, options, nullptr, report);
   }
   report.startup_seconds = world.maximum(startup.count());
+  if (options.launched_at > 0) {
+    const double last_launch = world.maximum(options.launched_at);
+    report.launch_seconds = world.maximum(initialized_at.count()) - last_launch;
+  }
   report.peak_memory_bytes = world.maximum(peak_resident_bytes());
   if (world.rank == 0) print(report);
   MPI_Finalize();

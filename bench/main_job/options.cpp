@@ -12,6 +12,9 @@ const CLI::Range kMilliseconds(0.0, 1e7);
 
 void add_step_options(CLI::App& app, Options& options) {
   app.add_option("--steps", options.steps, "Timed steps")->check(kPositiveCount);
+  app.add_option("--seconds", options.time_limit_seconds,
+                 "Stop early once the timed steps have taken this long; 0: never")
+      ->check(CLI::NonNegativeNumber);
   app.add_option("--warmup", options.warmup_steps, "Untimed steps before them")->check(kCount);
   app.add_option("--seed", options.seed, "Decides all sizes, counts and data");
   app.add_option("--compute", options.compute_iterations,
@@ -42,6 +45,8 @@ void add_result_options(CLI::App& app, Options& options) {
          "The order in which collectors receive")
       ->check(CLI::IsMember(orders))
       ->default_str("arrival");
+  app.add_flag("--collect-at-end", options.collect_at_end,
+               "The busiest collector is the last rank instead of the first");
 }
 
 void add_pressure_options(CLI::App& app, Options& options) {
@@ -50,6 +55,9 @@ void add_pressure_options(CLI::App& app, Options& options) {
   app.add_option("--late-ms", options.late_ms, "How late they are")->check(kMilliseconds);
   app.add_option("--stagger-ms", options.stagger_ms,
                  "Each collector's burst, and its lateness, begin this long after the one before")
+      ->check(kMilliseconds);
+  app.add_option("--busy-ms", options.busy_ms,
+                 "In a late step the others compute for this long after firing their results")
       ->check(kMilliseconds);
   app.add_option("--prefill", options.prefill_bytes,
                  "Bytes sent to each collector at the start, which it receives only at the end")
@@ -68,6 +76,9 @@ Options parse_options(int argc, char** argv) {
   add_step_options(app, options);
   add_result_options(app, options);
   add_pressure_options(app, options);
+  app.add_flag("--progress", options.progress, "Print the step's number about once a second");
+  app.add_option("--launched-at", options.launched_at,
+                 "The Unix time at which this machine's launcher started, to time start-up from");
   app.callback([&] {
     if (options.bystanders && Group(MPI_COMM_WORLD).size < 4) {
       throw CLI::ValidationError("--bystanders", "needs at least 4 ranks");

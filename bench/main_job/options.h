@@ -9,6 +9,7 @@ enum class ReceiveOrder { kArrival, kRank, kReverse };
 
 struct Options {
   int steps = 100;
+  double time_limit_seconds = 0;
   int warmup_steps = 5;
   std::uint64_t seed = 1;
   std::uint64_t compute_iterations = 100'000;
@@ -19,12 +20,17 @@ struct Options {
   int burst = 4;
   std::size_t result_bytes = 8 * 1024;
   ReceiveOrder order = ReceiveOrder::kArrival;
+  bool collect_at_end = false;
 
   int late_every = 50;
   double late_ms = 10;
   double stagger_ms = 0;
+  double busy_ms = 0;
   std::size_t prefill_bytes = 0;
   bool bystanders = false;
+
+  bool progress = false;
+  double launched_at = 0;
 };
 
 Options parse_options(int argc, char** argv);

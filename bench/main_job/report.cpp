@@ -21,7 +21,7 @@ Json figures_of(const Report& report) {
   std::ranges::sort(steps);
   const double seconds = std::accumulate(steps.begin(), steps.end(), 0.0);
   const auto step_count = static_cast<double>(steps.size());
-  const double collected_mb = static_cast<double>(timings.collected_bytes) / 1e6;
+  const double collected_mb = static_cast<double>(timings.intake.bytes) / 1e6;
   Json figures{
       {"ranks", report.ranks},
       {"steps", steps.size()},
@@ -31,8 +31,8 @@ Json figures_of(const Report& report) {
       {"step_p99_ms", percentile(steps, 99) * 1e3},
       {"step_max_ms", steps.back() * 1e3},
       {"burst_mb", collected_mb / step_count},
-      {"intake_receiving_mb_s", collected_mb / timings.receiving_seconds},
-      {"intake_burst_mb_s", collected_mb / timings.burst_seconds},
+      {"intake_receiving_mb_s", collected_mb / timings.intake.receiving_seconds},
+      {"intake_burst_mb_s", collected_mb / timings.intake.burst_seconds},
       {"peak_memory_mb", report.peak_memory_bytes / 1e6},
       {"startup_s", report.startup_seconds},
       {"digest", fmt::format("{:016x}", report.digest)},
@@ -40,6 +40,7 @@ Json figures_of(const Report& report) {
   if (report.longest_stall_seconds) {
     figures["longest_stall_ms"] = *report.longest_stall_seconds * 1e3;
   }
+  if (report.launch_seconds) figures["launch_to_init_s"] = *report.launch_seconds;
   return figures;
 }
 

@@ -11,6 +11,7 @@ struct Report {
   Timings timings;
   std::uint64_t digest = 0;
   double startup_seconds = 0;
+  std::optional<double> launch_seconds;  // from the last launcher to the last MPI_Init's return
   double peak_memory_bytes = 0;
   std::optional<double> longest_stall_seconds;
 };

@@ -19,6 +19,11 @@ void compute(std::uint64_t iterations) {
   [[maybe_unused]] const volatile std::uint64_t keep = state;
 }
 
+// For a time, not an amount of work: it has to last until the collector's pool has overflowed.
+void compute_until(double wtime) {
+  while (MPI_Wtime() < wtime) compute(10'000);
+}
+
 // Outside the library and off the processor, like a collector that is writing to disk.
 void stay_away_until(double wtime) {
   std::this_thread::sleep_for(std::chrono::duration<double>(wtime - MPI_Wtime()));
@@ -51,12 +56,14 @@ void TimestepLoop::warm_up() {
 Timings TimestepLoop::run_timed_steps() {
   Timings timings;
   double last = MPI_Wtime();
-  for (int i = 0; i < options_.steps; ++i) {
+  if (options_.time_limit_seconds > 0) stop_at_ = last + options_.time_limit_seconds;
+  for (int i = 0; i < options_.steps && !out_of_time_; ++i) {
     run_step(timings);
     const double now = MPI_Wtime();
     if (group_.rank == 0) timings.step_seconds.push_back(now - last);
     last = now;
   }
+  MPI_Bcast(&timings.intake, sizeof timings.intake, MPI_BYTE, traffic_.rank_of(0), group_.comm);
   return timings;
 }
 
@@ -65,6 +72,11 @@ void TimestepLoop::run_step(Timings& timings) {
   compute(options_.compute_iterations);
   const std::uint64_t halo_digest = halo_.swap(step_);
   reduce(halo_digest + exchange_results(timings));
+  if (options_.progress && group_.rank == 0 && MPI_Wtime() >= progress_due_) {
+    fmt::print("step {}\n", step_);
+    std::fflush(stdout);
+    progress_due_ = MPI_Wtime() + 1;
+  }
 }
 
 std::uint64_t TimestepLoop::exchange_results(Timings& timings) {
@@ -89,9 +101,11 @@ std::uint64_t TimestepLoop::exchange_results(Timings& timings) {
     const double first_receive = MPI_Wtime();
     collected = collector_->collect(volley);
     const double end = MPI_Wtime();
-    timings.collected_bytes += collected.bytes;
-    timings.receiving_seconds += end - first_receive;
-    timings.burst_seconds += end - due;
+    timings.intake.bytes += collected.bytes;
+    timings.intake.receiving_seconds += end - first_receive;
+    timings.intake.burst_seconds += end - due;
+  } else if (late && options_.busy_ms > 0) {
+    compute_until(MPI_Wtime() + options_.busy_ms / 1e3);
   }
   results_.finish();
   return collected.digest;
@@ -101,8 +115,11 @@ std::uint64_t TimestepLoop::exchange_results(Timings& timings) {
 void TimestepLoop::reduce(std::uint64_t contribution) {
   const std::uint64_t unit = derive(options_.seed, kReductionTag, step_);
   const std::uint64_t ranks = group_.size;
-  std::array<std::uint64_t, 2> sums{contribution, unit * (group_.rank + 1)};
-  MPI_Allreduce(MPI_IN_PLACE, sums.data(), sums.size(), MPI_UINT64_T, MPI_SUM, group_.comm);
+  // Under a time limit, a third number carries rank 0's decision to stop.
+  const bool stop = group_.rank == 0 && stop_at_ && MPI_Wtime() >= *stop_at_;
+  std::array<std::uint64_t, 3> sums{contribution, unit * (group_.rank + 1), stop ? 1U : 0U};
+  MPI_Allreduce(MPI_IN_PLACE, sums.data(), stop_at_ ? 3 : 2, MPI_UINT64_T, MPI_SUM, group_.comm);
+  out_of_time_ = sums[2] != 0;
   if (sums[1] != unit * (ranks * (ranks + 1) / 2)) {
     wrong_answer("step {}: the global sum is wrong", step_);
   }

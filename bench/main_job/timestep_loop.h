@@ -9,12 +9,15 @@
 
 namespace bench {
 
-// What one rank saw of the timed steps. Rank 0, the busiest collector, is the one that reports.
-struct Timings {
-  std::vector<double> step_seconds;
-  std::uint64_t collected_bytes = 0;
+struct Intake {
+  std::uint64_t bytes = 0;
   double receiving_seconds = 0;  // from the first receive of each burst to the last
   double burst_seconds = 0;      // the same, with the lateness before it
+};
+
+struct Timings {
+  std::vector<double> step_seconds;  // on rank 0
+  Intake intake;                     // of the busiest collector
 };
 
 // One working rank. All calls are collective.
@@ -40,6 +43,9 @@ class TimestepLoop {
   Sender prefill_;
   std::optional<Collector> collector_;
   int step_ = 0;
+  std::optional<double> stop_at_;
+  bool out_of_time_ = false;
+  double progress_due_ = 0;
   std::uint64_t digest_ = 0;
 };
 

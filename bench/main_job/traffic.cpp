@@ -27,7 +27,8 @@ Traffic::Traffic(const Options& options, int ranks)
 }
 
 int Traffic::rank_of(int collector) const {
-  return static_cast<int>(std::int64_t{collector} * ranks_ / collectors());
+  const auto place = static_cast<int>(std::int64_t{collector} * ranks_ / collectors());
+  return options_.collect_at_end ? ranks_ - 1 - place : place;
 }
 
 std::optional<int> Traffic::collector_at(int rank) const {

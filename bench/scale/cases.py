@@ -1,0 +1,172 @@
+"""The series: which jobs run on how many machines, and for how long.
+
+A flood has the same total size on any number of machines, since it has to overflow the same pool.
+So a small cluster rehearses a large one, with fewer senders that each send more.
+"""
+
+from dataclasses import dataclass, replace
+
+FULL_RANKS = 4096  # floods are given in results per rank for a job of this size
+CURVE_SIZES = (8, 32, 128, 256, 512)
+NEARLY_FULL = "--prefill 56M"  # leaves about 3.5 MB of the 64 MiB pool
+
+
+@dataclass(frozen=True)
+class Case:
+    kind: str
+    machines: int
+    ranks: int = 0
+    job_options: str = ""
+    steps: int = 0
+    step_seconds: float = 0  # a guess, for the estimate
+    time_limit: float = 0  # the timed steps stop early after this long
+    sluice_options: str = ""
+    round: int = 0  # of a case that is repeated
+    patience: float = 25  # it has hung if it prints nothing for this long
+
+    @property
+    def name(self):
+        return f"{self.kind}-{self.machines}" + (f".{self.round}" if self.round else "")
+
+    @property
+    def is_netfloor(self):
+        return self.kind == "netfloor"
+
+    @property
+    def is_mpich(self):
+        return self.kind.startswith("mpich")
+
+    @property
+    def is_hold(self):
+        return self.kind == "hold"
+
+    @property
+    def overhead(self):
+        """Joining, starting, the warm-up step and ending."""
+        return 1.5 + self.machines / 400 + min(self.step_seconds, 2)
+
+    @property
+    def estimate(self):
+        return self.overhead + min(self.steps * self.step_seconds, self.time_limit)
+
+    def shortened(self, length):
+        if self.is_netfloor:
+            return self
+        return replace(self, steps=max(2, round(self.steps * length)),
+                       time_limit=max(1, self.time_limit * length))
+
+
+class Workloads:
+    """Options for the main job with this many ranks."""
+
+    def __init__(self, ranks, lateness):
+        self.ranks = ranks
+        self.lateness = lateness
+
+    def burst(self, results):
+        """At full size, one result from every rank is 41 MB."""
+        return f"--burst {max(1, round(results * FULL_RANKS / self.ranks))}"
+
+    def late(self, milliseconds, every=1):
+        return f"--late-every {every} --late-ms {milliseconds * self.lateness:g}"
+
+    def incast(self, results, late_ms):
+        """All at one collector, and all computing for as long as it is away."""
+        busy = f"--busy-ms {late_ms * self.lateness:g}"
+        return f"--collectors 1 {self.burst(results)} {self.late(late_ms)} {busy}"
+
+    def intake(self, machines):
+        """Netfloor's largest burst, 256 KiB from each machine, at netfloor's collector."""
+        results = max(1, round(26 * machines / self.ranks))
+        return f"--collectors 1 --burst {results} --late-every 0 --collect-at-end"
+
+
+def ranks_for(machines):
+    return round(machines * FULL_RANKS / 1000)
+
+
+def netfloor(machines):
+    """Its 3,000 pairs of idle waves, then 7 rounds of 8 bursts. What follows those is cut off."""
+    seconds = 20 + machines * 0.045
+    return Case("netfloor", machines, steps=1, step_seconds=seconds, time_limit=1.4 * seconds + 10)
+
+
+def curve_point(machines, lateness):
+    ranks = ranks_for(machines)
+    flood = f"{Workloads(ranks, lateness).incast(1, 150)} {NEARLY_FULL}"
+    return [Case("overflow", machines, ranks, flood, 20, 0.35 + machines / 5000, 8),
+            Case("plain", machines, ranks, "", 100, 0.01 + machines / 2200, 3)]
+
+
+def at_full_size(machines, lateness):
+    ranks = ranks_for(machines)
+    load = Workloads(ranks, lateness)
+    nearly_full = f"{load.incast(1, 200)} {NEARLY_FULL}"
+    storm = (f"--collectors 8 --skew 1 {load.burst(8)} {load.late(150)} --stagger-ms 15 "
+             f"{NEARLY_FULL} --bystanders")
+    overflow, plain = curve_point(machines, lateness)
+    variants = {"direct": "--routing direct", "radix4": "--tree-radix 4",
+                "radix10": "--tree-radix 10", "local": "--recovery local"}
+    if machines <= 32:  # where direct is the default
+        variants["relayed"] = "--routing relayed"
+    return [
+        Case("startup", machines, ranks, "--burst 0", 2, 0.1, 2, patience=60),
+        Case("incast-prefilled", machines, ranks, f"{nearly_full} --collect-at-end", 130, 0.55, 85),
+        Case("incast-empty", machines, ranks, f"{load.incast(3, 900)} --collect-at-end", 40, 1.3, 55),
+        Case("incast-at-root", machines, ranks, nearly_full, 50, 0.55, 33),
+        Case("storm", machines, ranks, storm, 20, 0.8, 18),
+        netfloor(machines),
+        Case("intake", machines, ranks, load.intake(machines), 6, 0.02 + machines / 900, 7),
+        overflow,
+        plain,
+        *(replace(overflow, kind=kind, sluice_options=options) for kind, options in variants.items()),
+    ]
+
+
+def main_job(machines, lateness):
+    ranks = 8 * machines
+    load = Workloads(ranks, lateness)
+    # These three must finish all their steps for their digests to agree, so the limit is loose.
+    every = Case("main-every", machines, ranks, f"{load.burst(4)} {load.late(600)}", 20, 0.8, 30)
+    full = f"--collectors 1 {load.burst(4)} {load.late(600)}"
+    return [
+        replace(every, kind="main-rare", job_options=f"{load.burst(4)} {load.late(600, every=20)}",
+                step_seconds=0.5),
+        every,
+        replace(every, kind="main-huge-pool", sluice_options="--pool 256M"),
+        Case("main-intake", machines, ranks, load.intake(machines), 10, 0.02 + machines / 900, 7),
+        Case("order-arrival", machines, ranks, full, 4, 1.2, 8),
+        Case("order-rank", machines, ranks, f"{full} --order rank", 4, 1.5, 10),
+    ]
+
+
+def against_mpich(machines):
+    cases = []
+    for per_core, steps, step_seconds in ((1, 200, 0.012), (8, 40, 0.07)):
+        for turn in (1, 2, 3):
+            ours = Case(f"sluice{per_core}", machines, per_core * machines, "--warmup 3", steps,
+                        step_seconds, 6, round=turn)
+            cases += [ours, replace(ours, kind=f"mpich{per_core}", step_seconds=2 * step_seconds,
+                                    sluice_options="--library system --grace 0", patience=40)]
+    return cases
+
+
+def hold(machines, lateness, seconds):
+    """Peak traffic for faults from outside. The long grace lets no rank be killed before it is told."""
+    ranks = ranks_for(machines)
+    load = Workloads(ranks, lateness)
+    flood = f"--collectors 8 --skew 1 {load.burst(8)} {load.late(50)} {NEARLY_FULL}"
+    return Case("hold", machines, ranks, flood, 1_000_000, 0.5, seconds, "--grace 60", patience=90)
+
+
+def series(machines, lateness):
+    """Largest first, so that a machine that has nothing to do has nothing more to wait for."""
+    middle = min(machines, 512)
+    cases = at_full_size(machines, lateness) + main_job(middle, lateness)
+    if middle < machines:
+        cases.append(netfloor(middle))
+    for size in CURVE_SIZES:
+        if size < machines:
+            cases += curve_point(size, lateness)
+    cases += against_mpich(min(machines, 64))
+    return sorted(cases, key=lambda case: -case.machines)
