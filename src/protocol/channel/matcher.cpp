@@ -39,15 +39,30 @@ ArrivedMessage& Matcher::store(Channel& from, const Envelope& envelope, ConstByt
 }
 
 ArrivedMessage* Matcher::earliest_arrival(const Pattern& pattern) {
-  const Lane lane = lane_of(pattern.context);
+  if (pattern.source == kAnySource) return earliest_from_any_source(pattern);
   const auto fits = [&](const ArrivedMessage& message) { return pattern.fits(message.envelope); };
-  return pattern.source == kAnySource ? arrivals_[index(lane)].find(fits)
-                                      : channels_.get(pattern.source, lane).in.arrived.find(fits);
+  return channels_.get(pattern.source, lane_of(pattern.context)).in.arrived.find(fits);
+}
+
+ArrivedMessage* Matcher::earliest_from_any_source(const Pattern& pattern) {
+  const std::size_t lane = index(lane_of(pattern.context));
+  Bookmark& bookmark = bookmarks_[lane];
+  if (bookmark.pattern.context != pattern.context || bookmark.pattern.tag != pattern.tag) {
+    bookmark = {pattern};
+  }
+  ArrivedMessage* message =
+      bookmark.last_misfit ? Arrivals::next(*bookmark.last_misfit) : arrivals_[lane].front();
+  for (; message && !pattern.fits(message->envelope); message = Arrivals::next(*message)) {
+    bookmark.last_misfit = message;
+  }
+  return message;
 }
 
 void Matcher::unlink(ArrivedMessage& message) {
   const Lane lane = lane_of(message.envelope.context);
   channels_.get(message.envelope.source, lane).in.arrived.erase(message);
+  ArrivedMessage*& last_misfit = bookmarks_[index(lane)].last_misfit;
+  if (last_misfit == &message) last_misfit = message.in_lane.previous;
   arrivals_[index(lane)].erase(message);
 }
 

@@ -28,13 +28,24 @@ class Matcher {
   const SlotArena& pool() const { return pool_; }
 
  private:
+  using Arrivals = IntrusiveList<ArrivedMessage, &ArrivedMessage::in_lane>;
+
+  // How far the last search for any source got without a match. A collector repeats one pattern,
+  // and would else walk past all the messages that it wants later, every time.
+  struct Bookmark {
+    Pattern pattern;
+    ArrivedMessage* last_misfit = nullptr;
+  };
+
   static std::size_t index(Lane lane) { return static_cast<std::size_t>(lane); }
   WantList& wants_like(const Pattern& pattern);
+  ArrivedMessage* earliest_from_any_source(const Pattern& pattern);
 
   Channels& channels_;
   SlotArena pool_;
   std::array<WantList, 2> wildcards_;
-  std::array<IntrusiveList<ArrivedMessage, &ArrivedMessage::in_lane>, 2> arrivals_;
+  std::array<Arrivals, 2> arrivals_;
+  std::array<Bookmark, 2> bookmarks_;
   std::uint64_t next_number_ = 1;
 };
 
