@@ -59,6 +59,9 @@ void add_pressure_options(CLI::App& app, Options& options) {
   app.add_option("--busy-ms", options.busy_ms,
                  "In a late step the others compute for this long after firing their results")
       ->check(kMilliseconds);
+  app.add_option("--rest-ms", options.rest_ms,
+                 "All sleep before each step, so that one step's overflow is over before the next")
+      ->check(kMilliseconds);
   app.add_option("--prefill", options.prefill_bytes,
                  "Bytes sent to each collector at the start, which it receives only at the end")
       ->transform(kSize);

@@ -26,6 +26,7 @@ struct Options {
   double late_ms = 10;
   double stagger_ms = 0;
   double busy_ms = 0;
+  double rest_ms = 0;
   std::size_t prefill_bytes = 0;
   bool bystanders = false;
 

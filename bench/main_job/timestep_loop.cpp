@@ -69,6 +69,7 @@ Timings TimestepLoop::run_timed_steps() {
 
 void TimestepLoop::run_step(Timings& timings) {
   ++step_;
+  if (options_.rest_ms > 0) stay_away_until(MPI_Wtime() + options_.rest_ms / 1e3);
   compute(options_.compute_iterations);
   const std::uint64_t halo_digest = halo_.swap(step_);
   reduce(halo_digest + exchange_results(timings));

@@ -8,7 +8,8 @@ from dataclasses import dataclass, replace
 
 FULL_RANKS = 4096  # floods are given in results per rank for a job of this size
 CURVE_SIZES = (8, 32, 128, 256, 512)
-NEARLY_FULL = "--prefill 56M"  # leaves about 3.5 MB of the 64 MiB pool
+# This leaves about 3.5 MB of the 64 MiB pool. Without the rest, steps would share one recovery.
+NEARLY_FULL = "--prefill 56M --rest-ms 25"
 
 
 @dataclass(frozen=True)
