@@ -54,7 +54,7 @@ def is_wanted(case, options):
     if case.round and (options.local or not options.mpich_job):
         return False
     if case.is_hold:
-        return matches(glob for glob in options.globs if glob.startswith("hold"))
+        return matches([glob for glob in options.globs if glob.startswith("hold")])
     return matches(options.globs or ["*"]) and not matches(options.skip)
 
 
