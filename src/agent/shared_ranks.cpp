@@ -1,10 +1,22 @@
 #include "agent/shared_ranks.h"
 
-#include <sys/resource.h>
-
 #include <cstring>
+#include <fstream>
 
 namespace sluice {
+namespace {
+
+// Not getrusage, which also counts the script or shell that started us.
+std::uint64_t peak_resident_bytes() {
+  std::ifstream status("/proc/self/status");
+  std::uint64_t kibibytes = 0;
+  for (std::string word; status >> word;) {
+    if (word == "VmHWM:") status >> kibibytes;
+  }
+  return kibibytes * kKiB;
+}
+
+}  // namespace
 
 SharedRanks::SharedRanks(const shm::Segment& segment)
     : segment_(segment),
@@ -67,9 +79,7 @@ JobTotals SharedRanks::totals() const {
   for (std::int32_t index = 0; index < segment_.rank_count(); ++index) {
     totals.ranks.merge(segment_.board(index).counters.load());
   }
-  rusage usage{};
-  getrusage(RUSAGE_SELF, &usage);
-  totals.agent_peak_rss_bytes = static_cast<std::uint64_t>(usage.ru_maxrss) * kKiB;
+  totals.agent_peak_rss_bytes = peak_resident_bytes();
   return totals;
 }
 
