@@ -141,18 +141,26 @@ void Recovery::on_resumed(NodeId child, const ResumedBody& report, Time now) {
                   "resume confirmed out of turn");
   --children_awaited_;
   all_resumed_by_ = std::max(all_resumed_by_, now - plausible(report.age));
-  note_lead(plausible(report.lead), static_cast<RankId>(report.first_rank));
+  note_lead(lead_of(report), static_cast<RankId>(report.first_rank));
   note({report.stall.kind, report.stall.node, plausible(report.stall.length)});
   note({Stall::Kind::kLink, child, now - resumed_at_ - plausible(report.spent)});
+}
+
+// The child stopped after this machine did, and resumed after it did. Each fact bounds how early
+// the subtree's rejections can have been, and a stall on the way down loosens only one of them.
+Duration Recovery::lead_of(const ResumedBody& report) const {
+  const Duration by_stop = plausible(report.lead);
+  const Duration by_resume = by_stop + plausible(report.standstill) - (resumed_at_ - stopped_at_);
+  return std::min(by_stop, by_resume);
 }
 
 void Recovery::finish(Time now) {
   phase_ = Phase::kRunning;
   tick_ = kNever;
   if (!tree_.is_root()) {
-    return writer_.send(
-        tree_.parent(), RecordKind::kResumed,
-        ResumedBody{epoch_, lead_, now - all_resumed_by_, now - resumed_at_, stall_, first_rank_});
+    return writer_.send(tree_.parent(), RecordKind::kResumed,
+                        ResumedBody{epoch_, lead_, resumed_at_ - stopped_at_, now - all_resumed_by_,
+                                    now - resumed_at_, stall_, first_rank_});
   }
   log_.add({.began = stopped_at_ - lead_ - job_started_,
             .alert = lead_,

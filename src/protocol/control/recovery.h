@@ -53,9 +53,10 @@ class Recovery {
   // Times travel as differences on one clock, and the time in transit is always counted in.
   struct ResumedBody {
     std::uint64_t epoch = 0;
-    Duration lead{};   // the longest that a rejection in the subtree came before its machine's stop
-    Duration age{};    // the subtree's last machine resumed at least this long ago
-    Duration spent{};  // since the resume arrived
+    Duration lead{};        // no rejection in the subtree came longer than this before the stop
+    Duration standstill{};  // from that stop to the resume
+    Duration age{};         // the subtree's last machine resumed at least this long ago
+    Duration spent{};       // since the resume arrived
     Stall stall;
     std::int64_t first_rank = 0;
   };
@@ -69,6 +70,7 @@ class Recovery {
   void report_drain(Time now);
   void resume(Time now);
   void on_resumed(NodeId child, const ResumedBody& report, Time now);
+  Duration lead_of(const ResumedBody& report) const;
   void finish(Time now);
   void tell_children(RecordKind kind);
   void note_lead(Duration lead, RankId rank);

@@ -3,6 +3,7 @@
 
 #include <algorithm>
 #include <cstring>
+#include <functional>
 #include <map>
 #include <string>
 #include <vector>
@@ -25,6 +26,7 @@ class RecordStream : public LinkListener {
 
   void on_records(NodeId peer, ConstBytes records, Time) override {
     ++frames;
+    if (reader) return reader(records);
     while (!records.empty()) {
       Head head;
       SLUICE_CHECK(records.size() >= sizeof head);
@@ -39,6 +41,7 @@ class RecordStream : public LinkListener {
   void on_link_up(NodeId peer) override { came_up.push_back(peer); }
   void on_link_lost(NodeId, std::string_view what, Time) override { losses.emplace_back(what); }
 
+  std::function<void(ConstBytes)> reader;  // if set, the records are some other layer's
   std::map<NodeId, std::uint32_t> sent;
   std::map<NodeId, std::uint32_t> received;
   std::size_t frames = 0;

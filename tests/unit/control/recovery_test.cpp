@@ -1,0 +1,106 @@
+// A recovery's reported time, held against the true one, when one step of it stalls.
+#include "protocol/control/recovery.h"
+
+#include <gtest/gtest.h>
+
+#include "../link/fake_network.h"
+
+namespace sluice::testing {
+namespace {
+
+using namespace std::chrono_literals;
+
+struct Member final : Recovery::Traffic {
+  explicit Member(FakeNetwork::Host& on)
+      : host(on),
+        tree({.shape = {.ranks = 2, .nodes = 2}}, on.self),
+        recovery(tree, on.self, 0, on.links, *this, on.network.now) {
+    host.records.reader = [this](ConstBytes records) {
+      while (!records.empty()) {
+        const auto header = take_value<RecordHeader>(records);
+        recovery.on_record(header.origin, header.kind, records.first(header.body_bytes),
+                           host.network.now);
+        records = records.subspan(header.body_bytes);
+      }
+    };
+  }
+
+  void set_stopped(bool stopped) override {
+    (stopped ? stopped_at : resumed_at) = host.network.now;
+  }
+  std::uint64_t sent_minus_received() const override { return 0; }
+  void on_recovered(RankId) override {}
+
+  FakeNetwork::Host& host;
+  Tree tree;
+  Recovery recovery;
+  std::optional<Time> stopped_at;
+  std::optional<Time> resumed_at;
+};
+
+class RecoveryTime : public ::testing::Test {
+ protected:
+  RecoveryTime() {
+    network.open_both(LinkWatch::kAlways);
+    network.run(100ms);
+    rejected_at = network.now;
+    child.recovery.on_overflow(1, rejected_at);
+  }
+
+  void run_until(const std::function<bool()>& done) {
+    for (const Time limit = network.now + 30s; !done(); network.run(1ms)) {
+      ASSERT_LT(network.now, limit);
+      root.recovery.advance(network.now);
+      child.recovery.advance(network.now);
+    }
+  }
+
+  // Loses all that the machine sends, from the next thing on.
+  void cut_for_9_s(Member& sender) {
+    sender.host.is_cut = true;
+    const Time healed = network.now + 9s;
+    run_until([&] { return network.now >= healed; });
+    sender.host.is_cut = false;
+  }
+
+  void expect_reported_closely() {
+    run_until([&] { return root.recovery.log().count() == 1; });
+    const RecoveryRecord& record = root.recovery.log().latest().at(0);
+    const Duration truth = child.resumed_at.value() - rejected_at;
+    EXPECT_GE(record.total(), truth);
+    EXPECT_LE(record.total(), truth + 10ms);
+    EXPECT_EQ(record.first_rank, 1);
+  }
+
+  FakeNetwork network;
+  Member root{*network.a};
+  Member child{*network.b};
+  Time rejected_at;
+};
+
+TEST_F(RecoveryTime, NoStall) { expect_reported_closely(); }
+
+TEST_F(RecoveryTime, StalledAlertCountsOnce) {
+  cut_for_9_s(child);
+  expect_reported_closely();
+}
+
+TEST_F(RecoveryTime, StalledStopCountsOnce) {
+  cut_for_9_s(root);
+  expect_reported_closely();
+}
+
+TEST_F(RecoveryTime, StalledDrainReportCountsOnce) {
+  run_until([&] { return child.stopped_at.has_value(); });
+  cut_for_9_s(child);
+  expect_reported_closely();
+}
+
+TEST_F(RecoveryTime, StalledResumeCountsOnce) {
+  run_until([&] { return child.stopped_at.has_value(); });
+  cut_for_9_s(root);
+  expect_reported_closely();
+}
+
+}  // namespace
+}  // namespace sluice::testing
