@@ -52,6 +52,11 @@ more patterns than an endpoint watches, pauses that overlap, a fatal fault withi
    its child failed a job that had succeeded (1 seed). Its own pauses no longer count.
 8. **A pause before the first contact was added to the 25 s limit,** so a machine lost during it was
    noticed only after 34.5 s (2 seeds). That limit has room for a pause, and is no longer extended.
+9. **A path that drops only large packets failed the job too late.** I added that fault because it was
+   the one rare branch never reached. The sending end gave up after 21 s, but its verdict could not
+   cross the path, and the other end took every handshake for a sign of life: it failed 10.9 s after
+   the sender had left, past the 30 s. Both ends now count fruitless reconnects. That was not
+   enough: they judged only at a reconnect, and the first to give up sent no more. It is now a timer.
 
 The fuzzer for machines found one more: a peer's verdict with exit code 256 was adopted, and would
 have ended the process with 0.
@@ -68,3 +73,5 @@ machines from being awake together for 22 s. No handshake can finish so, and to 
 the 30 s limit, so the verdict was right. Chains of more than two pauses now strike only jobs whose links
 are up; chains of two still strike anywhere. Another seed failed because the model let a random short
 write block the writer until its paused peer read, which a kernel with an empty buffer does not do.
+Short writes also let data trickle through the path that drops large packets, so that a job crept on
+and neither failed nor finished in time. That path now has none.

@@ -4,7 +4,6 @@
 #include <CLI/CLI.hpp>
 #include <chrono>
 #include <optional>
-#include <set>
 #include <thread>
 
 #include "campaign.h"
@@ -14,9 +13,6 @@ namespace {
 
 using namespace sluice::sim;
 
-// Branches that honest machines on the simulated network cannot reach. Unit tests cover them.
-const std::set<std::string> kUnreachableMarks = {"link: lost to hopeless reconnects"};
-
 int trace(std::uint64_t seed) {
   const SeedResult result = run_seed(seed, true);
   fmt::print("seed {} (digest {:016x}): {}\n", seed, result.digest,
@@ -24,12 +20,12 @@ int trace(std::uint64_t seed) {
   return result.violation.empty() ? 0 : 1;
 }
 
-// Returns how many reachable marks were missed.
+// Returns how many marks were missed.
 int print_marks(const Tally& tally) {
   int missed = 0;
   fmt::print("Seeds that reached each rare branch:\n");
   for (const auto& [name, seeds] : tally.seeds_by_mark) {
-    const bool is_missed = seeds == 0 && !kUnreachableMarks.contains(name);
+    const bool is_missed = seeds == 0;
     missed += is_missed;
     fmt::print("{:10}  {}{}\n", seeds, name, is_missed ? "  (NEVER REACHED)" : "");
   }

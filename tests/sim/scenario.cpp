@@ -78,8 +78,8 @@ Kind choose_outage(Random& random) {
 }
 
 Fault choose_fatal_fault(bool is_permanent, Random& random) {
-  const Kind crash =
-      random.one_of({Kind::kRankCrash, Kind::kEarlyExit, Kind::kAgentCrash, Kind::kPowerLoss});
+  const Kind crash = random.one_of(
+      {Kind::kRankCrash, Kind::kEarlyExit, Kind::kAgentCrash, Kind::kPowerLoss, Kind::kBlackHole});
   Kind kind = random.percent(40) ? crash : choose_outage(random);
   if (is_permanent && kind == Kind::kJobPause) kind = crash;
   const bool ends = kind == Kind::kJobPause || (!is_permanent && random.percent(65));
@@ -158,7 +158,7 @@ std::string describe(const Fault& fault) {
   constexpr std::array kKinds = {"reset",         "corruption",  "stall",           "strangers",
                                  "cut",           "one-way cut", "cut of one pair", "job pause",
                                  "machine pause", "agent pause", "rank pause",      "rank crash",
-                                 "early exit",    "agent crash", "power loss"};
+                                 "early exit",    "agent crash", "power loss",      "black hole"};
   constexpr std::array kMilestones = {"dial",   "packet",     "alert", "stop",
                                       "resume", "finalizing", "exit"};
   return fmt::format("{} for {:.1f} ms at {} {}", kKinds[static_cast<int>(fault.kind)],

@@ -32,11 +32,12 @@ struct Fault {
     kMachinePause,
     kAgentPause,
     kRankPause,
-    // Always fatal.
+    // These never heal.
     kRankCrash,
     kEarlyExit,
     kAgentCrash,
     kPowerLoss,
+    kBlackHole,  // one pair's path drops large packets, so handshakes pass and data does not
   };
 
   Kind kind = Kind::kReset;

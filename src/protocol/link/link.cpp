@@ -59,7 +59,7 @@ void Link::adopt(Connection& connection, const Greeting& from_peer, Time now) {
 
   if (is_up()) {
     if (!dials_crossed) ++context_.counters.reconnects;
-    check_for_hopeless_reconnects(now);
+    count_fruitless_reconnect(now);
     return;
   }
   open(LinkWatch::kWhileInUse);
@@ -68,13 +68,17 @@ void Link::adopt(Connection& connection, const Greeting& from_peer, Time now) {
   context_.listener.on_link_up(peer_);
 }
 
-void Link::check_for_hopeless_reconnects(Time now) {
-  if (is_delivered()) return;
+// The end that only waits for heartbeats judges too, since a verdict cannot cross such a path.
+void Link::count_fruitless_reconnect(Time now) {
+  if (is_delivered() && watch_ != LinkWatch::kAlways) return;
   if (fruitless_reconnects_++ == 0) first_fruitless_reconnect_ = now;
-  const Duration tried_for = now - first_fruitless_reconnect_;
-  if (fruitless_reconnects_ < kHopelessReconnects || tried_for < kHopelessAfter) return;
-  SLUICE_MARK("link: lost to hopeless reconnects");
-  lose(fmt::format("accepted connections but no data for {:.1f} s", seconds(tried_for)), now);
+}
+
+// A deadline of its own: once the other end has given up, no further reconnect will come.
+Time Link::hopeless_due() const {
+  return is_lost_ || fruitless_reconnects_ < kHopelessReconnects
+             ? kNever
+             : first_fruitless_reconnect_ + kHopelessAfter;
 }
 
 void Link::drop_connection(Time now) {
@@ -109,6 +113,12 @@ void Link::advance(Time now) {
     if (is_delivered()) dialer_.give_way(now);  // but never keep records waiting
   }
   silence_.expect(watch_ == LinkWatch::kAlways || !is_up() || !is_delivered(), now);
+  if (now >= hopeless_due()) {
+    SLUICE_MARK("link: lost to hopeless reconnects");
+    lose(fmt::format("accepted connections but no data for {:.1f} s",
+                     seconds(now - first_fruitless_reconnect_)),
+         now);
+  }
   if (now >= loss_due()) {
     SLUICE_MARK("link: lost to silence");
     lose(fmt::format("{} for {:.1f} s", is_up() ? "was silent" : "could not be reached",
@@ -125,7 +135,7 @@ void Link::advance(Time now) {
 }
 
 Time Link::deadline() const {
-  return is_open_ ? std::min({loss_due(), dial_due(), empty_frame_due()}) : kNever;
+  return is_open_ ? std::min({loss_due(), hopeless_due(), dial_due(), empty_frame_due()}) : kNever;
 }
 
 Time Link::loss_due() const { return is_lost_ ? kNever : silence_.reaches(silence_limit()); }

@@ -65,7 +65,8 @@ class Link {
   Duration silence_limit() const { return is_up() ? kSilenceLimit : kFirstContactLimit; }
   Time loss_due() const;
   Time dial_due() const;
-  void check_for_hopeless_reconnects(Time now);
+  void count_fruitless_reconnect(Time now);
+  Time hopeless_due() const;
   void lose(std::string_view what_happened, Time now);
 
   Context& context_;
@@ -79,7 +80,7 @@ class Link {
   std::uint64_t precedence_ = 0;  // of the last connection adopted
   Dialer dialer_;
   Silence silence_;
-  int fruitless_reconnects_ = 0;  // since the peer last acknowledged anything
+  int fruitless_reconnects_ = 0;  // since the peer last gave what was awaited
   Time first_fruitless_reconnect_;
 
   ReplayBuffer outgoing_;

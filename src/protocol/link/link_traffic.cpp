@@ -44,6 +44,7 @@ bool Link::on_frame(const FrameHeader& header, ConstBytes records, Time now) {
     if (!outgoing_.acknowledge(header.acknowledged)) return false;
     fruitless_reconnects_ = 0;
   }
+  if (is_delivered()) fruitless_reconnects_ = 0;
   if (header.flags & kWantsHeartbeats) watch_ = LinkWatch::kAlways;
   if (records.empty()) return true;
 

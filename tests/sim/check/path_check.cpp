@@ -2,9 +2,30 @@
 
 #include "base/mark.h"
 #include "engine/violation.h"
+#include "protocol/fabric/flow.h"
 #include "world/world.h"
 
 namespace sluice::sim {
+namespace {
+
+// A payload that may be trimmed at any time cannot be counted on.
+std::uint64_t least_bytes(const Packet& packet) {
+  const std::size_t payload = packet.payload.size();
+  return sizeof(PacketHeader) + (is_worth_trimming(packet.header, payload) ? 0 : payload);
+}
+
+// Each limit may be passed by one request, or else a limit below a packet's size would stop all.
+std::uint64_t fabric_limit(const Scenario& scenario) {
+  const CreditLimits& credit = scenario.credit;
+  const JobShape& shape = scenario.job.shape;
+  const std::uint64_t packet = credit_for(scenario.max_payload);
+  const std::uint64_t one_machine = credit.queued_total + credit.standing_total +
+                                    credit.heavy_pairs * credit.standing_heavy +
+                                    std::max({credit.lent_total, credit.lent_per_link, packet});
+  return shape.nodes * one_machine + shape.ranks * packet;
+}
+
+}  // namespace
 
 std::string describe_packet(const Packet& packet) {
   constexpr std::array kKinds = {"message", "grant-end", "demand",   "offer",    "none",   "news",
@@ -29,11 +50,21 @@ void PathCheck::on_sent(const Packet& packet) {
   path_of(packet.header).push_back(packet);
 }
 
+void PathCheck::on_submitted(const Packet& packet) {
+  bytes_in_fabric_ += least_bytes(packet);
+  SIM_EXPECT(bytes_in_fabric_ <= fabric_limit(world_.scenario),
+             "P5: the machines hold {} bytes, which is more than their credit", bytes_in_fabric_);
+}
+
 void PathCheck::on_delivered(const Packet& packet) {
   world_.outcome.on_activity();
   std::deque<Packet>& path = path_of(packet.header);
   SIM_EXPECT(!path.empty(), "P1: nobody sent {}", describe_packet(packet));
   Packet& sent = path.front();
+  const JobShape& shape = world_.scenario.job.shape;
+  if (shape.node_of(sent.header.source) != shape.node_of(sent.header.destination)) {
+    bytes_in_fabric_ -= least_bytes(sent);
+  }
   if (packet.header.has(kTrimmed) && is_worth_trimming(sent.header, sent.payload.size())) {
     SLUICE_MARK("sim: a packet was trimmed on its way");
     sent.header.flags |= kTrimmed;

@@ -20,11 +20,14 @@ class PathCheck {
 
   void on_sent(const Packet& packet);
   void on_delivered(const Packet& packet);
+  // P5: what the machines have been given and not yet delivered stays within their credit.
+  void on_submitted(const Packet& packet);
 
  private:
   std::deque<Packet>& path_of(const PacketHeader& header);
 
   World& world_;
+  std::uint64_t bytes_in_fabric_ = 0;
   std::unordered_map<std::uint64_t, std::deque<Packet>> paths_;
 };
 

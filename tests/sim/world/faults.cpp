@@ -33,6 +33,7 @@ void Faults::strike(const Fault& fault, NodeId node, int repeats) {
     case Kind::kCut:
     case Kind::kOneWayCut:
     case Kind::kPairCut:
+    case Kind::kBlackHole:
       strike_network(fault, node);
       break;
     case Kind::kJobPause:
@@ -83,6 +84,10 @@ void Faults::strike_network(const Fault& fault, NodeId node) {
   const NodeId nodes = world_.scenario.job.shape.nodes;
   if (nodes == 1) return;
   const NodeId peer = (node + random_.between(1, nodes - 1)) % nodes;
+  if (fault.kind == Kind::kBlackHole) {
+    world_.network.drop_large_packets(node, peer);
+    return world_.outcome.on_fatal_if_noticed();
+  }
   if (fault.kind == Kind::kPairCut) {
     world_.network.cut(node, peer, fault.length);
     if (random_.percent(50)) world_.network.cut(peer, node, fault.length);
@@ -127,7 +132,9 @@ void Faults::strike_rank(const Fault& fault, RankId id) {
   Rank& rank = world_.ranks[id];
   if (rank.state() == Rank::State::kGone) return;
   if (fault.kind != Kind::kRankPause) {
-    if (fault.kind == Kind::kEarlyExit && rank.state() != Rank::State::kRunning) return;
+    // A job in which no rank ever joins is simply no MPI program.
+    const bool is_early = rank.state() <= Rank::State::kRunning && world_.ranks.size() > 1;
+    if (fault.kind == Kind::kEarlyExit && !is_early) return;
     world_.outcome.on_rank_lost(id, kForever);
     return fault.kind == Kind::kEarlyExit ? rank.exit(0, "exited") : rank.exit(139, "was killed");
   }

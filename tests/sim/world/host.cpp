@@ -69,6 +69,7 @@ bool Host::submit_outgoing() {
     Rank& rank = world_.ranks[id];
     while (rank.has_outgoing() && machine_.accepts_from(id)) {
       const Packet packet = rank.take_outgoing();
+      world_.paths.on_submitted(packet);
       machine_.submit(packet.header, packet.payload);
       submitted = true;
     }

@@ -95,7 +95,9 @@ std::size_t Network::write(ConnectionId id, std::span<const ConstBytes> pieces) 
   if (!peer.open) return offered;
 
   std::size_t taken = std::min(offered, scenario_.socket_bytes - peer.buffered);
-  if (taken > 1 && random_.percent(scenario_.short_write_percent)) {
+  // Short writes would let data trickle through a black hole.
+  const bool may_fall_short = taken > 1 && black_hole_ != std::pair(socket.node, socket.peer_node);
+  if (may_fall_short && random_.percent(scenario_.short_write_percent)) {
     // The kernel was short of memory, which passes whether or not the peer reads.
     taken = random_.between<std::size_t>(1, taken - 1);
     timeline_.after(scenario_.network.draw(random_), [this, id] { raise(id, &Socket::writable); });
@@ -139,6 +141,10 @@ void Network::arrive(ConnectionId id) {
   }
   while (!socket.arriving.empty()) {
     Segment& segment = socket.arriving.front();
+    constexpr std::size_t kLargePacket = 200;
+    if (black_hole_ == std::pair(socket.peer_node, socket.node) &&
+        segment.bytes.size() > kLargePacket)
+      return;
     if (const Instant due = std::max(segment.due, socket.stalled_until); due > now) {
       return timeline_.at(due, [this, id] { arrive(id); });
     }

@@ -27,6 +27,7 @@ class Network {
   // Drops packets from the machines on one side to all others, or both ways.
   void cut(const std::vector<bool>& side, bool both_ways, Duration length);
   void cut(NodeId from, NodeId to, Duration length);
+  void drop_large_packets(NodeId from, NodeId to) { black_hole_ = {from, to}; }
   // These strike one connection, chosen at random.
   void reset_one();
   void corrupt_one();
@@ -84,6 +85,7 @@ class Network {
   std::vector<std::unique_ptr<Interface>> interfaces_;
   std::deque<Socket> sockets_;  // by ConnectionId
   std::vector<Instant> cuts_;
+  std::pair<NodeId, NodeId> black_hole_{-1, -1};
   std::vector<bool> retransmits_late_;  // by machine
   ByteString overheard_;                // what some machine said as it dialled
   ConnectionId overheard_on_ = 0;
