@@ -5,3 +5,5 @@ find_package(CLI11 REQUIRED)
 find_package(nlohmann_json REQUIRED)
 find_package(OpenSSL REQUIRED COMPONENTS Crypto)
 find_library(SODIUM_LIBRARY NAMES libsodium.a sodium REQUIRED)
+# Optional, and only for x86: it tags long frames faster than OpenSSL 3.0 does.
+find_library(IPSEC_MB_LIBRARY NAMES libIPSec_MB.a IPSec_MB)

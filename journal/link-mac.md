@@ -39,3 +39,25 @@ link's own code 3%.
 
 Half a round trip of 8 bytes took 4.5 us (median; best 4.4), against 4.0 us (best 3.8) for bare TCP
 polled through epoll in the same way.
+
+## Later: GMAC for long frames
+
+In the whole runtime the tag was the largest single cost of a stream: 37% of the sending agent's time,
+against 43% for all of the kernel. OpenSSL 3.0 has no code for the wide carry-less multiplication of
+recent processors, but Intel's IPsec library, also in Debian, does. In ns, with a fresh key each time:
+
+| bytes | Poly1305, OpenSSL | Poly1305, Intel | GMAC, Intel | the same, key already expanded |
+|---|---|---|---|---|
+| 1,024 | 185 | 145 | 204 | 49 |
+| 2,048 | 275 | 220 | 228 | 79 |
+| 8,192 | 851 | 641 | 423 | 271 |
+| 262,144 | 24,199 | 18,135 | 8,377 | 8,228 |
+
+So there are two algorithms on the wire after all: frames of 2 KiB and more carry GMAC. Streaming 1 MiB
+messages between two nodes went from 2,540 to 3,450 MB/s, and half a round trip of 8 KiB from 12.4 to
+10.9 us (best of three each, on a busy machine).
+
+Keys are still used once. Keeping an expanded key would save 150 ns a frame, but cost 2 KiB a link and need
+nonces that never repeat. The library exists only for x86, so OpenSSL's GMAC stands in elsewhere, and a unit
+test holds the two to the same tags. It is linked statically, which adds 12 MB to the `sluice` file, of which an
+agent touches little; the MPI library does not contain it.

@@ -1,6 +1,10 @@
 # Each layer depends only on those listed before it.
 sluice_layer(base fmt::fmt-header-only)
 sluice_layer(protocol sluice_base ${SODIUM_LIBRARY} OpenSSL::Crypto)
+if(IPSEC_MB_LIBRARY)
+  target_link_libraries(sluice_protocol PUBLIC ${IPSEC_MB_LIBRARY})
+  set_property(SOURCE protocol/link/one_time_tags.cpp PROPERTY COMPILE_DEFINITIONS SLUICE_HAS_IPSEC_MB)
+endif()
 sluice_layer(os sluice_base Threads::Threads)
 sluice_layer(shm sluice_protocol sluice_os)
 sluice_layer(agent sluice_shm)

@@ -1,16 +1,11 @@
-// The tags of one direction of one connection: Poly1305, with a key of its own for every frame.
+// The tags of one direction of one connection, with a key of its own for every frame.
 #pragma once
 
 #include <array>
 
-#include "base/types.h"
+#include "protocol/link/one_time_tags.h"
 
 namespace sluice::link {
-
-using Key = std::array<std::byte, 32>;
-
-// Readies the cryptographic libraries, so that the first frame does not pay for it.
-void prepare_cryptography();
 
 // The one-time keys are a ChaCha20 stream that both ends step through. A frame's place in it is not
 // on the wire, so a frame that is repeated, moved or follows a missing one fails its check.
