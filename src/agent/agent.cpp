@@ -115,4 +115,8 @@ void Agent::turn(Time deadline) {
 
 Machine& Agent::machine() { return parts_->machine; }
 
+bool Agent::claim_announcement() {
+  return !parts_->segment.machine().failure_announced.exchange(true);
+}
+
 }  // namespace sluice

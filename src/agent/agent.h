@@ -40,6 +40,8 @@ class Agent {
   void turn(Time deadline);
 
   Machine& machine();
+  // Call before printing the verdict. False if a rank that had given up on us has told the user.
+  bool claim_announcement();
 
  private:
   struct Parts;

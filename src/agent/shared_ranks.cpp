@@ -29,12 +29,11 @@ bool SharedRanks::deliver(const PacketHeader& header, ConstBytes payload) {
   const auto room = segment_.reserve_in_inbox(index, segment_.agent_index(), payload.size());
   if (!room) return false;
   if (!payload.empty()) std::memcpy(room->payload.data(), payload.data(), payload.size());
-  shm::PacketRing::commit(*room, header);
+  const Urgency urgency = shm::PacketRing::commit(*room, header);
 
   std::optional<Urgency>& owed = owed_wakeups_[index];
   if (!owed) receivers_.push_back(index);
-  owed = std::max(owed.value_or(Urgency::kQuiet),
-                  room->is_filling ? Urgency::kUrgent : header.urgency);
+  owed = std::max(owed.value_or(Urgency::kQuiet), urgency);
   return true;
 }
 
@@ -70,7 +69,9 @@ void SharedRanks::on_job_finalized() {
   segment_.wake_all_ranks();
 }
 
-void SharedRanks::on_job_failed(const Verdict& verdict) { segment_.declare_failure(verdict.cause); }
+void SharedRanks::on_job_failed(const Verdict& verdict) {
+  segment_.declare_failure(segment_.agent_index(), verdict.cause);
+}
 
 Time SharedRanks::last_heartbeat(RankId rank) const { return board_of(rank).heartbeat.load(); }
 
@@ -85,7 +86,10 @@ JobTotals SharedRanks::totals() const {
 
 void SharedRanks::read_news(Machine& machine, Time now) {
   shm::MachineBoard& shared = segment_.machine();
-  if (shared.failed.load() && !machine.verdict()) machine.fail(shared.cause.str(), 1, now);
+  if (shared.has_failed() && !machine.verdict()) {  // only a rank that gave up on us does that
+    const std::string self = std::to_string(segment_.facts().node);
+    machine.fail("the agent of machine " + self + " was silent for more than 10 s", 1, now);
+  }
   if (!shared.has_news.load() || !shared.has_news.exchange(false)) return;
   closed_mask_ = 0;
   for (std::int32_t index = 0; index < segment_.rank_count(); ++index) {

@@ -24,6 +24,8 @@ class NodeService {
   virtual void turn(Time deadline) = 0;
 
   virtual const std::optional<Verdict>& verdict() = 0;
+  // False if the user has been told of the failure already.
+  virtual bool claim_announcement() { return true; }
   // Set once this machine has nothing more to do for the others.
   virtual std::optional<int> exit_code() = 0;
   virtual std::optional<Measurements> measurements() = 0;

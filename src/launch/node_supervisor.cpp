@@ -126,7 +126,7 @@ void NodeSupervisor::notice_verdict() {
   if (failed_ || !service_->verdict()) return;
   failed_ = true;
   kill_at_ = std::min(kill_at_, os::now() + launch_.options.grace);
-  on_verdict_(*service_->verdict());
+  if (service_->claim_announcement()) on_verdict_(*service_->verdict());
 }
 
 bool NodeSupervisor::is_over() {

@@ -57,10 +57,10 @@ SLUICE_MPI(Finalize)() {
 }
 
 SLUICE_MPI(Abort)(MPI_Comm /*comm*/, int code) {
-  std::fflush(nullptr);
   const int exit_code = (code & 0xff) != 0 ? code & 0xff : EXIT_FAILURE;
-  if (!is_running()) std::_Exit(exit_code);
-  runtime().abort(exit_code, fmt::format("called MPI_Abort with code {}", code));
+  if (is_running()) runtime().abort(exit_code, fmt::format("called MPI_Abort with code {}", code));
+  std::fflush(nullptr);
+  std::_Exit(exit_code);
 }
 
 SLUICE_MPI(Initialized)(int* flag) {

@@ -6,6 +6,7 @@
 #include <csignal>
 
 #include "os/clock.h"
+#include "os/fatal_line.h"
 #include "os/scheduling.h"
 #include "protocol/liveness.h"
 
@@ -71,7 +72,7 @@ void BackgroundThread::tick(Time now) {
   if (attachment_.has_agent()) watch_agent(now);
   shm::RankBoard& board = attachment_.board();
   if (attachment_.inbox().has_packet() || board.inbox_has_waiters.load()) board.demand_attention();
-  if (attachment_.machine().failed.load()) {
+  if (attachment_.machine().has_failed()) {
     // Whoever declared the failure may have ended before it woke everyone, or in the midst of a
     // ring.
     board.program_bell.arm();
@@ -89,13 +90,22 @@ void BackgroundThread::watch_agent(Time now) {
   const std::string cause =
       fmt::format("the agent of machine {} {}; seen by rank {}", facts.node,
                   has_died ? "has died" : "has been silent for more than 10 s", attachment_.rank());
-  if (attachment_.segment().declare_failure(cause) && !facts.agent_is_supervised &&
-      can_print_at_once()) {
-    dprintf(STDERR_FILENO, "sluice: job-fatal error: %s\n", cause.c_str());
+  // A failure may end this process at once, so the line comes first. If another rank is printing
+  // it, that one gets a tick in which to finish.
+  const bool is_first_sight = give_up_at_ == kNever;
+  if (facts.agent_is_supervised || announce(cause) || !is_first_sight) {
+    attachment_.segment().declare_failure(attachment_.index(), cause);
   }
   // Nobody else is left to end this process after the grace period.
   give_up_at_ = std::min(give_up_at_, now + facts.grace);
   if (now >= give_up_at_) kill(getpid(), SIGKILL);
+}
+
+bool BackgroundThread::announce(const std::string& cause) const {
+  if (!can_print_at_once() || attachment_.machine().failure_announced.exchange(true)) return false;
+  const std::string earlier = attachment_.segment().failure_cause();
+  dprintf(STDERR_FILENO, "sluice: %s\n", os::fatal_line(earlier.empty() ? cause : earlier).c_str());
+  return true;
 }
 
 }  // namespace sluice

@@ -18,6 +18,7 @@ class BackgroundThread {
   bool is_needed() const;
   void tick(Time now);
   void watch_agent(Time now);
+  bool announce(const std::string& cause) const;
 
   const Attachment& attachment_;
   Engine& engine_;

@@ -4,6 +4,7 @@
 #include <sched.h>
 
 #include "os/clock.h"
+#include "os/fatal_line.h"
 #include "os/scheduling.h"
 
 namespace sluice {
@@ -171,12 +172,14 @@ void Engine::stir_waiters() {
 void Engine::abort(int exit_code, std::string_view what) const {
   static std::mutex one_thread_only;
   one_thread_only.lock();
-  if (!attachment_.has_agent()) fmt::print(stderr, "sluice: job-fatal error: rank 0 {}\n", what);
-  std::fflush(nullptr);
+  if (!attachment_.has_agent()) {
+    fmt::print(stderr, "sluice: {}\n", os::fatal_line(fmt::format("rank 0 {}", what)));
+  }
   board_.abort_code = exit_code;
   board_.abort_reason.assign(what);
   board_.phase.store(shm::RankPhase::kAborted);
   attachment_.tell_agent();
+  std::fflush(nullptr);  // last, since it waits for any thread that is blocked on a stream
   _exit(exit_code);
 }
 

@@ -16,7 +16,7 @@ class Engine {
 
   std::mutex& mutex() { return mutex_; }
   Endpoint& endpoint() { return endpoint_; }
-  bool has_failed() const { return attachment_.machine().failed.load(std::memory_order_acquire); }
+  bool has_failed() const { return attachment_.machine().has_failed(); }
 
   void add(Task& task);
   void remove(Task& task);

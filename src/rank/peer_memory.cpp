@@ -31,7 +31,7 @@ bool PeerMemory::read(const shm::RankBoard& owner, std::uint64_t address, Bytes 
     attachment_.beat();
   }
   // Once the job has failed, the sender's call may have returned and its buffer have changed.
-  return out.empty() && !attachment_.machine().failed.load();
+  return out.empty() && !attachment_.machine().has_failed();
 }
 
 }  // namespace sluice

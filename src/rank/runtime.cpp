@@ -46,9 +46,7 @@ const JobShape& Runtime::shape() const { return parts_->attachment.facts().job.s
 bool Runtime::cores_are_shared() const { return parts_->attachment.facts().cores_are_shared; }
 bool Runtime::has_failed() const { return parts_->engine.has_failed(); }
 
-std::string Runtime::failure() const {
-  return has_failed() ? parts_->attachment.machine().cause.str() : std::string();
-}
+std::string Runtime::failure() const { return parts_->attachment.segment().failure_cause(); }
 
 bool Runtime::finalize() {
   if (!parts_->pass(*this, shm::RankPhase::kFinalizing, parts_->attachment.machine().finalized)) {

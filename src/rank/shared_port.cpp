@@ -30,9 +30,9 @@ std::optional<shm::PacketRing::Reservation> SharedPort::reserve_in_outbox(
 }
 
 void SharedPort::commit(const PacketHeader& header) {
-  shm::PacketRing::commit(reserved_, header);
+  const Urgency urgency = shm::PacketRing::commit(reserved_, header);
   if (const std::optional<std::int32_t> index = local_index(header.destination)) {
-    return segment_.board(*index).notify(reserved_.is_filling ? Urgency::kUrgent : header.urgency);
+    return segment_.board(*index).notify(urgency);
   }
   outbox_is_fresh_ = true;
   if (reserved_.is_filling) flush();

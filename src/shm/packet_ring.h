@@ -22,6 +22,7 @@ class PacketRing {
 
   struct Reservation {
     Bytes payload;
+    const PacketRing* ring = nullptr;
     Cell* cell = nullptr;
     std::uint32_t stamp = 0;
     bool is_filling = false;  // the reader should empty the ring even if it is busy
@@ -47,19 +48,22 @@ class PacketRing {
         head_is_fresh = true;
       } else if (exceeds(end, head, kCells, kDataBytes)) {
         return std::nullopt;
-      } else if (tail_.compare_exchange_weak(tail, end, std::memory_order_relaxed)) {
+      } else if (tail_.compare_exchange_weak(tail, end)) {
         Cell& cell = cells_[tail.cells % kCells];
-        return Reservation{payload_of(cell, end, payload_bytes), &cell, end.cells, is_filling};
+        return Reservation{payload_of(cell, end, payload_bytes), this, &cell, end.cells,
+                           is_filling};
       } else {
         head_is_fresh = false;
       }
     }
   }
 
-  static void commit(const Reservation& room, const PacketHeader& header) {
+  // Returns how urgently the reader must be woken.
+  static Urgency commit(const Reservation& room, const PacketHeader& header) {
     room.cell->header = header;
     room.cell->payload_bytes = static_cast<std::uint32_t>(room.payload.size());
     room.cell->stamp.store(room.stamp);
+    return room.is_filling || room.ring->was_overtaken(room) ? Urgency::kUrgent : header.urgency;
   }
 
   // The rest is the reader's.
@@ -82,6 +86,13 @@ class PacketRing {
     return !exceeds(tail_.load(), head_.load(), kCells / 2, kDataBytes / 2);
   }
 
+  // Empties the ring. Tests start the counters near their wrap-around.
+  void start_counting_at(std::uint32_t cells, std::size_t bytes) {
+    const Position origin{cells, static_cast<std::uint32_t>(bytes)};
+    for (std::atomic<Position>* count : {&tail_, &known_head_, &head_}) count->store(origin);
+    for (Cell& cell : cells_) cell.stamp.store(cells);
+  }
+
  private:
   static constexpr std::size_t kInlineBytes = 16;
 
@@ -100,6 +111,11 @@ class PacketRing {
   };
   static_assert(std::atomic<Position>::is_always_lock_free);
 
+  // A later packet that was committed first may have woken the reader in vain.
+  bool was_overtaken(const Reservation& room) const {
+    return tail_.load().cells != room.stamp &&
+           cells_[room.stamp % kCells].stamp.load() == room.stamp + 1;
+  }
   static std::uint32_t padded(std::size_t bytes) {
     return static_cast<std::uint32_t>((bytes + kCacheLine - 1) / kCacheLine * kCacheLine);
   }

@@ -67,12 +67,15 @@ std::optional<PacketRing::Reservation> Segment::reserve_in_inbox(std::int32_t in
   return room;
 }
 
-bool Segment::declare_failure(std::string_view cause) const {
-  if (machine().failure_claimed.exchange(true)) return false;
-  machine().cause.assign(cause);
-  machine().failed.store(true);
-  wake_all_ranks();
-  return true;
+void Segment::declare_failure(std::int32_t writer, std::string_view cause) const {
+  if (machine().has_failed()) return;
+  cause_from(writer).assign(cause);
+  std::int32_t nobody = 0;
+  if (machine().failed_by.compare_exchange_strong(nobody, writer + 1)) wake_all_ranks();
+}
+
+std::string Segment::failure_cause() const {
+  return machine().has_failed() ? cause_from(machine().failed_by.load() - 1).str() : std::string();
 }
 
 void Segment::wake_all_ranks() const {

@@ -65,13 +65,17 @@ struct MachineBoard {
   alignas(2 * kCacheLine) std::atomic<bool> stopped;
   std::atomic<bool> started;
   std::atomic<bool> finalized;
-  std::atomic<bool> failed;
-  std::atomic<bool> failure_claimed;  // by whoever writes the cause
-  Text cause;
+  // One more than the index of the process whose `cause` counts. Each writes its own before it
+  // competes for this word, so one that dies halfway stands in nobody's way.
+  std::atomic<std::int32_t> failed_by;
+  Text cause;                           // the agent's
+  std::atomic<bool> failure_announced;  // whoever sets it tells the user
 
   alignas(2 * kCacheLine) std::atomic<Time> agent_heartbeat;
   alignas(2 * kCacheLine) std::atomic<bool> agent_asleep;
   std::atomic<bool> has_news;  // some rank has changed its phase, alert or closed flag
+
+  bool has_failed() const { return failed_by.load() != 0; }
 };
 
 enum class RankPhase : std::uint8_t { kStarting, kJoined, kFinalizing, kAborted };
@@ -104,17 +108,19 @@ struct RankBoard {
   Published<RankCounters> counters;
   std::int32_t abort_code;
   Text abort_reason;
+  Text cause;
 
   // After a packet has been committed to the inbox.
   void notify(Urgency urgency) {
-    if (urgency == Urgency::kUrgent) return demand_attention();
     if (urgency == Urgency::kQuiet) return;
-    if (!program_bell.ring() && has_tasks.load()) demand_attention();
+    if (urgency == Urgency::kUrgent || has_tasks.load()) return demand_attention();
+    program_bell.ring();
   }
   // Gets some thread of the rank to look at everything, whatever the program is doing.
   void demand_attention() {
     needs_attention.store(true);
-    if (!program_bell.ring() && threads_in_calls.load() == 0) background_bell.ring();
+    program_bell.ring();  // it may have been left armed, so this proves no sleeper
+    if (threads_in_calls.load() == 0) background_bell.ring();
   }
 };
 
@@ -142,11 +148,16 @@ class Segment {
   std::optional<PacketRing::Reservation> reserve_in_inbox(std::int32_t index, std::int32_t writer,
                                                           std::size_t payload_bytes) const;
 
-  // Fails every rank's calls. False if a cause had been given already.
-  bool declare_failure(std::string_view cause) const;
+  // Fails every rank's calls. The first cause stands. One thread of each process may call it.
+  void declare_failure(std::int32_t writer, std::string_view cause) const;
+  std::string failure_cause() const;  // empty until then
   void wake_all_ranks() const;
 
  private:
+  Text& cause_from(std::int32_t writer) const {
+    return writer == agent_index() ? machine().cause : board(writer).cause;
+  }
+
   os::Mapping memory_;
   std::int32_t rank_count_ = 0;
   RankId first_rank_ = 0;

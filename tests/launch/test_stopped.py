@@ -1,14 +1,18 @@
-"""A rank that is stopped before MPI_Init has no heartbeat, and is held to the same limits."""
+"""Stopped processes that no heartbeat speaks for."""
 
+import calendar
 import os
 import signal
 import time
+from datetime import datetime
 from pathlib import Path
 
-from harness import LaunchTest, subject, wait_until
+from harness import FATAL, PATIENCE, LaunchTest, subject, wait_until
 
 
 class StoppedBeforeInit(LaunchTest):
+    """Such a rank has no heartbeat yet, and is held to the same limits."""
+
     def start_with_one_stopped(self, name):
         script = f"mkdir {name} 2>/dev/null && echo $$ && kill -STOP $$; exec {subject()} sum"
         run = self.start("-n", 4, "--local-nodes", 2, "--grace", 0, "sh", "-c", script)
@@ -24,3 +28,15 @@ class StoppedBeforeInit(LaunchTest):
         os.kill(rank, signal.SIGCONT)
         self.assert_sums([delayed], 4)
         self.assert_fatal(doomed, "has been stopped")
+
+
+class StoppedAgent(LaunchTest):
+    def test_one_line_says_what_and_when_though_the_agent_comes_back(self):
+        run = self.start("-n", 3, subject(), "until", "never")
+        run.wait_ready(3)
+        os.kill(run.pid, signal.SIGSTOP)
+        wait_until(lambda: FATAL in run.err, "a rank to give up")
+        os.kill(run.pid, signal.SIGCONT)
+        self.assert_fatal(run, "agent of machine 0")
+        printed = datetime.strptime(run.err, f"{run.err.split(' [')[0]} [%Y-%m-%d %H:%M:%S UTC]\n")
+        self.assertAlmostEqual(calendar.timegm(printed.timetuple()), time.time(), delta=PATIENCE)

@@ -138,8 +138,9 @@ class Wrappers(InFolder):
 
 
 class Endings(unittest.TestCase):
-    def end(self, how):
-        result = sluice_run(4, "--local-nodes", "2", BUILD / "tests/mpi/endings", how, check=False)
+    def end(self, how, *options):
+        program = BUILD / "tests/mpi/endings"
+        result = sluice_run(4, "--local-nodes", "2", *options, program, how, check=False)
         self.assertNotEqual(result.returncode, 0)
         self.assertNotIn("went on", result.stdout)
         return result
@@ -154,6 +155,9 @@ class Endings(unittest.TestCase):
         result = self.end("abort")
         self.assertEqual(result.returncode, 42)
         self.assertEqual(result.stderr.count("rank 1 "), 1, result.stderr)
+
+    def test_abort_does_not_wait_for_a_thread_that_holds_a_stream(self):
+        self.assertEqual(self.end("abort-reading", "--grace", "1").returncode, 42)
 
     def test_a_call_before_init_is_named(self):
         self.assertIn("MPI_Comm_rank: called before MPI_Init", self.end("early").stderr)

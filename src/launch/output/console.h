@@ -8,6 +8,7 @@
 #include "launch/output/line_sink.h"
 #include "launch/process/rank_spawner.h"
 #include "launch/process/shared_array.h"
+#include "os/fatal_line.h"
 
 namespace sluice::launch {
 
@@ -24,7 +25,7 @@ class Console {
 
   // "sluice: LINE" on standard error.
   void say(const std::string& line);
-  void say_job_failed(const std::string& cause) { say("job-fatal error: " + cause); }
+  void say_job_failed(const std::string& cause) { say(os::fatal_line(cause)); }
 
   // Call it when the ranks are gone. Waits until all is written; if the user has interrupted us, or
   // does so now, only briefly. The process must then end with _exit.

@@ -13,10 +13,10 @@ namespace {
 
 // Exit handlers are skipped: they might call MPI, and come back here.
 [[noreturn]] void end_process(int code) {
-  std::fflush(nullptr);
-  if (code == kJobFailedCode) std::_Exit(EXIT_FAILURE);  // the launcher prints the cause, once
-  if (!is_running()) {
-    std::fprintf(stderr, "sluice: %s\n", text_of(code).c_str());
+  if (code == kJobFailedCode || !is_running()) {
+    std::fflush(nullptr);
+    // The launcher prints a job's failure, once.
+    if (code != kJobFailedCode) std::fprintf(stderr, "sluice: %s\n", text_of(code).c_str());
     std::_Exit(EXIT_FAILURE);
   }
   std::fprintf(stderr, "sluice: rank %d: %s\n", runtime().rank(), text_of(code).c_str());

@@ -1,5 +1,7 @@
 /* Jobs that end badly, in the way that the argument names. test_library.py judges the output. */
+#include <pthread.h>
 #include <signal.h>
+#include <unistd.h>
 
 #include "../check.h"
 
@@ -42,6 +44,23 @@ static void every_call_fails_after_a_crash(void) {
   printf("every call failed\n");
 }
 
+/* Like a thread that waits in fgets for input that never comes. */
+static void* hold_the_input(void* held) {
+  flockfile(stdin);
+  pthread_barrier_wait(held);
+  for (;;) pause();
+  return NULL;
+}
+
+static void abort_while_another_thread_reads(void) {
+  pthread_t reader;
+  pthread_barrier_t held;
+  pthread_barrier_init(&held, NULL, 2);
+  pthread_create(&reader, NULL, hold_the_input, &held);
+  pthread_barrier_wait(&held);
+  MPI_Abort(WORLD, 42);
+}
+
 int main(int argc, char** argv) {
   const char* ending = argc > 1 ? argv[1] : "";
   if (strcmp(ending, "early") == 0) MPI_Comm_rank(WORLD, &rank);
@@ -56,6 +75,7 @@ int main(int argc, char** argv) {
     MPI_Recv(NULL, 0, MPI_INT, MPI_ANY_SOURCE, 0, WORLD, MPI_STATUS_IGNORE);
   }
   if (rank == 1 && strcmp(ending, "abort") == 0) MPI_Abort(WORLD, 42);
+  if (rank == 1 && strcmp(ending, "abort-reading") == 0) abort_while_another_thread_reads();
   if (rank == 1 && strcmp(ending, "bad-rank") == 0) MPI_Send(NULL, 0, MPI_INT, 99, 0, WORLD);
   MPI_Barrier(WORLD);
   printf("went on\n");

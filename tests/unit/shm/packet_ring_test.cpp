@@ -1,0 +1,116 @@
+#include "shm/packet_ring.h"
+
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <random>
+#include <thread>
+
+namespace sluice::shm {
+namespace {
+
+class Ring : public testing::Test {
+ protected:
+  std::optional<PacketRing::Reservation> reserve(std::size_t bytes) {
+    return ring->reserve(bytes, PacketRing::kDataBytes / 2);
+  }
+
+  bool put(RankId writer, std::uint32_t number, std::size_t bytes) {
+    const auto room = reserve(bytes);
+    if (!room) return false;
+    std::ranges::fill(room->payload, filling(writer, number));
+    PacketRing::commit(*room, {.source = writer, .sequence = number, .amount = bytes});
+    return true;
+  }
+
+  PacketHeader take() {
+    const auto [header, payload] = ring->front();
+    EXPECT_EQ(payload.size(), header.amount);
+    EXPECT_EQ(std::ranges::count(payload, filling(header.source, header.sequence)), payload.size());
+    const PacketHeader copy = header;
+    ring->pop();
+    return copy;
+  }
+
+  static std::byte filling(RankId writer, std::uint32_t number) {
+    return static_cast<std::byte>(writer * 31 + number);
+  }
+
+  std::unique_ptr<PacketRing> ring = std::make_unique<PacketRing>();
+};
+
+TEST_F(Ring, HoldsExactlyItsCellsOrItsBytesWhereverItsCountersStand) {
+  for (const std::uint32_t origin : {0u, -1u, -500u, -1024u, (1u << 31) - 3}) {
+    for (const std::size_t bytes : {0, 16, 17, 512, 1024, 65536}) {
+      ring->start_counting_at(origin, origin * kMaxPayload);
+      EXPECT_FALSE(ring->has_packet());
+      std::uint32_t count = 0;
+      while (put(0, count, bytes)) ++count;
+      EXPECT_EQ(count, bytes <= 512 ? PacketRing::kCells : PacketRing::kDataBytes / bytes);
+      EXPECT_FALSE(ring->is_half_empty());
+      for (std::uint32_t number = 0; number < count; ++number) {
+        ASSERT_TRUE(ring->has_packet());
+        EXPECT_EQ(take().sequence, number);
+      }
+      EXPECT_FALSE(ring->has_packet());
+      EXPECT_TRUE(ring->is_half_empty());
+    }
+  }
+}
+
+// The agent wakes a rank that waits for room as soon as its outbox is half empty.
+TEST_F(Ring, TheLargestPacketFitsOnceItIsHalfEmpty) {
+  std::mt19937 random(1);
+  ring->start_counting_at(-2000u, -kMiB);
+  for (std::uint32_t number = 0; number < 1000; ++number) {
+    while (put(0, number, random() % (kMaxPayload + 1))) {
+    }
+    while (!ring->is_half_empty()) take();
+    ASSERT_TRUE(put(0, number, kMaxPayload));
+  }
+}
+
+TEST_F(Ring, AStoppedWriterHoldsUpTheReaderAndThenWakesItForThoseBehind) {
+  const auto slow = reserve(0);
+  const auto quick = reserve(0);
+  EXPECT_EQ(PacketRing::commit(*quick, {.urgency = Urgency::kNormal, .sequence = 2}),
+            Urgency::kNormal);
+  EXPECT_FALSE(ring->has_packet());
+  EXPECT_EQ(PacketRing::commit(*slow, {.urgency = Urgency::kQuiet, .sequence = 1}),
+            Urgency::kUrgent);
+  EXPECT_EQ(take().sequence, 1u);
+  EXPECT_EQ(take().sequence, 2u);
+}
+
+TEST_F(Ring, OnlyAFillingRingMakesAQuietPacketUrgent) {
+  for (std::uint32_t count = 1; count <= PacketRing::kCells; ++count) {
+    ASSERT_EQ(PacketRing::commit(*reserve(0), {.urgency = Urgency::kQuiet}),
+              count > PacketRing::kCells / 2 ? Urgency::kUrgent : Urgency::kQuiet);
+  }
+}
+
+TEST_F(Ring, ManyWritersAcrossTheWrapAroundOfBothCounters) {
+  constexpr RankId kWriters = 6;
+  constexpr std::uint32_t kEach = 10'000;
+  ring->start_counting_at(-(kWriters * kEach / 2), -(16 * kMiB));
+  std::vector<std::jthread> writers;
+  for (RankId writer = 0; writer < kWriters; ++writer) {
+    writers.emplace_back([this, writer] {
+      std::mt19937 random(writer);
+      for (std::uint32_t number = 0; number < kEach; ++number) {
+        const std::size_t bytes = random() % ((kMaxPayload >> random() % 16) + 1);
+        while (!put(writer, number, bytes)) std::this_thread::yield();
+      }
+    });
+  }
+  std::vector<std::uint32_t> expected(kWriters);
+  for (std::uint32_t left = kWriters * kEach; left > 0; --left) {
+    while (!ring->has_packet()) std::this_thread::yield();
+    const PacketHeader header = take();
+    EXPECT_EQ(header.sequence, expected.at(header.source)++);
+  }
+  EXPECT_FALSE(ring->has_packet());
+}
+
+}  // namespace
+}  // namespace sluice::shm

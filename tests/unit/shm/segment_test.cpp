@@ -1,0 +1,66 @@
+#include "shm/segment.h"
+
+#include <gtest/gtest.h>
+#include <sys/mman.h>
+
+namespace sluice::shm {
+namespace {
+
+class SharedSegment : public testing::Test {
+ protected:
+  // Whether the action wakes a background thread that was asleep.
+  bool wakes_background(const std::function<void()>& action) {
+    board.background_bell.arm();
+    action();
+    return !board.background_bell.ring();
+  }
+
+  const Segment segment{Segment::create({.job = {.shape = {.ranks = 2}}}).get()};
+  RankBoard& board = segment.board(0);
+};
+
+TEST_F(SharedSegment, TheFirstCauseStands) {
+  EXPECT_FALSE(segment.machine().has_failed());
+  segment.declare_failure(1, "first");
+  for (const std::int32_t writer : {0, 1, segment.agent_index()}) {
+    segment.declare_failure(writer, "later");
+  }
+  EXPECT_TRUE(segment.machine().has_failed());
+  EXPECT_EQ(segment.failure_cause(), "first");
+}
+
+TEST_F(SharedSegment, AWriterThatDiesWhileGivingTheCauseStopsNobodyElse) {
+  const void* unreadable = mmap(nullptr, 1, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  EXPECT_DEATH(segment.declare_failure(1, {static_cast<const char*>(unreadable), 100}), "");
+  segment.declare_failure(segment.agent_index(), "rank 1 was killed");
+  EXPECT_TRUE(segment.machine().has_failed());
+  EXPECT_EQ(segment.failure_cause(), "rank 1 was killed");
+}
+
+// A thread that arms the bell, finds news and returns to the program leaves it so.
+TEST_F(SharedSegment, AProgramBellLeftArmedDoesNotSwallowAWakeUp) {
+  board.program_bell.arm();
+  EXPECT_TRUE(wakes_background([&] { board.notify(Urgency::kUrgent); }));
+  board.program_bell.arm();
+  board.has_tasks.store(true);
+  EXPECT_TRUE(wakes_background([&] { board.notify(Urgency::kNormal); }));
+}
+
+TEST_F(SharedSegment, TheBackgroundSleepsOnUnlessItIsNeeded) {
+  EXPECT_FALSE(wakes_background([&] { board.notify(Urgency::kQuiet); }));
+  EXPECT_FALSE(wakes_background([&] { board.notify(Urgency::kNormal); }));
+  board.threads_in_calls.store(1);
+  EXPECT_FALSE(wakes_background([&] { board.notify(Urgency::kUrgent); }));
+}
+
+TEST_F(SharedSegment, AWriterThatFindsTheInboxFullIsNotedAndWakesTheOwner) {
+  EXPECT_TRUE(wakes_background([&] {
+    while (segment.reserve_in_inbox(0, 1, kMaxPayload)) {
+    }
+  }));
+  EXPECT_TRUE(board.inbox_has_waiters.load());
+  EXPECT_EQ(segment.inbox_waiters(0)[0].load(), 1u << 1);
+}
+
+}  // namespace
+}  // namespace sluice::shm
