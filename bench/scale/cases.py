@@ -103,7 +103,7 @@ def at_full_size(machines, lateness):
     ranks = ranks_for(machines)
     load = Workloads(ranks, lateness)
     nearly_full = f"{load.incast(1, 200)} {NEARLY_FULL}"
-    storm = (f"--collectors 8 --skew 1 {load.burst(8)} {load.late(150)} --stagger-ms 15 "
+    storm = (f"--collectors 8 --skew 1 {load.burst(16)} {load.late(150)} --stagger-ms 15 "
              f"{NEARLY_FULL} --bystanders")
     overflow, plain = curve_point(machines, lateness)
     variants = {"direct": "--routing direct", "radix4": "--tree-radix 4",
@@ -115,7 +115,7 @@ def at_full_size(machines, lateness):
         Case("incast-prefilled", machines, ranks, f"{nearly_full} --collect-at-end", 130, 0.55, 85),
         Case("incast-empty", machines, ranks, f"{load.incast(3, 900)} --collect-at-end", 40, 1.3, 55),
         Case("incast-at-root", machines, ranks, nearly_full, 50, 0.55, 33),
-        Case("storm", machines, ranks, storm, 20, 0.8, 18),
+        Case("storm", machines, ranks, storm, 16, 1.1, 20),
         netfloor(machines),
         Case("intake", machines, ranks, load.intake(machines), 6, 0.02 + machines / 900, 7),
         overflow,

@@ -1,0 +1,169 @@
+#!/usr/bin/python3
+"""Prints the series' results as Markdown, or puts them between the marks in a document."""
+
+import argparse
+import re
+import statistics
+from pathlib import Path
+
+import targets
+from results import INCASTS, Recoveries, Results, mebibytes, resent_percent
+
+BEGIN, END = "<!-- tables -->", "<!-- end of tables -->"
+STALLS = {"timer": "its own timer fired {ms:.0f} ms late",
+          "link": "its parent in the tree waited {ms:.0f} ms for it",
+          "drain": "its data arrived {ms:.0f} ms after the stop"}
+RECOVERY_COLUMNS = ["recoveries", "p50 ms", "p99 ms", "max ms", "over 100 ms"]
+
+
+def cell(value):
+    if isinstance(value, float):
+        return f"{value:,.0f}" if value >= 100 else f"{value:.1f}"
+    if isinstance(value, int):
+        return f"{value:,}"
+    return "" if value is None else value.replace("|", "/")
+
+
+def table(title, columns, rows):
+    if not rows:
+        return ""
+    lines = [columns, ["---"] * len(columns), *rows]
+    return f"### {title}\n\n" + "".join(f"| {' | '.join(map(cell, line))} |\n" for line in lines) + "\n"
+
+
+def recovery_cells(runs):
+    times = Recoveries.of(runs)
+    return [times.count, times.p50, times.p99, times.longest, times.over_budget]
+
+
+def latest_of(results, kinds, machines=None):
+    return [run for kind in kinds if (run := results.latest(kind, machines))]
+
+
+def target_table(results):
+    return table("Targets", ["target", "machines", "figure", ""],
+                 [[row.target, row.record and row.record["machines"], row.figure, row.verdict]
+                  for row in targets.rows(results)])
+
+
+def incast_table(results):
+    def row(name, runs):
+        listed = [each for run in runs for each in run["report"]["latest_recoveries"]] or [{}]
+        phases = " + ".join(f"{statistics.median(each.get(phase, 0) for each in listed):.0f}"
+                            for phase in ("alert_ms", "drain_ms", "resume_ms"))
+        resent = f"{resent_percent(runs[0]):.1f}%" if len(runs) == 1 else None
+        return [name, *recovery_cells(runs), phases, resent]
+
+    runs = results.incasts()
+    rows = [row(run["case"], [run]) for run in runs] + ([row("all incasts", runs)] if runs else [])
+    rows += [row(run["case"], [run]) for run in latest_of(results, ["storm"])]
+    return table("Recoveries", ["case", *RECOVERY_COLUMNS, "median alert + drain + resume", "resent"], rows)
+
+
+def slow_table(results):
+    """Other cases, such as direct routing, only count theirs."""
+    rows = []
+    for run in results.with_reports():
+        for slow in run["report"]["slow_recoveries"]:
+            if run["kind"] in (*INCASTS, "storm", "overflow") or run["kind"].startswith("main"):
+                stall = slow["stall"]
+                evidence = f"machine {stall['machine']}: {STALLS[stall['kind']].format(**stall)}" \
+                    if stall else "none seen"
+                rows.append([run["case"], slow["began_ms"] / 1e3, slow["total_ms"],
+                             "{alert_ms:.0f} + {drain_ms:.0f} + {resume_ms:.0f}".format(**slow), evidence])
+    return table("Each recovery over 100 ms",
+                 ["case", "at s", "ms", "alert + drain + resume", "longest stall"], rows)
+
+
+def floor_tables(results):
+    floors = [(machines, results.netfloor(machines)) for machines in results.sizes("netfloor")]
+    rates = []
+    for machines, floor in floors:
+        for run in latest_of(results, ["intake", "main-intake"], machines):
+            rates.append([machines, run["ranks"], run["job"]["burst_mb"], run["job"]["intake_burst_mb_s"],
+                          floor.rates.get("unasked"), floor.rates.get("relayed")])
+    return (table("The floor: two idle tree waves on bare sockets",
+                  ["machines", "tree", *RECOVERY_COLUMNS[1:]],
+                  [[machines, *waves] for machines, floor in floors for waves in floor.waves])
+            + table("Intake, MB/s", ["machines", "ranks", "burst MB", "Sluice", "netfloor, direct",
+                                     "netfloor, relayed"], rates))
+
+
+def job_table(title, runs):
+    return table(title, ["case", "steps", "steps/h", "p50 step ms", "p99 step ms", "receiving MB/s",
+                         "recoveries", "p50 ms", "max ms", "links", "digest"],
+                 [[run["case"], *(run["job"][name] for name in (
+                     "steps", "timesteps_per_hour", "step_p50_ms", "step_p99_ms", "intake_receiving_mb_s")),
+                   (times := Recoveries.of([run])).count, times.p50, times.longest,
+                   run["report"]["links_peak"], run["job"]["digest"][:8]] for run in runs])
+
+
+def curve_table(results):
+    rows = []
+    for machines in results.sizes("overflow"):
+        flood, plain = results.latest("overflow", machines), results.latest("plain", machines)
+        if flood and plain:
+            rows.append([machines, flood["ranks"], *recovery_cells([flood]), plain["job"]["step_p50_ms"],
+                         plain["report"]["links_peak"], mebibytes(flood["report"]["agent_peak_rss_bytes"]),
+                         mebibytes(flood["socket_peak_bytes"]), plain["job"]["launch_to_init_s"]])
+    return table("The curve", ["machines", "ranks", *RECOVERY_COLUMNS, "main job's step ms", "links",
+                               "agent MiB", "sockets MiB", "start-up s"], rows)
+
+
+def mpich_table(results):
+    rows = []
+    for per_core in (1, 8):
+        for library, name in (("sluice", "Sluice"), ("mpich", "MPICH")):
+            if runs := targets.turns(results, f"{library}{per_core}"):
+                digests = sorted({"{digest:.8} ({steps} steps)".format(**run["job"]) for run in runs})
+                rows.append([runs[0]["machines"], per_core, name, len(runs),
+                             targets.median_of(runs, "timesteps_per_hour"),
+                             min(run["job"]["timesteps_per_hour"] for run in runs),
+                             targets.median_of(runs, "step_p99_ms"), ", ".join(digests)])
+    return table("Against MPICH", ["machines", "ranks a core", "library", "runs", "median steps/h",
+                                   "worst", "p99 step ms", "digest"], rows)
+
+
+def failure_table(results):
+    """A hold is meant to fail."""
+    return table("Cases that failed", ["case", "stopped", "error"],
+                 [[run["case"], run["stopped"], "".join(run.get("errors", [])[:1])]
+                  for run in results.records if not run["ok"] and run["kind"] != "hold"])
+
+
+def markdown(results):
+    labels = ", ".join(sorted({record["label"] for record in results.records} - {""}))
+    settings = ("overflow", "direct", "relayed", "radix10", "radix4", "local")
+    jobs = ("main-rare", "main-every", "main-huge-pool", "order-arrival", "order-rank")
+    return "".join([
+        f"Measured at {labels}.\n\n" if labels else "",
+        target_table(results), incast_table(results), slow_table(results), floor_tables(results),
+        job_table("The main job", latest_of(results, jobs)),
+        job_table("Routing, tree radix and scope, against the defaults in the first row",
+                  latest_of(results, settings, max(results.sizes("direct", "local"), default=None))),
+        curve_table(results), mpich_table(results), failure_table(results)])
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("results", type=Path, nargs="+", help="files of JSON lines, oldest first")
+    parser.add_argument("--into", type=Path, help=f"a document with the lines {BEGIN} and {END}")
+    parser.add_argument("--plot", type=Path, help="where to draw the curve")
+    options = parser.parse_args()
+    results = Results(options.results)
+    if options.into:
+        text, found = re.subn(f"{BEGIN}.*{END}", lambda _: f"{BEGIN}\n{markdown(results)}{END}",
+                              options.into.read_text(), flags=re.DOTALL)
+        if not found:
+            parser.error(f"{options.into} lacks the lines {BEGIN} and {END}")
+        options.into.write_text(text)
+    else:
+        print(markdown(results), end="")
+    if options.plot:
+        import plot  # only this needs matplotlib
+
+        plot.draw(results, options.plot)
+
+
+if __name__ == "__main__":
+    main()

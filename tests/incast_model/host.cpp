@@ -1,0 +1,168 @@
+#include "host.h"
+
+#include "cluster.h"
+
+namespace sluice::model {
+namespace {
+
+constexpr int kArrivalsPerTurn = 128;
+
+}  // namespace
+
+Host::Host(Cluster& cluster, NodeId self)
+    : cluster_(cluster),
+      self_(self),
+      random_(self + 1),
+      machine_({.job = cluster.settings.job, .self = self, .credit = cluster.settings.credit},
+               *this, *this, now()) {
+  const JobShape& shape = cluster.settings.job.shape;
+  for (RankId rank = shape.first_rank(self); rank < shape.first_rank(self + 1); ++rank) {
+    processes_.emplace_back(cluster.settings, *this, rank);
+    machine_.on_rank_joined(rank);
+  }
+  wake();
+}
+
+Time Host::now() const { return Time{} + 1h + std::max(busy_until_, cluster_.timeline.now()); }
+
+Process* Host::find(RankId rank) {
+  const auto found = std::ranges::find(processes_, rank, &Process::rank);
+  return found == processes_.end() ? nullptr : &*found;
+}
+
+void Host::on_arrival(Arrival arrival) {
+  arrivals_.push_back(std::move(arrival));
+  wake();
+}
+
+void Host::wake() {
+  if (std::exchange(woken_, true)) return;
+  const Instant present = cluster_.timeline.now();
+  const Instant start =
+      busy_until_ >= present ? busy_until_ : present + cluster_.settings.costs.wake_up;
+  cluster_.timeline.at(start, [this] { turn(); });
+}
+
+// The agent reads, decides and writes; then the ranks have the core.
+void Host::turn() {
+  busy_until_ = std::max(busy_until_, cluster_.timeline.now());
+  for (int i = 0; i < kArrivalsPerTurn && !arrivals_.empty(); ++i, arrivals_.pop_front()) {
+    read(arrivals_.front());
+  }
+  for (Process& process : processes_) read_outbox(process);
+  machine_.advance(now());
+  link_buffer_peak_ = std::max(link_buffer_peak_, machine_.links().counters().buffer_bytes);
+
+  bool has_more = !arrivals_.empty();
+  for (Process& process : processes_) {
+    if (process.has_work()) {
+      busy_until_ += cluster_.settings.costs.per_message * process.run();
+      has_more = true;
+    }
+    has_more |= process.has_outgoing() && machine_.accepts_from(process.rank());
+  }
+  woken_ = false;
+  has_more ? wake() : set_timer();
+}
+
+void Host::read(const Arrival& arrival) {
+  busy_until_ += cluster_.settings.costs.of_packet(arrival.bytes.size());
+  ++packets_;
+  LinkSet& links = machine_.links();
+  switch (arrival.kind) {
+    case Arrival::Kind::kAccepted:
+      return links.on_accepted(arrival.connection, now());
+    case Arrival::Kind::kConnected:
+      return links.on_connected(arrival.connection, now());
+    case Arrival::Kind::kBytes:
+      return links.on_bytes(arrival.connection, arrival.bytes, now());
+    case Arrival::Kind::kClosed:
+      return links.on_closed(arrival.connection, now());
+  }
+}
+
+void Host::read_outbox(Process& process) {
+  while (process.has_outgoing() && machine_.accepts_from(process.rank())) {
+    const Packet& packet = process.next_outgoing();
+    if (Process* neighbour = find(packet.header.destination)) {
+      if (!neighbour->accept(packet.header, packet.payload)) return;
+    } else {
+      machine_.submit(packet.header, packet.payload);
+    }
+    process.drop_outgoing();
+  }
+}
+
+void Host::set_timer() {
+  const Time deadline = machine_.deadline();
+  if (deadline == kNever) return;
+  const Instant due = std::max(busy_until_, busy_until_ + (deadline - now()));
+  if (due >= timer_) return;
+  timer_ = due;
+  cluster_.timeline.at(due, [this, due] {
+    if (due != timer_) return;
+    timer_ = sim::kForever;
+    wake();
+  });
+}
+
+bool Host::deliver(const PacketHeader& header, ConstBytes payload) {
+  return find(header.destination)->accept(header, payload);
+}
+
+std::uint64_t Host::closed_mask() const {
+  std::uint64_t mask = 0;
+  int index = 0;
+  for (const Process& process : processes_) mask |= std::uint64_t{process.closed()} << index++ % 64;
+  return mask;
+}
+
+void Host::on_overflow(RankId rank, Time rejected_at) {
+  cluster_.rejected_at = rejected_at;
+  machine_.on_overflow(rank, rejected_at);
+}
+
+void Host::set_stopped(bool stopped) {
+  if (!stopped) cluster_.all_resumed_at = std::max(cluster_.all_resumed_at, now());
+}
+
+void Host::on_job_started() { cluster_.on_machine_started(); }
+
+JobTotals Host::totals() const {
+  JobTotals totals;
+  for (const Process& process : processes_) totals.ranks.merge(process.counters());
+  return totals;
+}
+
+// The packet leaves when the core has done with it.
+void Host::send(Arrival arrival) {
+  const Costs& costs = cluster_.settings.costs;
+  busy_until_ += costs.of_packet(arrival.bytes.size());
+  ++packets_;
+  cluster_.deliver_at(busy_until_ + costs.one_way, std::move(arrival));
+}
+
+ConnectionId Host::dial(NodeId peer) {
+  const ConnectionId ours = cluster_.add_connection(self_, peer);
+  send({Arrival::Kind::kAccepted, Cluster::other_end(ours)});
+  cluster_.deliver_at(busy_until_ + 2 * cluster_.settings.costs.one_way,
+                      {Arrival::Kind::kConnected, ours});
+  return ours;
+}
+
+// Credit keeps what is in flight below a socket's buffer, so no write is short.
+std::size_t Host::write(ConnectionId connection, std::span<const ConstBytes> pieces) {
+  Arrival arrival{Arrival::Kind::kBytes, Cluster::other_end(connection)};
+  for (const ConstBytes piece : pieces) {
+    arrival.bytes.insert(arrival.bytes.end(), piece.begin(), piece.end());
+  }
+  const std::size_t written = arrival.bytes.size();
+  send(std::move(arrival));
+  return written;
+}
+
+void Host::close(ConnectionId connection) {
+  send({Arrival::Kind::kClosed, Cluster::other_end(connection)});
+}
+
+}  // namespace sluice::model

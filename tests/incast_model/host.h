@@ -1,0 +1,73 @@
+// One machine with one core: the shipped Machine and its ranks, and a clock that their work
+// advances.
+#pragma once
+
+#include <list>
+
+#include "process.h"
+#include "protocol/machine.h"
+
+namespace sluice::model {
+
+class Cluster;
+
+// What the network brings to one end of a connection.
+struct Arrival {
+  enum class Kind : std::uint8_t { kAccepted, kConnected, kBytes, kClosed };
+  Kind kind;
+  ConnectionId connection;
+  std::vector<std::byte> bytes;
+};
+
+class Host final : private LocalRanks, private Wire {
+ public:
+  Host(Cluster& cluster, NodeId self);
+
+  void on_arrival(Arrival arrival);
+  void on_overflow(RankId rank, Time rejected_at);
+  void wake();
+
+  Time now() const;
+  Machine& machine() { return machine_; }
+  Process* find(RankId rank);
+  std::list<Process>& processes() { return processes_; }
+  JobTotals totals() const override;
+
+  std::uint64_t packets() const { return packets_; }  // on the network, in and out
+  std::uint64_t link_buffer_peak() const { return link_buffer_peak_; }
+
+ private:
+  bool deliver(const PacketHeader& header, ConstBytes payload) override;
+  std::uint64_t closed_mask() const override;
+  void set_stopped(bool stopped) override;
+  void on_recovered(RankId rank) override { find(rank)->on_recovered(); }
+  void on_job_started() override;
+  void on_job_finalized() override {}
+  void on_job_failed(const Verdict& verdict) override { throw std::runtime_error(verdict.cause); }
+  Time last_heartbeat(RankId) const override { return now(); }
+
+  ConnectionId dial(NodeId peer) override;
+  std::size_t write(ConnectionId connection, std::span<const ConstBytes> pieces) override;
+  void close(ConnectionId connection) override;
+  void fill_random(Bytes out) override { random_.fill(out); }
+
+  void turn();
+  void read(const Arrival& arrival);
+  void read_outbox(Process& process);
+  void send(Arrival arrival);
+  void set_timer();
+
+  Cluster& cluster_;
+  const NodeId self_;
+  sim::Random random_;
+  Instant busy_until_{};
+  Instant timer_ = sim::kForever;
+  bool woken_ = false;
+  std::uint64_t packets_ = 0;
+  std::uint64_t link_buffer_peak_ = 0;
+  std::list<Arrival> arrivals_;
+  std::list<Process> processes_;
+  Machine machine_;
+};
+
+}  // namespace sluice::model

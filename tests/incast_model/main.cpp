@@ -1,0 +1,146 @@
+// Times an incast on the shipped protocol code, in virtual time. See docs/scale-limits.md.
+#include <sys/prctl.h>
+
+#include <CLI/CLI.hpp>
+
+#include "cluster.h"
+
+namespace sluice::model {
+namespace {
+
+constexpr Tag kPrefillTag = 1;
+constexpr Tag kResultTag = 2;
+constexpr Duration kStartSkew = 5ms;  // among machines, in a burst
+constexpr Duration kRest = 100ms;     // between steps
+
+class Incast {
+ public:
+  explicit Incast(const Settings& settings)
+      : settings_(settings),
+        senders_(settings.job.shape.ranks - 1),
+        cluster_(settings),
+        collector_host_(cluster_.host_of(settings.collector())),
+        collector_(*collector_host_.find(settings.collector())) {}
+
+  void run() {
+    cluster_.run_until([&] { return cluster_.has_started(); });
+    fmt::print("{} machines, {} ranks: links up after {:.0f} ms\n", settings_.job.shape.nodes,
+               settings_.job.shape.ranks, in_ms(cluster_.timeline.now()));
+    prefill();
+    for (int step = 0; step < settings_.steps; ++step) run_step();
+    print_totals();
+  }
+
+ private:
+  void fire(const std::function<int(RankId)>& messages, Tag tag) {
+    for (Host& host : cluster_.hosts) {
+      cluster_.timeline.after(random_.up_to(kStartSkew), [=, this, &host] {
+        for (Process& process : host.processes()) {
+          if (&process != &collector_) process.send(messages(process.rank()), tag);
+        }
+        host.wake();
+      });
+    }
+  }
+
+  void prefill() {
+    const auto total = static_cast<int>(settings_.prefill_bytes / settings_.message_bytes);
+    const int ranks = settings_.job.shape.ranks;
+    fire([=](RankId rank) { return (total + rank) / ranks; }, kPrefillTag);
+    cluster_.run_for(total > 0 ? 2s : kRest);
+  }
+
+  void run_step() {
+    const Instant start = cluster_.timeline.now();
+    const std::uint64_t packets_before = collector_host_.packets();
+    fire([this](RankId) { return settings_.burst; }, kResultTag);
+    cluster_.run_for(settings_.late);
+    collector_.collect(senders_ * settings_.burst, kResultTag);
+    collector_host_.wake();
+    cluster_.run_until([&] { return !collector_.is_collecting(); });
+
+    const double megabytes = 1e-6 * senders_ * settings_.burst * settings_.message_bytes;
+    const double receiving_ms = in_ms(cluster_.timeline.now() - start - settings_.late);
+    fmt::print(
+        "  step: {:.0f} MB received in {:.0f} ms, {:.0f} MB/s; {} packets at the collector\n",
+        megabytes, receiving_ms, 1e3 * megabytes / receiving_ms,
+        collector_host_.packets() - packets_before);
+    cluster_.run_for(kRest);
+    print_recovery();
+  }
+
+  void print_recovery() {
+    const RecoveryLog& log = cluster_.hosts[0].machine().recoveries();
+    if (std::exchange(recoveries_seen_, log.count()) == log.count()) return;
+    const RecoveryRecord& recovery = log.latest().back();
+    fmt::print(
+        "  recovery: {:.1f} ms; reported as {:.1f} (alert {:.1f}, drain {:.1f}, resume {:.1f})\n",
+        in_ms(cluster_.all_resumed_at - cluster_.rejected_at), in_ms(recovery.total()),
+        in_ms(recovery.alert), in_ms(recovery.drain), in_ms(recovery.resume));
+  }
+
+  void print_totals() {
+    std::uint64_t links = 0;
+    std::uint64_t buffer_bytes = 0;
+    for (Host& host : cluster_.hosts) {
+      links = std::max(links, host.machine().links().counters().links);
+      buffer_bytes = std::max(buffer_bytes, host.link_buffer_peak());
+    }
+    const RankCounters counters = collector_.counters();
+    fmt::print("  resent {:.1f}% of bytes; at most {} links and {:.1f} MB of link buffers\n",
+               100.0 * counters.bytes_resent / counters.bytes_delivered, links,
+               1e-6 * buffer_bytes);
+  }
+
+  const Settings settings_;
+  const std::int64_t senders_;
+  sim::Random random_{1};
+  Cluster cluster_;
+  Host& collector_host_;
+  Process& collector_;
+  std::uint64_t recoveries_seen_ = 0;
+};
+
+void declare_options(CLI::App& app, Settings& settings) {
+  const CLI::AsSizeValue size(/*kb_is_1000=*/false);
+  const auto add_time = [&](const char* name, Duration& value, Duration unit, const char* help) {
+    app.add_option_function<int>(
+        name, [&value, unit](int count) { value = count * unit; }, help);
+  };
+  JobSettings& job = settings.job;
+  app.add_option("--machines", job.shape.nodes)->check(CLI::Range(2, 1 << 20));
+  app.add_option("--ranks", job.shape.ranks);
+  app.add_option("--tree-radix", job.tree_radix)->check(CLI::Range(2, 1024));
+  app.add_flag_callback(
+      "--direct", [&] { job.routing = Routing::kDirect; }, "No relays");
+  app.add_flag_callback(
+      "--local", [&] { job.recovery = RecoveryScope::kLocal; }, "No quiesce");
+  app.add_option("--lent", settings.credit.lent_total, "Credit on loan (2M)")->transform(size);
+  app.add_option("--steps", settings.steps);
+  app.add_option("--burst", settings.burst, "Messages from each rank in a step");
+  app.add_option("--message", settings.message_bytes)->transform(size)->check(CLI::Range(1, 65536));
+  app.add_option("--prefill", settings.prefill_bytes, "Left in the pool (56M)")->transform(size);
+  app.add_flag("--at-root", settings.collector_at_root, "The first rank collects, not the last");
+  add_time("--late-ms", settings.late, 1ms, "How late the collector is (200)");
+  add_time("--packet-us", settings.costs.per_packet, 1us, "To send or receive a packet (75)");
+  add_time("--wake-us", settings.costs.wake_up, 1us, "Before an idle agent gets the core (0)");
+  app.add_option("--byte-ns", settings.costs.ns_per_byte, "To send or receive a byte (3.5)");
+  app.callback([&] {
+    if (job.shape.ranks < job.shape.nodes) throw CLI::ValidationError("--ranks", "too few");
+  });
+}
+
+}  // namespace
+}  // namespace sluice::model
+
+int main(int argc, char** argv) try {
+  CLI::App app("An incast on the shipped protocol code, with one core for each machine.");
+  sluice::model::Settings settings;
+  sluice::model::declare_options(app, settings);
+  CLI11_PARSE(app, argc, argv);
+  prctl(PR_SET_THP_DISABLE, 1, 0, 0, 0);  // each rank touches only a few pages of its own
+  sluice::model::Incast(settings).run();
+} catch (const std::exception& error) {
+  fmt::print(stderr, "{}\n", error.what());
+  return 1;
+}

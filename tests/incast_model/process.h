@@ -1,0 +1,75 @@
+// One rank: the shipped Endpoint between an inbox and an outbox. It sends to the collector, or is
+// it.
+#pragma once
+
+#include <list>
+
+#include "os/mapping.h"
+#include "protocol/channel/endpoint.h"
+#include "settings.h"
+
+namespace sluice::model {
+
+class Host;
+
+struct Packet {
+  PacketHeader header;
+  std::vector<std::byte> payload;
+};
+
+class Process final : private Port {
+ public:
+  Process(const Settings& settings, Host& host, RankId self);
+
+  void send(int messages, Tag tag);
+  void collect(std::int64_t messages, Tag tag);
+  bool is_collecting() const { return left_to_collect_ > 0; }
+
+  // Does all that it can. Returns how many packets it read or wrote.
+  std::size_t run();
+  bool has_work() const { return has_news_ || !inbox_.empty(); }
+
+  bool accept(const PacketHeader& header, ConstBytes payload);
+  bool has_outgoing() const { return !outbox_.empty(); }
+  const Packet& next_outgoing() const { return outbox_.front(); }
+  void drop_outgoing();
+  void on_recovered();
+
+  RankId rank() const { return self_; }
+  bool closed() const { return closed_; }
+  RankCounters counters() const { return endpoint_.counters(); }
+
+ private:
+  std::optional<Bytes> reserve(RankId destination, std::size_t payload_bytes) override;
+  void commit(const PacketHeader& header) override;
+  bool is_closed(RankId destination) const override;
+  void set_closed(bool closed) override { closed_ = closed; }
+  void raise_alert(Time rejected_at) override;
+  bool read_memory(RankId, std::uint64_t, Bytes) override { return false; }
+  Time now() const override;
+
+  bool is_collector() const { return self_ == settings_.collector(); }
+  RankId true_rank(RankId peer) const { return is_collector() ? peer : settings_.collector(); }
+  void receive_what_is_there();
+
+  const Settings& settings_;
+  Host& host_;
+  const RankId self_;
+  os::Mapping memory_;  // the collector's pool, or a sender's copies
+  std::list<SendRequest> sends_;
+  std::optional<ReceiveRequest> receive_;
+  Endpoint endpoint_;
+
+  std::list<Packet> inbox_;
+  std::list<Packet> outbox_;
+  std::size_t inbox_bytes_ = 0;
+  std::size_t outbox_bytes_ = 0;
+  std::vector<std::byte> reserved_;
+  std::size_t packets_handled_ = 0;
+  std::int64_t left_to_collect_ = 0;
+  Tag wanted_tag_ = 0;
+  bool closed_ = false;
+  bool has_news_ = false;
+};
+
+}  // namespace sluice::model

@@ -1,0 +1,40 @@
+// The job that is modelled, and what its work costs a machine with one core.
+#pragma once
+
+#include "engine/timeline.h"
+#include "protocol/fabric/credit_limits.h"
+#include "protocol/job_settings.h"
+
+namespace sluice::model {
+
+using sim::in_ms;
+using sim::Instant;
+using namespace std::chrono_literals;
+
+struct Costs {
+  Duration per_packet = 75us;  // to send one, and again to receive it
+  double ns_per_byte = 3.5;    // likewise
+  Duration per_message = 1us;  // in a rank
+  Duration one_way = 500us;
+  Duration wake_up{};  // before an idle agent gets the core, as when ranks compute on it
+
+  Duration of_packet(std::size_t bytes) const {
+    return per_packet + Duration(static_cast<Duration::rep>(ns_per_byte * bytes));
+  }
+};
+
+struct Settings {
+  JobSettings job{.shape = {.ranks = 4096, .nodes = 1000}};
+  CreditLimits credit;
+  Costs costs;
+  int steps = 3;
+  int burst = 1;  // messages from each rank in a step
+  std::size_t message_bytes = 8 * kKiB;
+  std::size_t prefill_bytes = 56 * kMiB;  // wanted only after the last step
+  Duration late = 200ms;
+  bool collector_at_root = false;
+
+  RankId collector() const { return collector_at_root ? 0 : job.shape.ranks - 1; }
+};
+
+}  // namespace sluice::model
