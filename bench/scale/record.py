@@ -38,14 +38,14 @@ def report_of(run):
     return report
 
 
-def record_of(run, socket_peak_bytes):
+def record_of(run, socket_peaks):
     case, options = run.case, run.options
     record = {"case": case.name, "kind": case.kind, "machines": case.machines,
               "label": options.label, "local": options.local,
               "date": time.strftime("%Y-%m-%d %H:%M:%S", time.gmtime(run.started_at)),
               "wall_s": round(run.ended_at - run.started_at, 2),
               "exit_code": run.process.returncode, "stopped": run.stopped_because,
-              "socket_peak_bytes": socket_peak_bytes}
+              **socket_peaks}
     if case.is_netfloor:
         return record | {"ok": run.stopped_because == "done", "lines": run.output.splitlines()[:30]}
     job = job_figures(run)

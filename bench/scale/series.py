@@ -117,11 +117,13 @@ class Series:
         failures = failed_joins = 0
         for index in range(len(self.plan)):
             run = self.start(index)
-            socket_peak = 0
+            socket_peaks = {"socket_start_peak_bytes": 0, "socket_peak_bytes": 0}
             while not run.is_over():
-                socket_peak = max(socket_peak, record.socket_buffer_bytes())
+                # The join sends each machine the list of all, which would hide the job's own use.
+                phase = "socket_peak_bytes" if run.output else "socket_start_peak_bytes"
+                socket_peaks[phase] = max(socket_peaks[phase], record.socket_buffer_bytes())
                 time.sleep(POLL_SECONDS)
-            result = record.record_of(run, socket_peak)
+            result = record.record_of(run, socket_peaks)
             record.append(self.options.output / "results.jsonl", result, self.options.host_format)
             print(record.summary(result), flush=True)
             self.note_ending(run)

@@ -120,10 +120,12 @@ def footprint_rows(results):
     starts = [run["job"]["launch_to_init_s"] for run in largest]
     agent = mebibytes(max(run["report"]["agent_peak_rss_bytes"] for run in jobs))
     sockets = mebibytes(max(run["socket_peak_bytes"] for run in jobs))
+    starting = mebibytes(max(run.get("socket_start_peak_bytes", 0) for run in jobs))
     return [Row(targets[0], f"first {starts[0]:.1f} s; median {statistics.median(starts):.1f} s and "
                 f"max {max(starts):.1f} s of {len(starts)}", max(starts) < 10, largest[0], 1000),
             Row(targets[1], f"{agent:.1f} MiB in the largest of any case, and {sockets:.1f} MiB of "
-                "socket buffers at machine 0", agent + sockets < 64, largest[0], 1000)]
+                f"socket buffers at machine 0 ({starting:.1f} MiB until the first step ends)",
+                agent + sockets < 64, largest[0], 1000)]
 
 
 def turns(results, kind):

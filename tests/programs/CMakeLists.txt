@@ -8,3 +8,7 @@ foreach(suite Imaging MainJob Micro)
                                           ${suite})
   set_tests_properties(programs.${suite} PROPERTIES ENVIRONMENT BUILD_FOLDER=${CMAKE_BINARY_DIR})
 endforeach()
+
+add_test(NAME programs.Series COMMAND python3 ${CMAKE_CURRENT_SOURCE_DIR}/test_series.py)
+set_tests_properties(programs.Series PROPERTIES ENVIRONMENT BUILD_FOLDER=${CMAKE_BINARY_DIR}
+                                                PROCESSORS 8)

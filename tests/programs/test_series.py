@@ -1,0 +1,46 @@
+"""The full-scale series, on local nodes, and the options that it gives the main job."""
+
+import json
+import os
+import subprocess
+import sys
+import tempfile
+import unittest
+from pathlib import Path
+
+SCALE = Path(__file__).resolve().parents[2] / "bench/scale"
+BUILD = Path(os.environ["BUILD_FOLDER"])
+MACHINES = 3
+
+
+def main_job(*options):
+    output = subprocess.check_output([BUILD / "bin/sluice", "run", "-n", "6", "--local-nodes", "3",
+                                      BUILD / "bench/main_job", *options], text=True, timeout=100)
+    return json.loads(output.splitlines()[-1])
+
+
+class Series(unittest.TestCase):
+    def test_results_become_tables(self):
+        with tempfile.TemporaryDirectory() as folder:
+            results = Path(folder) / "results.jsonl"
+            subprocess.run([sys.executable, SCALE / "series.py", "--build", BUILD, "--local",
+                            "--machines", str(MACHINES), "--length", "0.01", "--output", folder,
+                            "startup", "incast-prefilled", "storm", "plain"], check=True, timeout=200)
+            kinds = [json.loads(line)["kind"] for line in results.read_text().splitlines()]
+            tables = subprocess.check_output([sys.executable, SCALE / "tables.py", results], text=True)
+        self.assertEqual(kinds, ["startup", "incast-prefilled", "storm", "plain"])
+        self.assertRegex(tables, r"at least 200 recoveries.*missed.*on local nodes")
+        self.assertRegex(tables, r"a machine killed.*not measured")
+
+    def test_timing_options_leave_the_digest_alone(self):
+        job = ("--steps", "4", "--late-every", "2", "--prefill", "1M")
+        varied = main_job(*job, "--busy-ms", "5", "--rest-ms", "1", "--collect-at-end",
+                          "--seconds", "1000", "--progress")
+        self.assertEqual(varied["digest"], main_job(*job)["digest"])
+
+    def test_a_time_limit_ends_the_job_cleanly(self):
+        self.assertLess(main_job("--steps", "10000000", "--seconds", "0.1")["steps"], 10_000_000)
+
+
+if __name__ == "__main__":
+    unittest.main()
