@@ -43,7 +43,7 @@ frame counts too, though it is not yet authenticated. The price: someone on the 
 by trickling bytes.
 
 The opposite trap is a path that drops only large packets. Every handshake succeeds and ends the silence,
-and the job would hang. Eight reconnects over 20 s with nothing acknowledged now lose the link. So do
+and the job would hang. Eight reconnects over 15 s with nothing acknowledged now lose the link. So do
 eight without a heartbeat, at the other end (see simulator.md).
 
 ## A machine's own pause

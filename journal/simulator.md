@@ -58,6 +58,12 @@ more patterns than an endpoint watches, pauses that overlap, a fatal fault withi
    the sender had left, past the 30 s. Both ends now count fruitless reconnects. That was not
    enough: they judged only at a reconnect, and the first to give up sent no more. It is now a timer.
 
+The first million had 16 failures, all from two faults at once.
+
+10. **The same path, after a 9.5 s outage** (9 seeds): its 20 s began only then. It is now 15 s.
+11. **The wait for a first contact began at the link's first turn** (5 seeds), so a machine that was
+    paused before that gave up only after 34.5 s. It now begins when the link is opened.
+
 The fuzzer for machines found one more: a peer's verdict with exit code 256 was adopted, and would
 have ended the process with 0.
 
@@ -75,3 +81,10 @@ are up; chains of two still strike anywhere. Another seed failed because the mod
 write block the writer until its paused peer read, which a kernel with an empty buffer does not do.
 Short writes also let data trickle through the path that drops large packets, so that a job crept on
 and neither failed nor finished in time. That path now has none.
+
+Two failures in the first million were the model's. In one, a socket buffer of 147 bytes let no whole
+frame through a chain of three pauses; such chains now have 4 KiB at least. In the other, a one-way
+cut struck within a 9.5 s pause of the job, and heartbeats went on arriving for 11 s with no
+acknowledgement coming back, until the buffer was too full for the verdict: the second machine had not
+failed after 30 s. TCP sends nothing new after its first timeout, and runs with two such faults now
+model that. A transport that went on sending would bring this case back.

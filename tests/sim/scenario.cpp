@@ -121,7 +121,12 @@ void choose_faults(Scenario& scenario, Random& random) {
     if (outage.overlaps &&
         (outage.milestone == Milestone::kDial || scenario.job.routing == Routing::kDirect))
       outage.repeats = 1;
-    if (outage.overlaps && outage.repeats > 1) return;
+    if (outage.overlaps && outage.repeats > 1) {
+      scenario.socket_bytes = std::max(scenario.socket_bytes, 4 * kKiB);  // as in any real kernel
+      return;
+    }
+    // Real TCP stops sending when its acknowledgements are lost; other runs are harsher than that.
+    scenario.lost_acks_stall = scenario.faults.size() > 1;
   }
   if (!scenario.faults.empty() && random.percent(50)) return;
   for (std::uint64_t count = random.spread(1, 15); count > 0; --count) {

@@ -71,6 +71,7 @@ struct Scenario {
   std::size_t socket_bytes = 0;
   int short_write_percent = 0;
   int split_read_percent = 0;
+  bool lost_acks_stall = false;  // a one-way cut soon silences the other direction too
   bool memory_is_readable = false;
   std::uint32_t channel_origin = 0;
   std::uint64_t machine_origin = 0;

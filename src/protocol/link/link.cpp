@@ -16,7 +16,7 @@ constexpr Duration kUrgentBeforeLimit = 2s;
 
 // A path that passes handshakes but no data (one that drops large packets, say) is a cut too.
 constexpr int kHopelessReconnects = 8;
-constexpr Duration kHopelessAfter = 20s;
+constexpr Duration kHopelessAfter = 15s;  // with a pause before it, still within 30 s
 
 double seconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }
 

@@ -28,6 +28,10 @@ class Link {
 
   // From above.
   void open(LinkWatch watch);
+  // From its opening, not from its first turn, before which the machine may be paused.
+  void await_first_contact(Time since) {
+    if (!is_up()) silence_.expect(true, since);
+  }
   Bytes append(std::size_t record_bytes) { return outgoing_.append(record_bytes); }
   NodeId peer() const { return peer_; }
   bool is_open() const { return is_open_; }

@@ -59,7 +59,9 @@ LinkSet::~LinkSet() = default;
 void LinkSet::open(NodeId peer, LinkWatch watch) {
   const LinkConfig& config = parts_->context.config;
   SLUICE_CHECK(peer >= 0 && peer < config.nodes && peer != config.self);
-  parts_->links.touch(peer).open(watch);
+  link::Link& link = parts_->links.touch(peer);
+  link.open(watch);
+  link.await_first_contact(parts_->last_seen);
 }
 
 bool LinkSet::is_up(NodeId peer) const {

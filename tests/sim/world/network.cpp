@@ -5,6 +5,11 @@
 #include "world/world.h"
 
 namespace sluice::sim {
+namespace {
+
+constexpr Duration kFirstRetransmission = 200ms;
+
+}  // namespace
 
 class Network::Interface final : public Wire {
  public:
@@ -135,7 +140,7 @@ void Network::arrive(ConnectionId id) {
   if (const Instant healed = cut_until(socket.peer_node, socket.node); healed > now) {
     // TCP doubles its wait after each loss, so a connection stays silent long after a cut.
     Instant retry = now;
-    for (Duration wait = 200ms; retry < healed; wait *= 2) retry += wait;
+    for (Duration wait = kFirstRetransmission; retry < healed; wait *= 2) retry += wait;
     socket.stalled_until =
         std::max(socket.stalled_until, retransmits_late_[socket.peer_node] ? retry : healed);
   }
@@ -226,6 +231,11 @@ void Network::make_room(Socket& socket, std::size_t bytes) {
 
 void Network::cut(NodeId from, NodeId to, Duration length) {
   cut_until(from, to) = std::max(cut_until(from, to), timeline_.now() + length);
+  if (!scenario_.lost_acks_stall) return;
+  timeline_.after(kFirstRetransmission,
+                  [this, &back = cut_until(to, from), until = cut_until(from, to)] {
+                    if (until > timeline_.now()) back = std::max(back, until);
+                  });
 }
 
 void Network::cut(const std::vector<bool>& side, bool both_ways, Duration length) {
