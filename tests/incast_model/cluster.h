@@ -29,6 +29,7 @@ class Cluster {
   // Of the latest recovery, on the one true clock. The report can only bound these from above.
   Time rejected_at{};
   Time all_resumed_at{};
+  NodeId last_to_resume = 0;
 
  private:
   std::vector<NodeId> owners_{0, 0};  // by ConnectionId, which is never 0

@@ -123,7 +123,9 @@ void Host::on_overflow(RankId rank, Time rejected_at) {
 }
 
 void Host::set_stopped(bool stopped) {
-  if (!stopped) cluster_.all_resumed_at = std::max(cluster_.all_resumed_at, now());
+  if (stopped || now() < cluster_.all_resumed_at) return;
+  cluster_.all_resumed_at = now();
+  cluster_.last_to_resume = self_;
 }
 
 void Host::on_job_started() { cluster_.on_machine_started(); }

@@ -73,10 +73,11 @@ class Incast {
     const RecoveryLog& log = cluster_.hosts[0].machine().recoveries();
     if (std::exchange(recoveries_seen_, log.count()) == log.count()) return;
     const RecoveryRecord& recovery = log.latest().back();
-    fmt::print(
-        "  recovery: {:.1f} ms; reported as {:.1f} (alert {:.1f}, drain {:.1f}, resume {:.1f})\n",
-        in_ms(cluster_.all_resumed_at - cluster_.rejected_at), in_ms(recovery.total()),
-        in_ms(recovery.alert), in_ms(recovery.drain), in_ms(recovery.resume));
+    fmt::print("  recovery: {:.1f} ms, until machine {} resumed;",
+               in_ms(cluster_.all_resumed_at - cluster_.rejected_at), cluster_.last_to_resume);
+    fmt::print(" reported as {:.1f} (alert {:.1f}, drain {:.1f}, resume {:.1f})\n",
+               in_ms(recovery.total()), in_ms(recovery.alert), in_ms(recovery.drain),
+               in_ms(recovery.resume));
   }
 
   void print_totals() {
