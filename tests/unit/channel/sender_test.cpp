@@ -1,0 +1,145 @@
+// Each packet that a channel's sender handles: expected, stale, duplicate and too early.
+#include "scripted_endpoint.h"
+
+namespace sluice::testing {
+namespace {
+
+using enum PacketKind;
+
+class Sending : public ScriptedEndpoint {
+ protected:
+  static constexpr PacketHeader kGrantForOne{.kind = kGrant, .amount = 40};
+
+  // Both messages, with tags 0 and 1, are then in the backlog.
+  std::array<SendRequest*, 2> send_two_in_vain() {
+    const std::array sends{&send(0), &send(1)};
+    pump();
+    EXPECT_EQ(feed({.kind = kReject}), Kinds{});
+    return sends;
+  }
+};
+
+TEST_F(Sending, AckLetsGoOfExactlyWhatItCovers) {
+  const std::array sends{&send(0), &send(0), &send(0)};
+  EXPECT_THROW(feed({.kind = kAck}, kFirst + 4), ProtocolViolation);
+  EXPECT_FALSE(sends[0]->done);
+  for (const std::uint32_t ack : {kFirst + 2, kFirst + 2, kFirst + 1}) {
+    feed({.kind = kAck}, ack);
+    EXPECT_TRUE(sends[0]->done && sends[1]->done && !sends[2]->done);
+  }
+}
+
+TEST_F(Sending, RepliesAreRefusedBeforeAnythingWasSent) {
+  for (const PacketKind kind : {kReject, kGrant, kAsk, kTake, kPull, kWithdrawn}) {
+    EXPECT_THROW(feed({.kind = kind, .id = 1}), ProtocolViolation);
+  }
+}
+
+TEST_F(Sending, RejectHoldsTheChannelOnce) {
+  send_two_in_vain();
+  EXPECT_THROW(feed({.kind = kReject}), ProtocolViolation);
+  send(2);
+  EXPECT_TRUE(sent.empty());
+  EXPECT_EQ(pump(), Kinds{});
+}
+
+TEST_F(Sending, RejectOfAnAcknowledgedMessageIsRefused) {
+  send(0);
+  feed({.kind = kAck}, kFirst + 1);
+  EXPECT_THROW(feed({.kind = kReject}), ProtocolViolation);
+}
+
+TEST_F(Sending, GrantsResendInOrderUnderTheOldNumbersUntilTheChannelReopens) {
+  const auto sends = send_two_in_vain();
+  for (const Tag tag : {0, 1}) {
+    EXPECT_FALSE(sends[tag]->done);
+    ASSERT_EQ(feed(kGrantForOne, kFirst + tag), (Kinds{kMessage, kGrantEnd}));
+    EXPECT_EQ(sent[0].tag, tag);
+    EXPECT_EQ(sent[0].sequence, kFirst + tag);
+    EXPECT_TRUE(sends[tag]->done);
+  }
+  EXPECT_THROW(feed(kGrantForOne, kFirst + 2), ProtocolViolation);
+}
+
+TEST_F(Sending, GrantTooSmallForTheOldestSendsNothing) {
+  send_two_in_vain();
+  ASSERT_EQ(feed({.kind = kGrant, .amount = kGrantForOne.amount - 1}), Kinds{kGrantEnd});
+  EXPECT_EQ(sent[0].id, kGrantForOne.amount);
+}
+
+TEST_F(Sending, GrantOverridesAnAskAndNothingOverridesAGrant) {
+  send_two_in_vain();
+  const PacketHeader ask{.kind = kAsk, .source = kPeer, .tag = 1, .ack = kFirst};
+  const PacketHeader grant{.kind = kGrant, .source = kPeer, .ack = kFirst};
+  endpoint.on_packet(ask, {});
+  EXPECT_THROW(endpoint.on_packet(ask, {}), ProtocolViolation);
+  endpoint.on_packet(grant, {});
+  EXPECT_THROW(endpoint.on_packet(grant, {}), ProtocolViolation);
+  EXPECT_THROW(endpoint.on_packet(ask, {}), ProtocolViolation);
+  EXPECT_EQ(pump(), Kinds{kGrantEnd});
+}
+
+TEST_F(Sending, AskThatFindsNothingIsFollowedByNewsOnce) {
+  send_two_in_vain();
+  EXPECT_EQ(feed({.kind = kAsk, .tag = 7}), Kinds{kNone});
+  sent.clear();
+  send(7);
+  send(7);
+  ASSERT_EQ(sent.size(), 1u);
+  EXPECT_EQ(sent[0].kind, kNews);
+}
+
+TEST_F(Sending, TakeRemovesTheOfferedMessageOnce) {
+  const auto sends = send_two_in_vain();
+  ASSERT_EQ(feed({.kind = kAsk, .flags = kWithData, .tag = 1}), Kinds{kOffer});
+  const PacketHeader take{.kind = kTake, .flags = kWithData, .id = sent[0].id};
+  EXPECT_FALSE(sends[1]->done);
+  feed(take);
+  EXPECT_TRUE(sends[1]->done && !sends[0]->done);
+  EXPECT_THROW(feed(take), ProtocolViolation);
+  EXPECT_EQ(feed({.kind = kAsk, .tag = 1}), Kinds{kNone});
+}
+
+TEST_F(Sending, TakeOfAMessageThatAGrantHasSentIsRefused) {
+  send_two_in_vain();
+  ASSERT_EQ(feed({.kind = kAsk, .tag = 0}), Kinds{kOffer});
+  const PacketHeader take{.kind = kTake, .id = sent[0].id};
+  feed(kGrantForOne);
+  EXPECT_THROW(feed(take, kFirst + 1), ProtocolViolation);
+}
+
+TEST_F(Sending, PullIsServedOnceAndOnlyAfterTheEnvelopeWasAccepted) {
+  const SendRequest& request = send(0, SendMode::kSynchronous);
+  const PacketHeader pull{.kind = kPull, .id = sent.at(0).id, .amount = kLarge};
+  EXPECT_THROW(feed(pull), ProtocolViolation);
+  EXPECT_THROW(feed({.kind = kPull, .id = pull.id, .amount = kLarge + 1}, kFirst + 1),
+               ProtocolViolation);
+  EXPECT_EQ(feed(pull, kFirst + 1), Kinds{kChunk});
+  EXPECT_TRUE(request.done);
+  EXPECT_THROW(feed(pull, kFirst + 1), ProtocolViolation);
+}
+
+TEST_F(Sending, WithdrawnCancelsOnce) {
+  SendRequest& request = send(0, SendMode::kSynchronous);
+  const PacketHeader withdrawn{.kind = kWithdrawn, .id = sent.at(0).id, .amount = 1};
+  EXPECT_THROW(feed(withdrawn, kFirst + 1), ProtocolViolation);
+  endpoint.cancel(request);
+  ASSERT_EQ(pump(), Kinds{kWithdraw});
+  feed(withdrawn, kFirst + 1);
+  EXPECT_TRUE(request.done && request.cancelled);
+  EXPECT_THROW(feed(withdrawn, kFirst + 1), ProtocolViolation);
+}
+
+TEST_F(Sending, WithdrawnThatAPullCameBeforeCancelsNothing) {
+  SendRequest& request = send(0, SendMode::kSynchronous);
+  const std::uint32_t id = sent.at(0).id;
+  feed({.kind = kAck}, kFirst + 1);
+  endpoint.cancel(request);
+  ASSERT_EQ(pump(), Kinds{kWithdraw});
+  feed({.kind = kPull, .id = id, .amount = kLarge}, kFirst + 1);
+  feed({.kind = kWithdrawn, .id = id}, kFirst + 1);
+  EXPECT_TRUE(request.done && !request.cancelled);
+}
+
+}  // namespace
+}  // namespace sluice::testing
