@@ -41,6 +41,10 @@ void prepare_link_socket(int socket) {
   if (fix_send_buffer) set_option(socket, SOL_SOCKET, SO_SNDBUF, kSocketBufferBytes);
   if (fix_receive_buffer) set_option(socket, SOL_SOCKET, SO_RCVBUF, kSocketBufferBytes);
   set_option(socket, IPPROTO_TCP, TCP_NODELAY, 1);
+  // Credit already keeps the path from filling. BBR, the default on some systems, would also pace
+  // each burst at the rate of the lull before it. Reno is the one that any user may choose.
+  constexpr std::string_view kReno = "reno";
+  setsockopt(socket, IPPROTO_TCP, TCP_CONGESTION, kReno.data(), kReno.size());
 }
 
 os::FileDescriptor start_connecting(const os::SocketAddress& address) {

@@ -131,6 +131,7 @@ bool SharedRanks::read_outboxes(Machine& machine) {
     }
     if (bytes == 0) continue;
     found_any = true;
+    if (!outbox.has_packet()) outbox.rewind();
     outbox.publish_pops();
     shm::RankBoard& board = segment_.board(index);
     if (board.awaits_outbox_room.load() && outbox.is_half_empty()) {

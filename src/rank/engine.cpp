@@ -135,6 +135,7 @@ bool Engine::read_inbox(FunctionRef<bool()> has_enough) {
     }
     inbox_.pop();
   }
+  if (packets > 0 && !inbox_.has_packet()) inbox_.rewind();
   return packets > 0;
 }
 

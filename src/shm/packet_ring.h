@@ -18,7 +18,7 @@ class PacketRing {
 
  public:
   static constexpr std::uint32_t kCells = 1024;
-  static constexpr std::uint32_t kDataBytes = 512 * kKiB;
+  static constexpr std::uint32_t kDataBytes = 2 * kMiB;
 
   struct Reservation {
     Bytes payload;
@@ -80,6 +80,14 @@ class PacketRing {
     const Position head = head_.load(std::memory_order_relaxed);
     head_.store(after(head, cells_[head.cells % kCells].payload_bytes), std::memory_order_release);
   }
+  // If the ring is empty, has the next payload start at its beginning. A rank that keeps up then
+  // stays within its first pages, and only a busy one pays for the ring's size.
+  void rewind() {
+    Position head = head_.load(std::memory_order_relaxed);
+    if (head.bytes % kDataBytes < kRewindAfter) return;
+    const Position start{head.cells, head.bytes + (kDataBytes - head.bytes % kDataBytes)};
+    if (tail_.compare_exchange_strong(head, start)) head_.store(start);
+  }
   // Orders the pops before what follows, so that a writer about to sleep is seen or sees them.
   void publish_pops() { head_.store(head_.load(std::memory_order_relaxed)); }
   bool is_half_empty() const {
@@ -95,6 +103,8 @@ class PacketRing {
 
  private:
   static constexpr std::size_t kInlineBytes = 16;
+  // Any sooner, and a writer finds the lines still in the reader's cache, which is slower.
+  static constexpr std::uint32_t kRewindAfter = 512 * kKiB;
 
   struct alignas(kCacheLine) Cell {
     std::atomic<std::uint32_t> stamp;  // one more than its position, once it is written

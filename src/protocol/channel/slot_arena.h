@@ -3,13 +3,14 @@
 #pragma once
 
 #include <algorithm>
+#include <vector>
 
 #include "base/types.h"
 
 namespace sluice {
 
 using SlotIndex = std::uint32_t;
-inline constexpr SlotIndex kNoSlot = ~SlotIndex{0};
+inline constexpr SlotIndex kNoSlot = ~SlotIndex{0} >> 1;
 
 class SlotArena {
  public:
@@ -27,7 +28,7 @@ class SlotArena {
   std::uint64_t capacity() const { return capacity_; }
   std::uint64_t used() const { return used_; }
   std::uint64_t free() const { return capacity_ - used_; }
-  std::uint64_t peak_bytes() const { return std::uint64_t{touched_} * kFootprint; }
+  std::uint64_t peak_bytes() const { return std::uint64_t{peak_} * kFootprint; }
 
   SlotIndex allocate(std::uint64_t payload_bytes);
   void release(SlotIndex chain);
@@ -37,23 +38,38 @@ class SlotArena {
   template <class Visit>
   void for_each_piece(SlotIndex slot, std::uint64_t bytes, Visit visit) const {
     std::size_t skip = kHeadBytes;
-    for (std::uint64_t offset = 0; offset < bytes; slot = next_[slot], skip = 0) {
-      std::byte* start = static_cast<std::byte*>(head(slot)) + skip;
-      std::uint64_t length = kSlotBytes - skip;
-      for (; next_[slot] == slot + 1; ++slot) length += kSlotBytes;
-      length = std::min(length, bytes - offset);
-      visit(offset, Bytes(start, length));
+    for (std::uint64_t offset = 0; offset < bytes; skip = 0) {
+      const Run run = run_at(slot);
+      const std::uint64_t length = std::min(run.slots * kSlotBytes - skip, bytes - offset);
+      visit(offset, Bytes(static_cast<std::byte*>(head(slot)) + skip, length));
       offset += length;
+      slot = run.next;
     }
   }
 
  private:
+  // A chain is a list of runs of adjacent slots. A run's last table entry names the next run, and
+  // its first, if it has more than one, holds its length.
+  static constexpr SlotIndex kIsLength = kNoSlot + 1;
+  struct Run {
+    SlotIndex slots;
+    SlotIndex next;
+  };
+  Run run_at(SlotIndex first) const {
+    const SlotIndex slots = table_[first] >= kIsLength ? table_[first] - kIsLength : 1;
+    return {slots, table_[first + slots - 1]};
+  }
+
+  SlotIndex lowest_free();
+  SlotIndex take_run(SlotIndex first, std::uint64_t at_most);
+
   SlotIndex capacity_;
   std::byte* slots_;
-  SlotIndex* next_;
-  SlotIndex free_list_ = kNoSlot;
-  SlotIndex touched_ = 0;
+  SlotIndex* table_;
+  std::vector<std::uint64_t> taken_;  // a bit for each slot, as far as any has been needed
+  std::size_t first_open_word_ = 0;
   SlotIndex used_ = 0;
+  SlotIndex peak_ = 0;
 };
 
 }  // namespace sluice

@@ -46,7 +46,9 @@ TEST_F(Ring, HoldsExactlyItsCellsOrItsBytesWhereverItsCountersStand) {
       EXPECT_FALSE(ring->has_packet());
       std::uint32_t count = 0;
       while (put(0, count, bytes)) ++count;
-      EXPECT_EQ(count, bytes <= 512 ? PacketRing::kCells : PacketRing::kDataBytes / bytes);
+      EXPECT_EQ(count,
+                std::min<std::size_t>(PacketRing::kCells,
+                                      PacketRing::kDataBytes / std::max<std::size_t>(bytes, 1)));
       EXPECT_FALSE(ring->is_half_empty());
       for (std::uint32_t number = 0; number < count; ++number) {
         ASSERT_TRUE(ring->has_packet());
