@@ -7,7 +7,7 @@ import subprocess
 import time
 
 import processes
-from job_test import KIB, MIB, SANITIZED, JobTest, sluice_run
+from job_test import KIB, MIB, SANITIZED, JobTest, overflows, sluice_run
 
 RESULT_BYTES = 8000
 
@@ -63,7 +63,7 @@ class Recoveries(JobTest):
         rounds = 150
         report = self.run_job("e2e_staggered", rounds, ranks=80, nodes=40, pool=256 * KIB)
         self.assert_overflowed(report)
-        self.assertGreater(report["recoveries"], rounds / 4)
+        self.assertGreater(overflows(report), rounds / 4)
         self.assertLessEqual(report["recoveries"], 2 * rounds, "more recoveries than overflows")
 
     def test_sustained_flood_takes_a_handful(self):
@@ -83,7 +83,8 @@ class StalledRecovery(JobTest):
     def test_is_global_and_is_reported_in_full(self):
         """A machine that has no part in the overflow stands still, so the recovery cannot end."""
         job = subprocess.Popen(
-            sluice_run("e2e_stalled", ranks=8, local_nodes=4, pool=256 * KIB, report="report.json"),
+            sluice_run("e2e_stalled", ranks=8, local_nodes=4, pool=256 * KIB, recovery="global",
+                       report="report.json"),
             cwd=self.scratch, stdin=subprocess.DEVNULL)
         processes.wait_until(lambda: len(self.flags("ready-*")) == 8, 60, "the job to start")
         agent = int(self.flags("ready-7-*")[0].rpartition("-")[2])

@@ -11,7 +11,7 @@ import time
 import check_record
 import processes
 from check_record import ERROR_DEADLINE_S, Fault
-from job_test import KIB, MIB, JobTest, sluice_run
+from job_test import KIB, MIB, JobTest, overflows, sluice_run
 from network import Network, address
 from record import Call, Kind, Record, read_records
 
@@ -157,7 +157,7 @@ class FaultTest(JobTest):
         self.assertEqual(list(filter(processes.is_alive, pids)), [], "left behind")
         report = json.loads((job.folder / "report-0.json").read_text())
         self.assert_sound_report(report, RANKS, MACHINES, POOL, SEND_LIMIT)
-        self.assertGreaterEqual(report["recoveries"], job.steps() / 4, "too little overflow")
+        self.assertGreaterEqual(overflows(report), job.steps() / 4, "too little overflow")
         self._check(job, Fault("delay"), recoveries=report["recoveries"])
         return report
 

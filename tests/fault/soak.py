@@ -1,13 +1,19 @@
-"""`make soak`: over 10,000 recoveries with right answers, and memory and descriptors flat."""
+"""`make soak`: over 10,000 recoveries with right answers, and memory and descriptors flat.
+
+Resident memory may rise in a few jumps, as an agent's bounded store of spare buffers meets a larger
+burst than before. A leak shows as a rise in nearly every window. See journal/fault-harness.md.
+"""
 
 import os
+import time
 
 import processes
-from job_test import KIB
+from job_test import KIB, MIB
 from recorded_job import FaultTest
 
-STEPS = 12_000
-ALLOWED_GROWTH = 128 * KIB  # less than 16 bytes for each recovery
+WINDOWS, STEPS_EACH = 12, 1000
+STEADY_GROWTH = 12 * KIB  # in one window: 12 bytes for each recovery
+TOTAL_GROWTH = 4 * MIB  # the bound on spare buffers, from docs/links.md
 
 
 def own_memory(pid):
@@ -19,20 +25,29 @@ def descriptors(pid):
     return len(os.listdir(f"/proc/{pid}/fd"))
 
 
+def watch_window(job, pids):
+    """Each process's least memory, which leaves out the client's own message buffers."""
+    goal, samples = job.steps() + STEPS_EACH, []
+    while job.steps() < goal:
+        job.advance(1)
+        samples.append([own_memory(pid) for pid in pids])
+        time.sleep(0.5)
+    return [min(column) for column in zip(*samples)]
+
+
 class Soak(FaultTest):
     def test_ten_thousand_recoveries(self):
         job = self.busy_job("--step-ms", 5)
-        pids, samples = job.all_pids(), []
-        for _ in range(6):
-            job.advance(STEPS // 6, seconds=600)
-            samples.append({pid: (own_memory(pid), descriptors(pid)) for pid in pids})
-            memory, files = map(sum, zip(*samples[-1].values()))
-            print(f"step {job.steps()}: {memory // KIB} KiB and {files} descriptors in all",
-                  flush=True)
+        pids, memory, files = job.all_pids(), [], []
+        for _ in range(WINDOWS):
+            memory.append(watch_window(job, pids))
+            files.append([descriptors(pid) for pid in pids])
+            print(f"step {job.steps()}: {sum(memory[-1]) // KIB} KiB and {sum(files[-1])} "
+                  "descriptors in all", flush=True)
         report = self.assert_only_delay(job)
-        print(report)
         self.assertGreaterEqual(report["recoveries"], 10_000)
-        for pid in pids:
-            (memory_before, files_before), (memory, files) = samples[0][pid], samples[-1][pid]
-            self.assertLessEqual(memory - memory_before, ALLOWED_GROWTH, f"memory of {pid}")
-            self.assertLessEqual(files, files_before, f"descriptors of {pid}")
+        self.assertEqual(files[-1], files[0])
+        for pid, series in zip(pids, zip(*memory)):
+            rises = sorted(after - before for before, after in zip(series, series[1:]))
+            self.assertLessEqual(rises[len(rises) // 4], STEADY_GROWTH, f"{pid} leaks: {series}")
+            self.assertLessEqual(series[-1] - series[0], TOTAL_GROWTH, f"{pid} grew: {series}")

@@ -26,6 +26,11 @@ def sluice_run(program, *arguments, **options):
     return [str(word) for word in [*command, BUILD / "tests" / program, *arguments]]
 
 
+def overflows(report):
+    """The tests also run under SLUICE_RECOVERY=local, where an overflow stops nobody else."""
+    return report["recoveries" if report["recovery"] == "global" else "overflow_episodes"]
+
+
 class JobTest(unittest.TestCase):
     def setUp(self):
         processes.adopt_orphans()
@@ -68,9 +73,10 @@ class JobTest(unittest.TestCase):
         self.assertTrue(times["p50"] <= times["p99"] <= times["max"], times)
         self.assertEqual(report["recoveries_over_100ms"] > 0, times["max"] > 100, report)
         self.assertLessEqual(report["recoveries_over_100ms"], report["recoveries"])
-        self.assertEqual(report["recoveries"] > 0, report["messages_rejected"] > 0, report)
+        self.assertEqual(overflows(report) > 0, report["messages_rejected"] > 0, report)
         self.assertEqual(report["recoveries"] > 0, times["max"] > 0, report)
 
     def assert_overflowed(self, report):
-        for field in ("recoveries", "messages_rejected", "quiesced_ms", "held_ms"):
-            self.assertGreater(report[field], 0, field)
+        self.assertGreater(overflows(report), 0)
+        self.assertGreater(report["held_ms"], 0)
+        self.assertEqual(report["quiesced_ms"] > 0, report["recovery"] == "global")

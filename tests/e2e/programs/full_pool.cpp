@@ -161,20 +161,21 @@ void LargerThanThePool() {
   }
 }
 
-// Rank 0 makes no MPI call until all the sends have returned.
+// Rank 0 makes no MPI call until all the sends have returned. It takes only the first few past the
+// full pool, because each of those costs a round trip.
 void ManyPendingSends() {
-  constexpr int kSends = 40'000, kBytes = 2000;  // five times the send limit
-  FullPool full(0);
+  constexpr int kSends = 40'000, kTakenEarly = 2000, kBytes = 2000;  // five times the send limit
   Stream wanted(kWantedTag);
   const int sender = Size() - 1;
-  if (Rank() == sender) {
-    for (int i = 0; i < kSends; ++i) wanted.StartSend(0, kBytes);
-    Raise("all-started");
-    wanted.FinishSends();
-  } else if (Rank() == 0) {
+  {
+    FullPool full(0, sender);
+    for (int i = 0; Rank() == sender && i < kSends; ++i) wanted.StartSend(0, kBytes);
+    if (Rank() == sender) Raise("all-started");
     ComputeUntil("all-started");
-    for (int i = 0; i < kSends; ++i) wanted.Receive(sender, kBytes);
+    for (int i = 0; Rank() == 0 && i < kTakenEarly; ++i) wanted.Receive(sender, kBytes);
   }
+  for (int i = kTakenEarly; Rank() == 0 && i < kSends; ++i) wanted.Receive(sender, kBytes);
+  wanted.FinishSends();
 }
 
 }  // namespace
