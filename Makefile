@@ -8,10 +8,22 @@ all: packages
 packages:
 	@tools/install-packages build
 
+# One after the other, so that no compiler competes with a test that has time limits.
+checks = test-release test-asan test-tsan lint
+.PHONY: $(checks)
 test:
-	@tools/install-packages test
-	@$(MAKE) --no-print-directory all
-	ctest --preset release -j $(shell nproc)
+	@for check in $(checks); do $(MAKE) --no-print-directory $$check || exit; done
+
+test-release test-asan test-tsan: test-%:
+	@tools/install-packages build test
+	@cmake --preset $* > /dev/null
+	@cmake --build --preset $*
+	ctest --preset $* -j $(shell nproc)
+
+lint:
+	@tools/install-packages build lint
+	@cmake --preset release > /dev/null
+	tools/lint
 
 .PHONY: test-1000-nodes soak
 unittest = PYTHONPATH=../support python3 -m unittest

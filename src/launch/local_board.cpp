@@ -26,7 +26,7 @@ void LocalBoard::start() {
 }
 
 void LocalBoard::watch_verdicts(os::EventLoop& loop, Handler handler) {
-  loop.add(verdicts_.reader.get(), EPOLLIN, [this, handler](std::uint32_t) {
+  loop.add(verdicts_.reader.get(), EPOLLIN, [this, handler = std::move(handler)](std::uint32_t) {
     Note note;
     while (read(verdicts_.reader.get(), &note, sizeof note) == sizeof note) handler(note.verdict());
   });
@@ -50,11 +50,13 @@ bool LocalBoard::wait_for_start() {
 }
 
 void LocalBoard::watch_alarm(os::EventLoop& loop, Handler handler) {
-  loop.add(alarm_.reader.get(), EPOLLIN, [this, &loop, handler](std::uint32_t) {
-    loop.remove(alarm_.reader.get());
-    const Note& note = notices_[0].alarm;
-    handler(note.exit_code != 0 ? note.verdict() : Verdict{0, kExitFailure, "the launcher died"});
-  });
+  loop.add(alarm_.reader.get(), EPOLLIN,
+           [this, &loop, handler = std::move(handler)](std::uint32_t) {
+             loop.remove(alarm_.reader.get());
+             const Note& note = notices_[0].alarm;
+             handler(note.exit_code != 0 ? note.verdict()
+                                         : Verdict{0, kExitFailure, "the launcher died"});
+           });
 }
 
 bool LocalBoard::launcher_is_alive() const {

@@ -42,9 +42,9 @@ std::optional<std::string> disagreement(const Application& ours, const Applicati
         theirs.node, theirs.host_name, name, value, ours.host_name, name, ours.terms.at(name));
   };
   // The version first: it may be why the rest differs.
-  if (const auto line = differs(kVersionTerm)) return line;
+  if (auto line = differs(kVersionTerm)) return line;
   for (const auto& [name, value] : ours.terms) {
-    if (const auto line = differs(name)) return line;
+    if (auto line = differs(name)) return line;
   }
   return std::nullopt;
 }
@@ -105,7 +105,7 @@ std::optional<std::string> JoinHost::reason_to_refuse(const Application& applica
         options_.join->host, options_.join->port);
   }
   const bool is_in_job = node >= 0 && node < options_.job.shape.nodes;
-  if (const auto line = disagreement(own_.application, application)) {
+  if (auto line = disagreement(own_.application, application)) {
     if (is_in_job && !is_seated) {
       disagreements_.try_emplace(node, Disagreement{*line, os::now() + kDisagreementLimit});
     }

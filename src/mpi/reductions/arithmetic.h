@@ -64,7 +64,7 @@ struct Packed<Located<Value, Index>> : PackedPair<Located<Value, Index>, Value, 
 // the right one is hidden whenever the left is a NaN.
 template <class T>
 T unless_nan(T left, T right) {
-  return left == left ? right : T{0};
+  return left == left ? right : T{0};  // NOLINT(misc-redundant-expression)
 }
 
 // Integers wrap around, as programs expect.
