@@ -202,7 +202,7 @@ class FaultTest(JobTest):
     def _reference(self, steps):
         folder = self.scratch / f"reference-{time.monotonic_ns()}"
         report = self.run_job(CLIENT, folder, *FLOOD, "--steps", steps, "--step-ms", 0, ranks=RANKS,
-                              pool=64 * MIB)
+                              pool=64 * MIB, seconds=120 + steps / 20)
         self.assertEqual(report["recoveries"], 0)
         return read_records(folder)
 

@@ -44,10 +44,10 @@ class Soak(FaultTest):
             files.append([descriptors(pid) for pid in pids])
             print(f"step {job.steps()}: {sum(memory[-1]) // KIB} KiB and {sum(files[-1])} "
                   "descriptors in all", flush=True)
-        report = self.assert_only_delay(job)
-        self.assertGreaterEqual(report["recoveries"], 10_000)
         self.assertEqual(files[-1], files[0])
         for pid, series in zip(pids, zip(*memory)):
             rises = sorted(after - before for before, after in zip(series, series[1:]))
             self.assertLessEqual(rises[len(rises) // 4], STEADY_GROWTH, f"{pid} leaks: {series}")
             self.assertLessEqual(series[-1] - series[0], TOTAL_GROWTH, f"{pid} grew: {series}")
+        report = self.assert_only_delay(job)
+        self.assertGreaterEqual(report["recoveries"], 10_000)
