@@ -12,6 +12,17 @@ namespace {
 using Figures = std::map<std::string, double>;
 using Benchmark = Figures (*)(const Trial&);
 
+Figures large_sizes(const Trial& trial) {
+  Figures figures;
+  for (const std::size_t kib : {64, 65, 128, 256, 1024, 4096, 16384}) {
+    figures[fmt::format("pingpong_{:05}k_us", kib)] =
+        ping_pong_one_way_seconds(trial, kib * 1024) * 1e6;
+    figures[fmt::format("stream_{:05}k_mb_s", kib)] =
+        stream_bytes_per_second(trial, kib * 1024) / 1e6;
+  }
+  return figures;
+}
+
 // clang-format off
 const std::map<std::string, Benchmark> kBenchmarks{
     {"pingpong", [](const Trial& trial) -> Figures {
@@ -21,6 +32,7 @@ const std::map<std::string, Benchmark> kBenchmarks{
     {"stream", [](const Trial& trial) -> Figures {
        return {{"stream_1m_mb_s", stream_bytes_per_second(trial, kMebibyte) / 1e6}};
      }},
+    {"large-sizes", large_sizes},
     {"small-collectives", [](const Trial& trial) -> Figures {
        return {{"allreduce_8b_us", small_allreduce_seconds(trial) * 1e6},
                {"barrier_us", barrier_seconds(trial) * 1e6}};

@@ -1,6 +1,6 @@
 include(../support/job_tests.cmake)
 
-foreach(program flood full_pool incast progress staggered stalled timesteps)
+foreach(program flood full_pool incast large progress staggered stalled timesteps)
   sluice_test_program(e2e_${program} programs/${program}.cpp)
 endforeach()
 
@@ -11,6 +11,7 @@ sluice_job_tests(overflow FullPool 4)
 sluice_job_tests(overflow Recoveries 8)
 sluice_job_tests(overflow Memory 8)
 sluice_job_tests(overflow StalledRecovery 2)
+sluice_job_tests(large Fallback 4)
 sluice_job_tests(progress Progress 4)
 sluice_job_tests(progress Idle 2)
 sluice_job_tests(timesteps SameBits 8)
