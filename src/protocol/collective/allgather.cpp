@@ -1,4 +1,4 @@
-// Both algorithms work in the program's own buffer, and so need no scratch space.
+// All algorithms work in the program's own buffer, and so need no scratch space.
 #include "protocol/collective/collectives.h"
 #include "protocol/collective/spread.h"
 #include "protocol/collective/transfers.h"
@@ -34,16 +34,21 @@ Step allgather_by_tree(Operation& op, const Blocks& blocks) {
   }
 }
 
-// Each rank copies every block of its site from where it started, so they all work at once.
-Step swap_within_site(Operation& op, const Blocks& blocks) {
+RankRange site_behind(const Team& team, int steps) {
+  return team.site((team.own_site() + team.sites() - steps) % team.sites());
+}
+
+// Each rank of the site has one block of the lot, the one at its own place. All copy from one
+// another at once, and at any time each from a different rank.
+Step swap_within_site(Operation& op, const Blocks& blocks, RankRange lot) {
   const RankRange site = op.team().site(op.team().own_site());
   const int index = op.self() - site.first;
   Transfers transfers(op, 2 * op.tuning().window);
   for (int shift = 1; shift < site.size(); ++shift) {
-    const int source = site.first + (index + site.size() - shift) % site.size();
+    const int source = (index + site.size() - shift) % site.size();
     co_await transfers.room_for(2);
-    transfers.receive(source, blocks.block(source));
-    transfers.send(site.first + (index + shift) % site.size(), blocks.block(op.self()));
+    transfers.receive(site.first + source, blocks.block(lot.first + source));
+    transfers.send(site.first + (index + shift) % site.size(), blocks.block(lot.first + index));
   }
   co_await transfers.finish();
 }
@@ -52,20 +57,45 @@ Step swap_within_site(Operation& op, const Blocks& blocks) {
 // While one lot is crossing, the site spreads the lot before it.
 Step pass_round_sites(Operation& op, const Blocks& blocks) {
   const Team& team = op.team();
-  const auto site_behind = [&](int steps) {
-    return team.site((team.own_site() + team.sites() - steps) % team.sites());
-  };
+  co_await swap_within_site(op, blocks, site_behind(team, 0));
   const Pipeline within_site(team, 0, 0);
   Transfers ring(op, 2);
   for (int step = 0; step < team.sites(); ++step) {
-    const View lot = blocks.range(site_behind(step));
+    const View lot = blocks.range(site_behind(team, step));
     if (within_site.parent == kNobody && step + 1 < team.sites()) {
-      ring.receive(site_behind(1).first, blocks.range(site_behind(step + 1)));
-      ring.send(site_behind(team.sites() - 1).first, lot);
+      ring.receive(site_behind(team, 1).first, blocks.range(site_behind(team, step + 1)));
+      ring.send(site_behind(team, team.sites() - 1).first, lot);
     }
     if (step > 0) co_await spread(op, lot, within_site.parent, within_site.children);
     co_await ring.finish();
   }
+}
+
+// The same with a ring for each place in a site, so that no one rank carries a whole lot or is read
+// by all the others. The sites have one size.
+Step pass_round_in_lanes(Operation& op, const Blocks& blocks) {
+  const Team& team = op.team();
+  const int index = op.self() - site_behind(team, 0).first;
+  const auto lane_behind = [&](int steps) { return site_behind(team, steps).first + index; };
+  Transfers ring(op, 2);
+  for (int step = 0; step < team.sites(); ++step) {
+    if (step + 1 < team.sites()) {
+      ring.receive(lane_behind(1), blocks.block(lane_behind(step + 1)));
+      ring.send(lane_behind(team.sites() - 1), blocks.block(lane_behind(step)));
+    }
+    co_await swap_within_site(op, blocks, site_behind(team, step));
+    co_await ring.finish();
+  }
+}
+
+// Lanes take more messages, and so need large blocks.
+bool is_worth_lanes(const Operation& op, std::uint64_t total_bytes) {
+  const Team& team = op.team();
+  if (total_bytes < op.size() * op.tuning().piece_bytes) return false;
+  for (int site = 1; site < team.sites(); ++site) {
+    if (team.site(site).size() != team.site(0).size()) return false;
+  }
+  return true;
 }
 
 // A ring takes a step for each site, so a long one pays only if each step carries a lot.
@@ -80,8 +110,10 @@ bool is_worth_a_ring(const Operation& op, std::uint64_t total_bytes) {
 
 Step allgather(Operation& op, View input, const Blocks& output) {
   op.copy_own(input, output.block(op.self()));
-  if (is_worth_a_ring(op, output.range({0, op.size()}).bytes())) {
-    co_await swap_within_site(op, output);
+  const std::uint64_t total_bytes = output.range({0, op.size()}).bytes();
+  if (is_worth_lanes(op, total_bytes)) {
+    co_await pass_round_in_lanes(op, output);
+  } else if (is_worth_a_ring(op, total_bytes)) {
     co_await pass_round_sites(op, output);
   } else {
     co_await allgather_by_tree(op, output);

@@ -1,12 +1,46 @@
 #include "protocol/collective/collectives.h"
 #include "protocol/collective/run_ahead.h"
 #include "protocol/collective/spread.h"
-#include "protocol/collective/transfers.h"
 
 namespace sluice::collective {
 namespace {
 
-constexpr int kPiecesInFlight = 8;
+Step spread_short(Operation& op, View data, int root) {
+  const Tree tree(op.team(), root);
+  co_await spread(op, data, tree.parent, tree.children);
+}
+
+Step spread_within_site(Operation& op, View data, const Pipeline& pipeline) {
+  const Pieces pieces(data, op.tuning().piece_bytes);
+  Transfers receives(op, kPiecesInFlight);
+  Transfers sends(op, kPiecesInFlight * pipeline.children.size());
+  std::uint64_t posted = 0;
+  for (std::uint64_t next = 0; next < pieces.count(); ++next) {
+    if (pipeline.parent != kNobody) {
+      for (; posted < std::min(pieces.count(), next + kPiecesInFlight); ++posted) {
+        receives.receive(pipeline.parent, pieces[posted]);
+      }
+      co_await receives.all_but(static_cast<int>(posted - next - 1));
+    }
+    co_await sends.room_for(pipeline.children.size());
+    send_to_children(sends, pieces[next], pipeline.children);
+  }
+  co_await sends.finish();
+}
+
+Step spread_long(Operation& op, View data, int root) {
+  // In a chain each site sends the data once instead of twice, but the last starts late.
+  const bool chain = Pieces(data, op.tuning().piece_bytes).count() >=
+                     static_cast<std::uint64_t>(op.team().sites());
+  const Pipeline pipeline(op.team(), root, chain ? 1 : 2);
+  if (pipeline.joins_sites) {
+    co_await lead_site(op, data, pipeline);
+  } else {
+    co_await spread_within_site(op, data, pipeline);
+  }
+}
+
+}  // namespace
 
 // The last children have the furthest to go, so they are served first.
 void send_to_children(Transfers& sends, const View& data, const Branches& children) {
@@ -15,52 +49,12 @@ void send_to_children(Transfers& sends, const View& data, const Branches& childr
   }
 }
 
-// The last piece is never full, and may be empty, so that ranks with different lengths find out.
-std::uint64_t count_pieces(const Operation& op, const View& data) {
-  return data.bytes() / op.tuning().piece_bytes + 1;
-}
-
-Step spread_short(Operation& op, View data, int root) {
-  const Tree tree(op.team(), root);
-  co_await spread(op, data, tree.parent, tree.children);
-}
-
-Step spread_long(Operation& op, View data, int root) {
-  // In a chain each site sends the data once instead of twice, but the last starts late.
-  const bool chain = count_pieces(op, data) >= static_cast<std::uint64_t>(op.team().sites());
-  const Pipeline pipeline(op.team(), root, chain ? 1 : 2);
-  co_await spread_in_pieces(op, data, pipeline);
-}
-
-}  // namespace
-
 Step spread(Operation& op, View data, int parent, const Branches& children) {
   Transfers transfers(op, children.size() + 1);
   if (parent != kNobody) transfers.receive(parent, data);
   co_await transfers.finish();
   send_to_children(transfers, data, children);
   co_await transfers.finish();
-}
-
-Step spread_in_pieces(Operation& op, View data, const Pipeline& pipeline) {
-  const std::uint64_t pieces = count_pieces(op, data);
-  const auto piece = [&](std::uint64_t index) {
-    return data.part_up_to(index * op.tuning().piece_bytes, op.tuning().piece_bytes);
-  };
-  Transfers receives(op, kPiecesInFlight);
-  Transfers sends(op, kPiecesInFlight * pipeline.children.size());
-  std::uint64_t posted = 0;
-  for (std::uint64_t next = 0; next < pieces; ++next) {
-    if (pipeline.parent != kNobody) {
-      for (; posted < std::min(pieces, next + kPiecesInFlight); ++posted) {
-        receives.receive(pipeline.parent, piece(posted));
-      }
-      co_await receives.all_but(static_cast<int>(posted - next - 1));
-    }
-    co_await sends.room_for(pipeline.children.size());
-    send_to_children(sends, piece(next), pipeline.children);
-  }
-  co_await sends.finish();
 }
 
 Step spread_from(Operation& op, View data, int root) {

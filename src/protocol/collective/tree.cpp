@@ -81,8 +81,9 @@ Pipeline::Pipeline(const Team& team, int root, int fan_out) {
   const int place = (team.own_site() - root_site + sites) % sites;
   if (place > 0) parent = leader_at((place - 1) / fan_out);
   for (int next = std::min((place + 1) * fan_out, sites - 1); next > place * fan_out; --next) {
-    children.push_back({leader_at(next), {}});
+    next_sites.push_back({leader_at(next), {}});
   }
+  joins_sites = sites > 1;
 }
 
 }  // namespace sluice::collective

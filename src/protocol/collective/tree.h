@@ -53,7 +53,9 @@ struct Pipeline {
   Pipeline(const Team& team, int root, int fan_out);
 
   int parent = kNobody;
-  Branches children;  // those on other sites last
+  Branches children;  // in this site
+  Branches next_sites;
+  bool joins_sites = false;  // this rank has its parent, or some child, in another site
 };
 
 }  // namespace sluice::collective

@@ -20,6 +20,8 @@ struct Tuning {
   std::size_t slice_bytes = 8 * kKiB;
   // Long broadcasts flow in pieces, large enough to be copied only once within a machine.
   std::size_t piece_bytes = 128 * kKiB;
+  // Between machines their pieces are small enough to travel without a rendezvous.
+  std::size_t crossing_bytes = 64 * kKiB;
 
   // Blocks up to these sizes are bundled and forwarded, as long as a bundle fits in a segment.
   std::size_t bundled_gather_bytes = 2 * kKiB;

@@ -54,6 +54,7 @@ class Planner {
     tuning.slice_bytes = bytes();
     tuning.segment_bytes = 4 * bytes();
     tuning.piece_bytes = bytes();
+    tuning.crossing_bytes = bytes();
     tuning.bundled_gather_bytes = bytes();
     tuning.bundled_allgather_bytes = bytes();
     tuning.bundled_alltoall_bytes = bytes();
