@@ -43,14 +43,23 @@ RankRange site_behind(const Team& team, int steps) {
 Step swap_within_site(Operation& op, const Blocks& blocks, RankRange lot) {
   const RankRange site = op.team().site(op.team().own_site());
   const int index = op.self() - site.first;
-  Transfers transfers(op, 2 * op.tuning().window);
+  const int window = op.tuning().window;
+  Transfers sends(op, window);
+  Transfers receives(op, window);
+  int sent = 1;
   for (int shift = 1; shift < site.size(); ++shift) {
+    for (; sent < std::min(site.size(), shift + window / 2); ++sent) {
+      co_await sends.room_for(1);
+      sends.send(site.first + (index + sent) % site.size(), blocks.block(lot.first + index));
+    }
     const int source = (index + site.size() - shift) % site.size();
-    co_await transfers.room_for(2);
-    transfers.receive(site.first + source, blocks.block(lot.first + source));
-    transfers.send(site.first + (index + shift) % site.size(), blocks.block(lot.first + index));
+    const View block = blocks.block(lot.first + source);
+    // While a rank copies, it serves nothing else. So it takes large blocks one at a time.
+    co_await receives.room_for(block.bytes() >= op.tuning().piece_bytes ? window : 1);
+    receives.receive(site.first + source, block);
   }
-  co_await transfers.finish();
+  co_await receives.finish();
+  co_await sends.finish();
 }
 
 // The sites' first ranks pass whole sites' blocks round a ring, so each byte enters a site once.

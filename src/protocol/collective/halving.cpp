@@ -2,12 +2,12 @@
 
 #include <bit>
 
-#include "protocol/collective/transfers.h"
+#include "protocol/collective/wide_round.h"
 
 namespace sluice::collective {
 namespace {
 
-// A rank sends a slice or two in each round, and in one round perhaps one to every owner.
+// A rank sends a few slices in each round, and in one round perhaps one to every owner.
 constexpr int kMostTransfers = Slicing::kMostOwners + 64;
 
 int power_of_two_below(std::size_t number) { return static_cast<int>(std::bit_floor(number)); }
@@ -72,21 +72,25 @@ Slice Slicing::slice(int owner, int owners) const {
   return {first * element_bytes_, (end - first) * element_bytes_};
 }
 
-std::size_t Slicing::largest_arrival() const { return slice(owners(2) - 1, owners(2)).bytes; }
-
 Step reduce_to_owners(Operation& op, const Slicing& slicing, View input, std::byte* work,
                       Reduction& reduction) {
-  const Scratch arrival(op.pool(), slicing.largest_arrival());
   Transfers sends(op, kMostTransfers);
   Transfers receives(op, 1);
   const std::byte* held = input.packed(work);
-  for (int half = 1; half < op.size(); half *= 2) {
-    const Round round(op, slicing, half);
+  for (int part = 1, width = 0; part < op.size(); part *= width) {
+    width = round_width(op, slicing, part);
+    if (width > 2) {
+      co_await reduce_wide(op, {slicing, part, width}, sends, held, work, reduction);
+      held = work;
+      continue;
+    }
+    const Round round(op, slicing, part);
     round.for_each_heir([&](int heir, Slice slice) {
       sends.send(heir, {held + slice.offset, slice.bytes});
     });
     if (!round.is_owner()) continue;
     const Slice slice = round.own_slice();
+    const Scratch arrival(op.pool(), slice.bytes);
     receives.receive(round.other_source(), {arrival.data(), slice.bytes});
     co_await receives.finish();
     const std::byte* lower = held + slice.offset;
@@ -99,10 +103,20 @@ Step reduce_to_owners(Operation& op, const Slicing& slicing, View input, std::by
 }
 
 Step spread_from_owners(Operation& op, const Slicing& slicing, std::byte* work) {
+  std::array<int, 32> parts{1};  // the size of the blocks before each round, and after the last
+  int rounds = 0;
+  for (; parts[rounds] < op.size(); ++rounds) {
+    parts[rounds + 1] = parts[rounds] * round_width(op, slicing, parts[rounds]);
+  }
   Transfers sends(op, kMostTransfers);
   Transfers receives(op, kMostTransfers);
-  for (int half = power_of_two_below(op.size() - 1); half > 0; half /= 2) {
-    const Round round(op, slicing, half);
+  while (rounds-- > 0) {
+    const int part = parts[rounds];
+    if (const int width = parts[rounds + 1] / part; width > 2) {
+      co_await spread_wide(op, {slicing, part, width}, sends, work);
+      continue;
+    }
+    const Round round(op, slicing, part);
     if (round.is_owner()) {
       const Slice slice = round.own_slice();
       sends.send(round.other_source(), {work + slice.offset, slice.bytes});

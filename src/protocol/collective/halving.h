@@ -26,8 +26,6 @@ class Slicing {
   int owners(int ranks) const;
   // The slice of owner i among n lies within that of owner i % m among m, for m < n.
   Slice slice(int owner, int owners) const;
-  // The most that a rank receives at once to combine.
-  std::size_t largest_arrival() const;
 
  private:
   std::size_t element_bytes_;
