@@ -165,6 +165,7 @@ class Endings(unittest.TestCase):
     def test_every_call_fails_after_a_crash(self):
         result = self.end("returned")
         self.assertEqual(result.stdout.count("every call failed"), 3, result.stderr)
+        self.assertRegex(result.stderr, r"\Asluice: job-fatal error: rank 0 [^\n]*SIGKILL[^\n]*\n\Z")
 
 
 if __name__ == "__main__":

@@ -69,7 +69,7 @@ int main(int argc, char** argv) {
     every_call_fails_after_a_crash();
     return 0;
   }
-  printf("left in the buffer\n");
+  printf("left in the buffer"); /* a whole line would be written at once */
   if (rank != 1) MPI_Send(NULL, 0, MPI_INT, 1, 0, WORLD);
   for (int i = 1; i < size && rank == 1; ++i) {
     MPI_Recv(NULL, 0, MPI_INT, MPI_ANY_SOURCE, 0, WORLD, MPI_STATUS_IGNORE);

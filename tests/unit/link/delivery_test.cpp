@@ -49,11 +49,10 @@ TEST_F(LinkDelivery, CrossedDialsSettleOnOneConnection) {
     network.b->send(100);
     network.run(9s);
     EXPECT_TRUE(network.a->links.is_delivered(1) && network.b->links.is_delivered(0));
-    // Dials that were given up may still be hanging up, but no more are made.
-    const std::size_t dials = network.a->dials + network.b->dials;
-    network.run(4 * latency);
     EXPECT_EQ(network.open_ends(0) + network.open_ends(1), 2u);
-    network.run(60s);
+    const std::size_t dials = network.a->dials + network.b->dials;
+    network.run(4 * latency + 60s);
+    EXPECT_EQ(network.open_ends(0) + network.open_ends(1), 2u);
     EXPECT_EQ(network.a->dials + network.b->dials, dials);
     EXPECT_EQ(network.a->links.counters().reconnects + network.b->links.counters().reconnects, 0u);
     EXPECT_FALSE(network.lost_anything());
