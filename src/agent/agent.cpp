@@ -8,6 +8,7 @@
 #include "agent/shared_ranks.h"
 #include "os/clock.h"
 #include "os/exit_status.h"
+#include "os/mapping.h"
 #include "os/scheduling.h"
 
 namespace sluice {
@@ -48,6 +49,7 @@ struct Agent::Parts {
     // Edge-triggered, so that it never has to be read.
     loop.add(bell.get(), EPOLLIN | EPOLLET, [](std::uint32_t) {});
     os::prefer_prompt_wakeups();
+    os::keep_freed_memory();
   }
   ~Parts() { loop.remove(bell.get()); }
 

@@ -1,5 +1,6 @@
 #include "os/mapping.h"
 
+#include <malloc.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
 
@@ -24,6 +25,11 @@ Mapping Mapping::shared(int fd) {
   struct stat status {};
   checked(fstat(fd, &status), "opening shared memory");
   return Mapping(static_cast<std::size_t>(status.st_size), MAP_SHARED, fd);
+}
+
+void keep_freed_memory() {
+  mallopt(M_TRIM_THRESHOLD, 16 << 20);
+  mallopt(M_MMAP_THRESHOLD, 1 << 20);  // it no longer adapts once the other is set
 }
 
 FileDescriptor create_shared_memory(std::size_t bytes) {

@@ -26,4 +26,8 @@ class Mapping {
 // when the last of them does.
 FileDescriptor create_shared_memory(std::size_t bytes);
 
+// Lets this process's heap keep up to 16 MiB that it has freed. Its peak stays the same, and a
+// queue that fills and empties all the time does not fault its pages in each time.
+void keep_freed_memory();
+
 }  // namespace sluice::os

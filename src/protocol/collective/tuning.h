@@ -18,10 +18,12 @@ struct Tuning {
   // Long reductions work through this much at a time, split among ranks no finer than a slice.
   std::size_t segment_bytes = 1 * kMiB;
   std::size_t slice_bytes = 8 * kKiB;
-  // Long broadcasts flow in pieces, large enough to be copied only once within a machine.
+  // This much is worth a step of its own in a chain or a ring.
   std::size_t piece_bytes = 128 * kKiB;
-  // Between machines their pieces are small enough to travel without a rendezvous.
+  // A long broadcast crosses between machines in pieces that need no rendezvous, and fans out
+  // within one in pieces that are worth waking every rank for.
   std::size_t crossing_bytes = 64 * kKiB;
+  std::size_t fan_out_bytes = 256 * kKiB;
 
   // Blocks up to these sizes are bundled and forwarded, as long as a bundle fits in a segment.
   std::size_t bundled_gather_bytes = 2 * kKiB;

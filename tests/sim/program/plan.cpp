@@ -55,6 +55,7 @@ class Planner {
     tuning.segment_bytes = 4 * bytes();
     tuning.piece_bytes = bytes();
     tuning.crossing_bytes = bytes();
+    tuning.fan_out_bytes = bytes();
     tuning.bundled_gather_bytes = bytes();
     tuning.bundled_allgather_bytes = bytes();
     tuning.bundled_alltoall_bytes = bytes();

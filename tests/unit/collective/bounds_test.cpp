@@ -117,7 +117,7 @@ TEST(CollectiveMismatch, ReachesEveryRankWhoseDataCameThroughTheWrongOne) {
 }
 
 TEST(CollectiveMismatch, IsSeenWhenLengthsDifferByWholePieces) {
-  const std::size_t piece = Tuning().piece_bytes;
+  const std::size_t piece = Tuning().fan_out_bytes;
   TestJob job({.shape = {2, 1}});
   Buffers data(2, 2 * piece);
   static_cast<void>(job.run([&](Operation& op) {
