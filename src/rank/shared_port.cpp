@@ -79,8 +79,12 @@ void SharedPort::raise_alert(Time rejected_at) {
   attachment_.tell_agent();
 }
 
-// Large messages always come in chunks through the inbox, within a machine too.
-bool SharedPort::read_memory(RankId, std::uint64_t, Bytes) { return false; }
+bool SharedPort::read_memory(RankId owner, std::uint64_t address, Bytes out) {
+  constexpr std::size_t kWorthASystemCall = 16 * kKiB;
+  const std::optional<std::int32_t> index = local_index(owner);
+  return index && out.size() >= kWorthASystemCall &&
+         peer_memory_.read(segment_.board(*index), address, out);
+}
 
 Time SharedPort::now() const { return os::now(); }
 
