@@ -21,11 +21,18 @@ the test is.
 
 ## What "flat" means in the soak
 The first soak compared each process's resident memory at step 2,000 and step 12,000, allowing 128 KiB.
-It failed: an agent had grown by 236 KiB. Sampling every 10 s showed two things that are not leaks.
-Ranks swing by 260 KiB with the client's own halo buffers. Agents rise in a few jumps and level off
+It failed: an agent had grown by 236 KiB. Sampling every 10 s showed two other causes.
+Ranks swing by 260 KiB with the client's own halo buffers. Agents rise in a few jumps and seem to level off
 (one: 1,976 KiB at step 1,400, 2,276 at 6,700, 2,304 at 12,000), which fits their store of spare link
 buffers, bounded at 4 MiB, meeting ever rarer bursts. Making malloc return memory eagerly did not remove the jumps.
 
-So the soak now takes each process's least memory in each of twelve windows, and fails if three
-quarters of the windows rise by over 12 bytes a recovery, or if the total passes that bound. It would
-miss a leak that is both occasional and under 4 MiB in all.
+The second try took each process's least memory in twelve windows, and failed if three quarters of them
+rose by over 12 KiB. It caught a leak planted for the purpose (16 bytes at each recovery: 32 KiB a
+window), but it failed the true build too, where one agent crept by 229 KB. So the guess that the store
+levels off early was wrong.
+
+The third separates the two. malloc maps every block of a page or more by itself, so the heap holds only
+small objects and is held to the first limit, 128 KiB. The rest is held to the store's bound. Over
+11,862 recoveries the heap of the worst process grew by 16 KB, and its whole memory by 475 KB; with the
+planted leak the heap grew by 319 KB and the test failed. That the 475 KB is spare buffers is inferred,
+not counted. The soak would miss a rare leak of large blocks that stays under 4 MiB.

@@ -1,19 +1,30 @@
 """`make soak`: over 10,000 recoveries with right answers, and memory and descriptors flat.
 
-Resident memory may rise in a few jumps, as an agent's bounded store of spare buffers meets a larger
-burst than before. A leak shows as a rise in nearly every window. See journal/fault-harness.md.
+An agent keeps a bounded store of spare buffers, which goes on filling slowly for a long time. To
+tell that from a leak, malloc is told to map every block of a page or more by itself. The heap then
+holds small objects only and must be flat; the rest must stay within the store's bound.
 """
 
 import os
+import re
 import time
+from pathlib import Path
+from unittest import mock
 
 import processes
 from job_test import KIB, MIB
 from recorded_job import FaultTest
 
 WINDOWS, STEPS_EACH = 12, 1000
-STEADY_GROWTH = 12 * KIB  # in one window: 12 bytes for each recovery
+HEAP_GROWTH = 128 * KIB  # 13 bytes for each recovery
 TOTAL_GROWTH = 4 * MIB  # the bound on spare buffers, from docs/links.md
+SMALL_OBJECTS_ONLY = {"MALLOC_MMAP_THRESHOLD_": "4096", "MALLOC_TRIM_THRESHOLD_": "0",
+                      "MALLOC_TOP_PAD_": "0"}
+
+
+def heap(pid):
+    spans = re.findall(r"^(\w+)-(\w+) .*\[heap\]$", Path(f"/proc/{pid}/maps").read_text(), re.M)
+    return sum(int(end, 16) - int(start, 16) for start, end in spans)
 
 
 def own_memory(pid):
@@ -25,29 +36,32 @@ def descriptors(pid):
     return len(os.listdir(f"/proc/{pid}/fd"))
 
 
+ALLOWED_GROWTH = {heap: HEAP_GROWTH, own_memory: TOTAL_GROWTH, descriptors: 0}
+
+
 def watch_window(job, pids):
-    """Each process's least memory, which leaves out the client's own message buffers."""
-    goal, samples = job.steps() + STEPS_EACH, []
+    """The least of each measure for each process, which leaves out messages on their way."""
+    goal, least = job.steps() + STEPS_EACH, {}
     while job.steps() < goal:
         job.advance(1)
-        samples.append([own_memory(pid) for pid in pids])
+        for key in ((measure, pid) for measure in ALLOWED_GROWTH for pid in pids):
+            value = key[0](key[1])
+            least[key] = min(least.get(key, value), value)
         time.sleep(0.5)
-    return [min(column) for column in zip(*samples)]
+    totals = {measure.__name__: sum(least[measure, pid] for pid in pids)
+              for measure in ALLOWED_GROWTH}
+    print(f"step {job.steps()}: {totals}", flush=True)
+    return least
 
 
 class Soak(FaultTest):
     def test_ten_thousand_recoveries(self):
-        job = self.busy_job("--step-ms", 5)
-        pids, memory, files = job.all_pids(), [], []
-        for _ in range(WINDOWS):
-            memory.append(watch_window(job, pids))
-            files.append([descriptors(pid) for pid in pids])
-            print(f"step {job.steps()}: {sum(memory[-1]) // KIB} KiB and {sum(files[-1])} "
-                  "descriptors in all", flush=True)
-        self.assertEqual(files[-1], files[0])
-        for pid, series in zip(pids, zip(*memory)):
-            rises = sorted(after - before for before, after in zip(series, series[1:]))
-            self.assertLessEqual(rises[len(rises) // 4], STEADY_GROWTH, f"{pid} leaks: {series}")
-            self.assertLessEqual(series[-1] - series[0], TOTAL_GROWTH, f"{pid} grew: {series}")
-        report = self.assert_only_delay(job)
-        self.assertGreaterEqual(report["recoveries"], 10_000)
+        with mock.patch.dict(os.environ, SMALL_OBJECTS_ONLY):
+            job = self.busy_job("--step-ms", 5)
+        pids = job.all_pids()
+        _warm_up, first, *_, last = [watch_window(job, pids) for _ in range(WINDOWS)]
+        for measure, allowed in ALLOWED_GROWTH.items():
+            growth, pid = max((last[measure, pid] - first[measure, pid], pid) for pid in pids)
+            print(f"{measure.__name__} grew by at most {growth}", flush=True)
+            self.assertLessEqual(growth, allowed, f"{measure.__name__} of {pid}")
+        self.assertGreaterEqual(self.assert_only_delay(job)["recoveries"], 10_000)
