@@ -31,16 +31,17 @@ bool SharedRanks::deliver(const PacketHeader& header, ConstBytes payload) {
   if (!payload.empty()) std::memcpy(room->payload.data(), payload.data(), payload.size());
   const Urgency urgency = shm::PacketRing::commit(*room, header);
 
-  std::optional<Urgency>& owed = owed_wakeups_[index];
-  if (!owed) receivers_.push_back(index);
-  owed = std::max(owed.value_or(Urgency::kQuiet), urgency);
+  Deliveries& owed = owed_wakeups_[index];
+  if (owed.packets++ == 0) receivers_.push_back(index);
+  owed.urgency = std::max(owed.urgency, urgency);
   return true;
 }
 
 bool SharedRanks::wake_receivers() {
   if (receivers_.empty()) return false;
   for (const std::int32_t index : receivers_) {
-    segment_.board(index).notify(*std::exchange(owed_wakeups_[index], std::nullopt));
+    const Deliveries owed = std::exchange(owed_wakeups_[index], {});
+    segment_.board(index).notify(owed.urgency, owed.packets);
   }
   receivers_.clear();
   return true;

@@ -40,7 +40,11 @@ class SharedRanks final : public LocalRanks {
   std::int32_t outboxes_in_use_;
   std::vector<shm::RankPhase> phases_;
   std::uint64_t closed_mask_ = 0;
-  std::vector<std::optional<Urgency>> owed_wakeups_;
+  struct Deliveries {
+    Urgency urgency = Urgency::kQuiet;
+    std::int32_t packets = 0;
+  };
+  std::vector<Deliveries> owed_wakeups_;
   std::vector<std::int32_t> receivers_;
 };
 

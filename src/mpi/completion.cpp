@@ -46,13 +46,16 @@ class RequestList {
   // Each request is found done only once, so the whole wait is linear.
   bool until_all_done() {
     int index = 0;
-    return until([&] {
+    const auto all_done = [&] {
       for (; index < size(); ++index) {
         const Request* request = active(index);
         if (request && !request->done()) return false;
       }
       return true;
-    });
+    };
+    if (patience_ == Patience::kTest) return until(all_done);
+    if (!all_done()) call_.wait(all_done, [&] { return pending_receives_from(index); });
+    return true;
   }
 
   // The first that is done. Some request must be active.
@@ -102,6 +105,17 @@ class RequestList {
   template <class Done>
   bool until(const Done& done) {
     return done() || call_.until(patience_, done);
+  }
+
+  // Among the next few only, which keeps the wait linear.
+  int pending_receives_from(int first) {
+    constexpr int kLookAhead = 64;
+    int count = 0;
+    for (int index = first; index < std::min(size(), first + kLookAhead); ++index) {
+      const Request* request = active(index);
+      count += request && std::holds_alternative<ReceiveRequest>(request->work) && !request->done();
+    }
+    return count;
   }
 
   void retire(int index, Request& request) {

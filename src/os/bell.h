@@ -18,6 +18,8 @@ class Bell {
   void sleep(Ticket ticket);
   void sleep(Ticket ticket, Duration at_most);
 
+  bool is_armed() const { return (state_.load() & kArmed) != 0; }
+
   // False if it was not armed.
   bool ring() {
     std::uint32_t state = state_.load();

@@ -21,7 +21,8 @@ class Attachment {
   std::int32_t index() const { return index_; }
   bool has_agent() const { return facts().agent_pid != 0; }
 
-  void wake_agent() const;
+  // Unless it is sleeping more lightly than that.
+  void wake_agent(shm::AgentState from = shm::AgentState::kDozing) const;
   // After a change on this rank's board.
   void tell_agent() const;
   void beat() const;

@@ -21,6 +21,7 @@ bool spin_until(FunctionRef<bool()> has_news) {
       if (has_news()) return true;
       os::pause_in_spin();
     }
+    if (TUNE("SPY",0)) sched_yield();
     const Time now = os::now();
     if (now > give_up) return false;
     give_up = std::min(give_up, now + kSpinTime);
@@ -64,11 +65,11 @@ void Engine::remove(Task& task) {
   if (tasks_.empty()) board_.has_tasks.store(false);
 }
 
-bool Engine::wait(FunctionRef<bool()> done) {
+bool Engine::wait(FunctionRef<bool()> done, FunctionRef<int()> receives_missing) {
   const Latch is_done(done);
   while (!has_failed()) {
     if (is_done()) return true;
-    if (!progress(is_done)) idle();
+    if (!progress(is_done)) idle(receives_missing);
   }
   return false;
 }
@@ -148,18 +149,36 @@ bool Engine::run_tasks() {
 }
 
 // Returns, with the mutex, when there may be something new.
-void Engine::idle() {
+void Engine::idle(FunctionRef<int()> receives_missing) {
   const std::uint32_t stirs_seen = stirs_.load();
   const auto has_news = [&] {
     return inbox_.has_packet() || board_.needs_attention.load() || stirs_.load() != stirs_seen ||
            has_failed();
   };
+  // Each receive needs a packet of its own. Another thread's may need just one.
+  const bool may_count = attachment_.facts().cores_are_shared && idle_threads_ == 0 && TUNE("HINT",1);
+  if (attachment_.facts().cores_are_shared) board_.packets_awaited.store(may_count ? receives_missing() : 1);
   ++idle_threads_;
   mutex_.unlock();
-  if (attachment_.facts().cores_are_shared || !spin_until(has_news)) {
+  bool found = false;
+  Time began{};
+  static Duration last_wait{};
+  if (attachment_.facts().cores_are_shared) {
+    began = os::now();
+    if (TUNE("YIELD",0) && last_wait < std::chrono::microseconds(TUNE("YIF",1000000))) {
+      if (attachment_.outbox().has_packet()) attachment_.wake_agent();
+      const Time until = began + std::chrono::microseconds(TUNE("YIELD",0));
+      do { sched_yield(); } while (!(found = has_news()) && os::now() < until);
+    }
+  } else found = spin_until(has_news);
+  if (!found) {
     const os::Bell::Ticket ticket = board_.program_bell.arm();
-    if (!has_news()) board_.program_bell.sleep(ticket);
+    if (!has_news()) {
+ port_.before_sleeping();
+ board_.program_bell.sleep(ticket);
+}
   }
+  if (began != Time{}) last_wait = os::now() - began;
   mutex_.lock();
   --idle_threads_;
 }

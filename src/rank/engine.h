@@ -21,7 +21,7 @@ class Engine {
   void add(Task& task);
   void remove(Task& task);
 
-  bool wait(FunctionRef<bool()> done);
+  bool wait(FunctionRef<bool()> done, FunctionRef<int()> receives_missing);
   bool test(FunctionRef<bool()> done);
   // What a call must see to before it returns to the program.
   void end_call();
@@ -35,7 +35,7 @@ class Engine {
   bool progress(FunctionRef<bool()> has_enough);
   bool read_inbox(FunctionRef<bool()> has_enough);
   bool run_tasks();
-  void idle();
+  void idle(FunctionRef<int()> receives_missing);
   void stir_waiters();
 
   const Attachment& attachment_;

@@ -58,6 +58,9 @@ class Runtime {
     // Makes progress until done(), which runs under the lock. The lock is free while this waits.
     // False if the job fails first.
     [[nodiscard]] bool wait(FunctionRef<bool()> done);
+    // The same for a caller that can tell how many pending receives done() needs, at the least. It
+    // is then not woken for each of them.
+    [[nodiscard]] bool wait(FunctionRef<bool()> done, FunctionRef<int()> receives_missing);
     // Makes progress without waiting, and returns done(); false too if the job has failed.
     [[nodiscard]] bool test(FunctionRef<bool()> done);
 

@@ -80,7 +80,7 @@ void run_to_end(const char* name, Communicator& communicator, Collective& what) 
   collective::Operation operation(team_of(communicator), call.endpoint(), collective_pool());
   operation.start(what.algorithm(operation));
   for (operation.advance(); !operation.done(); operation.advance()) {
-    call.wait([&] { return operation.is_ready(); });
+    call.wait([&] { return operation.is_ready(); }, [&] { return operation.receives_missing(); });
   }
   report(operation.mismatch());
 }

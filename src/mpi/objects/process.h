@@ -50,6 +50,9 @@ class Call {
   void wait(FunctionRef<bool()> done) {
     if (!call_.wait(done)) fail_job();
   }
+  void wait(FunctionRef<bool()> done, FunctionRef<int()> receives_missing) {
+    if (!call_.wait(done, receives_missing)) fail_job();
+  }
   bool test(FunctionRef<bool()> done) {
     if (call_.test(done)) return true;
     check_job();

@@ -26,6 +26,8 @@ void Operation::start(Step algorithm) {
 
 bool Operation::is_ready() { return running_ && (!awaited_ || awaited_->wait_is_over()); }
 
+int Operation::receives_missing() const { return awaited_ ? awaited_->receives_missing() : 0; }
+
 bool Operation::advance() {
   if (!is_ready()) return false;
   do {

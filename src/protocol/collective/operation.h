@@ -85,6 +85,8 @@ class Operation {
   void start(Step algorithm);
   // Whether advance() would get anywhere.
   bool is_ready();
+  // How many pending receives must complete before it is.
+  int receives_missing() const;
   // Goes on until it has to wait. True if it got anywhere; the endpoint then needs a pump.
   bool advance();
   bool done() const { return !running_; }

@@ -33,6 +33,15 @@ bool Transfers::wait_is_over() {
   return pending_ <= tolerated_;
 }
 
+int Transfers::receives_missing() const {
+  int count = 0;
+  for (int age = 0; age < pending_ - tolerated_; ++age) {
+    const auto* receive = std::get_if<ReceiveRequest>(&slot((oldest_ + age) % capacity_)->request);
+    count += receive && !receive->done;
+  }
+  return count;
+}
+
 void* Transfers::next_slot() {
   SLUICE_CHECK(pending_ < capacity_);
   const int index = oldest_ + pending_++;

@@ -39,6 +39,7 @@ class Transfers {
   Wait finish() { return all_but(0); }
 
   bool wait_is_over();
+  int receives_missing() const;
 
  private:
   // Owns nothing, so it is never destroyed.
