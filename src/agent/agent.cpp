@@ -1,7 +1,6 @@
 #include "agent/agent.h"
 
 #include <fmt/format.h>
-#include <malloc.h>
 #include <sys/epoll.h>
 #include <sys/eventfd.h>
 
@@ -14,9 +13,6 @@
 
 namespace sluice {
 namespace {
-
-// With a core to itself, the agent keeps polling for this long after it last moved a packet.
-constexpr Duration kSpinTime = std::chrono::microseconds(500);
 
 shm::MachineFacts facts_of(const AgentSetup& setup) {
   const JobShape& shape = setup.job.shape;
@@ -43,7 +39,8 @@ struct Agent::Parts {
         machine({.job = setup.job,
                  .self = setup.self,
                  .key = setup.key,
-                 .host_names = std::move(setup.host_names), .credit={.standing_total=TUNE("ST",2048)*kKiB,.standing_heavy=TUNE("SH",256)*kKiB,.lent_total=TUNE("LT",2048)*kKiB,.lent_per_link=TUNE("LL",512)*kKiB}},
+                 .host_names = std::move(setup.host_names),
+                 .credit = CreditLimits::for_pool(setup.job.pool_bytes)},
                 network, ranks, os::now()) {
     segment.machine().agent_heartbeat.store(os::now());
     network.serve(machine.links());
@@ -51,32 +48,22 @@ struct Agent::Parts {
     loop.add(bell.get(), EPOLLIN | EPOLLET, [](std::uint32_t) {});
     os::prefer_prompt_wakeups();
     os::keep_freed_memory();
-    if (TUNE("AN",0) && (TUNE("ALL",0) || segment.facts().node%16==0)) { if (TUNE("AN",0)==99) {sched_param p{1}; sched_setscheduler(0, SCHED_RR|SCHED_RESET_ON_FORK, &p);} else { sched_param p{0}; sched_setscheduler(0, SCHED_OTHER|SCHED_RESET_ON_FORK, &p); (void)!nice(-TUNE("AN",0));} }
-    if (TUNE("APIN",0) && (TUNE("ALL",0) || segment.facts().node%16!=0)) { cpu_set_t s; CPU_ZERO(&s); int g=TUNE("APIN",0); int c=segment.facts().node*32/segment.facts().job.shape.nodes/g*g; for(int i=0;i<g;i++) CPU_SET(c+i,&s); pin=s; do_pin=true; }
-    mallopt(M_TRIM_THRESHOLD, 32<<20);
-    if (TUNE("PRIO",1)==1) os::prefer_prompt_wakeups();
-    if (TUNE("PRIO",1)==2) { sched_param p{1}; sched_setscheduler(0, SCHED_RR|SCHED_RESET_ON_FORK, &p); }
-    if (TUNE("PRIO",1)==3) { sched_param p{0}; sched_setscheduler(0, SCHED_BATCH|SCHED_RESET_ON_FORK, &p); }
-    
   }
   ~Parts() { loop.remove(bell.get()); }
 
   void wait_for_events(Time deadline) {
-    if (last_turn < spin_until) {
-      if (!ranks.has_work_for(machine) && (segment.facts().cores_are_shared || TUNE("SPY",0))) { if (loop.run_once({})==0) sched_yield(); return; }
+    if (spin && !spin->goes_on(last_turn)) spin.reset();
+    if (spin) {
       if (!ranks.has_work_for(machine) || ++turns_without_polling % 4 == 0) loop.run_once({});
       return;
     }
-    std::atomic<shm::AgentState>& state = segment.machine().agent_state;
-    const bool dozes = last_turn < doze_until;
-    state.store(dozes ? shm::AgentState::kDozing : shm::AgentState::kAsleep);
-    if (dozes) deadline = std::min(deadline, last_turn + std::chrono::microseconds(TUNE("DOZE",0)));
+    std::atomic<bool>& asleep = segment.machine().agent_asleep;
+    asleep.store(true);
     loop.run_once(ranks.has_work_for(machine) ? Time{} : std::min(deadline, machine.deadline()));
-    state.store(shm::AgentState::kAwake, std::memory_order_relaxed);
+    asleep.store(false, std::memory_order_relaxed);
   }
 
   void do_what_is_due() {
-    if (do_pin && segment.machine().started.load()) { do_pin=false; sched_setaffinity(0,sizeof pin,&pin); }
     bool moved_packets = ranks.wake_receivers();
     last_turn = os::now();
     segment.machine().agent_heartbeat.store(last_turn, std::memory_order_relaxed);
@@ -84,9 +71,7 @@ struct Agent::Parts {
     moved_packets |= ranks.read_outboxes(machine);
     machine.advance(last_turn);
     moved_packets |= ranks.wake_receivers();
-    if (moved_packets && !segment.facts().cores_are_shared) spin_until = last_turn + kSpinTime;
-    if (moved_packets && segment.facts().cores_are_shared) spin_until = last_turn + std::chrono::microseconds(TUNE("AY",0));
-    if (moved_packets && segment.facts().cores_are_shared) doze_until = last_turn + TUNE("DOZEN",1)*std::chrono::microseconds(TUNE("DOZE",0));
+    if (moved_packets && !segment.facts().cores_are_shared) spin.emplace();
   }
 
   os::EventLoop& loop;
@@ -97,9 +82,7 @@ struct Agent::Parts {
   Network network;
   Machine machine;
   Time last_turn{};
-  Time spin_until{};
-  Time doze_until{};
- cpu_set_t pin; bool do_pin=false;
+  std::optional<os::Spin> spin;  // since it last moved a packet
   unsigned turns_without_polling = 0;
 };
 

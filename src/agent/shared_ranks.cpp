@@ -47,6 +47,15 @@ bool SharedRanks::wake_receivers() {
   return true;
 }
 
+std::uint64_t SharedRanks::pool_room() const {
+  std::uint64_t used = 0;
+  for (std::int32_t index = 0; index < segment_.rank_count(); ++index) {
+    used =
+        std::max(used, segment_.board(index).pool_used_mib.load(std::memory_order_relaxed) * kMiB);
+  }
+  return segment_.facts().job.pool_bytes - used;
+}
+
 void SharedRanks::set_stopped(bool stopped) {
   segment_.machine().stopped.store(stopped);
   for (std::int32_t index = 0; !stopped && index < segment_.rank_count(); ++index) {

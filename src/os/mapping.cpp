@@ -1,7 +1,6 @@
 #include "os/mapping.h"
 
 #include <malloc.h>
-#include <cstdio>
 #include <sys/mman.h>
 #include <sys/stat.h>
 
@@ -9,11 +8,7 @@ namespace sluice::os {
 
 Mapping::Mapping(std::size_t bytes, int flags, int fd) {
   if (bytes == 0) return;
-  void* hint = nullptr;
-  if (TUNE("HUGE",0)) { char* r = (char*)mmap(nullptr, bytes + (4<<20), PROT_NONE, MAP_PRIVATE|MAP_ANONYMOUS|MAP_NORESERVE, -1, 0); hint = (void*)(((uintptr_t)r + (2<<20) - 1) & ~uintptr_t((2<<20)-1)); flags |= MAP_FIXED; }
-  void* start = mmap(hint, bytes, PROT_READ | PROT_WRITE, flags | MAP_NORESERVE, fd, 0);
-  if ((TUNE("HUGE",0)&1) && fd < 0) madvise(start, bytes, MADV_HUGEPAGE);
-  if ((TUNE("HUGE",0)&2) && fd >= 0) { for (size_t o=0;o<bytes;o+=2<<20) (void)*(volatile char*)((char*)start+o); if (madvise(start, bytes & ~size_t((2<<20)-1), 25) && getenv("V")) perror("collapse"); }
+  void* start = mmap(nullptr, bytes, PROT_READ | PROT_WRITE, flags | MAP_NORESERVE, fd, 0);
   checked(start == MAP_FAILED ? -1 : 0, "mapping memory");
   bytes_ = {static_cast<std::byte*>(start), bytes};
 }

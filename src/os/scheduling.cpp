@@ -5,6 +5,8 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
+#include <algorithm>
+
 namespace sluice::os {
 namespace {
 
@@ -28,6 +30,15 @@ int usable_cores() {
   cpu_set_t cores;
   if (sched_getaffinity(0, sizeof cores, &cores) == 0) return CPU_COUNT(&cores);
   return static_cast<int>(sysconf(_SC_NPROCESSORS_ONLN));
+}
+
+bool Spin::goes_on(Time now) {
+  using namespace std::chrono_literals;
+  began_ = std::min(began_, now);
+  if (now - began_ > 500us) return false;
+  // Other programs may be using the cores after all, and the awaited process be queued behind us.
+  if (now - began_ > 25us) sched_yield();
+  return true;
 }
 
 // Since Linux 6.12 a thread with a shorter slice may preempt. Older kernels ignore the request.

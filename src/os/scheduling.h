@@ -10,6 +10,16 @@ int usable_cores();
 // Asks that the calling thread, which runs briefly, get its core soon after it wakes.
 void prefer_prompt_wakeups();
 
+// With a core to itself, a process polls for a while before it sleeps: waking up takes far longer.
+class Spin {
+ public:
+  // Call it between looks that found nothing. False once it is time to sleep.
+  bool goes_on(Time now);
+
+ private:
+  Time began_ = kNever;
+};
+
 inline void pause_in_spin() {
 #if defined(__x86_64__)
   __builtin_ia32_pause();

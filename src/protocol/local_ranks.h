@@ -17,6 +17,8 @@ class LocalRanks {
   virtual bool deliver(const PacketHeader& header, ConstBytes payload) = 0;
   // Bit (i % 64) is set if this machine's i-th rank is closed.
   virtual std::uint64_t closed_mask() const = 0;
+  // Roughly how many bytes the fullest pool here has free.
+  virtual std::uint64_t pool_room() const = 0;
 
   // While stopped, no rank sends anything, even within the machine.
   virtual void set_stopped(bool stopped) = 0;

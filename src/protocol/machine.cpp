@@ -144,7 +144,7 @@ void Machine::advance(Time now) {
   parts.lifecycle.watch_self(now);
   if (!parts.lifecycle.has_ended()) {
     parts.recovery.advance(now);
-    parts.inflows.advance();
+    parts.inflows.advance(now);
     parts.outflows.advance();
   }
   parts.lifecycle.advance(parts.recovery.is_idle(), now);

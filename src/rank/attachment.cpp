@@ -52,10 +52,9 @@ Attachment::Attachment(shm::Segment segment, RankId rank, os::FileDescriptor age
   }
 }
 
-void Attachment::wake_agent(shm::AgentState from) const {
-  constexpr auto kAwake = shm::AgentState::kAwake;
-  std::atomic<shm::AgentState>& state = machine().agent_state;
-  if (state.load() >= from && state.exchange(kAwake) != kAwake) eventfd_write(agent_bell_.get(), 1);
+void Attachment::wake_agent() const {
+  std::atomic<bool>& asleep = machine().agent_asleep;
+  if (asleep.load() && asleep.exchange(false)) eventfd_write(agent_bell_.get(), 1);
 }
 
 void Attachment::tell_agent() const {

@@ -21,8 +21,7 @@ class Attachment {
   std::int32_t index() const { return index_; }
   bool has_agent() const { return facts().agent_pid != 0; }
 
-  // Unless it is sleeping more lightly than that.
-  void wake_agent(shm::AgentState from = shm::AgentState::kDozing) const;
+  void wake_agent() const;
   // After a change on this rank's board.
   void tell_agent() const;
   void beat() const;

@@ -10,21 +10,15 @@
 namespace sluice {
 namespace {
 
-// With a core to itself, a rank spins for a while before it sleeps: waking up takes far longer.
-constexpr Duration kSpinTime = std::chrono::microseconds(500);
-
 bool spin_until(FunctionRef<bool()> has_news) {
   constexpr int kLooksPerClockReading = 64;
-  Time give_up = kNever;
+  os::Spin spin;
   while (true) {
     for (int look = 0; look < kLooksPerClockReading; ++look) {
       if (has_news()) return true;
       os::pause_in_spin();
     }
-    if (TUNE("SPY",0)) sched_yield();
-    const Time now = os::now();
-    if (now > give_up) return false;
-    give_up = std::min(give_up, now + kSpinTime);
+    if (!spin.goes_on(os::now())) return false;
   }
 }
 
@@ -116,6 +110,7 @@ bool Engine::progress(FunctionRef<bool()> has_enough) {
     progressed = true;
   }
   port_.flush();
+  publish_pool_use();
   if (progressed) stir_waiters();
   return progressed;
 }
@@ -140,6 +135,12 @@ bool Engine::read_inbox(FunctionRef<bool()> has_enough) {
   return packets > 0;
 }
 
+void Engine::publish_pool_use() {
+  const auto used = static_cast<std::uint32_t>(endpoint_.pool_used_bytes() / kMiB);
+  if (std::exchange(published_pool_mib_, used) == used) return;
+  board_.pool_used_mib.store(used, std::memory_order_relaxed);
+}
+
 bool Engine::run_tasks() {
   bool progressed = false;
   for (Task* task : tasks_) {
@@ -155,30 +156,16 @@ void Engine::idle(FunctionRef<int()> receives_missing) {
     return inbox_.has_packet() || board_.needs_attention.load() || stirs_.load() != stirs_seen ||
            has_failed();
   };
-  // Each receive needs a packet of its own. Another thread's may need just one.
-  const bool may_count = attachment_.facts().cores_are_shared && idle_threads_ == 0 && TUNE("HINT",1);
-  if (attachment_.facts().cores_are_shared) board_.packets_awaited.store(may_count ? receives_missing() : 1);
+  if (attachment_.facts().cores_are_shared) {
+    // Each receive needs a packet of its own, but another thread may be waiting for just one.
+    board_.packets_awaited.store(idle_threads_ == 0 ? receives_missing() : 1);
+  }
   ++idle_threads_;
   mutex_.unlock();
-  bool found = false;
-  Time began{};
-  static Duration last_wait{};
-  if (attachment_.facts().cores_are_shared) {
-    began = os::now();
-    if (TUNE("YIELD",0) && last_wait < std::chrono::microseconds(TUNE("YIF",1000000))) {
-      if (attachment_.outbox().has_packet()) attachment_.wake_agent();
-      const Time until = began + std::chrono::microseconds(TUNE("YIELD",0));
-      do { sched_yield(); } while (!(found = has_news()) && os::now() < until);
-    }
-  } else found = spin_until(has_news);
-  if (!found) {
+  if (attachment_.facts().cores_are_shared || !spin_until(has_news)) {
     const os::Bell::Ticket ticket = board_.program_bell.arm();
-    if (!has_news()) {
- port_.before_sleeping();
- board_.program_bell.sleep(ticket);
-}
+    if (!has_news()) board_.program_bell.sleep(ticket);
   }
-  if (began != Time{}) last_wait = os::now() - began;
   mutex_.lock();
   --idle_threads_;
 }

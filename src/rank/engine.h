@@ -34,6 +34,7 @@ class Engine {
  private:
   bool progress(FunctionRef<bool()> has_enough);
   bool read_inbox(FunctionRef<bool()> has_enough);
+  void publish_pool_use();
   bool run_tasks();
   void idle(FunctionRef<int()> receives_missing);
   void stir_waiters();
@@ -47,6 +48,7 @@ class Engine {
   Endpoint endpoint_;
   std::vector<Task*> tasks_;
   bool in_background_ = false;
+  std::uint32_t published_pool_mib_ = 0;
   std::mutex mutex_;
   // One thread's progress may complete another's request.
   int idle_threads_ = 0;

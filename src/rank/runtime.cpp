@@ -36,10 +36,6 @@ struct Runtime::Parts {
 
 Runtime::Runtime() : parts_(std::make_unique<Parts>()) {
   if (parts_->attachment.has_agent()) flush_output_by_line();
-  if (TUNE("PIN",0) && (TUNE("ALL",0) || rank()%128>=TUNE("FREE",1))) { cpu_set_t s; CPU_ZERO(&s); int g=TUNE("PIN",0); int c=rank()*32/shape().ranks/g*g; for(int i=0;i<g;i++) CPU_SET(c+i,&s); sched_setaffinity(0,sizeof s,&s); }
-  if (TUNE("CN",0) && rank()%128==0) { if (TUNE("CN",0)==99) {sched_param p{1}; sched_setscheduler(0, SCHED_RR, &p);} else (void)!nice(-TUNE("CN",0)); }
-  else if (TUNE("BATCH",0)) { sched_param p{0}; sched_setscheduler(0, SCHED_BATCH, &p); }
-  if (TUNE("NICE",0)) (void)!nice(TUNE("NICE",0));
   parts_->pass(*this, shm::RankPhase::kJoined, parts_->attachment.machine().started);
 }
 
@@ -81,8 +77,12 @@ Runtime::Call::~Call() {
 
 Endpoint& Runtime::Call::endpoint() { return runtime_.parts_->engine.endpoint(); }
 bool Runtime::Call::ok() const { return !runtime_.has_failed(); }
-bool Runtime::Call::wait(FunctionRef<bool()> done) { return wait(done, [] { return 1; }); }
-bool Runtime::Call::wait(FunctionRef<bool()> done, FunctionRef<int()> receives_missing) { return runtime_.parts_->engine.wait(done, receives_missing); }
+bool Runtime::Call::wait(FunctionRef<bool()> done) {
+  return wait(done, [] { return 1; });
+}
+bool Runtime::Call::wait(FunctionRef<bool()> done, FunctionRef<int()> receives_missing) {
+  return runtime_.parts_->engine.wait(done, receives_missing);
+}
 bool Runtime::Call::test(FunctionRef<bool()> done) { return runtime_.parts_->engine.test(done); }
 void Runtime::Call::add(Task& task) { runtime_.parts_->engine.add(task); }
 void Runtime::Call::remove(Task& task) { runtime_.parts_->engine.remove(task); }

@@ -35,18 +35,7 @@ void SharedPort::commit(const PacketHeader& header) {
     return segment_.board(*index).notify(urgency);
   }
   outbox_is_fresh_ = true;
-  if (reserved_.is_filling) attachment_.wake_agent();
-}
-
-void SharedPort::before_sleeping() {
-  if (segment_.machine().agent_state.load() != shm::AgentState::kDozing) return;
-  bool has_output = false;
-  if (TUNE("LAST", 1) == 0) { if (attachment_.outbox().has_packet()) attachment_.wake_agent(); return; }
-  for (std::int32_t index = 0; index < segment_.rank_count(); ++index) {
-    if (!segment_.board(index).program_bell.is_armed()) return;
-    has_output |= segment_.outbox(index).has_packet();
-  }
-  if (has_output) attachment_.wake_agent();
+  if (reserved_.is_filling) flush();
 }
 
 // Thousands may be waiting, and only a few dozen packets fit, so it wakes one word of them at a

@@ -22,9 +22,8 @@ class SharedPort final : public Port {
 
   // Has the agent look at what was put into the outbox.
   void flush() {
-    if (std::exchange(outbox_is_fresh_, false)) attachment_.wake_agent(shm::AgentState::kAsleep);
+    if (std::exchange(outbox_is_fresh_, false)) attachment_.wake_agent();
   }
-  void before_sleeping();
   // After reading the inbox.
   void wake_inbox_waiters();
 

@@ -44,7 +44,7 @@ Segment::Segment(int fd) : memory_(os::Mapping::shared(fd)) {
   rank_count_ = facts().job.shape.ranks_on(facts().node);
   first_rank_ = facts().job.shape.first_rank(facts().node);
   // A pool overflows only when its inbox is read, so a small pool's inbox is read sooner.
-  filling_bytes_ = std::min<std::uint64_t>(TUNE("FILL",512)*kKiB, facts().job.pool_bytes / 4);
+  filling_bytes_ = std::min<std::uint64_t>(PacketRing::kDataBytes / 4, facts().job.pool_bytes / 16);
   boards_ = reinterpret_cast<RankBoard*>(start + offsets.boards);
   waiters_ = reinterpret_cast<std::atomic<std::uint64_t>*>(start + offsets.waiters);
   waiter_words_ = offsets.waiter_words;

@@ -57,12 +57,6 @@ class Published {
   std::array<std::atomic<std::uint64_t>, kWords> words_;
 };
 
-enum class AgentState : std::uint8_t {
-  kAwake,
-  kDozing,  // it will read the outboxes within a millisecond, unasked
-  kAsleep,
-};
-
 struct MachineBoard {
   std::uint64_t layout_version;
   MachineFacts facts;
@@ -78,7 +72,7 @@ struct MachineBoard {
   std::atomic<bool> failure_announced;  // whoever sets it tells the user
 
   alignas(2 * kCacheLine) std::atomic<Time> agent_heartbeat;
-  alignas(2 * kCacheLine) std::atomic<AgentState> agent_state;
+  alignas(2 * kCacheLine) std::atomic<bool> agent_asleep;
   std::atomic<bool> has_news;  // some rank has changed its phase, alert or closed flag
 
   bool has_failed() const { return failed_by.load() != 0; }
@@ -89,7 +83,7 @@ enum class RankPhase : std::uint8_t { kStarting, kJoined, kFinalizing, kAborted 
 struct RankBoard {
   // Read by everyone who sends to this rank, and seldom written.
   alignas(2 * kCacheLine) os::Bell program_bell;  // threads that wait in a call
-  std::atomic<std::int32_t> packets_awaited;  // with fewer, waking them would be in vain
+  std::atomic<std::int32_t> packets_awaited;      // with fewer, waking them would be in vain
   std::atomic<bool> closed;
   std::atomic<bool> inbox_has_waiters;
   std::atomic<bool> has_tasks;  // such as a nonblocking collective, which any message may move on
@@ -109,6 +103,7 @@ struct RankBoard {
   alignas(2 * kCacheLine) std::atomic<bool> awaits_resume;
   std::atomic<bool> awaits_outbox_room;
   std::atomic<RankPhase> phase;
+  std::atomic<std::uint32_t> pool_used_mib;
   std::atomic<Time> rejected_at;  // zero, or an alert that the agent has yet to take
 
   alignas(2 * kCacheLine) std::atomic<Time> heartbeat;
@@ -121,7 +116,8 @@ struct RankBoard {
   void notify(Urgency urgency, std::int32_t packets = 1) {
     if (urgency == Urgency::kQuiet) return;
     if (urgency == Urgency::kUrgent || has_tasks.load()) return demand_attention();
-    if (program_bell.is_armed() && packets_awaited.fetch_sub(packets) <= packets) program_bell.ring();
+    if (program_bell.is_armed() && packets_awaited.fetch_sub(packets) <= packets)
+      program_bell.ring();
   }
   // Gets some thread of the rank to look at everything, whatever the program is doing.
   void demand_attention() {

@@ -78,6 +78,7 @@ struct Ranks : LocalRanks {
     return has_room;
   }
   std::uint64_t closed_mask() const override { return closed; }
+  std::uint64_t pool_room() const override { return closed ? 0 : 64 * kMiB; }
   void set_stopped(bool) override {}
   void on_recovered(RankId rank) override { SLUICE_CHECK(kShape.node_of(rank) == node); }
   void on_job_started() override {}

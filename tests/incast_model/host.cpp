@@ -117,6 +117,12 @@ std::uint64_t Host::closed_mask() const {
   return mask;
 }
 
+std::uint64_t Host::pool_room() const {
+  std::uint64_t used = 0;
+  for (const Process& process : processes_) used = std::max(used, process.pool_used_bytes());
+  return cluster_.settings.job.pool_bytes - used;
+}
+
 void Host::on_overflow(RankId rank, Time rejected_at) {
   cluster_.rejected_at = rejected_at;
   machine_.on_overflow(rank, rejected_at);

@@ -37,6 +37,7 @@ class Process final : private Port {
 
   RankId rank() const { return self_; }
   bool closed() const { return closed_; }
+  std::uint64_t pool_used_bytes() const { return endpoint_.pool_used_bytes(); }
   RankCounters counters() const { return endpoint_.counters(); }
 
  private:

@@ -98,6 +98,10 @@ bool Endpoint::pump() {
 
 bool Endpoint::has_output() const { return !parts_->channels.with_output().empty(); }
 
+std::uint64_t Endpoint::pool_used_bytes() const {
+  return parts_->receiver.pool().used() * SlotArena::kFootprint;
+}
+
 RankCounters Endpoint::counters() const {
   RankCounters counters = parts_->receiver.counters();
   counters.send_copy_peak_bytes = parts_->sender.kept().peak_bytes();

@@ -50,6 +50,7 @@ class Endpoint {
   bool has_output() const;
 
   RankCounters counters() const;
+  std::uint64_t pool_used_bytes() const;
 
  private:
   struct Parts;

@@ -26,6 +26,7 @@ class Receiver {
   bool emit(Channel& channel);
 
   RankCounters counters() const;
+  const SlotArena& pool() const { return matcher_.pool(); }
 
  private:
   void on_message(Channel& channel, const PacketHeader& header, ConstBytes payload);

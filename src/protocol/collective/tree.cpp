@@ -53,7 +53,7 @@ void build(Tree& tree, const Team& team, int root, Branches* peers) {
     const auto ranks_of = [&](int first, int end) {
       return RankRange{team.site(first).first, team.site(end - 1).end};
     };
-    climb({team.sites(), team.own_site(), int(TUNE("RADIX",4))}, team.self(), root, ranks_of,
+    climb({team.sites(), team.own_site(), team.tuning().machine_radix}, team.self(), root, ranks_of,
           tree.parent, tree.children, peers);
   }
   tree.ranks = {team.self(), team.self() + 1};

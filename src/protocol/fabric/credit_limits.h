@@ -1,6 +1,8 @@
 // How many bytes may be on their way to one machine. They decide how long a drain takes.
 #pragma once
 
+#include <algorithm>
+
 #include "base/types.h"
 
 namespace sluice {
@@ -8,6 +10,8 @@ namespace sluice {
 struct CreditLimits {
   // Split evenly among all other machines, each of which may use its part without asking.
   std::uint64_t standing_total = 2 * kMiB;
+  // It grows up to this while the network is fast and the pools have room; see allowance.h.
+  std::uint64_t standing_ceiling = 16 * kMiB;
   // What a heavy pair may use without asking, and how many such pairs a machine accepts.
   std::uint64_t standing_heavy = 256 * kKiB;
   std::uint32_t heavy_pairs = 24;
@@ -18,6 +22,17 @@ struct CreditLimits {
   std::uint64_t lent_per_link = 512 * kKiB;
   // What a machine queues for its ranks while it waits for credit, split evenly among them.
   std::uint64_t queued_total = 8 * kMiB;
+
+  // What is on its way when a pool overflows is sent in vain, so a small pool gets less.
+  static CreditLimits for_pool(std::uint64_t pool_bytes) {
+    CreditLimits limits;
+    const std::uint64_t share = std::max<std::uint64_t>(pool_bytes / 32, 128 * kKiB);
+    limits.standing_total = std::min(limits.standing_total, share);
+    limits.standing_heavy = std::min(limits.standing_heavy, share / 2);
+    limits.lent_total = std::min(limits.lent_total, share);
+    limits.lent_per_link = std::min(limits.lent_per_link, share);
+    return limits;
+  }
 };
 
 }  // namespace sluice

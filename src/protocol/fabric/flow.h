@@ -24,6 +24,7 @@ struct WantBody {
 
 struct CreditBody {
   std::uint64_t limit = 0;
+  std::uint64_t standing = 0;     // how much may stay unused
   std::uint64_t closed_mask = 0;  // see LocalRanks
   std::uint32_t serial = 0;       // credits can pass each other when the route changes
   std::uint16_t heavy = 0;
@@ -34,10 +35,9 @@ inline std::uint64_t credit_for(std::size_t payload_bytes) {
   return sizeof(RecordHeader) + sizeof(DataBody) + payload_bytes;
 }
 
-// What a flow may have on its way without asking.
-inline std::uint64_t standing_credit(const CreditLimits& limits, std::int32_t nodes, bool heavy) {
-  const std::uint64_t share = limits.standing_total / std::max(nodes - 1, 1);
-  return heavy ? std::max(share, limits.standing_heavy) : share;
+// What each flow may have on its way without asking.
+inline std::uint64_t standing_share(std::uint64_t standing_total, const JobShape& shape) {
+  return standing_total / std::max(shape.nodes - 1, 1);
 }
 
 // How much a packet counts towards making its pair heavy. Small messages count too: they gain the

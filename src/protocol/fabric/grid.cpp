@@ -8,7 +8,7 @@ constexpr std::int32_t kLargestFullMesh = 32;
 }  // namespace
 
 Grid::Grid(const JobSettings& job) : nodes_(job.shape.nodes) {
-  if (job.routing != Routing::kRelayed && nodes_ <= TUNE("MESH",32)) width_ = nodes_;
+  if (job.routing != Routing::kRelayed && nodes_ <= kLargestFullMesh) width_ = nodes_;
   while (width_ * width_ < nodes_) ++width_;
 }
 

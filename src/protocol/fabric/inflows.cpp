@@ -10,6 +10,7 @@ Inflows::Inflows(const MachineConfig& config, LinkSet& links, LocalRanks& ranks,
       writer_(links, config.self),
       ranks_(ranks),
       outflows_(outflows),
+      allowance_(config.credit),
       flows_(config.job.shape.nodes) {}
 
 Inflows::Flow& Inflows::flow_from(NodeId origin, NodeId via) {
@@ -17,7 +18,7 @@ Inflows::Flow& Inflows::flow_from(NodeId origin, NodeId via) {
   if (!flow) [[unlikely]] {
     flow = std::make_unique<Flow>();
     flow->origin = origin;
-    flow->limit = flow->standing = standing_credit(config_.credit, config_.job.shape.nodes, false);
+    flow->limit = flow->standing = standing_share(config_.credit.standing_total, config_.job.shape);
     flow->serial = static_cast<std::uint32_t>(config_.counter_origin);
   }
   if (!flow->entrance || flow->entrance->neighbour != via) [[unlikely]] {
@@ -52,6 +53,7 @@ void Inflows::on_data(NodeId origin, NodeId via, const DataBody& body, ConstByte
                   "misrouted packet");
   flow.arrived += credit;
   ++packets_received_;
+  allowance_.on_arrival(credit);
   flow.weight += traffic_weight(body.packet, payload.size());
   if (!flow.heavy) consider_heavy(flow);
 
@@ -72,8 +74,6 @@ void Inflows::consider_heavy(Flow& flow) {
   }
   ++heavy_flows_;
   flow.heavy = true;
-  flow.standing = standing_credit(limits, config_.job.shape.nodes, true);
-  account_loan(flow);
   credit_due_.include(flow);
 }
 
@@ -90,6 +90,11 @@ void Inflows::on_want(NodeId origin, NodeId via, const WantBody& want) {
     credit_due_.include(flow);
   }
   if (flow.wanted <= flow.limit) return flow.entrance->waiting.exclude(flow);
+  if (flow.loan_end > flow.arrived && flow.limit - flow.arrived > flow.standing) {
+    // Its sender will keep that loan until it has the rest, so the rest cannot wait for the budget.
+    SLUICE_MARK("flow: a request crossed a loan");
+    return grant_want(flow);
+  }
   flow.entrance->waiting.include(flow);
   line_.include(*flow.entrance);
 }
@@ -109,11 +114,17 @@ void Inflows::account_loan(Flow& flow) {
   flow.lent = lent;
 }
 
-void Inflows::advance() {
+void Inflows::advance(Time now) {
+  allowance_.advance(now);
   if (!parked_.empty()) deliver_parked();
   announce_closed_ranks();
   lend();
-  while (!credit_due_.empty()) send_credit(credit_due_.pop_front());
+  if (credit_due_.empty()) return;
+  const std::uint64_t standing =
+      standing_share(allowance_.standing_total(ranks_.pool_room()), config_.job.shape);
+  const std::uint64_t lent_before = lent_;
+  while (!credit_due_.empty()) send_credit(credit_due_.pop_front(), standing);
+  if (lent_ < lent_before) advance(now);  // loans have become standing credit, so more can be lent
 }
 
 void Inflows::deliver_parked() {
@@ -129,8 +140,8 @@ void Inflows::deliver_parked() {
   }
 }
 
-// Those waiting for credit hear at once that a rank has closed; others when they next send. All who
-// heard that it closed hear when it opens.
+// Those that await or hold extra credit hear at once that a rank has closed; others when they send.
+// All who heard that it closed hear when it opens.
 void Inflows::announce_closed_ranks() {
   const std::uint64_t before = std::exchange(closed_mask_, ranks_.closed_mask());
   if ((before & ~closed_mask_) != 0) {
@@ -139,8 +150,10 @@ void Inflows::announce_closed_ranks() {
     }
   }
   if ((closed_mask_ & ~before) == 0) return;
+  const std::uint64_t least = standing_share(config_.credit.standing_total, config_.job.shape);
   for (const std::unique_ptr<Flow>& flow : flows_) {
-    if (flow && (flow->waiting.linked || flow->lent > 0 || flow->heavy)) credit_due_.include(*flow);
+    if (flow && (flow->waiting.linked || flow->limit - flow->delivered > least))
+      credit_due_.include(*flow);
   }
 }
 
@@ -164,10 +177,7 @@ void Inflows::lend() {
         if (served) break;
         return;
       }
-      entrance.waiting.erase(*flow);
-      flow->limit = std::max(flow->limit, flow->wanted);
-      account_loan(*flow);
-      credit_due_.include(*flow);
+      grant_want(*flow);
       served = true;
     }
     line_.erase(entrance);
@@ -175,8 +185,18 @@ void Inflows::lend() {
   }
 }
 
-void Inflows::send_credit(Flow& flow) {
+void Inflows::grant_want(Flow& flow) {
+  flow.entrance->waiting.exclude(flow);
+  flow.loan_end = flow.limit = std::max(flow.limit, flow.wanted);
+  account_loan(flow);
+  credit_due_.include(flow);
+}
+
+void Inflows::send_credit(Flow& flow, std::uint64_t standing) {
+  if (flow.heavy) standing = std::max(standing, config_.credit.standing_heavy);
+  if (std::exchange(flow.standing, standing) > standing) SLUICE_MARK("flow: standing credit cut");
   flow.limit = std::max(flow.limit, flow.delivered + flow.standing);
+  account_loan(flow);
   if (flow.wanted <= flow.limit) flow.entrance->waiting.exclude(flow);
   flow.told_mask = closed_mask_;
   if (closed_mask_ != 0) {
@@ -185,7 +205,7 @@ void Inflows::send_credit(Flow& flow) {
     told_closed_.exclude(flow);
   }
   writer_.send_via(flow.entrance->neighbour, flow.origin, RecordKind::kCredit,
-                   CreditBody{flow.limit, closed_mask_, ++flow.serial, flow.heavy,
+                   CreditBody{flow.limit, flow.standing, closed_mask_, ++flow.serial, flow.heavy,
                               std::exchange(flow.switching, false)});
 }
 

@@ -6,6 +6,7 @@
 #include <unordered_map>
 #include <vector>
 
+#include "protocol/fabric/allowance.h"
 #include "protocol/fabric/outflows.h"
 
 namespace sluice {
@@ -16,7 +17,7 @@ class Inflows {
 
   void on_data(NodeId origin, NodeId via, const DataBody& body, ConstBytes payload);
   void on_want(NodeId origin, NodeId via, const WantBody& want);
-  void advance();
+  void advance(Time now);
 
   std::uint64_t packets_received() const { return packets_received_; }
 
@@ -31,6 +32,7 @@ class Inflows {
     std::uint64_t limit = 0;
     std::uint64_t wanted = 0;
     std::uint64_t lent = 0;  // credit outstanding beyond the standing amount
+    std::uint64_t loan_end = 0;
     std::uint64_t standing = 0;
     std::uint64_t weight = 0;
     std::uint64_t told_mask = 0;
@@ -57,13 +59,15 @@ class Inflows {
   void account_loan(Flow& flow);
   std::uint64_t loan_needed(const Flow& flow) const;
   void lend();
+  void grant_want(Flow& flow);
   void announce_closed_ranks();
-  void send_credit(Flow& flow);
+  void send_credit(Flow& flow, std::uint64_t standing);
 
   const MachineConfig& config_;
   RecordWriter writer_;
   LocalRanks& ranks_;
   const Outflows& outflows_;
+  Allowance allowance_;
   std::vector<std::unique_ptr<Flow>> flows_;
   std::unordered_map<NodeId, Entrance> entrances_;
   IntrusiveList<Entrance, &Entrance::in_line> line_;

@@ -20,7 +20,7 @@ Outflows::Flow& Outflows::flow_to(NodeId destination) {
     flow = std::make_unique<Flow>();
     flow->destination = destination;
     flow->hop = grid_.first_hop(config_.self, destination);
-    flow->limit = standing_credit(config_.credit, config_.job.shape.nodes, false);
+    flow->limit = flow->standing = standing_share(config_.credit.standing_total, config_.job.shape);
     flow->credit_serial = static_cast<std::uint32_t>(config_.counter_origin);
     if (config_.job.routing == Routing::kDirect) go_direct(*flow);
   }
@@ -65,6 +65,8 @@ void Outflows::on_credit(NodeId from, const CreditBody& credit) {
   flow.limit = std::max(flow.limit, credit.limit);
   if (static_cast<std::int32_t>(credit.serial - flow.credit_serial) > 0) {
     flow.credit_serial = credit.serial;
+    flow.want_is_stale |= credit.standing < flow.standing;
+    flow.standing = credit.standing;
     const std::uint64_t newly_closed = credit.closed_mask & ~flow.closed_mask;
     flow.closed_mask = credit.closed_mask;
     if (newly_closed != 0) trim_parked(flow);
@@ -124,15 +126,15 @@ void Outflows::serve(Flow& flow) {
 // A request ends on a packet's boundary, and a loan that cannot be used at once goes back. Else a
 // thousand flows, each holding part of a packet's worth, could pin the destination's whole budget.
 void Outflows::request_credit(Flow& flow) {
-  const std::uint64_t standing =
-      standing_credit(config_.credit, config_.job.shape.nodes, flow.heavy);
-  const bool gives_back = flow.limit - flow.position > standing;
+  const bool is_waiting = flow.wanted > flow.limit;
+  const bool is_stale = std::exchange(flow.want_is_stale, false);
+  // Giving back moves the target. Doing so for each grant of an older target would never end.
+  const bool gives_back = flow.limit - flow.position > flow.standing && (!is_waiting || is_stale);
   if (gives_back) {
     SLUICE_MARK("flow: unused credit given back");
-    flow.position = flow.limit - standing;
+    flow.position = flow.limit - flow.standing;
   }
-  const bool is_waiting = flow.wanted > flow.limit;
-  const bool must_revise = gives_back || (std::exchange(flow.want_is_stale, false) && is_waiting);
+  const bool must_revise = gives_back || (is_stale && is_waiting);
   if (!must_revise && (is_waiting || flow.parked.empty())) return;
 
   const std::uint64_t largest = flow.limit + config_.credit.lent_per_link / 2;

@@ -41,6 +41,7 @@ class Outflows {
     bool heavy = false;
     std::uint64_t position = 0;
     std::uint64_t limit = 0;
+    std::uint64_t standing = 0;
     std::uint64_t wanted = 0;  // the target of the last request
     bool want_is_stale = false;
     std::uint64_t closed_mask = 0;

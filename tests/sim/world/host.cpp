@@ -122,6 +122,9 @@ std::uint64_t Host::closed_mask() const {
   return mask;
 }
 
+// Jumping between the extremes makes standing credit grow and shrink as often as it can.
+std::uint64_t Host::pool_room() const { return closed_mask() == 0 ? 64 * kMiB : 0; }
+
 void Host::set_stopped(bool stopped) {
   if (std::exchange(stopped_, stopped) == stopped) return;
   SIM_TRACE(world_.timeline, "machine {} {}", self_, stopped ? "stops" : "resumes");
