@@ -49,3 +49,33 @@ KiB stays because it fills a long chain sooner.
 Making every k-th operation's sends synchronous was considered and not built. If a program alternates between
 roots, the k-th operation can always be one that does not wait for the slow rank. A barrier before every 128th
 has no such gap.
+
+## Later: 1 MiB on 32 ranks as 4 nodes
+Here 36 processes share 32 cores, so all of them sleep when they wait. Means in ms, two runs each, taken in turn
+with about 10 other processes running:
+
+| | allreduce | broadcast | allgather |
+|---|---|---|---|
+| before | 4.0, 4.5 | 3.7, 3.8 | 52, 53 |
+| after, with the faster tags of [link-mac.md](link-mac.md) | 3.3, 4.1 | 2.1, 2.2 | 42 to 50 |
+
+**Broadcast.** A trace of every packet showed about 0.7 ms for each hop of the chain. Each piece waited for its
+envelope to cross and its pull to come back, and the rank that had to send the pull was busy waking its seven
+neighbours, at 3 to 60 µs each. Now pieces cross at 64 KiB, which needs no rendezvous. Sending them unasked would
+let a long broadcast flood a late rank's pool, so the receiver invites them; all hops do that at the same time.
+Within a site, pieces of 128, 256 and 512 KiB took 3.0, 2.7 and 2.6 ms on a busy machine; 256 was kept so that
+messages of half a MiB still overlap. A root that feeds all three other sites itself was as fast as the chain on
+loopback (2.3 against 2.2 to 2.9), but would be three times as slow on a real network.
+
+**Allgather.** All seven neighbours read each lot from the site's first rank, and 5% of the profile was their
+spinning on its page-table lock. With a ring for each place they read from different ranks, and crossing starts at
+once instead of after the swap. A rank takes one block at a time, since it serves no chunks while it copies. With
+8 MiB of standing credit instead of 2 it took 36 ms; that was not adopted, because credit bounds the time of a
+drain.
+
+**Allreduce.** The guess was that ten rounds of sleeping and waking were the cost, so rounds were widened to four
+in all. It helped less than hoped: nothing outside the noise on the quieter machine (3.6 either way), and 4.4
+against 4.7 ms over four runs on a busy one. In a trace of the ten rounds, two thirds of the time lay in the crossing,
+where each agent sends and receives 1.5 MiB.
+
+**No gain that showed:** waking the agent as soon as a large packet is in the outbox.
