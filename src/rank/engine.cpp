@@ -68,7 +68,9 @@ bool Engine::wait(FunctionRef<bool()> done) {
   const Latch is_done(done);
   while (!has_failed()) {
     if (is_done()) return true;
-    if (!progress(is_done)) idle();
+    if (progress(is_done)) continue;
+    port_.hurry_receivers();
+    idle();
   }
   return false;
 }
@@ -78,6 +80,7 @@ bool Engine::test(FunctionRef<bool()> done) {
   const Latch is_done(done);
   if (is_done()) return true;
   if (progress(is_done)) return !has_failed() && is_done();
+  port_.hurry_receivers();
   if (attachment_.facts().cores_are_shared) sched_yield();  // the caller is likely to loop
   return false;
 }

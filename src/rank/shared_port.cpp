@@ -29,13 +29,33 @@ std::optional<shm::PacketRing::Reservation> SharedPort::reserve_in_outbox(
   return outbox.reserve(payload_bytes, shm::PacketRing::kDataBytes / 2);
 }
 
-void SharedPort::commit(const PacketHeader& header) {
+void SharedPort::commit(const PacketHeader& packet) {
+  PacketHeader header = packet;
+  if (can_wait_for_its_sender(header)) {
+    header.urgency = Urgency::kNormal;
+    const std::int32_t index = *local_index(header.destination);
+    if (std::ranges::find(unhurried_, index) == unhurried_.end()) unhurried_.push_back(index);
+  }
   const Urgency urgency = shm::PacketRing::commit(reserved_, header);
   if (const std::optional<std::int32_t> index = local_index(header.destination)) {
     return segment_.board(*index).notify(urgency);
   }
   outbox_is_fresh_ = true;
   if (reserved_.is_filling) flush();
+}
+
+// Within a machine the receiver does the copying. Its background thread would take the core from
+// its program, or leave the data in another core's cache, and nobody needs that until the sender
+// waits.
+bool SharedPort::can_wait_for_its_sender(const PacketHeader& header) const {
+  constexpr std::size_t kMostUnhurried = 32;
+  return header.kind == PacketKind::kMessage && header.flags == kEnvelopeOnly &&
+         local_index(header.destination) && unhurried_.size() < kMostUnhurried;
+}
+
+void SharedPort::hurry_receivers() {
+  for (const std::int32_t index : unhurried_) segment_.board(index).demand_attention();
+  unhurried_.clear();
 }
 
 // Thousands may be waiting, and only a few dozen packets fit, so it wakes one word of them at a

@@ -2,6 +2,8 @@
 // outbox, which the agent reads.
 #pragma once
 
+#include <vector>
+
 #include "protocol/channel/port.h"
 #include "rank/peer_memory.h"
 
@@ -24,6 +26,9 @@ class SharedPort final : public Port {
   void flush() {
     if (std::exchange(outbox_is_fresh_, false)) attachment_.wake_agent();
   }
+  // Before this rank waits: has those to whom it sent a large message look at it, even if they are
+  // computing. Otherwise they do so in their next wait, or within a heartbeat.
+  void hurry_receivers();
   // After reading the inbox.
   void wake_inbox_waiters();
 
@@ -34,11 +39,13 @@ class SharedPort final : public Port {
   }
   std::optional<shm::PacketRing::Reservation> reserve_in_outbox(std::size_t payload_bytes);
   bool is_stopped() const;
+  bool can_wait_for_its_sender(const PacketHeader& header) const;
 
   const Attachment& attachment_;
   const shm::Segment& segment_;
   PeerMemory peer_memory_;
   shm::PacketRing::Reservation reserved_;
+  std::vector<std::int32_t> unhurried_;
   bool outbox_is_fresh_ = false;
   std::size_t next_waiter_word_ = 0;
 };

@@ -90,7 +90,7 @@ void Rank::serve() {
     bool is_done = false;
     const auto check = [&] { return is_done = is_done || awaited_(); };
     while (!check()) {
-      if (!make_progress(check)) return;
+      if (!make_progress(check)) return hurry_receivers();
     }
     awaited_ = nullptr;
     in_call_ = true;
@@ -116,6 +116,12 @@ bool Rank::make_progress(FunctionRef<bool()> has_enough) {
   progressed |= endpoint_.pump();
   for (; program_->advance_tasks(); progressed = true) endpoint_.pump();
   return progressed;
+}
+
+void Rank::hurry_receivers() {
+  for (const RankId receiver : std::exchange(unhurried_, {})) {
+    world_.ranks[receiver].demand_attention();
+  }
 }
 
 void Rank::demand_attention() {
@@ -157,7 +163,13 @@ bool Rank::test(FunctionRef<bool()> done) {
   bool is_done = false;
   const auto check = [&] { return is_done = is_done || done(); };
   in_call_ = true;
-  if (!check() && make_progress(check)) check();
+  if (!check()) {
+    if (make_progress(check)) {
+      check();
+    } else {
+      hurry_receivers();
+    }
+  }
   end_call();
   return is_done;
 }
@@ -236,6 +248,11 @@ void Rank::commit(const PacketHeader& header) {
       "rank {} committed a packet that it had not reserved", self_);
   Packet packet{header, std::move(reserved_->payload)};
   reserved_.reset();
+  if (is_local(header.destination) && header.kind == PacketKind::kMessage &&
+      header.flags == kEnvelopeOnly) {
+    packet.header.urgency = Urgency::kNormal;
+    unhurried_.push_back(header.destination);
+  }
   SIM_TRACE(world_.timeline, "rank {} sends {}", self_, describe_packet(packet));
   world_.paths.on_sent(packet);
   world_.faults.on(Milestone::kPacket, host_.node());

@@ -76,6 +76,7 @@ class Rank final : private Port {
   void serve();
   bool make_progress(FunctionRef<bool()> has_enough);
   void demand_attention();
+  void hurry_receivers();
   void resume_program();
   void continue_after_compute();
   void leave();
@@ -98,6 +99,7 @@ class Rank final : private Port {
   State state_ = State::kUnborn;
   bool closed_ = false;
   bool woken_ = false;
+  std::vector<RankId> unhurried_;  // have had an envelope, for which this rank has yet to wait
   bool needs_attention_ = false;
   std::array<bool, 3> obstacles_{};
   bool inbox_is_wanted_ = false;
