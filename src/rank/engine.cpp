@@ -118,8 +118,16 @@ bool Engine::progress(FunctionRef<bool()> has_enough) {
     progressed = true;
   }
   port_.flush();
+  if (progressed) publish_pressure();
   if (progressed) stir_waiters();
   return progressed;
+}
+
+// A program that is in a call is probably about to free slots.
+void Engine::publish_pressure() {
+  const bool nears_overflow = in_background_ && endpoint_.is_pool_nearly_full();
+  if (board_.nears_overflow.load(std::memory_order_relaxed) == nears_overflow) return;
+  board_.nears_overflow.store(nears_overflow, std::memory_order_relaxed);
 }
 
 bool Engine::read_inbox(FunctionRef<bool()> has_enough) {

@@ -34,6 +34,7 @@ class Engine {
  private:
   bool progress(FunctionRef<bool()> has_enough);
   bool read_inbox(FunctionRef<bool()> has_enough);
+  void publish_pressure();
   bool run_tasks();
   void idle();
   void stir_waiters();

@@ -2,6 +2,7 @@
 // cells of one cache line, where the reader polls; all but tiny payloads lie in a ring beside them.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <atomic>
 #include <optional>
@@ -33,20 +34,21 @@ class PacketRing {
   };
 
   // A writer that stops between these two holds up the reader, and loses nothing.
-  std::optional<Reservation> reserve(std::size_t payload_bytes, std::uint32_t filling_bytes) {
+  std::optional<Reservation> reserve(std::size_t payload_bytes, std::uint32_t filling_bytes,
+                                     std::uint32_t usable_bytes = kDataBytes) {
     Position tail = tail_.load(std::memory_order_relaxed);
     Position head = known_head_.load(std::memory_order_acquire);
     bool head_is_fresh = false;
     while (true) {
       const Position end = after(tail, payload_bytes);
-      const bool is_filling = exceeds(end, head, kCells / 2, filling_bytes);
+      const bool is_filling = exceeds(end, head, kCells / 2, std::min(filling_bytes, usable_bytes));
       if (is_filling && !head_is_fresh) {
         // The reader's own line is fetched only when the writers' copy of it looks bad.
         head = head_.load();
         known_head_.store(head, std::memory_order_release);
         tail = tail_.load(std::memory_order_relaxed);
         head_is_fresh = true;
-      } else if (exceeds(end, head, kCells, kDataBytes)) {
+      } else if (exceeds(end, head, kCells, usable_bytes)) {
         return std::nullopt;
       } else if (tail_.compare_exchange_weak(tail, end)) {
         Cell& cell = cells_[tail.cells % kCells];

@@ -54,12 +54,19 @@ Segment::Segment(int fd) : memory_(os::Mapping::shared(fd)) {
 std::optional<PacketRing::Reservation> Segment::reserve_in_inbox(std::int32_t index,
                                                                  std::int32_t writer,
                                                                  std::size_t payload_bytes) const {
+  // What lies in the inbox when the pool overflows will be sent again, and its credit has already
+  // been lent to more of the same.
+  constexpr std::uint32_t kNearOverflowBytes = 256 * kKiB;
+  static_assert(kNearOverflowBytes >= 2 * kMaxPayload, "an empty ring must take any packet");
   RankBoard& owner = board(index);
-  auto room = inbox(index).reserve(payload_bytes, filling_bytes_);
+  const std::uint32_t usable_bytes = owner.nears_overflow.load(std::memory_order_relaxed)
+                                         ? kNearOverflowBytes
+                                         : PacketRing::kDataBytes;
+  auto room = inbox(index).reserve(payload_bytes, filling_bytes_, usable_bytes);
   if (!room) [[unlikely]] {
     inbox_waiters(index)[writer / 64].fetch_or(std::uint64_t{1} << (writer % 64));
     owner.inbox_has_waiters.store(true);
-    room = inbox(index).reserve(payload_bytes, filling_bytes_);
+    room = inbox(index).reserve(payload_bytes, filling_bytes_, usable_bytes);
     if (!room) owner.demand_attention();
   }
   // The owner wakes a few waiters each time that it reads, so it has to be kept reading.

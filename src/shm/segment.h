@@ -85,6 +85,7 @@ struct RankBoard {
   alignas(2 * kCacheLine) os::Bell program_bell;  // threads that wait in a call
   std::atomic<bool> closed;
   std::atomic<bool> inbox_has_waiters;
+  std::atomic<bool> nears_overflow;  // writers then use only a little of the inbox
   std::atomic<bool> has_tasks;  // such as a nonblocking collective, which any message may move on
   std::atomic<std::int32_t> pid;
   // A random word in the rank's private memory. Reading it along with a message proves that the pid

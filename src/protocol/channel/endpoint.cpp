@@ -98,6 +98,8 @@ bool Endpoint::pump() {
 
 bool Endpoint::has_output() const { return !parts_->channels.with_output().empty(); }
 
+bool Endpoint::is_pool_nearly_full() const { return parts_->receiver.is_pool_nearly_full(); }
+
 RankCounters Endpoint::counters() const {
   RankCounters counters = parts_->receiver.counters();
   counters.send_copy_peak_bytes = parts_->sender.kept().peak_bytes();

@@ -25,6 +25,7 @@ class Receiver {
   // Sends the replies and requests that the channel has due. False if the path filled first.
   bool emit(Channel& channel);
 
+  bool is_pool_nearly_full() const { return grants_.is_scarce(); }
   RankCounters counters() const;
 
  private:
