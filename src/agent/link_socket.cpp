@@ -12,6 +12,9 @@ namespace sluice {
 namespace {
 
 constexpr int kSocketBufferBytes = kMiB;  // the kernel doubles it, for its own bookkeeping
+// By default one lost segment stops a link, and so a drain, for 200 ms. Since Linux 6.15.
+constexpr int kTcpRtoMinUs = 45;
+constexpr int kLeastRetransmitMicroseconds = 20'000;
 
 // All of them only tune: a link works without.
 void set_option(int socket, int level, int option, int value) {
@@ -41,6 +44,7 @@ void prepare_link_socket(int socket) {
   if (fix_send_buffer) set_option(socket, SOL_SOCKET, SO_SNDBUF, kSocketBufferBytes);
   if (fix_receive_buffer) set_option(socket, SOL_SOCKET, SO_RCVBUF, kSocketBufferBytes);
   set_option(socket, IPPROTO_TCP, TCP_NODELAY, 1);
+  set_option(socket, IPPROTO_TCP, kTcpRtoMinUs, kLeastRetransmitMicroseconds);
   // Credit already keeps the path from filling. BBR, the default on some systems, would also pace
   // each burst at the rate of the lull before it. Reno is the one that any user may choose.
   constexpr std::string_view kReno = "reno";

@@ -46,6 +46,13 @@ bool SharedRanks::wake_receivers() {
   return true;
 }
 
+bool SharedRanks::pools_have_room() const {
+  for (std::int32_t index = 0; index < segment_.rank_count(); ++index) {
+    if (segment_.board(index).pool_is_tight.load(std::memory_order_relaxed)) return false;
+  }
+  return true;
+}
+
 void SharedRanks::set_stopped(bool stopped) {
   segment_.machine().stopped.store(stopped);
   for (std::int32_t index = 0; !stopped && index < segment_.rank_count(); ++index) {

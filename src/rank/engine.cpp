@@ -125,9 +125,12 @@ bool Engine::progress(FunctionRef<bool()> has_enough) {
 
 // A program that is in a call is probably about to free slots.
 void Engine::publish_pressure() {
-  const bool nears_overflow = in_background_ && endpoint_.is_pool_nearly_full();
-  if (board_.nears_overflow.load(std::memory_order_relaxed) == nears_overflow) return;
-  board_.nears_overflow.store(nears_overflow, std::memory_order_relaxed);
+  const auto publish = [](std::atomic<bool>& hint, bool value) {
+    if (hint.load(std::memory_order_relaxed) != value) hint.store(value, std::memory_order_relaxed);
+  };
+  const bool is_tight = endpoint_.is_pool_tight();
+  publish(board_.pool_is_tight, is_tight);
+  publish(board_.nears_overflow, is_tight && in_background_);
 }
 
 bool Engine::read_inbox(FunctionRef<bool()> has_enough) {

@@ -85,7 +85,8 @@ struct RankBoard {
   alignas(2 * kCacheLine) os::Bell program_bell;  // threads that wait in a call
   std::atomic<bool> closed;
   std::atomic<bool> inbox_has_waiters;
-  std::atomic<bool> nears_overflow;  // writers then use only a little of the inbox
+  std::atomic<bool> pool_is_tight;   // the agent then lends less credit
+  std::atomic<bool> nears_overflow;  // tight, and the program is away: the inbox takes little
   std::atomic<bool> has_tasks;  // such as a nonblocking collective, which any message may move on
   std::atomic<std::int32_t> pid;
   // A random word in the rank's private memory. Reading it along with a message proves that the pid

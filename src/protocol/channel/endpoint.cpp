@@ -98,7 +98,7 @@ bool Endpoint::pump() {
 
 bool Endpoint::has_output() const { return !parts_->channels.with_output().empty(); }
 
-bool Endpoint::is_pool_nearly_full() const { return parts_->receiver.is_pool_nearly_full(); }
+bool Endpoint::is_pool_tight() const { return parts_->receiver.is_pool_tight(); }
 
 RankCounters Endpoint::counters() const {
   RankCounters counters = parts_->receiver.counters();

@@ -48,7 +48,7 @@ class Endpoint {
   // probes. True if it did anything: a waiting caller must then look again before it sleeps.
   bool pump();
   bool has_output() const;
-  bool is_pool_nearly_full() const;
+  bool is_pool_tight() const;
 
   RankCounters counters() const;
 

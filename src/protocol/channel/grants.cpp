@@ -33,6 +33,11 @@ bool Grants::is_scarce() const {
   return !waiting_.empty() || unreserved(headroom_) < pool_.capacity() / 8;
 }
 
+bool Grants::is_tight() const {
+  constexpr std::uint64_t kMoreThanCanBeOnItsWay = 8 * kMiB / SlotArena::kSlotBytes;
+  return !waiting_.empty() || unreserved(headroom_) < kMoreThanCanBeOnItsWay;
+}
+
 void Grants::enqueue(Channel& channel) {
   const Turn turn{channel.lane, channel.peer};
   if (channel.in.oldest_slots == 0) {  // takes have emptied the backlog: this reopens the channel

@@ -17,6 +17,8 @@ class Grants {
   bool admits(Lane lane, std::uint64_t slots, bool in_episode) const;
   // Whether such messages are likely to be rejected for now.
   bool is_scarce() const;
+  // The network could fill the pool before the machine's lending has shrunk.
+  bool is_tight() const;
 
   // The held channel's backlog has changed, or its grant has ended.
   void enqueue(Channel& channel);

@@ -25,7 +25,7 @@ class Receiver {
   // Sends the replies and requests that the channel has due. False if the path filled first.
   bool emit(Channel& channel);
 
-  bool is_pool_nearly_full() const { return grants_.is_scarce(); }
+  bool is_pool_tight() const { return grants_.is_tight(); }
   RankCounters counters() const;
 
  private:

@@ -13,8 +13,9 @@ struct CreditLimits {
   std::uint32_t heavy_pairs = 24;
   // A pair is heavy after this much traffic each way.
   std::uint64_t heavy_after = 64 * kKiB;
-  // Lent on request: in all, and over any one link.
-  std::uint64_t lent_total = 2 * kMiB;
+  // Lent on request: in all, and over any one link. The total is halved while a pool is nearly
+  // full, since what is on its way at an overflow has to be drained, and is sent again.
+  std::uint64_t lent_total = 4 * kMiB;
   std::uint64_t lent_per_link = 512 * kKiB;
   // What a machine queues for its ranks while it waits for credit, split evenly among them.
   std::uint64_t queued_total = 8 * kMiB;

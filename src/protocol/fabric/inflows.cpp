@@ -153,13 +153,15 @@ void Inflows::lend() {
   const auto fits = [](std::uint64_t lent, std::uint64_t more, std::uint64_t budget) {
     return lent == 0 || more == 0 || lent + more <= budget;
   };
+  if (line_.empty()) return;
+  const std::uint64_t total = config_.credit.lent_total / (ranks_.pools_have_room() ? 1 : 2);
   for (std::size_t turns = line_.size(); turns > 0; --turns) {
     Entrance& entrance = *line_.front();
     bool served = false;
     while (Flow* flow = entrance.waiting.front()) {
       const std::uint64_t loan = loan_needed(*flow);
       if (!fits(entrance.lent, loan, config_.credit.lent_per_link)) break;
-      if (!fits(lent_, loan, config_.credit.lent_total)) {
+      if (!fits(lent_, loan, total)) {
         SLUICE_MARK("flow: the destination's budget is spent");
         if (served) break;
         return;

@@ -62,5 +62,17 @@ TEST_F(SharedSegment, AWriterThatFindsTheInboxFullIsNotedAndWakesTheOwner) {
   EXPECT_EQ(segment.inbox_waiters(0)[0].load(), 1u << 1);
 }
 
+TEST_F(SharedSegment, AnInboxTakesLittleWhileItsOwnerNearsOverflow) {
+  const auto fill = [&] {
+    int packets = 0;
+    while (segment.reserve_in_inbox(0, 1, kMaxPayload)) ++packets;
+    return packets;
+  };
+  board.nears_overflow.store(true);
+  EXPECT_TRUE(wakes_background([&] { EXPECT_EQ(fill(), 4); }));
+  board.nears_overflow.store(false);
+  EXPECT_EQ(fill(), PacketRing::kDataBytes / kMaxPayload - 4);
+}
+
 }  // namespace
 }  // namespace sluice::shm
