@@ -88,7 +88,7 @@ def ranks_for(machines):
 
 def netfloor(machines):
     """Its 3,000 pairs of idle waves, then 7 rounds of 8 bursts. What follows those is cut off."""
-    seconds = 20 + machines * 0.045
+    seconds = 35 + machines * 0.06
     return Case("netfloor", machines, steps=1, step_seconds=seconds, time_limit=1.4 * seconds + 10)
 
 
@@ -107,7 +107,8 @@ def at_full_size(machines, lateness):
              f"{NEARLY_FULL} --bystanders")
     overflow, plain = curve_point(machines, lateness)
     variants = {"direct": "--routing direct", "radix4": "--tree-radix 4",
-                "radix10": "--tree-radix 10", "local": "--recovery local"}
+                "radix10": "--tree-radix 10", "radix16": "--tree-radix 16",
+                "local": "--recovery local"}
     if machines <= 32:  # where direct is the default
         variants["relayed"] = "--routing relayed"
     return [
@@ -143,10 +144,10 @@ def main_job(machines, lateness):
 
 def against_mpich(machines):
     cases = []
-    for per_core, steps, step_seconds in ((1, 200, 0.012), (8, 40, 0.07)):
+    for per_core, steps, step_seconds in ((1, 200, 0.022), (8, 40, 0.09)):
         for turn in (1, 2, 3):
             ours = Case(f"sluice{per_core}", machines, per_core * machines, "--warmup 3", steps,
-                        step_seconds, 6, round=turn)
+                        step_seconds, 12, round=turn)
             cases += [ours, replace(ours, kind=f"mpich{per_core}", step_seconds=2 * step_seconds,
                                     sluice_options="--library system --grace 0", patience=40)]
     return cases
