@@ -32,3 +32,23 @@ may be sent twice, which for one overflow of a 64 MiB pool is about 3 MiB.
 **Rejected: closing early.** A receiver could close just before it is full, and then nothing would
 ever be rejected and no recovery would run. The promise is that an overflow stops the job and is
 reported, so a receiver closes only after a real rejection.
+
+## How much to lend, on 128 real machines
+
+Bare sockets took in 350 MB/s at best. Rows marked * have each machine's standing credit cut to 2 KiB,
+which is its share among 1,000.
+
+| | intake, MB/s | resent in a storm |
+|---|---|---|
+| 2 MiB lent, smaller inboxes | 293, 304 | 4.2% |
+| inboxes of 2 MiB | 258, 261 | 6.0% |
+| an inbox takes 256 KiB while its rank is away with a nearly full pool | | 5.3% |
+| the same * | 194, 221 | 3.5% |
+| 4 MiB lent * | 295, 310 | |
+| **4 MiB, but 2 while a pool has under 8 MiB free** * | 272, 281 | 4.0% |
+
+The loop of request and credit is four hops long, and 2 MiB does not fill it once standing credit
+carries nothing. But only what is on its way *at an overflow* is wasted, and a rank sees that coming.
+
+Standing credit of 8 MiB took 10 to 15% off the main job's step on 64 machines. It cannot be taken back
+before an overflow, and a storm there already resent 5.3%.

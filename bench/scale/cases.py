@@ -107,7 +107,7 @@ def at_full_size(machines, lateness):
              f"{NEARLY_FULL} --bystanders")
     overflow, plain = curve_point(machines, lateness)
     variants = {"direct": "--routing direct", "radix4": "--tree-radix 4",
-                "radix10": "--tree-radix 10", "radix16": "--tree-radix 16",
+                "radix10": "--tree-radix 10", "radix32": "--tree-radix 32",
                 "local": "--recovery local"}
     if machines <= 32:  # where direct is the default
         variants["relayed"] = "--routing relayed"

@@ -133,7 +133,7 @@ def failure_table(results):
 
 def markdown(results):
     labels = ", ".join(sorted({record["label"] for record in results.records} - {""}))
-    settings = ("overflow", "direct", "relayed", "radix16", "radix10", "radix4", "local")
+    settings = ("overflow", "direct", "relayed", "radix32", "radix10", "radix4", "local")
     jobs = ("main-rare", "main-every", "main-huge-pool", "order-arrival", "order-rank")
     return "".join([
         f"Measured at {labels}.\n\n" if labels else "",

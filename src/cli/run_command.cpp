@@ -111,7 +111,7 @@ void declare(CLI::App& app, Values& values) {
 
   group = "Advanced";
   setting(values.routing, "--routing", "auto|direct|relayed", "How data crosses machines (auto)");
-  setting(values.tree_radix, "--tree-radix", "N", "Children of a machine in the tree (32)");
+  setting(values.tree_radix, "--tree-radix", "N", "Children of a machine in the tree (16)");
 }
 
 JobShape read_shape(const Values& values) {

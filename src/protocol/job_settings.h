@@ -28,7 +28,7 @@ struct JobSettings {
   JobShape shape;
   std::uint64_t pool_bytes = 64 * kMiB;
   std::uint64_t send_limit_bytes = 16 * kMiB;
-  std::int32_t tree_radix = 32;
+  std::int32_t tree_radix = 16;
   Routing routing = Routing::kAutomatic;
   RecoveryScope recovery = RecoveryScope::kGlobal;
 
