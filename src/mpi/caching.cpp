@@ -1,4 +1,8 @@
 // Attributes of communicators and datatypes.
+#include "mpi/caching.h"
+
+#include <bit>
+
 #include "mpi/entry.h"
 #include "mpi/objects/context_ids.h"
 #include "mpi/objects/datatype.h"
@@ -60,6 +64,38 @@ int free_key(const char* function, Keyval::Owner owner, int* key) {
 
 }  // namespace
 
+int set_comm_attribute(MPI_Comm comm, int key, AttributeValue value) {
+  return enter("PMPI_Comm_set_attr", comm, [&] {
+    Communicator::from(comm).attributes.set(comm, Keyval::from(key, kCommunicator), value);
+  });
+}
+
+int get_comm_attribute(MPI_Comm comm, int key, void* value, int* flag, ValueKind wanted) {
+  return enter("PMPI_Comm_get_attr", comm, [&] {
+    const Attributes& attributes = Communicator::from(comm).attributes;
+    // Fortran's number for a predefined key is C's plus one.
+    int* predefined = predefined_attribute(key > 0 && key % 2 == 0 ? key - 1 : key);
+    if (!predefined) {
+      return hand_over(attributes.get(Keyval::from(key, kCommunicator), wanted), value, flag);
+    }
+    void* as_integer = std::bit_cast<void*>(MPI_Aint{*predefined});
+    hand_over(wanted == ValueKind::kPointer ? predefined : as_integer, value, flag);
+  });
+}
+
+int set_type_attribute(MPI_Datatype type, int key, AttributeValue value) {
+  return enter("PMPI_Type_set_attr", [&] {
+    Datatype::from(type).attributes.set(type, Keyval::from(key, kDatatype), value);
+  });
+}
+
+int get_type_attribute(MPI_Datatype type, int key, void* value, int* flag, ValueKind wanted) {
+  return enter("PMPI_Type_get_attr", [&] {
+    const Attributes& attributes = Datatype::from(type).attributes;
+    hand_over(attributes.get(Keyval::from(key, kDatatype), wanted), value, flag);
+  });
+}
+
 extern "C" [[gnu::visibility("default")]] int MPIR_Dup_fn(int /*object*/, int /*key*/,
                                                           void* /*state*/, void* value, void* copy,
                                                           int* keep) {
@@ -76,17 +112,11 @@ SLUICE_MPI(Comm_create_keyval)
 SLUICE_MPI(Comm_free_keyval)(int* key) { return free_key(__func__, kCommunicator, key); }
 
 SLUICE_MPI(Comm_set_attr)(MPI_Comm comm, int key, void* value) {
-  return enter(__func__, comm, [&] {
-    Communicator::from(comm).attributes.set(comm, Keyval::from(key, kCommunicator), value);
-  });
+  return set_comm_attribute(comm, key, {value});
 }
 
 SLUICE_MPI(Comm_get_attr)(MPI_Comm comm, int key, void* value, int* flag) {
-  return enter(__func__, comm, [&] {
-    const Attributes& attributes = Communicator::from(comm).attributes;
-    if (int* predefined = predefined_attribute(key)) return hand_over(predefined, value, flag);
-    hand_over(attributes.get(Keyval::from(key, kCommunicator)), value, flag);
-  });
+  return get_comm_attribute(comm, key, value, flag, ValueKind::kPointer);
 }
 
 SLUICE_MPI(Comm_delete_attr)(MPI_Comm comm, int key) {
@@ -103,15 +133,11 @@ SLUICE_MPI(Type_create_keyval)
 SLUICE_MPI(Type_free_keyval)(int* key) { return free_key(__func__, kDatatype, key); }
 
 SLUICE_MPI(Type_set_attr)(MPI_Datatype type, int key, void* value) {
-  return enter(__func__, [&] {
-    Datatype::from(type).attributes.set(type, Keyval::from(key, kDatatype), value);
-  });
+  return set_type_attribute(type, key, {value});
 }
 
 SLUICE_MPI(Type_get_attr)(MPI_Datatype type, int key, void* value, int* flag) {
-  return enter(__func__, [&] {
-    hand_over(Datatype::from(type).attributes.get(Keyval::from(key, kDatatype)), value, flag);
-  });
+  return get_type_attribute(type, key, value, flag, ValueKind::kPointer);
 }
 
 SLUICE_MPI(Type_delete_attr)(MPI_Datatype type, int key) {

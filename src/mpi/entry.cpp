@@ -28,12 +28,8 @@ int raise_current_exception(const char* name, MPI_Comm comm) {
 
   const Communicator* owner = Communicator::find(comm);
   if (!owner) owner = Communicator::find(MPI_COMM_WORLD);
-  if (owner) {
-    owner->error_handler.get()->invoke(owner->handle(), code);
-  } else {
-    ErrorHandler::from(MPI_ERRORS_ARE_FATAL).invoke(MPI_COMM_NULL, code);
-  }
-  return code;
+  if (owner) return owner->error_handler.get()->invoke(owner->handle(), code);
+  return ErrorHandler::from(MPI_ERRORS_ARE_FATAL).invoke(MPI_COMM_NULL, code);
 }
 
 }  // namespace sluice::mpi

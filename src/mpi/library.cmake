@@ -31,5 +31,17 @@ endforeach()
 function(sluice_compiler_wrapper name COMPILER OPTION VARIABLE)
   configure_file(mpi/compiler_wrapper.in ${CMAKE_RUNTIME_OUTPUT_DIRECTORY}/${name} @ONLY)
 endfunction()
+set(LIBRARIES -lmpich)
 sluice_compiler_wrapper(mpicc cc cc CC)
 sluice_compiler_wrapper(mpicxx c++ cxx CXX)
+
+# Fortran uses the system's MPICH for mpif.h, mpi.mod and libmpichfort, which then calls Sluice.
+set(SLUICE_MPICH_FORTRAN_INCLUDE /usr/include/${CMAKE_LIBRARY_ARCHITECTURE}/mpich
+    CACHE PATH "The folder with MPICH's mpif.h and mpi.mod")
+# With mpif.h, one routine is called with buffers of many types.
+set(COMPILE_FLAGS "\"-I${SLUICE_MPICH_FORTRAN_INCLUDE}\" -fallow-argument-mismatch")
+# The program must name libmpich itself, or its run path would not apply to that library.
+set(LIBRARIES "-lmpichfort -Wl,--push-state,--no-as-needed -lmpich -Wl,--pop-state")
+foreach(name mpifort mpif90 mpif77)
+  sluice_compiler_wrapper(${name} gfortran fc FC)
+endforeach()

@@ -29,6 +29,33 @@ std::array<int, 2> weight_markers;
   SLUICE_MPI_RETURNING(Result, name) parameters { return refuse<Result>(__func__, comm); }
 #include <sluice_mpi/unsupported.h>
 
+// MPICH's own extensions. A linker insists on them, because its Fortran layer imports them.
+#define SLUICE_EXTENSION(name)                                   \
+  extern "C" [[gnu::visibility("default")]] int PMPIX_##name() { \
+    return refuse<int>(__func__, comm);                          \
+  }                                                              \
+  extern "C" [[gnu::visibility("default"), gnu::alias("PMPIX_" #name)]] int MPIX_##name();
+SLUICE_EXTENSION(Comm_agree)
+SLUICE_EXTENSION(Comm_failure_ack)
+SLUICE_EXTENSION(Comm_failure_get_acked)
+SLUICE_EXTENSION(Comm_revoke)
+SLUICE_EXTENSION(Comm_shrink)
+SLUICE_EXTENSION(Delete_error_class)
+SLUICE_EXTENSION(Delete_error_code)
+SLUICE_EXTENSION(Delete_error_string)
+SLUICE_EXTENSION(GPU_query_support)
+SLUICE_EXTENSION(Grequest_class_allocate)
+SLUICE_EXTENSION(Grequest_class_create)
+SLUICE_EXTENSION(Grequest_start)
+
+// These return an answer, not an error code, and it is no.
+#define SLUICE_GPU_QUERY(name)                                               \
+  extern "C" [[gnu::visibility("default")]] int PMPIX_##name() { return 0; } \
+  extern "C" [[gnu::visibility("default"), gnu::alias("PMPIX_" #name)]] int MPIX_##name();
+SLUICE_GPU_QUERY(Query_cuda_support)
+SLUICE_GPU_QUERY(Query_hip_support)
+SLUICE_GPU_QUERY(Query_ze_support)
+
 // Data that programs import. MPICH's Fortran layer fills in the first two.
 #pragma GCC visibility push(default)
 extern "C" {

@@ -72,7 +72,14 @@ class Interface(InFolder):
         self.assertEqual({name for name in exports(mpich) if re.match("P?MPI_", name)} - ours, set())
         declared = functions_in("functions.h") | functions_in("unsupported.h")
         self.assertEqual({name[5:] for name in ours if name.startswith("PMPI_")}, declared)
-        self.assertEqual({name for name in ours if not re.match("P?MPI[IR]?_", name)}, set())
+        self.assertEqual({name for name in ours if not re.match("P?MPI[IRX]?_", name)}, set())
+
+    def test_mpichs_fortran_and_cxx_layers_find_all_that_they_import(self):
+        for layer in "libmpichfort.so.12", "libmpichcxx.so.12":
+            path = run("cc", f"-print-file-name={layer}").stdout.strip()
+            imports = set(re.findall(r"\bP?MPI\w+", run("nm", "-D", "-u", path).stdout))
+            self.assertGreater(len(imports), 100)
+            self.assertEqual(imports - exports(LIBRARY), set())
 
     def test_the_library_has_both_names_and_needs_no_cryptography(self):
         dynamic = run("readelf", "-d", BUILD / "lib/libmpi.so.12").stdout

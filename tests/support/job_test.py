@@ -42,9 +42,11 @@ class JobTest(unittest.TestCase):
         self.addCleanup(processes.kill_descendants)
 
     def run_job(self, program, *arguments, ranks, nodes=1, pool=64 * MIB, send_limit=16 * MIB,
-                seconds=120):
+                seconds=120, files=None):
         """Runs a job that must succeed, in a fresh folder. Returns its report, with "output"."""
         folder = Path(tempfile.mkdtemp(dir=self.scratch))
+        for name, text in (files or {}).items():
+            (folder / name).write_text(text)
         command = sluice_run(program, *arguments, ranks=ranks, pool=pool, send_limit=send_limit,
                              local_nodes=nodes if nodes > 1 else None, report="report.json")
         others = set(processes.descendants(os.getpid()))

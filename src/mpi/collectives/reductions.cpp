@@ -14,7 +14,7 @@ struct Operands {
 
 class Reducing : public Collective {
  public:
-  bool calls_the_program() const override { return reduction_.user_function() != nullptr; }
+  bool calls_the_program() const override { return reduction_.user_function().has_value(); }
 
  protected:
   explicit Reducing(const Operands& operands)

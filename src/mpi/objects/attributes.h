@@ -1,6 +1,7 @@
 // What a program hangs on a communicator or a datatype: a name, and values under keys.
 #pragma once
 
+#include <list>
 #include <optional>
 #include <string>
 #include <vector>
@@ -8,6 +9,23 @@
 #include "mpi/objects/object.h"
 
 namespace sluice::mpi {
+
+// C keeps pointers in attributes, and Fortran integers of two widths. The numbers are MPICH's.
+// NOLINTNEXTLINE(performance-enum-size): passed to and from MPICH's language layers
+enum class ValueKind : int { kPointer = 0, kAddressInteger = 1, kInteger = 3 };
+
+struct AttributeValue {
+  void* bits;
+  ValueKind kind = ValueKind::kPointer;
+};
+
+// Call a key's functions in the manner of the language that they are written in.
+using CopyCaller = int(MPI_Copy_function* function, int owner, int key, void* state, ValueKind kind,
+                       void* value, void** copy, int* keep);
+using DeleteCaller = int(MPI_Delete_function* function, int owner, int key, ValueKind kind,
+                         void* value, void* state);
+CopyCaller call_c_copy_function;
+DeleteCaller call_c_delete_function;
 
 struct Keyval : Object<Keyval, MPI_KEYVAL_INVALID> {
   enum class Owner : std::uint8_t { kCommunicator, kDatatype };
@@ -20,13 +38,16 @@ struct Keyval : Object<Keyval, MPI_KEYVAL_INVALID> {
   MPI_Copy_function* on_copy;
   MPI_Delete_function* on_delete;
   void* extra_state;
+  CopyCaller* call_copy = call_c_copy_function;
+  DeleteCaller* call_delete = call_c_delete_function;
 };
 
 // These call the program's callbacks, with `owner` as the handle: hold no Call around them.
 class Attributes {
  public:
-  std::optional<void*> get(const Keyval& key) const;
-  void set(int owner, Keyval& key, void* value);
+  // C sees an integer that Fortran has set through a pointer to it.
+  std::optional<void*> get(const Keyval& key, ValueKind wanted) const;
+  void set(int owner, Keyval& key, AttributeValue value);
   void erase(int owner, const Keyval& key);
   void copy_to(int owner, Attributes& duplicate) const;
   void clear(int owner);  // the newest first
@@ -34,12 +55,13 @@ class Attributes {
  private:
   struct Attribute {
     Ref<Keyval> key;
-    void* value;
+    AttributeValue value;
   };
+  const AttributeValue* find(const Keyval& key) const;
   std::vector<Attribute> snapshot() const;
 
   mutable std::mutex mutex_;
-  std::vector<Attribute> attributes_;
+  std::list<Attribute> attributes_;  // get() hands out addresses
 };
 
 // A member that one thread may set while others read it.

@@ -29,7 +29,8 @@ namespace {
 ErrorHandler& ErrorHandler::from(MPI_Errhandler handle) {
   static const std::array predefined = {&create_predefined(MPI_ERRORS_ARE_FATAL, nullptr),
                                         &create_predefined(MPI_ERRORS_ABORT, nullptr),
-                                        &create_predefined(MPI_ERRORS_RETURN, nullptr)};
+                                        &create_predefined(MPI_ERRORS_RETURN, nullptr),
+                                        &create_predefined(kErrorsThrowExceptions, nullptr)};
   for (ErrorHandler* handler : predefined) {
     if (handler->handle() == handle) return *handler;
   }
@@ -38,9 +39,18 @@ ErrorHandler& ErrorHandler::from(MPI_Errhandler handle) {
   return *handler;
 }
 
-void ErrorHandler::invoke(MPI_Comm comm, int code) const {
-  if (function_) return function_(&comm, &code);
-  if (handle() != MPI_ERRORS_RETURN) end_process(code);
+int ErrorHandler::invoke(MPI_Comm comm, int code) const {
+  int shown_code = code;
+  if (cxx_caller) {
+    cxx_caller(0, &comm, &shown_code, function_);
+    return MPI_SUCCESS;  // or the bindings would call the handler again
+  }
+  if (function_) {
+    function_(&comm, &shown_code);
+  } else if (handle() != MPI_ERRORS_RETURN && handle() != kErrorsThrowExceptions) {
+    end_process(code);
+  }
+  return code;
 }
 
 }  // namespace sluice::mpi

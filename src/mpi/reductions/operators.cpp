@@ -54,6 +54,6 @@ SLUICE_MPI(Reduce_local)
     if (in.bytes == 0) return;
     if (inbuf == inoutbuf) fail(MPI_ERR_BUFFER, "the two buffers are the same");
     if (!reduction.user_function()) return reduce_packed(reduction, in, in_out);
-    reduction.user_function()(const_cast<void*>(inbuf), inoutbuf, &count, &datatype);
+    (*reduction.user_function())(inbuf, inoutbuf, count, datatype);
   });
 }

@@ -88,9 +88,7 @@ void TypedReduction::combine_unpacked(const std::byte* left, const std::byte* ri
 }
 
 void TypedReduction::call_user(const std::byte* in, std::byte* in_out, std::size_t bytes) const {
-  int count = static_cast<int>(bytes / element_bytes());
-  MPI_Datatype handle = type_->handle();
-  user_function_(const_cast<std::byte*>(in), in_out, &count, &handle);
+  (*user_function_)(in, in_out, static_cast<int>(bytes / element_bytes()), type_->handle());
 }
 
 }  // namespace sluice::mpi

@@ -1,6 +1,8 @@
 // An MPI_Op applied to a datatype.
 #pragma once
 
+#include <optional>
+
 #include "mpi/objects/datatype.h"
 #include "mpi/reductions/kernels.h"
 #include "mpi/reductions/user_operator.h"
@@ -16,8 +18,8 @@ class TypedReduction final : public collective::Reduction {
   TypedReduction(MPI_Op op, Datatype& type, collective::BlockPool& pool);
 
   const Datatype& type() const { return *type_; }
-  // Null for a predefined operation.
-  MPI_User_function* user_function() const { return user_function_; }
+  // None for a predefined operation.
+  const std::optional<UserFunction>& user_function() const { return user_function_; }
 
   void combine(const std::byte* left, const std::byte* right, std::byte* out,
                std::size_t bytes) override;
@@ -30,7 +32,7 @@ class TypedReduction final : public collective::Reduction {
   Ref<Datatype> type_;
   collective::BlockPool& pool_;
   Kernel kernel_ = nullptr;
-  MPI_User_function* user_function_ = nullptr;
+  std::optional<UserFunction> user_function_;
 };
 
 }  // namespace sluice::mpi

@@ -1,0 +1,61 @@
+"""Programs in other languages than C check themselves, with and without an overflow."""
+
+import os
+import subprocess
+from pathlib import Path
+
+from job_test import BUILD, KIB, MIB, JobTest
+
+HERE = Path(__file__).parent
+MPIFORT = BUILD / "bin/mpifort"
+
+
+class LanguageTest(JobTest):
+    def build(self, compiler, *sources):
+        program = self.scratch / "program"
+        command = [compiler, "-O1", *(HERE / source for source in sources), "-o", program]
+        result = subprocess.run(command, cwd=self.scratch, capture_output=True, text=True)
+        self.assertEqual(result.returncode, 0, result.stderr)
+        return program
+
+    def run_everywhere(self, program):
+        for nodes in (1, 3):
+            for pool in (64 * MIB, 16 * KIB):
+                with self.subTest(nodes=nodes, pool=pool):
+                    report = self.run_job(program, ranks=5, nodes=nodes, pool=pool)
+                    self.assertEqual(report["output"].count("all is well"), 5)
+                    if pool < MIB:
+                        self.assert_overflowed(report)
+
+
+class Fortran(LanguageTest):
+    def test_use_mpi(self):
+        self.run_everywhere(self.build(MPIFORT, "use_mpi.f90", "attributes_in_c.c"))
+
+    def test_mpif_h(self):
+        self.run_everywhere(self.build(BUILD / "bin/mpif77", "mpif_h.f"))
+
+    def test_built_against_mpich(self):
+        self.run_everywhere(self.build("mpifort.mpich", "use_mpi.f90", "attributes_in_c.c"))
+
+    def test_a_program_finds_sluice_without_the_launcher(self):
+        program = self.build(MPIFORT, "mpif_h.f")
+        environment = {**os.environ, "LD_LIBRARY_PATH": "", "LD_BIND_NOW": "1"}
+        libraries = subprocess.check_output(["ldd", program], env=environment, text=True)
+        self.assertIn(f"{BUILD}/lib/libmpich.so.12", libraries)
+        self.assertIn("all is well", subprocess.check_output([program], env=environment, text=True))
+
+    def test_cmake_finds_both_interfaces(self):
+        (self.scratch / "CMakeLists.txt").write_text(
+            "cmake_minimum_required(VERSION 3.22)\nproject(User Fortran)\n"
+            "find_package(MPI REQUIRED)\n"
+            'message("${MPI_Fortran_HAVE_F77_HEADER} ${MPI_Fortran_HAVE_F90_MODULE} '
+            '${MPI_Fortran_LIBRARIES}")\n')
+        output = subprocess.check_output(["cmake", "-S.", "-Bb", f"-DMPI_Fortran_COMPILER={MPIFORT}"],
+                                         cwd=self.scratch, stderr=subprocess.STDOUT, text=True)
+        self.assertRegex(output, f"TRUE TRUE .*{BUILD}/lib/libmpich.so")
+
+
+class CxxBindings(LanguageTest):
+    def test_built_against_mpich(self):
+        self.run_everywhere(self.build("mpicxx.mpich", "bindings.cpp"))
