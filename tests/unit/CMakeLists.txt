@@ -5,4 +5,16 @@ add_executable(unit_tests ${sources})
 target_link_libraries(unit_tests PRIVATE sluice_agent sluice_protocol sluice_os sluice_launch sluice_mpi
                       GTest::gtest_main)
 set_target_properties(unit_tests PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/tests)
-add_test(NAME unit COMMAND unit_tests --gtest_brief=1)
+
+if(SLUICE_SANITIZE MATCHES thread)
+  # The others have one thread, and would take minutes.
+  add_test(NAME unit COMMAND unit_tests --gtest_brief=1 --gtest_filter=Ring.*:Bell.*:SharedSegment.*)
+elseif(SLUICE_SANITIZE)
+  foreach(shard RANGE 7)
+    add_test(NAME unit.${shard} COMMAND unit_tests --gtest_brief=1)
+    set_tests_properties(unit.${shard} PROPERTIES
+                         ENVIRONMENT "GTEST_TOTAL_SHARDS=8;GTEST_SHARD_INDEX=${shard}")
+  endforeach()
+else()
+  add_test(NAME unit COMMAND unit_tests --gtest_brief=1)
+endif()
