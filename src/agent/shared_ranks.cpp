@@ -47,13 +47,11 @@ bool SharedRanks::wake_receivers() {
   return true;
 }
 
-std::uint64_t SharedRanks::pool_room() const {
-  std::uint64_t used = 0;
+bool SharedRanks::pools_have_room() const {
   for (std::int32_t index = 0; index < segment_.rank_count(); ++index) {
-    used =
-        std::max(used, segment_.board(index).pool_used_mib.load(std::memory_order_relaxed) * kMiB);
+    if (segment_.board(index).pool_is_tight.load(std::memory_order_relaxed)) return false;
   }
-  return segment_.facts().job.pool_bytes - used;
+  return true;
 }
 
 void SharedRanks::set_stopped(bool stopped) {

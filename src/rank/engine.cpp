@@ -63,7 +63,9 @@ bool Engine::wait(FunctionRef<bool()> done, FunctionRef<int()> receives_missing)
   const Latch is_done(done);
   while (!has_failed()) {
     if (is_done()) return true;
-    if (!progress(is_done)) idle(receives_missing);
+    if (progress(is_done)) continue;
+    port_.hurry_receivers();
+    idle(receives_missing);
   }
   return false;
 }
@@ -73,6 +75,7 @@ bool Engine::test(FunctionRef<bool()> done) {
   const Latch is_done(done);
   if (is_done()) return true;
   if (progress(is_done)) return !has_failed() && is_done();
+  port_.hurry_receivers();
   if (attachment_.facts().cores_are_shared) sched_yield();  // the caller is likely to loop
   return false;
 }
@@ -110,9 +113,19 @@ bool Engine::progress(FunctionRef<bool()> has_enough) {
     progressed = true;
   }
   port_.flush();
-  publish_pool_use();
+  if (progressed) publish_pressure();
   if (progressed) stir_waiters();
   return progressed;
+}
+
+// A program that is in a call is probably about to free slots.
+void Engine::publish_pressure() {
+  const auto publish = [](std::atomic<bool>& hint, bool value) {
+    if (hint.load(std::memory_order_relaxed) != value) hint.store(value, std::memory_order_relaxed);
+  };
+  const bool is_tight = endpoint_.is_pool_tight();
+  publish(board_.pool_is_tight, is_tight);
+  publish(board_.nears_overflow, is_tight && in_background_);
 }
 
 bool Engine::read_inbox(FunctionRef<bool()> has_enough) {
@@ -133,12 +146,6 @@ bool Engine::read_inbox(FunctionRef<bool()> has_enough) {
   }
   if (packets > 0 && !inbox_.has_packet()) inbox_.rewind();
   return packets > 0;
-}
-
-void Engine::publish_pool_use() {
-  const auto used = static_cast<std::uint32_t>(endpoint_.pool_used_bytes() / kMiB);
-  if (std::exchange(published_pool_mib_, used) == used) return;
-  board_.pool_used_mib.store(used, std::memory_order_relaxed);
 }
 
 bool Engine::run_tasks() {

@@ -86,6 +86,8 @@ struct RankBoard {
   std::atomic<std::int32_t> packets_awaited;      // with fewer, waking them would be in vain
   std::atomic<bool> closed;
   std::atomic<bool> inbox_has_waiters;
+  std::atomic<bool> pool_is_tight;   // the agent then lends less credit
+  std::atomic<bool> nears_overflow;  // tight, and the program is away: the inbox takes little
   std::atomic<bool> has_tasks;  // such as a nonblocking collective, which any message may move on
   std::atomic<std::int32_t> pid;
   // A random word in the rank's private memory. Reading it along with a message proves that the pid
@@ -103,7 +105,6 @@ struct RankBoard {
   alignas(2 * kCacheLine) std::atomic<bool> awaits_resume;
   std::atomic<bool> awaits_outbox_room;
   std::atomic<RankPhase> phase;
-  std::atomic<std::uint32_t> pool_used_mib;
   std::atomic<Time> rejected_at;  // zero, or an alert that the agent has yet to take
 
   alignas(2 * kCacheLine) std::atomic<Time> heartbeat;

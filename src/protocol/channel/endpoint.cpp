@@ -98,9 +98,7 @@ bool Endpoint::pump() {
 
 bool Endpoint::has_output() const { return !parts_->channels.with_output().empty(); }
 
-std::uint64_t Endpoint::pool_used_bytes() const {
-  return parts_->receiver.pool().used() * SlotArena::kFootprint;
-}
+bool Endpoint::is_pool_tight() const { return parts_->receiver.is_pool_tight(); }
 
 RankCounters Endpoint::counters() const {
   RankCounters counters = parts_->receiver.counters();

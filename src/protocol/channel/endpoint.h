@@ -48,9 +48,9 @@ class Endpoint {
   // probes. True if it did anything: a waiting caller must then look again before it sleeps.
   bool pump();
   bool has_output() const;
+  bool is_pool_tight() const;
 
   RankCounters counters() const;
-  std::uint64_t pool_used_bytes() const;
 
  private:
   struct Parts;

@@ -25,8 +25,8 @@ class Receiver {
   // Sends the replies and requests that the channel has due. False if the path filled first.
   bool emit(Channel& channel);
 
+  bool is_pool_tight() const { return grants_.is_tight(); }
   RankCounters counters() const;
-  const SlotArena& pool() const { return matcher_.pool(); }
 
  private:
   void on_message(Channel& channel, const PacketHeader& header, ConstBytes payload);

@@ -1,6 +1,6 @@
 // How much credit a machine leaves standing with its senders. More of it spares them the round trip
 // of asking. But all of it may be on its way when a recovery begins, so it must drain quickly; and
-// when a pool overflows, so it must fit into the room that is left.
+// when a pool overflows, so it shrinks before then.
 #pragma once
 
 #include "protocol/fabric/credit_limits.h"
@@ -28,10 +28,10 @@ class Allowance {
     busy_ = {};
   }
 
-  std::uint64_t standing_total(std::uint64_t pool_room) const {
-    const std::uint64_t in_flight = std::min(drains_in_time_, pool_room / 3);
-    const std::uint64_t beyond_loans = in_flight - std::min(in_flight, limits_.lent_total);
-    return std::max(limits_.standing_total, std::min(beyond_loans, limits_.standing_ceiling));
+  std::uint64_t standing_total(bool pools_have_room) const {
+    if (!pools_have_room || drains_in_time_ < limits_.lent_total) return limits_.standing_total;
+    return std::clamp(drains_in_time_ - limits_.lent_total, limits_.standing_total,
+                      limits_.standing_ceiling);
   }
 
  private:

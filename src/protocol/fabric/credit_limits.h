@@ -11,14 +11,15 @@ struct CreditLimits {
   // Split evenly among all other machines, each of which may use its part without asking.
   std::uint64_t standing_total = 2 * kMiB;
   // It grows up to this while the network is fast and the pools have room; see allowance.h.
-  std::uint64_t standing_ceiling = 16 * kMiB;
+  std::uint64_t standing_ceiling = 12 * kMiB;
   // What a heavy pair may use without asking, and how many such pairs a machine accepts.
   std::uint64_t standing_heavy = 256 * kKiB;
   std::uint32_t heavy_pairs = 24;
   // A pair is heavy after this much traffic each way.
   std::uint64_t heavy_after = 64 * kKiB;
-  // Lent on request: in all, and over any one link.
-  std::uint64_t lent_total = 2 * kMiB;
+  // Lent on request: in all, and over any one link. The total is halved while a pool is nearly
+  // full, since what is on its way at an overflow has to be drained, and is sent again.
+  std::uint64_t lent_total = 4 * kMiB;
   std::uint64_t lent_per_link = 512 * kKiB;
   // What a machine queues for its ranks while it waits for credit, split evenly among them.
   std::uint64_t queued_total = 8 * kMiB;
@@ -29,7 +30,7 @@ struct CreditLimits {
     const std::uint64_t share = std::max<std::uint64_t>(pool_bytes / 32, 128 * kKiB);
     limits.standing_total = std::min(limits.standing_total, share);
     limits.standing_heavy = std::min(limits.standing_heavy, share / 2);
-    limits.lent_total = std::min(limits.lent_total, share);
+    limits.lent_total = std::min(limits.lent_total, 2 * share);
     limits.lent_per_link = std::min(limits.lent_per_link, share);
     return limits;
   }
