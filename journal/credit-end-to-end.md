@@ -46,6 +46,7 @@ which is its share among 1,000.
 | the same * | 194, 221 | 3.5% |
 | 4 MiB lent * | 295, 310 | |
 | **4 MiB, but 2 while a pool has under 8 MiB free** * | 272, 281 | 4.0% |
+| the same, with the 16 KiB of standing credit that 128 machines have | 265, 312 | 5.8% |
 
 The loop of request and credit is four hops long, and 2 MiB does not fill it once standing credit
 carries nothing. But only what is on its way *at an overflow* is wasted, and a rank sees that coming.

@@ -13,5 +13,9 @@ least, and doubling.
 | 20 ms | 32 | 58, 67, 83 | 14 | 2,197 |
 
 **Choice: 20 ms** (`TCP_RTO_MIN_US`; kernels before 6.15 ignore it). Timeouts became rarer, probably
-since the probe for a lost tail goes out sooner too. Two against none is thin evidence by itself, and
-we did not find what loses the segments.
+since the probe for a lost tail goes out sooner too.
+
+**It is no cure.** Afterwards 5 of 163 recoveries in the incasts still took over 100 ms, up to 504, and one
+in a storm took 1,038. Those that we looked at were each a single link's stall. These machines' traffic
+passes through tunnels that are TCP themselves, with a 200 ms timeout, and the tunnels from one blamed
+relay to the collector had resent segments. That is the likely cause, and it is not proved.
