@@ -50,6 +50,11 @@ class IntrusiveList {
     --size_;
   }
 
+  void replace(T& item, T& replacement) {
+    insert_before(&item, replacement);
+    erase(item);
+  }
+
   T& pop_front() {
     T& item = *front_;
     erase(item);

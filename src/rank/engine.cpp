@@ -51,11 +51,11 @@ Engine::Engine(const Attachment& attachment)
 
 void Engine::add(Task& task) {
   if (tasks_.empty()) board_.has_tasks.store(true);
-  tasks_.push_back(&task);
+  tasks_.push_back(task);
 }
 
 void Engine::remove(Task& task) {
-  std::erase(tasks_, &task);
+  tasks_.exclude(task);
   if (tasks_.empty()) board_.has_tasks.store(false);
 }
 
@@ -150,7 +150,7 @@ bool Engine::read_inbox(FunctionRef<bool()> has_enough) {
 
 bool Engine::run_tasks() {
   bool progressed = false;
-  for (Task* task : tasks_) {
+  for (Task* task = tasks_.front(); task; task = task->hook.next) {
     if (!in_background_ || !task->calls_the_program()) progressed |= task->advance(endpoint_);
   }
   return progressed;

@@ -2,7 +2,6 @@
 #pragma once
 
 #include <mutex>
-#include <vector>
 
 #include "rank/runtime.h"
 #include "rank/shared_port.h"
@@ -46,7 +45,7 @@ class Engine {
   os::Mapping send_area_;
   SharedPort port_;
   Endpoint endpoint_;
-  std::vector<Task*> tasks_;
+  IntrusiveList<Task, &Task::hook> tasks_;
   bool in_background_ = false;
   std::mutex mutex_;
   // One thread's progress may complete another's request.

@@ -18,6 +18,8 @@ class Task {
   virtual bool advance(Endpoint& endpoint) = 0;
   // Whether advance() may run the program's own code, which must stay off the background thread.
   virtual bool calls_the_program() const { return false; }
+
+  ListHook<Task> hook;  // the engine's own
 };
 
 class Runtime {

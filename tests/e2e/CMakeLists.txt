@@ -1,6 +1,6 @@
 include(../support/job_tests.cmake)
 
-foreach(program flood full_pool incast large progress staggered stalled timesteps)
+foreach(program flood full_pool held_calls incast large progress reverse_tags staggered stalled timesteps)
   sluice_test_program(e2e_${program} programs/${program}.cpp)
 endforeach()
 
@@ -8,6 +8,8 @@ endforeach()
 set(whole_machine 1024)
 sluice_job_tests(overflow Incast ${whole_machine})
 sluice_job_tests(overflow FullPool 4)
+sluice_job_tests(held_calls HeldCalls 4)
+sluice_job_tests(held_calls ReverseTags 2)
 sluice_job_tests(overflow Recoveries 8)
 sluice_job_tests(overflow Memory 8)
 sluice_job_tests(overflow StalledRecovery 2)

@@ -16,7 +16,7 @@ enum class Lane : std::uint8_t { kProgram, kCollective };
 inline Lane lane_of(ContextId context) { return static_cast<Lane>(context & 1); }
 
 using MessageList = IntrusiveList<OutgoingMessage, &OutgoingMessage::hook>;
-using WantList = IntrusiveList<Want, &Want::hook>;
+using WantList = TaggedList<Want, &Want::hook>;
 using PullList = IntrusiveList<ReceiveRequest, &ReceiveRequest::pulling>;
 
 // A question to a held sender.
@@ -34,7 +34,8 @@ struct Answer {
 };
 
 struct Outbound {
-  MessageList unsent;     // in send order; while the channel is held, its backlog
+  // In send order; while the channel is held, its backlog.
+  TaggedList<OutgoingMessage, &OutgoingMessage::hook> unsent;
   MessageList in_flight;  // transmitted, and neither acknowledged nor rejected yet
   MessageList streaming;  // pulled, in the order of their pulls
   std::uint64_t unsent_slots = 0;
@@ -74,7 +75,7 @@ struct Inbound {
     bool was_in_pool = false;
   };
 
-  IntrusiveList<ArrivedMessage, &ArrivedMessage::in_channel> arrived;
+  TaggedList<ArrivedMessage, &ArrivedMessage::in_channel> arrived;
   WantList wants;  // those that name this peer
   PullList pulls_due;
   PullList pulls_running;

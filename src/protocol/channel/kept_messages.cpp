@@ -29,9 +29,11 @@ void KeptMessages::copy(SendRequest& send) {
     SLUICE_MARK("send: copied after a matched probe had taken it");
   } else {
     Outbound& out = channels_.get(send.destination, lane_of(send.context)).out;
-    MessageList& list = copy->place == OutgoingMessage::Place::kUnsent ? out.unsent : out.in_flight;
-    list.insert_before(&send.message, *copy);
-    list.erase(send.message);
+    if (copy->place == OutgoingMessage::Place::kUnsent) {
+      out.unsent.replace(send.message, *copy);
+    } else {
+      out.in_flight.replace(send.message, *copy);
+    }
   }
   if (copy->id != 0) by_id_.at(copy->id).message = copy;
   send.done = true;

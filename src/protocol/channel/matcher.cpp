@@ -1,6 +1,18 @@
 #include "protocol/channel/matcher.h"
 
 namespace sluice {
+namespace {
+
+const Want* earliest_receive_in(WantList& wants, const Envelope& envelope) {
+  const auto fits = [&](const Want& want) {
+    return want.receive && want.pattern.admits(envelope.context, envelope.tag);
+  };
+  const auto is_earlier = [](const Want& a, const Want& b) { return a.number < b.number; };
+  return wants.find({envelope.context, envelope.tag}, {envelope.context, kAnyTag}, fits,
+                    is_earlier);
+}
+
+}  // namespace
 
 static_assert(sizeof(ArrivedMessage) <= SlotArena::kHeadBytes);
 
@@ -16,13 +28,9 @@ void Matcher::post(Want& want) {
 }
 
 ReceiveRequest* Matcher::earliest_receive(Channel& from, const Envelope& envelope) {
-  const auto fits = [&](const Want& want) {
-    return want.receive && want.pattern.admits(envelope.context, envelope.tag);
-  };
-  const Want* named = from.in.wants.find(fits);
+  const Want* named = earliest_receive_in(from.in.wants, envelope);
+  const Want* wildcard = earliest_receive_in(wildcards_[index(from.lane)], envelope);
   const auto is_later = [&](const Want& want) { return named && want.number > named->number; };
-  const Want* wildcard = wildcards_[index(from.lane)].find(
-      [&](const Want& want) { return is_later(want) || fits(want); });
   if (wildcard && !is_later(*wildcard)) return wildcard->receive;
   return named ? named->receive : nullptr;
 }
@@ -40,8 +48,7 @@ ArrivedMessage& Matcher::store(Channel& from, const Envelope& envelope, ConstByt
 
 ArrivedMessage* Matcher::earliest_arrival(const Pattern& pattern) {
   if (pattern.source == kAnySource) return earliest_from_any_source(pattern);
-  const auto fits = [&](const ArrivedMessage& message) { return pattern.fits(message.envelope); };
-  return channels_.get(pattern.source, lane_of(pattern.context)).in.arrived.find(fits);
+  return channels_.get(pattern.source, lane_of(pattern.context)).in.arrived.earliest_for(pattern);
 }
 
 ArrivedMessage* Matcher::earliest_from_any_source(const Pattern& pattern) {

@@ -6,6 +6,7 @@
 #include "protocol/channel/buffer.h"
 #include "protocol/channel/envelope.h"
 #include "protocol/channel/slot_arena.h"
+#include "protocol/channel/tagged_list.h"
 
 namespace sluice {
 
@@ -27,6 +28,8 @@ struct OutgoingMessage {
   Place place = Place::kUnsent;
   bool envelope_only = false;
   bool accepted = false;  // the receiver has its envelope, or has taken it
+
+  TagKey tag_key() const { return {context, tag}; }
 };
 
 // A message that has arrived, or whose envelope has, at the head of its slots in the pool.
@@ -37,6 +40,8 @@ struct ArrivedMessage {
   std::uint64_t address = 0;  // of the data in its sender's memory, if it can be read there
   std::uint32_t id = 0;       // not 0: the data is still with its sender
   SlotIndex slots = kNoSlot;
+
+  TagKey tag_key() const { return {envelope.context, envelope.tag}; }
 };
 
 // A pending receive, or the pattern of a probe.
@@ -45,6 +50,8 @@ struct Want {
   Pattern pattern;
   std::uint64_t number = 0;           // posting order
   ReceiveRequest* receive = nullptr;  // null for a probe
+
+  TagKey tag_key() const { return {pattern.context, pattern.tag}; }
 };
 
 // A message that a matched probe has set aside.

@@ -102,9 +102,7 @@ bool Sender::serve_grant(Channel& channel) {
 
 bool Sender::serve_ask(Channel& channel) {
   Outbound& out = channel.out;
-  OutgoingMessage* earliest = out.unsent.find([&](const OutgoingMessage& message) {
-    return out.ask->pattern.admits(message.context, message.tag);
-  });
+  OutgoingMessage* earliest = out.unsent.earliest_for(out.ask->pattern);
   if (earliest) {
     kept_.give_id(channel, *earliest);
     const PacketHeader offer{.kind = PacketKind::kOffer, .urgency = Urgency::kUrgent};
