@@ -53,3 +53,17 @@ carries nothing. But only what is on its way *at an overflow* is wasted, and a r
 
 Standing credit of 8 MiB took 10 to 15% off the main job's step on 64 machines. It cannot be taken back
 before an overflow, and a storm there already resent 5.3%.
+
+## Later: standing credit that grows, and a livelock
+
+On loopback, 16 MiB of standing credit made the main job 13% faster than 2 MiB did. On a network of
+250 MB/s it would take 64 ms to drain, and at an overflow all of it might be sent twice. So it follows
+the rate at which the machine has been taking data in, and falls back while any pool is tight. On the
+test cluster it never grows.
+
+With credit being cut again and again, the simulator found a hang (seed 741 at the time) that had been
+possible from the start. A sender gives back unused credit and asks for a new target; the grant of its
+old target crosses that request; the sender cannot use it, gives it back and asks again, crossing the
+next grant, for ever. A million seeds had missed it, because only trimming used to give credit back
+while a request was open. Now a waiting sender keeps what it is granted, and a request that crossed a
+loan is granted at once.
