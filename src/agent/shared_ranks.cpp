@@ -9,11 +9,11 @@ namespace {
 // Not getrusage, which also counts the script or shell that started us.
 std::uint64_t peak_resident_bytes() {
   std::ifstream status("/proc/self/status");
-  std::uint64_t kibibytes = 0;
-  for (std::string word; status >> word;) {
-    if (word == "VmHWM:") status >> kibibytes;
+  constexpr std::string_view kField = "VmHWM:";
+  for (std::string line; std::getline(status, line);) {
+    if (line.starts_with(kField)) return std::stoull(line.substr(kField.size())) * kKiB;
   }
-  return kibibytes * kKiB;
+  return 0;
 }
 
 }  // namespace
@@ -86,10 +86,24 @@ Time SharedRanks::last_heartbeat(RankId rank) const { return board_of(rank).hear
 JobTotals SharedRanks::totals() const {
   JobTotals totals;
   for (std::int32_t index = 0; index < segment_.rank_count(); ++index) {
-    totals.ranks.merge(segment_.board(index).counters.load());
+    totals.add(segment_.first_rank() + index, segment_.board(index).counters.load());
   }
   totals.agent_peak_rss_bytes = peak_resident_bytes();
   return totals;
+}
+
+RankStatus SharedRanks::status_of(RankId rank, Time now) const {
+  auto [at, status] = board_of(rank).status.load();
+  if (status.activity == Activity::kStarting) return status;
+  status.age = now - at;
+  const Duration silence = now - last_heartbeat(rank);
+  if (segment_.machine().finalized.load()) {
+    status.activity = Activity::kFinished;
+  } else if (status.age > kStatusLifetime) {
+    status.activity = silence > kStatusLifetime / 2 ? Activity::kSilent : Activity::kBusy;
+    status.lasted = status.age;
+  }
+  return status;
 }
 
 void SharedRanks::read_news(Machine& machine, Time now) {

@@ -22,6 +22,7 @@ class SharedRanks final : public LocalRanks {
   void on_job_failed(const Verdict& verdict) override;
   Time last_heartbeat(RankId rank) const override;
   JobTotals totals() const override;
+  RankStatus status_of(RankId rank, Time now) const override;
 
   // Pass on to the machine what the ranks have put on their boards, and into their outboxes.
   void read_news(Machine& machine, Time now);

@@ -5,6 +5,7 @@
 
 #include "cli/mpiexec_command.h"
 #include "cli/run_command.h"
+#include "cli/status_command.h"
 #include "launch/option_values.h"
 #include "launch/run.h"
 
@@ -19,9 +20,10 @@ constexpr const char* kHelp =
 Usage: sluice COMMAND [ARG...]
 
   run         Run an MPI program, as in: sluice run -n 64 ./migrate
+  status      Show what a running job is doing, and waiting for
   --version   Print the version
 
-See also: sluice run --help
+See also: sluice COMMAND --help
 )";
 
 void run(const Arguments& arguments) {
@@ -36,6 +38,8 @@ void dispatch(const std::string& own_name, const Arguments& arguments) {
   const std::string command = arguments.empty() ? "" : arguments.front();
   if (command == "run") {
     run({arguments.begin() + 1, arguments.end()});
+  } else if (command == "status") {
+    show_status({arguments.begin() + 1, arguments.end()});
   } else if (command == "--version") {
     fmt::print("Sluice {}\n", launch::version());
   } else if (command == "--help" || command == "-h" || command == "help") {

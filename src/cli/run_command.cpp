@@ -68,6 +68,7 @@ struct Values {
   Value ranks, local_nodes, pool, send_limit, recovery, report, grace, library;
   Value nodes, node_id, join, secret_file, join_timeout;
   Value routing, tree_radix;
+  Value on_deadlock, metrics;
   std::vector<std::string> environment;
 };
 
@@ -96,6 +97,9 @@ void declare(CLI::App& app, Values& values) {
   setting(values.send_limit, "--send-limit", "SIZE", "Each rank's room for sent copies (16M)");
   setting(values.recovery, "--recovery", "global|local", "Who pauses at an overflow (global)");
   setting(values.report, "--report", "FILE.json", "Where machine 0 writes the job's figures");
+  setting(values.metrics, "--metrics", "[HOST:]PORT",
+          "Where machine 0 serves Prometheus's counters");
+  setting(values.on_deadlock, "--on-deadlock", "warn|abort", "What a deadlock leads to (warn)");
   setting(values.grace, "--grace", "SECONDS", "How long survivors outlive a fatal error (10)");
   setting(values.library, "--library", "sluice|system", "Run on Sluice, or on the system's MPICH");
   app.add_option("--env", values.environment, "Set a variable for the ranks; may be repeated")
@@ -165,6 +169,16 @@ JoinOptions read_join(const Values& values, const JobShape& shape, std::string s
   return join;
 }
 
+// A port alone stays on this host, since anyone who reaches it may read it.
+HostAndPort read_metrics_address(const Value& value) {
+  const std::size_t colon = value.text->rfind(':');
+  const char* const host = colon == std::string::npos ? "127.0.0.1:"
+                           : colon == 0               ? "127.0.0.1"
+                                                      : "";
+  if (const auto address = parse_host_and_port(host + *value.text)) return *address;
+  value.refuse_as("PORT or HOST:PORT");
+}
+
 RunOptions read_options(const Values& values, std::vector<std::string> command) {
   std::string secret = take_secret_from_environment();
   RunOptions options{.job = read_settings(values),
@@ -178,6 +192,9 @@ RunOptions read_options(const Values& values, std::vector<std::string> command) 
     if (equals == 0 || equals == std::string::npos)
       Value{"--env", assignment}.refuse_as("NAME=VALUE");
   }
+  if (values.metrics) options.metrics = read_metrics_address(values.metrics);
+  if (values.on_deadlock)
+    options.on_deadlock = values.on_deadlock.choice<OnDeadlock>(kOnDeadlockNames);
   if (values.grace) options.grace = values.grace.duration();
   if (values.library) options.library = values.library.choice<Library>(kLibraryNames);
   if (values.join) options.join = read_join(values, options.job.shape, std::move(secret));

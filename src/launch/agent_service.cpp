@@ -22,9 +22,7 @@ class AgentService : public NodeService {
   const std::optional<Verdict>& verdict() override { return agent_.machine().verdict(); }
   bool claim_announcement() override { return agent_.claim_announcement(); }
   std::optional<int> exit_code() override { return agent_.machine().exit_code(); }
-  std::optional<Measurements> measurements() override {
-    return Measurements{agent_.machine().totals(), agent_.machine().recoveries()};
-  }
+  Machine* machine() override { return &agent_.machine(); }
 
  private:
   Agent agent_;

@@ -28,7 +28,8 @@ class NodeService {
   virtual bool claim_announcement() { return true; }
   // Set once this machine has nothing more to do for the others.
   virtual std::optional<int> exit_code() = 0;
-  virtual std::optional<Measurements> measurements() = 0;
+  // Null unless the ranks run on Sluice.
+  virtual Machine* machine() { return nullptr; }
 };
 
 std::unique_ptr<NodeService> make_agent_service(AgentSetup setup, os::EventLoop& loop);

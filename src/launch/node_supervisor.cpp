@@ -4,6 +4,7 @@
 
 #include <csignal>
 
+#include "launch/status/local_socket.h"
 #include "os/clock.h"
 #include "protocol/liveness.h"
 
@@ -27,7 +28,7 @@ NodeSupervisor::NodeSupervisor(const Launch& launch, AgentSetup setup, os::Event
                                VerdictHandler on_verdict)
     : launch_(launch),
       self_(setup.self),
-      host_names_(self_ == 0 ? setup.host_names : std::vector<std::string>{}),
+      place_{job_id_of(setup.key), self_, setup.host_names},
       on_verdict_(std::move(on_verdict)),
       began_(os::now()),
       service_(make_service(launch.options.library, std::move(setup), loop)),
@@ -37,7 +38,9 @@ NodeSupervisor::NodeSupervisor(const Launch& launch, AgentSetup setup, os::Event
                         on_child_stopped_or_continued(child, stopped);
                       }}),
       next_rank_(launch.options.job.shape.first_rank(self_)),
-      end_rank_(launch.options.job.shape.first_rank(self_ + 1)) {}
+      end_rank_(launch.options.job.shape.first_rank(self_ + 1)) {
+  if (Machine* machine = service_->machine()) observatory_.emplace(launch, place_, *machine, loop);
+}
 
 Ending NodeSupervisor::run() {
   do {
@@ -47,6 +50,7 @@ Ending NodeSupervisor::run() {
       check_stopped_ranks();
       service_->turn(kAtOnce);
     }
+    if (observatory_) observatory_->turn();
     notice_verdict();
   } while (!is_over());
   const int exit_code = conclude();
@@ -144,12 +148,13 @@ int NodeSupervisor::conclude() {
       shell_exit_code(service_->verdict() ? service_->verdict()->exit_code
                                           : service_->exit_code().value_or(kExitFailure));
   if (self_ != 0 || launch_.options.report_path.empty()) return exit_code;
-  const bool written = write_final_report(launch_, {.job = launch_.options.job,
-                                                    .host_names = host_names_,
-                                                    .elapsed = os::now() - began_,
-                                                    .exit_code = exit_code,
-                                                    .verdict = service_->verdict(),
-                                                    .measurements = service_->measurements()});
+  Report report{.job = launch_.options.job,
+                .host_names = place_.host_names,
+                .elapsed = os::now() - began_,
+                .exit_code = exit_code,
+                .verdict = service_->verdict()};
+  if (observatory_) report.measurements = observatory_->measurements();
+  const bool written = write_final_report(launch_, report);
   return written || exit_code != 0 ? exit_code : kExitFailure;
 }
 

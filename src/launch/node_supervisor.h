@@ -9,6 +9,7 @@
 #include "launch/node_service.h"
 #include "launch/process/descendants.h"
 #include "launch/process/signals.h"
+#include "launch/status/observatory.h"
 
 namespace sluice::launch {
 
@@ -24,6 +25,8 @@ class NodeSupervisor {
 
   // For handlers on the loop.
   void fail(const std::string& what, int exit_code);
+  // None unless the ranks run on Sluice.
+  std::optional<Observatory>& observatory() { return observatory_; }
 
  private:
   Time start_ranks();
@@ -38,11 +41,12 @@ class NodeSupervisor {
 
   const Launch& launch_;
   const NodeId self_;
-  const std::vector<std::string> host_names_;
+  const Observatory::Place place_;
   const VerdictHandler on_verdict_;
   const Time began_;
   Descendants descendants_;
   const std::unique_ptr<NodeService> service_;
+  std::optional<Observatory> observatory_;
   SignalWatch signals_;
 
   RankId next_rank_;

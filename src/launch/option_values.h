@@ -14,6 +14,7 @@ std::string version();
 inline constexpr std::array<std::string_view, 3> kRoutingNames{"auto", "direct", "relayed"};
 inline constexpr std::array<std::string_view, 2> kRecoveryNames{"global", "local"};
 inline constexpr std::array<std::string_view, 2> kLibraryNames{"sluice", "system"};
+inline constexpr std::array<std::string_view, 2> kOnDeadlockNames{"warn", "abort"};
 
 template <class Enumeration>
 std::string name_of(Enumeration value, std::span<const std::string_view> names) {
@@ -27,5 +28,8 @@ std::string format_size(std::uint64_t bytes);
 // "10", "2.5s", "500ms", "5m"
 std::optional<Duration> parse_duration(std::string_view text);
 std::string format_duration(Duration duration);
+
+// "head:7000", "[::1]:7000"
+std::optional<HostAndPort> parse_host_and_port(std::string_view text);
 
 }  // namespace sluice::launch

@@ -3,9 +3,9 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 
+#include <bit>
 #include <cmath>
 #include <filesystem>
-#include <nlohmann/json.hpp>
 
 #include "launch/option_values.h"
 #include "os/file_descriptor.h"
@@ -14,12 +14,6 @@ namespace sluice::launch {
 namespace {
 
 namespace fs = std::filesystem;
-using Json = nlohmann::ordered_json;
-
-// Rounded up to a microsecond: a recovery's time is never understated.
-double milliseconds(Duration duration) {
-  return static_cast<double>(std::chrono::ceil<std::chrono::microseconds>(duration).count()) / 1e3;
-}
 
 Json describe(const Stall& stall, const std::vector<std::string>& host_names) {
   if (stall.kind == Stall::Kind::kNone) return nullptr;
@@ -46,18 +40,53 @@ Json describe_each(const auto& recoveries, const std::vector<std::string>& host_
   return list;
 }
 
-Json describe(const Measurements& measured, const std::vector<std::string>& host_names) {
-  const RankCounters& ranks = measured.totals.ranks;
-  const LinkCounters& links = measured.totals.links;
-  const RecoveryLog& log = measured.recoveries;
-  return {{"recoveries", log.count()},
+Json describe(const RecoveryFigures& log) {
+  return {{"recoveries", log.count},
           {"recovery_ms",
-           {{"p50", milliseconds(log.percentile(0.50))},
-            {"p99", milliseconds(log.percentile(0.99))},
-            {"max", milliseconds(log.longest())}}},
-          {"recoveries_over_100ms", log.over_budget()},
-          {"quiesced_ms", milliseconds(log.quiesced())},
-          {"held_ms", milliseconds(Duration(ranks.held_ns))},
+           {{"p50", milliseconds(log.p50)},
+            {"p99", milliseconds(log.p99)},
+            {"max", milliseconds(log.longest)}}},
+          {"recoveries_over_100ms", log.over_budget},
+          {"quiesced_ms", milliseconds(log.quiesced)}};
+}
+
+Json describe(const Leaders& leaders, const Report& report) {
+  Json list = Json::array();
+  for (const auto [rank, bytes] : leaders.entries()) {
+    const auto node = static_cast<std::size_t>(report.job.shape.node_of(static_cast<RankId>(rank)));
+    const std::string host = node < report.host_names.size() ? report.host_names[node] : "";
+    list.push_back({{"rank", rank}, {"host", host}, {"bytes", bytes}});
+  }
+  return list;
+}
+
+// 0 for a step in which the rank was not among the fullest.
+Json describe(const PoolHistory& history, const Leaders& collectors) {
+  Json series = Json::array();
+  for (const Leaders::Entry& collector : collectors.entries()) {
+    std::vector<std::uint64_t> peaks;
+    for (const Leaders& step : history.steps()) {
+      const auto fullest = step.entries();
+      const auto entry = std::ranges::find(fullest, collector.rank, &Leaders::Entry::rank);
+      peaks.push_back(entry == fullest.end() ? 0 : entry->amount);
+    }
+    series.push_back({{"rank", collector.rank}, {"peak_bytes", peaks}});
+  }
+  return {{"step_ms", milliseconds(history.step())}, {"collectors", series}};
+}
+
+// With room for the sixteenth of a pool that is kept back, and rounded up to a size one would type.
+Json pool_to_avoid_overflow(const RankCounters& ranks, std::uint64_t pool_bytes) {
+  if (ranks.overflow_episodes == 0) return nullptr;
+  const std::uint64_t needed = std::max(ranks.pool_wanted_bytes * 9 / 8, pool_bytes + 1);
+  const std::uint64_t unit = std::bit_floor(needed) / 8;
+  return (needed + unit - 1) / unit * unit;
+}
+
+Json describe(const JobTotals& totals, const Report& report) {
+  const RankCounters& ranks = totals.ranks;
+  const LinkCounters& links = totals.links;
+  return {{"held_ms", milliseconds(Duration(ranks.held_ns))},
           {"overflow_episodes", ranks.overflow_episodes},
           {"messages_delivered", ranks.messages_delivered},
           {"messages_rejected", ranks.messages_rejected},
@@ -65,13 +94,14 @@ Json describe(const Measurements& measured, const std::vector<std::string>& host
           {"bytes_resent", ranks.bytes_resent},
           {"pool_peak_bytes", ranks.pool_peak_bytes},
           {"send_copy_peak_bytes", ranks.send_copy_peak_bytes},
-          {"agent_peak_rss_bytes", measured.totals.agent_peak_rss_bytes},
+          {"agent_peak_rss_bytes", totals.agent_peak_rss_bytes},
           {"links_peak", links.links},
           {"reconnects", links.reconnects},
           {"corrupt_frames", links.corrupt_frames},
           {"strangers_dropped", links.strangers_dropped},
-          {"slow_recoveries", describe_each(log.slow(), host_names)},
-          {"latest_recoveries", describe_each(log.latest(), host_names)}};
+          {"pool_to_avoid_overflow_bytes", pool_to_avoid_overflow(ranks, report.job.pool_bytes)},
+          {"busiest_collectors", describe(totals.collectors, report)},
+          {"heaviest_senders", describe(totals.senders, report)}};
 }
 
 // A device or a pipe, such as /dev/stdout, is written to and never replaced.
@@ -112,7 +142,11 @@ LaunchError cannot_write(const std::string& path, const std::error_code& why) {
 
 }  // namespace
 
-std::string report_json(const Report& report) {
+double milliseconds(Duration duration) {
+  return static_cast<double>(std::chrono::ceil<std::chrono::microseconds>(duration).count()) / 1e3;
+}
+
+Json report_fields(const Report& report) {
   Json json = {{"version", version()},
                {"ranks", report.job.shape.ranks},
                {"nodes", report.job.shape.nodes},
@@ -124,8 +158,20 @@ std::string report_json(const Report& report) {
                {"elapsed_ms", milliseconds(report.elapsed)},
                {"exit_code", report.exit_code},
                {"fatal_error", report.verdict ? Json(report.verdict->cause) : Json(nullptr)}};
-  if (report.measurements) json.update(describe(*report.measurements, report.host_names));
-  return json.dump(2, ' ', false, Json::error_handler_t::replace) + "\n";
+  if (!report.measurements) return json;
+  const Measurements& measured = *report.measurements;
+  if (measured.recoveries) json.update(describe(measured.recoveries->figures));
+  json.update(describe(measured.totals, report));
+  json["pool_history"] = describe(measured.pool_history, measured.totals.collectors);
+  if (measured.recoveries) {
+    json["slow_recoveries"] = describe_each(measured.recoveries->slow, report.host_names);
+    json["latest_recoveries"] = describe_each(measured.recoveries->latest, report.host_names);
+  }
+  return json;
+}
+
+std::string report_json(const Report& report) {
+  return report_fields(report).dump(2, ' ', false, Json::error_handler_t::replace) + "\n";
 }
 
 void check_report_path(const std::string& path) try {

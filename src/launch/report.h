@@ -1,6 +1,7 @@
 // The file that `--report` asks for. docs/launching.md lists its fields.
 #pragma once
 
+#include <nlohmann/json.hpp>
 #include <optional>
 #include <string>
 #include <vector>
@@ -8,12 +9,16 @@
 #include "protocol/control/job_totals.h"
 #include "protocol/control/recovery_log.h"
 #include "protocol/control/verdict.h"
+#include "protocol/status/pool_history.h"
 
 namespace sluice::launch {
 
+using Json = nlohmann::ordered_json;
+
 struct Measurements {
   JobTotals totals;
-  RecoveryLog recoveries;
+  std::optional<RecoveryAccount> recoveries;  // none in a status while machine 0 is silent
+  PoolHistory pool_history;
 };
 
 struct Report {
@@ -25,6 +30,10 @@ struct Report {
   std::optional<Measurements> measurements;  // none if machine 0's agent died with them
 };
 
+// Rounded up to a microsecond: a recovery's time is never understated.
+double milliseconds(Duration duration);
+
+Json report_fields(const Report& report);
 std::string report_json(const Report& report);
 
 // Both throw LaunchError. A reader of the file sees the old report or the new one, never a part.

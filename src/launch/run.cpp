@@ -39,10 +39,15 @@ void prepare_process() {
 }
 
 [[noreturn]] void run_this_machine(const RunOptions& options, const Program& program,
-                                   AgentSetup setup, os::EventLoop& loop) {
+                                   AgentSetup setup, os::EventLoop& loop,
+                                   JoinHost* host = nullptr) {
   run_with_console(options, program, [&](const Launch& launch) {
     const auto say = [&](const Verdict& verdict) { launch.console.say_job_failed(verdict.cause); };
-    return NodeSupervisor(launch, std::move(setup), loop, say).run();
+    NodeSupervisor supervisor(launch, std::move(setup), loop, say);
+    if (std::optional<Observatory>& observatory = supervisor.observatory(); host && observatory) {
+      host->pass_status_requests_to(std::bind_front(&Observatory::on_request, &*observatory));
+    }
+    return supervisor.run();
   });
 }
 
@@ -62,13 +67,14 @@ void run_job(const RunOptions& options) {
   const Program program = find_program(options);
   const bool is_machine_zero = !options.join || options.join->self == 0;
   if (is_machine_zero && !options.report_path.empty()) check_report_path(options.report_path);
+  if (is_machine_zero && options.metrics) listen_for_metrics(*options.metrics);  // only to try
 
   if (options.local_nodes) run_with_console(options, program, run_local_nodes);
   os::EventLoop loop;
   if (options.job.shape.nodes == 1) run_this_machine(options, program, only_machine(options), loop);
   if (!is_machine_zero) run_this_machine(options, program, join_as_guest(options, loop), loop);
   JoinHost host(options, loop);  // stays on the loop for the whole job
-  run_this_machine(options, program, host.gather(), loop);
+  run_this_machine(options, program, host.gather(), loop, &host);
 }
 
 }  // namespace sluice::launch

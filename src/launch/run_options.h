@@ -26,6 +26,13 @@ enum class Library : std::uint8_t {
   kSystem,  // the MPICH that the program was built with
 };
 
+enum class OnDeadlock : std::uint8_t { kWarn, kAbort };
+
+struct HostAndPort {
+  std::string host;
+  std::uint16_t port = 0;
+};
+
 struct JoinOptions {
   std::string host;
   std::uint16_t port = 0;
@@ -43,6 +50,8 @@ struct RunOptions {
   Duration grace = std::chrono::seconds(10);
   bool local_nodes = false;  // every machine of the job is a process here
   std::optional<JoinOptions> join;
+  std::optional<HostAndPort> metrics;
+  OnDeadlock on_deadlock = OnDeadlock::kWarn;
 };
 
 }  // namespace sluice::launch

@@ -4,6 +4,7 @@
 #include "protocol/channel/packet.h"
 #include "protocol/control/job_totals.h"
 #include "protocol/control/verdict.h"
+#include "protocol/status/rank_status.h"
 
 namespace sluice {
 
@@ -33,6 +34,8 @@ class LocalRanks {
   virtual Time last_heartbeat(RankId rank) const = 0;
   // This machine's share, apart from the links.
   virtual JobTotals totals() const = 0;
+  // Ranks that publish nothing are shown as starting.
+  virtual RankStatus status_of(RankId, Time) const { return {}; }
 };
 
 }  // namespace sluice

@@ -5,10 +5,12 @@
 #include "protocol/control/lifecycle.h"
 #include "protocol/control/recovery.h"
 #include "protocol/fabric/inflows.h"
+#include "protocol/status/pulse.h"
+#include "protocol/status/survey.h"
 
 namespace sluice {
 
-struct Machine::Parts final : LinkListener, Recovery::Traffic {
+struct Machine::Parts final : LinkListener, Recovery::Traffic, Survey::Subject {
   Parts(const MachineConfig& machine_config, Wire& wire, LocalRanks& local_ranks, Time now)
       : config(machine_config),
         ranks(local_ranks),
@@ -19,7 +21,9 @@ struct Machine::Parts final : LinkListener, Recovery::Traffic {
         outflows(config, grid, links),
         inflows(config, links, ranks, outflows),
         recovery(tree, config.self, config.counter_origin, links, *this, now),
-        lifecycle(config, tree, links, ranks, now) {
+        lifecycle(config, tree, links, ranks, now),
+        pulse(config.job.shape, config.self, tree, links, ranks, now),
+        survey(config.job.shape, config.self, grid, links, *this) {
     if (!tree.is_root()) lifecycle.require_link(tree.parent(), LinkWatch::kAlways);
     for (const NodeId child : tree.children()) lifecycle.require_link(child, LinkWatch::kAlways);
     for (const NodeId neighbour : grid.neighbours(config.self)) {
@@ -80,6 +84,11 @@ struct Machine::Parts final : LinkListener, Recovery::Traffic {
       case RecordKind::kStagePassed:
       case RecordKind::kVerdict:
         return lifecycle.on_record(peer, header.kind, body, now);
+      case RecordKind::kPulse:
+        return pulse.on_record(peer, body);
+      case RecordKind::kSurvey:
+      case RecordKind::kSurveyAnswer:
+        return survey.on_record(header.kind, body, now);
     }
     throw ProtocolViolation("record of an unknown kind");
   }
@@ -102,6 +111,25 @@ struct Machine::Parts final : LinkListener, Recovery::Traffic {
   }
   void on_recovered(RankId rank) override { ranks.on_recovered(rank); }
 
+  MachineStatus machine_status(Time now) const override {
+    return {pulse.own_totals(), recovery.progress(now), lifecycle.stage()};
+  }
+  RankStatus rank_status(RankId rank, Time now) const override {
+    return ranks.status_of(rank, now);
+  }
+  const RecoveryLog& recovery_log() const override { return recovery.log(); }
+
+  void observe(Time now) {
+    if (lifecycle.stage() <= Stage::kFinalize) {
+      const std::optional<Standstill> job = pulse.advance(now);
+      if (job && job->looks_like_deadlock() && !deadlock_is_proved) survey.begin(now);
+    }
+    if (std::unique_ptr<JobPicture> fresh = survey.advance(now)) {
+      deadlock_is_proved |= fresh->proves_deadlock();
+      picture = std::move(fresh);
+    }
+  }
+
   const MachineConfig config;
   LocalRanks& ranks;
   Grid grid;
@@ -111,6 +139,10 @@ struct Machine::Parts final : LinkListener, Recovery::Traffic {
   Inflows inflows;
   Recovery recovery;
   Lifecycle lifecycle;
+  Pulse pulse;
+  Survey survey;
+  std::unique_ptr<JobPicture> picture;
+  bool deadlock_is_proved = false;
 };
 
 Machine::Machine(const MachineConfig& config, Wire& wire, LocalRanks& ranks, Time now)
@@ -146,6 +178,7 @@ void Machine::advance(Time now) {
     parts.recovery.advance(now);
     parts.inflows.advance(now);
     parts.outflows.advance();
+    parts.observe(now);
   }
   parts.lifecycle.advance(parts.recovery.is_idle(), now);
   parts.links.advance(now);
@@ -154,7 +187,9 @@ void Machine::advance(Time now) {
 
 Time Machine::deadline() const {
   return std::min({parts_->links.deadline(), parts_->lifecycle.deadline(),
-                   parts_->lifecycle.has_ended() ? kNever : parts_->recovery.deadline()});
+                   parts_->lifecycle.has_ended()
+                       ? kNever
+                       : std::min(parts_->recovery.deadline(), parts_->survey.deadline())});
 }
 
 const std::optional<Verdict>& Machine::verdict() const { return parts_->lifecycle.verdict(); }
@@ -162,7 +197,17 @@ std::optional<std::int32_t> Machine::exit_code() const { return parts_->lifecycl
 PacketCounts Machine::traffic() const {
   return {parts_->outflows.packets_sent(), parts_->inflows.packets_received()};
 }
-JobTotals Machine::totals() const { return parts_->lifecycle.totals(); }
+JobTotals Machine::totals() const {
+  return parts_->lifecycle.stage() > Stage::kFinalize ? parts_->lifecycle.totals()
+                                                      : parts_->pulse.subtree_totals();
+}
 const RecoveryLog& Machine::recoveries() const { return parts_->recovery.log(); }
+const PoolHistory& Machine::pool_history() const { return parts_->pulse.history(); }
+
+void Machine::survey(Time now) {
+  if (!has_ended()) parts_->survey.begin(now);
+}
+std::unique_ptr<JobPicture> Machine::take_picture() { return std::move(parts_->picture); }
+bool Machine::has_ended() const { return parts_->lifecycle.has_ended(); }
 
 }  // namespace sluice

@@ -12,6 +12,8 @@
 #include "protocol/job_settings.h"
 #include "protocol/link/link_set.h"
 #include "protocol/local_ranks.h"
+#include "protocol/status/job_picture.h"
+#include "protocol/status/pool_history.h"
 
 namespace sluice {
 
@@ -61,9 +63,17 @@ class Machine {
   std::optional<std::int32_t> exit_code() const;
 
   PacketCounts traffic() const;
-  // At machine 0, and after MPI_Finalize, these cover the whole job.
+  // At machine 0 these cover the whole job: as of a second ago, or after MPI_Finalize exactly.
   JobTotals totals() const;
   const RecoveryLog& recoveries() const;
+  const PoolHistory& pool_history() const;
+
+  // Asks every machine for its status. Unless the job ends first, a picture follows within 1.2 s.
+  void survey(Time now);
+  // Each is handed over once. Machine 0 also surveys the job of its own accord if that seems to be
+  // deadlocked, until a picture has proved it.
+  std::unique_ptr<JobPicture> take_picture();
+  bool has_ended() const;
 
  private:
   struct Parts;

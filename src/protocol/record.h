@@ -24,6 +24,11 @@ enum class RecordKind : std::uint32_t {
   kStagePassed,
   // On every link.
   kVerdict,
+  // From child to parent.
+  kPulse,
+  // Between neighbours in the grid.
+  kSurvey,
+  kSurveyAnswer,
 };
 
 struct RecordHeader {

@@ -79,7 +79,8 @@ void BackgroundThread::tick(Time now) {
     board.program_bell.ring();
   }
   const std::unique_lock lock(engine_.mutex(), std::try_to_lock);
-  if (lock) engine_.publish_counters();
+  if (!lock) return engine_.ask_for_status();
+  engine_.publish_status();
 }
 
 void BackgroundThread::watch_agent(Time now) {

@@ -61,8 +61,10 @@ void Engine::remove(Task& task) {
 
 bool Engine::wait(FunctionRef<bool()> done, FunctionRef<int()> receives_missing) {
   const Latch is_done(done);
+  const char* const call = portrait_.call();
   while (!has_failed()) {
     if (is_done()) return true;
+    portrait_.show_call(call);
     if (progress(is_done)) continue;
     port_.hurry_receivers();
     idle(receives_missing);
@@ -103,6 +105,7 @@ bool Engine::progress(FunctionRef<bool()> has_enough) {
     if (board_.recovered.exchange(false)) endpoint_.on_recovered();
     read_inbox([] { return false; });
     port_.wake_inbox_waiters();
+    if (status_is_due_.load()) publish_status();
     progressed = true;
   } else {
     progressed = read_inbox(has_enough);
@@ -175,6 +178,20 @@ void Engine::idle(FunctionRef<int()> receives_missing) {
   }
   mutex_.lock();
   --idle_threads_;
+}
+
+void Engine::publish_status() {
+  status_is_due_.store(false);
+  board_.counters.store(endpoint_.counters());
+  if (has_failed()) return;  // pending requests may be gone
+  const Time now = os::now();
+  const bool has_unread_news = inbox_.has_packet() || board_.needs_attention.load();
+  board_.status.store({now, portrait_.draw({.now = now,
+                                            .endpoint = endpoint_.status(idle_threads_ > 0),
+                                            .pool_peak_bytes = endpoint_.take_recent_pool_peak(),
+                                            .waiting_threads = idle_threads_,
+                                            .is_in_call = board_.threads_in_calls.load() > 0,
+                                            .has_unread_news = has_unread_news})});
 }
 
 void Engine::stir_waiters() {

@@ -4,6 +4,7 @@
 #include <mutex>
 
 #include "rank/runtime.h"
+#include "rank/self_portrait.h"
 #include "rank/shared_port.h"
 
 namespace sluice {
@@ -27,7 +28,13 @@ class Engine {
   // Handles everything that is there.
   void serve();
 
-  void publish_counters() { board_.counters.store(endpoint_.counters()); }
+  SelfPortrait& portrait() { return portrait_; }
+  void publish_status();
+  // Without the mutex: has whoever holds it publish, when it next makes progress.
+  void ask_for_status() {
+    status_is_due_.store(true);
+    board_.demand_attention();
+  }
   [[noreturn]] void abort(int exit_code, std::string_view what) const;
 
  private:
@@ -47,6 +54,8 @@ class Engine {
   Endpoint endpoint_;
   IntrusiveList<Task, &Task::hook> tasks_;
   bool in_background_ = false;
+  SelfPortrait portrait_;
+  std::atomic<bool> status_is_due_ = false;
   std::mutex mutex_;
   // One thread's progress may complete another's request.
   int idle_threads_ = 0;

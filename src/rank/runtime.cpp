@@ -20,12 +20,12 @@ struct Runtime::Parts {
   // Tells the agent of the new phase, and waits until the whole job has reached it.
   bool pass(Runtime& runtime, shm::RankPhase phase, const std::atomic<bool>& passed) {
     Call call(runtime, phase == shm::RankPhase::kJoined ? "MPI_Init" : "MPI_Finalize");
-    engine.publish_counters();
+    engine.publish_status();
     attachment.beat();
     attachment.board().phase.store(phase);
     attachment.tell_agent();
     const bool succeeded = call.wait([&] { return passed.load() || !attachment.has_agent(); });
-    engine.publish_counters();
+    engine.publish_status();
     return succeeded;
   }
 
@@ -48,6 +48,11 @@ bool Runtime::has_failed() const { return parts_->engine.has_failed(); }
 
 std::string Runtime::failure() const { return parts_->attachment.segment().failure_cause(); }
 
+void Runtime::expect_calls_from_any_thread() {
+  const std::lock_guard lock(parts_->engine.mutex());
+  parts_->engine.portrait().expect_calls_from_any_thread();
+}
+
 bool Runtime::finalize() {
   if (!parts_->pass(*this, shm::RankPhase::kFinalizing, parts_->attachment.machine().finalized)) {
     return false;
@@ -60,9 +65,10 @@ void Runtime::abort(int exit_code, const std::string& what) {
   parts_->engine.abort(exit_code, what);
 }
 
-Runtime::Call::Call(Runtime& runtime, const char* name) : runtime_(runtime), name_(name) {
+Runtime::Call::Call(Runtime& runtime, const char* name) : runtime_(runtime) {
   ++runtime.parts_->attachment.board().threads_in_calls;
   runtime.parts_->engine.mutex().lock();
+  runtime.parts_->engine.portrait().on_call(name);
 }
 
 Runtime::Call::~Call() {

@@ -39,6 +39,9 @@ class Runtime {
   bool has_failed() const;
   std::string failure() const;
 
+  // MPI_THREAD_MULTIPLE: the rank is then not blocked while any of its threads is outside a wait.
+  void expect_calls_from_any_thread();
+
   // Serves the other ranks until all have called it. False if the job fails.
   bool finalize();
   // Fails the job, with `what` completing "rank 5 ...", and ends this process.
@@ -71,7 +74,6 @@ class Runtime {
 
    private:
     Runtime& runtime_;
-    const char* name_;
   };
 
  private:

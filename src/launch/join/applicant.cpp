@@ -11,19 +11,6 @@
 namespace sluice::launch {
 namespace {
 
-// Whoever records a join can test guesses of the secret. This makes each guess cost milliseconds.
-Key stretch(const std::string& secret) {
-  constexpr unsigned char kSalt[crypto_pwhash_SALTBYTES + 1] = "sluice join key.";
-  constexpr unsigned kPasses = 3;
-  constexpr std::size_t kMemory = 4 * kMiB;  // counts towards the agent's peak
-  Key key;
-  if (crypto_pwhash(reinterpret_cast<unsigned char*>(key.data()), key.size(), secret.data(),
-                    secret.size(), kSalt, kPasses, kMemory, crypto_pwhash_ALG_ARGON2ID13) != 0) {
-    throw LaunchError("out of memory");
-  }
-  return key;
-}
-
 std::map<std::string, std::string> terms_of(const RunOptions& options) {
   const JobSettings& job = options.job;
   return {{kVersionTerm, version()},
@@ -61,10 +48,23 @@ os::FileDescriptor listen_for_links(const Applicant& applicant) {
 
 }  // namespace
 
+// Whoever records a join can test guesses of the secret. This makes each guess cost milliseconds.
+Key stretch_secret(const std::string& secret) {
+  constexpr unsigned char kSalt[crypto_pwhash_SALTBYTES + 1] = "sluice join key.";
+  constexpr unsigned kPasses = 3;
+  constexpr std::size_t kMemory = 4 * kMiB;  // counts towards the agent's peak
+  Key key;
+  if (crypto_pwhash(reinterpret_cast<unsigned char*>(key.data()), key.size(), secret.data(),
+                    secret.size(), kSalt, kPasses, kMemory, crypto_pwhash_ALG_ARGON2ID13) != 0) {
+    throw LaunchError("out of memory");
+  }
+  return key;
+}
+
 Applicant::Applicant(const RunOptions& options)
     : options(options),
       join_address(resolve(options.join->host, options.join->port)),
-      key(stretch(options.join->secret)),
+      key(stretch_secret(options.join->secret)),
       link_listener(listen_for_links(*this)),
       application{.terms = terms_of(options),
                   .node = options.join->self,

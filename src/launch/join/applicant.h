@@ -7,6 +7,9 @@
 
 namespace sluice::launch {
 
+// The key of the join's port.
+Key stretch_secret(const std::string& secret);
+
 struct Applicant {
   // Throws LaunchError.
   explicit Applicant(const RunOptions& options);

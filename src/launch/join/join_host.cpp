@@ -5,6 +5,7 @@
 #include "launch/net/sockets.h"
 #include "launch/option_values.h"
 #include "launch/process/file_limit.h"
+#include "launch/status/status_request.h"
 #include "os/clock.h"
 
 namespace sluice::launch {
@@ -59,6 +60,7 @@ JoinHost::JoinHost(const RunOptions& options, os::EventLoop& loop)
       seats_{{0, Seat{own_.application, host_of(loopback_address())}}},
       door_(loop, listen_for_guests(own_), own_.key, options.job.shape.nodes,
             {[this](Door::Caller caller, const Message& message) {
+               if (message.contains(kStatusKey)) return on_status_request(caller, message);
                on_application(caller, message.get<Application>());
              },
              [this](Door::Caller caller) { on_closed(caller); }}) {}
@@ -87,6 +89,24 @@ void JoinHost::on_application(Door::Caller caller, const Application& applicatio
   seat = {application, host_of(door_.address(caller)), caller};
   seat_of_[caller] = application.node;
   disagreements_.erase(application.node);
+}
+
+void JoinHost::on_status_request(Door::Caller caller, const Message& request) {
+  if (on_status_) return on_status_(door_, caller, request);
+  const std::vector<NodeId> missing = missing_machines();
+  answer(caller,
+         {{kRefusalKey,
+           missing.empty()
+               ? "the job is just starting, or has no status because it runs with --library system"
+               : "the job has not begun: the join waits for " + name_machines(missing)}});
+}
+
+std::vector<NodeId> JoinHost::missing_machines() const {
+  std::vector<NodeId> missing;
+  for (NodeId node = 0; node < options_.job.shape.nodes; ++node) {
+    if (!seats_.contains(node)) missing.push_back(node);
+  }
+  return missing;
 }
 
 void JoinHost::on_closed(Door::Caller caller) {
@@ -152,10 +172,7 @@ Time JoinHost::deadline() const {
 
 std::string JoinHost::failure_line() const {
   if (!disagreements_.empty()) return disagreements_.begin()->second.line;
-  std::vector<NodeId> missing;
-  for (NodeId node = 0; node < options_.job.shape.nodes; ++node) {
-    if (!seats_.contains(node)) missing.push_back(node);
-  }
+  const std::vector<NodeId> missing = missing_machines();
   std::string advice = "start every --node-id, or raise --join-timeout";
   if (claimed_twice_) {
     advice = fmt::format("two machines had --node-id {}: give each its own", *claimed_twice_);

@@ -15,6 +15,10 @@ class JoinHost {
   // Waits for all machines. Throws LaunchError, having told those that came, if some do not.
   AgentSetup gather();
 
+  // `sluice status --join` calls at the same port.
+  using StatusHandler = std::function<void(Door&, Door::Caller, const Message&)>;
+  void pass_status_requests_to(StatusHandler handler) { on_status_ = std::move(handler); }
+
  private:
   struct Seat {
     Application application;
@@ -27,6 +31,8 @@ class JoinHost {
   };
 
   void on_application(Door::Caller caller, const Application& application);
+  void on_status_request(Door::Caller caller, const Message& request);
+  std::vector<NodeId> missing_machines() const;
   void on_closed(Door::Caller caller);
   std::optional<std::string> reason_to_refuse(const Application& application);
   void answer(Door::Caller caller, const Message& message);
@@ -44,6 +50,7 @@ class JoinHost {
   std::map<NodeId, Disagreement> disagreements_;
   std::optional<NodeId> claimed_twice_;
   std::optional<Message> outcome_;  // the answer, once there is one
+  StatusHandler on_status_;
   Door door_;
 };
 

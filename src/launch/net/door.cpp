@@ -34,6 +34,7 @@ void Door::accept_callers() {
       if (errno == EMFILE || errno == ENFILE) drop_oldest_stranger();
       return;
     }
+    if (address.any.sa_family == AF_UNIX && !own_peer(socket.get())) continue;
     while (strangers_.size() >= still_expected_ + room_for_strangers_) drop_oldest_stranger();
     admit(std::move(socket), address);
   }

@@ -1,4 +1,4 @@
-// A listening socket that lets in only those who hold the key.
+// A listening socket that lets in only those who hold the key; a Unix socket, only this user.
 #pragma once
 
 #include <map>
@@ -23,6 +23,7 @@ class Door {
        Handlers handlers);
   ~Door() { loop_.remove(listener_.get()); }
 
+  bool is_inside(Caller caller) const { return callers_.contains(caller); }
   // For a caller that has not closed yet.
   SecureConnection& connection(Caller caller) { return *callers_.at(caller).connection; }
   const os::SocketAddress& address(Caller caller) const { return callers_.at(caller).address; }

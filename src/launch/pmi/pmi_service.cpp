@@ -89,7 +89,6 @@ class PmiService : public NodeService {
   std::optional<int> exit_code() override {
     return star_.is_alone() || os::now() >= leave_at_ ? exit_code_ : std::nullopt;
   }
-  std::optional<Measurements> measurements() override { return std::nullopt; }
 
  private:
   // MPICH's error handler aborts with an error code, far above any exit code. The error is often

@@ -23,6 +23,7 @@ class Channels {
     std::unique_ptr<Channel>& channel = table_[index];
     if (!channel) [[unlikely]] {
       channel = std::make_unique<Channel>();
+      in_use_.push_back(channel.get());
       channel->peer = peer;
       channel->lane = lane;
       channel->in.next_sequence = channel->out.next_sequence = counter_origin_;
@@ -65,12 +66,14 @@ class Channels {
   }
 
   std::uint64_t packets_sent() const { return packets_sent_; }
+  const std::vector<const Channel*>& in_use() const { return in_use_; }
 
  private:
   Port& port_;
   RankId self_;
   std::uint32_t counter_origin_;
   std::vector<std::unique_ptr<Channel>> table_;
+  std::vector<const Channel*> in_use_;
   OutputQueue with_output_;
   std::uint64_t packets_sent_ = 0;
 };

@@ -16,6 +16,9 @@ struct Endpoint::Parts {
   Channels channels;
   Sender sender;
   Receiver receiver;
+  std::uint64_t bytes_sent = 0;
+  std::uint64_t packets_received = 0;
+  RankId last_probed = kNobody;
 };
 
 Endpoint::Endpoint(const EndpointConfig& config, Port& port)
@@ -25,7 +28,10 @@ Endpoint::Endpoint(const EndpointConfig& config, Port& port)
 
 Endpoint::~Endpoint() = default;
 
-void Endpoint::start(SendRequest& send) { parts_->sender.start(send); }
+void Endpoint::start(SendRequest& send) {
+  parts_->bytes_sent += send.data.bytes;
+  parts_->sender.start(send);
+}
 void Endpoint::start(ReceiveRequest& receive) { parts_->receiver.start(receive); }
 void Endpoint::start(ReceiveRequest& receive, const ClaimedMessage& message) {
   parts_->receiver.start(receive, message);
@@ -34,9 +40,11 @@ void Endpoint::cancel(SendRequest& send) { parts_->sender.cancel(send); }
 void Endpoint::cancel(ReceiveRequest& receive) { parts_->receiver.cancel(receive); }
 
 std::optional<Envelope> Endpoint::probe(const Pattern& pattern) {
+  parts_->last_probed = pattern.source;
   return parts_->receiver.probe(pattern);
 }
 std::optional<ClaimedMessage> Endpoint::claim(const Pattern& pattern) {
+  parts_->last_probed = pattern.source;
   return parts_->receiver.claim(pattern);
 }
 
@@ -44,6 +52,7 @@ void Endpoint::on_packet(const PacketHeader& header, ConstBytes payload) {
   require_of_peer(header.source >= 0 && header.source < parts_->ranks, "packet from no rank");
   Channel& channel = parts_->channels.get(
       header.source, header.has(kCollectiveLane) ? Lane::kCollective : Lane::kProgram);
+  ++parts_->packets_received;
   Sender& sender = parts_->sender;
   sender.on_ack(channel, header.ack);
   switch (header.kind) {
@@ -103,7 +112,20 @@ bool Endpoint::is_pool_tight() const { return parts_->receiver.is_pool_tight(); 
 RankCounters Endpoint::counters() const {
   RankCounters counters = parts_->receiver.counters();
   counters.send_copy_peak_bytes = parts_->sender.kept().peak_bytes();
+  counters.bytes_sent = parts_->bytes_sent;
   return counters;
 }
+
+EndpointStatus Endpoint::status(bool with_peers) const {
+  EndpointStatus status{.packets_sent = parts_->channels.packets_sent(),
+                        .packets_received = parts_->packets_received,
+                        .has_work = has_output(),
+                        .last_probed = parts_->last_probed};
+  parts_->receiver.describe(status, with_peers);
+  parts_->sender.kept().describe(status, with_peers);
+  return status;
+}
+
+std::uint64_t Endpoint::take_recent_pool_peak() { return parts_->receiver.take_recent_pool_peak(); }
 
 }  // namespace sluice

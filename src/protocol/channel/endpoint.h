@@ -4,6 +4,7 @@
 #include <memory>
 #include <optional>
 
+#include "protocol/channel/endpoint_status.h"
 #include "protocol/channel/port.h"
 #include "protocol/channel/rank_counters.h"
 #include "protocol/channel/requests.h"
@@ -51,6 +52,10 @@ class Endpoint {
   bool is_pool_tight() const;
 
   RankCounters counters() const;
+  // Finding the peers takes a walk over all channels.
+  EndpointStatus status(bool with_peers) const;
+  // The most that the pool has held since this was last called.
+  std::uint64_t take_recent_pool_peak();
 
  private:
   struct Parts;

@@ -36,4 +36,12 @@ void Episode::on_reopened(Channel& channel) {
   changed_at_ = now;
 }
 
+std::uint64_t Episode::peak_demand_slots() const {
+  std::uint64_t slots = demand_slots_;
+  for (const Channel* channel = held_.front(); channel; channel = HeldChannels::next(*channel)) {
+    slots += channel->in.backlog_slots;
+  }
+  return std::max(slots, peak_demand_slots_);
+}
+
 }  // namespace sluice

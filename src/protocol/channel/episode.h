@@ -17,11 +17,20 @@ class Episode {
   void on_held(Channel& channel, bool out_of_slots);
   void on_reopened(Channel& channel);
   void on_recovered() { awaiting_recovery_ = false; }
+  // Counts what a pool would have had to hold for no channel to be held: what this one had when the
+  // first was, and all that has waited with a sender since.
+  void start_counting_demand(std::uint64_t pool_slots) { demand_slots_ = pool_slots; }
+  void on_waited_with_sender(std::uint64_t slots) {
+    demand_slots_ += slots;
+    peak_demand_slots_ = std::max(peak_demand_slots_, demand_slots_);
+  }
+  std::uint64_t peak_demand_slots() const;
 
   bool is_running() const { return overflowed_ && !held_.empty(); }
   // Nothing is granted or asked until the job has drained and resumed.
   bool awaits_recovery() const { return awaiting_recovery_; }
   HeldChannels& held() { return held_; }
+  std::size_t held_count() const { return held_.size(); }
 
  private:
   RecoveryScope scope_;
@@ -31,6 +40,8 @@ class Episode {
   bool overflowed_ = false;
   bool awaiting_recovery_ = false;
   Time changed_at_{};  // when held_ last became empty, or stopped being so
+  std::uint64_t demand_slots_ = 0;
+  std::uint64_t peak_demand_slots_ = 0;
 };
 
 }  // namespace sluice

@@ -1,5 +1,7 @@
 #include "protocol/channel/kept_messages.h"
 
+#include <set>
+
 #include "base/mark.h"
 
 namespace sluice {
@@ -79,6 +81,31 @@ void KeptMessages::finish(Channel& channel, OutgoingMessage& message) {
   waiting_.exclude(*message.request);
   channel.out.withdrawals.exclude(*message.request);
   message.request->done = true;
+}
+
+void KeptMessages::describe(EndpointStatus& status, bool with_peers) const {
+  for (const SendRequest* send = waiting_.front(); send; send = decltype(waiting_)::next(*send)) {
+    status.add_send(send->destination, SendObstacle::kAtLimit);
+  }
+  if (!with_peers) return;
+  for (const Channel* channel : channels_.in_use()) {
+    const OutgoingMessage* newest = channel->out.unsent.back();
+    if (!channel->out.held || !newest || !newest->request) continue;
+    if (decltype(waiting_)::is_linked(*newest->request)) continue;
+    status.add_send(channel->peer,
+                    newest->envelope_only ? SendObstacle::kUnmatched : SendObstacle::kPoolFull);
+  }
+  if (status.obstacle > SendObstacle::kUnmatched) return;
+  constexpr int kMostLookedAt = 4096;
+  std::set<RankId> peers;
+  auto named = by_id_.begin();
+  for (int looked = 0; named != by_id_.end() && looked < kMostLookedAt; ++named, ++looked) {
+    const auto [channel, message] = named->second;
+    if (message->request && message->place != OutgoingMessage::Place::kUnsent) {
+      peers.insert(channel->peer);
+    }
+  }
+  for (const RankId peer : peers) status.add_send(peer, SendObstacle::kUnmatched);
 }
 
 }  // namespace sluice

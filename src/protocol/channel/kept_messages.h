@@ -36,6 +36,8 @@ class KeptMessages {
   void finish(Channel& channel, OutgoingMessage& message);
 
   std::uint64_t peak_bytes() const { return arena_.peak_bytes(); }
+  // Adds the sends that the program is still waiting for.
+  void describe(EndpointStatus& status, bool with_peers) const;
 
  private:
   struct Named {

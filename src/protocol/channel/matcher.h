@@ -26,6 +26,7 @@ class Matcher {
   void release(ArrivedMessage& message) { pool_.release(message.slots); }
 
   const SlotArena& pool() const { return pool_; }
+  std::uint64_t take_recent_peak_bytes() { return pool_.take_recent_peak_bytes(); }
 
  private:
   using Arrivals = IntrusiveList<ArrivedMessage, &ArrivedMessage::in_lane>;

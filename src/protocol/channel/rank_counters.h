@@ -9,21 +9,25 @@ namespace sluice {
 struct RankCounters {
   std::uint64_t messages_delivered = 0;
   std::uint64_t bytes_delivered = 0;
+  std::uint64_t bytes_sent = 0;
   std::uint64_t messages_rejected = 0;
   std::uint64_t bytes_resent = 0;  // payload that arrived here in vain, and so travels again
   std::uint64_t overflow_episodes = 0;
   std::uint64_t held_ns = 0;  // time with at least one channel held
   std::uint64_t pool_peak_bytes = 0;
+  std::uint64_t pool_wanted_bytes = 0;  // enough to have held all that any overflow kept out
   std::uint64_t send_copy_peak_bytes = 0;
 
   void merge(const RankCounters& other) {
     messages_delivered += other.messages_delivered;
     bytes_delivered += other.bytes_delivered;
+    bytes_sent += other.bytes_sent;
     messages_rejected += other.messages_rejected;
     bytes_resent += other.bytes_resent;
     overflow_episodes += other.overflow_episodes;
     held_ns = std::max(held_ns, other.held_ns);
     pool_peak_bytes = std::max(pool_peak_bytes, other.pool_peak_bytes);
+    pool_wanted_bytes = std::max(pool_wanted_bytes, other.pool_wanted_bytes);
     send_copy_peak_bytes = std::max(send_copy_peak_bytes, other.send_copy_peak_bytes);
   }
 };

@@ -114,6 +114,7 @@ void Receiver::on_message(Channel& channel, const PacketHeader& header, ConstByt
   if (header.has(kGranted)) {
     require_of_peer(in.request == Inbound::Request::kGrant && !in.request_due, "no such grant");
     grants_.on_granted_message(channel, pool_slots(header));
+    episode_.on_waited_with_sender(pool_slots(header));
     if (header.id != 0) search_.on_left_backlog(channel, header.id);
     return accept(channel, header, payload,
                   matcher_.earliest_receive(channel, envelope_of(header)));
@@ -162,6 +163,7 @@ void Receiver::reject(Channel& channel, const PacketHeader& header, ConstBytes p
   in.held = in.reject_due = true;
   in.backlog_slots = in.oldest_slots = pool_slots(header);
   channels_.note_output(channel);
+  if (episode_.held().empty()) episode_.start_counting_demand(matcher_.pool().used());
   episode_.on_held(channel, !header.has(kTrimmed));
   grants_.enqueue(channel);
   search_.on_held(channel);
@@ -258,9 +260,27 @@ bool Receiver::send_request(Channel& channel) {
                                in.request == Inbound::Request::kGrant ? grant : ask);
 }
 
+void Receiver::describe(EndpointStatus& status, bool with_peers) const {
+  status.pool_used_bytes = matcher_.pool().used() * SlotArena::kFootprint;
+  status.held_channels = static_cast<std::int32_t>(episode_.held_count());
+  status.pool_is_full = episode_.is_running();
+  status.has_work |= episode_.awaits_recovery();
+  if (!with_peers) return;
+  for (const Channel* channel : channels_.in_use()) {
+    const Inbound& in = channel->in;
+    if (!in.wants.empty() || !in.pulls_running.empty()) status.receives.add(channel->peer);
+  }
+  for (const Lane lane : {Lane::kProgram, Lane::kCollective}) {
+    if (!matcher_.wildcard_wants(lane).empty()) status.receives = {kAnySource, 1};
+  }
+}
+
 RankCounters Receiver::counters() const {
   RankCounters counters = counters_;
   counters.pool_peak_bytes = matcher_.pool().peak_bytes();
+  if (counters.overflow_episodes > 0) {
+    counters.pool_wanted_bytes = episode_.peak_demand_slots() * SlotArena::kFootprint;
+  }
   return counters;
 }
 

@@ -27,6 +27,8 @@ class Receiver {
 
   bool is_pool_tight() const { return grants_.is_tight(); }
   RankCounters counters() const;
+  void describe(EndpointStatus& status, bool with_peers) const;
+  std::uint64_t take_recent_pool_peak() { return matcher_.take_recent_peak_bytes(); }
 
  private:
   void on_message(Channel& channel, const PacketHeader& header, ConstBytes payload);

@@ -167,6 +167,8 @@ bool Search::use_answer(Channel& channel, std::optional<ConstBytes> data) {
   }
   matcher_.unpost(receive->want);
   take(channel, answer.id, data.has_value());
+  episode_.on_waited_with_sender(
+      SlotArena::slots_for(answer.envelope.bytes > kMaxPayload ? 0 : answer.envelope.bytes));
   if (data) {
     delivery_.from_packet(*receive, answer.envelope, *data);
   } else {

@@ -28,7 +28,12 @@ class SlotArena {
   std::uint64_t capacity() const { return capacity_; }
   std::uint64_t used() const { return used_; }
   std::uint64_t free() const { return capacity_ - used_; }
-  std::uint64_t peak_bytes() const { return std::uint64_t{peak_} * kFootprint; }
+  std::uint64_t peak_bytes() const { return std::max(peak_, earlier_peak_) * kFootprint; }
+  // The peak since this was last called.
+  std::uint64_t take_recent_peak_bytes() {
+    earlier_peak_ = std::max(earlier_peak_, peak_);
+    return std::exchange(peak_, used_) * kFootprint;
+  }
 
   SlotIndex allocate(std::uint64_t payload_bytes);
   void release(SlotIndex chain);
@@ -70,6 +75,7 @@ class SlotArena {
   std::size_t first_open_word_ = 0;
   SlotIndex used_ = 0;
   SlotIndex peak_ = 0;
+  SlotIndex earlier_peak_ = 0;
 };
 
 }  // namespace sluice

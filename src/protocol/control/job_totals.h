@@ -2,6 +2,7 @@
 #pragma once
 
 #include "protocol/channel/rank_counters.h"
+#include "protocol/control/leaders.h"
 #include "protocol/link/link_set.h"
 
 namespace sluice {
@@ -10,9 +11,19 @@ struct JobTotals {
   RankCounters ranks;
   LinkCounters links;  // `links` is the most that one machine has; the others are sums
   std::uint64_t agent_peak_rss_bytes = 0;
+  Leaders senders;     // by bytes sent
+  Leaders collectors;  // by the pool that each used, or wanted if it overflowed
+
+  void add(RankId rank, const RankCounters& counters) {
+    ranks.merge(counters);
+    senders.add({rank, counters.bytes_sent});
+    collectors.add({rank, std::max(counters.pool_peak_bytes, counters.pool_wanted_bytes)});
+  }
 
   void merge(const JobTotals& other) {
     ranks.merge(other.ranks);
+    senders.merge(other.senders);
+    collectors.merge(other.collectors);
     links.links = std::max(links.links, other.links.links);
     links.reconnects += other.links.reconnects;
     links.corrupt_frames += other.links.corrupt_frames;

@@ -36,6 +36,7 @@ class Lifecycle {
   bool has_ended() const { return leave_by_ != kNever; }
   std::optional<std::int32_t> exit_code() const;
   JobTotals totals() const;
+  Stage stage() const { return stages_.current(); }
 
  private:
   struct VerdictBody {

@@ -170,6 +170,21 @@ void Recovery::finish(Time now) {
             .stall = stall_});
 }
 
+RecoveryProgress Recovery::progress(Time now) const {
+  RecoveryProgress progress{.is_under_way = !is_idle()};
+  if (!overflows_.empty()) progress.age = now - overflows_.front().rejected_at;
+  if (phase_ == Phase::kRunning) return progress;
+  progress.age = std::max(progress.age, now - stopped_at_);
+  // A child's balance comes with its drain report, and goes with its confirmation of the resume.
+  const auto awaited = std::ranges::find_if(child_balances_, [&](const auto& balance) {
+    return balance.has_value() == (phase_ == Phase::kResuming);
+  });
+  if (awaited != child_balances_.end()) {
+    progress.awaited_child = tree_.children()[awaited - child_balances_.begin()];
+  }
+  return progress;
+}
+
 void Recovery::tell_children(RecordKind kind) {
   for (const NodeId child : tree_.children()) writer_.send(child, kind, EpochBody{epoch_});
   children_awaited_ = tree_.child_count();

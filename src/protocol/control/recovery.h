@@ -38,6 +38,7 @@ class Recovery {
 
   bool is_idle() const { return phase_ == Phase::kRunning && !alert_due_; }
   const RecoveryLog& log() const { return log_; }
+  RecoveryProgress progress(Time now) const;
 
  private:
   enum class Phase : std::uint8_t { kRunning, kStopped, kResuming };

@@ -35,6 +35,10 @@ void RecoveryLog::add(const RecoveryRecord& record) {
     slow_.erase(std::ranges::min_element(slow_, {}, &RecoveryRecord::total));
 }
 
+RecoveryFigures RecoveryLog::figures() const {
+  return {count_, over_budget_, percentile(0.50), percentile(0.99), longest_, quiesced_};
+}
+
 Duration RecoveryLog::percentile(double fraction) const {
   const double wanted = std::max(fraction * static_cast<double>(count_), 1.0);
   std::uint64_t seen = 0;

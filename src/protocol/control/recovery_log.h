@@ -30,9 +30,33 @@ struct RecoveryRecord {
   Duration drain{};   // until the root knew that the network was empty
   Duration resume{};  // until the last machine had resumed
   RankId first_rank = 0;
+  std::int32_t unused = 0;
   Stall stall;
 
   Duration total() const { return alert + drain + resume; }
+};
+
+struct RecoveryFigures {
+  std::uint64_t count = 0;
+  std::uint64_t over_budget = 0;
+  Duration p50{};
+  Duration p99{};
+  Duration longest{};
+  Duration quiesced{};
+};
+
+// What a report shows of the log.
+struct RecoveryAccount {
+  RecoveryFigures figures;
+  std::vector<RecoveryRecord> latest;
+  std::vector<RecoveryRecord> slow;
+};
+
+// One machine's view of a recovery that has not ended.
+struct RecoveryProgress {
+  std::int32_t is_under_way = 0;
+  NodeId awaited_child = 0;  // the first that has yet to report, or 0
+  Duration age{};
 };
 
 class RecoveryLog {
@@ -51,6 +75,9 @@ class RecoveryLog {
   const std::deque<RecoveryRecord>& latest() const { return latest_; }
   // Those over the budget; past kKept of them, the longest.
   const std::vector<RecoveryRecord>& slow() const { return slow_; }
+
+  RecoveryFigures figures() const;
+  RecoveryAccount account() const { return {figures(), {latest_.begin(), latest_.end()}, slow_}; }
 
  private:
   std::uint64_t count_ = 0;

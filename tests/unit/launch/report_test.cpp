@@ -7,12 +7,12 @@
 namespace sluice::launch {
 
 using namespace std::chrono_literals;
-using Json = nlohmann::json;
 
 TEST(Report, ASlowRecoveryIsShownWholeWithItsStallBesideIt) {
-  Measurements measured;
-  measured.recoveries.add({.alert = 1ms, .drain = 2ms, .resume = 3ms + 1ns});
-  measured.recoveries.add({.drain = 400ms, .stall = {Stall::Kind::kTimer, 1, 390ms}});
+  RecoveryLog log;
+  log.add({.alert = 1ms, .drain = 2ms, .resume = 3ms + 1ns});
+  log.add({.drain = 400ms, .stall = {Stall::Kind::kTimer, 1, 390ms}});
+  const Measurements measured{.recoveries = log.account()};
   const Json json = Json::parse(report_json({.host_names = {"a", "b"}, .measurements = measured}));
 
   EXPECT_EQ(json["recoveries"], 2);

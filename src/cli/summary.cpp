@@ -1,0 +1,156 @@
+#include "cli/summary.h"
+
+#include <fmt/format.h>
+
+#include "launch/option_values.h"
+#include "launch/status/rank_groups.h"
+#include "launch/status/wording.h"
+
+namespace sluice::cli {
+namespace {
+
+using namespace launch;
+using Lines = std::vector<SummaryLine>;
+
+constexpr std::size_t kMostListed = 3;
+
+std::string text_of(const Json& field) { return field.get<std::string>(); }
+
+std::string shape_of(const Json& job) {
+  return fmt::format("{} on {}", counted(job.at("ranks"), "rank", "ranks"),
+                     counted(job.at("nodes"), "machine", "machines"));
+}
+
+template <class Describe>
+std::string list_first(const Json& list, Describe describe) {
+  std::vector<std::string> items;
+  for (const Json& item : list) {
+    if (items.size() < kMostListed) items.push_back(describe(item));
+  }
+  return fmt::format("{}", fmt::join(items, ", "));
+}
+
+std::string name_machine(const Json& machine) {
+  return fmt::format("machine {} ({})", machine.at("machine").get<int>(),
+                     text_of(machine.at("host")));
+}
+
+std::string name_machines(const Json& machines) {
+  const std::size_t unnamed = machines.size() - std::min(machines.size(), kMostListed);
+  return list_first(machines, name_machine) +
+         (unnamed > 0 ? fmt::format(" and {} more", unnamed) : "");
+}
+
+std::string describe_recoveries(const Json& job) {
+  if (job.at("recoveries") == 0) return "none";
+  const Json& times = job.at("recovery_ms");
+  return fmt::format("{}, which stopped the job for {}; median {}, longest {}; {} over 100 ms",
+                     job.at("recoveries").get<std::uint64_t>(),
+                     approximate_time(job.at("quiesced_ms")), approximate_time(times.at("p50")),
+                     approximate_time(times.at("max")),
+                     job.at("recoveries_over_100ms").get<std::uint64_t>());
+}
+
+void add_slowest_recovery(Lines& lines, const Json& job) {
+  const Json slow = job.value("slow_recoveries", Json::array());
+  const auto slowest = std::max_element(slow.begin(), slow.end(), [](const Json& a, const Json& b) {
+    return a.at("total_ms") < b.at("total_ms");
+  });
+  if (slowest == slow.end() || slowest->at("stall").is_null()) return;
+  const Json& stall = slowest->at("stall");
+  lines.push_back(
+      {"Slowest", fmt::format("at {}; {} held it up for {} ({})",
+                              approximate_time(slowest->at("began_ms")), name_machine(stall),
+                              approximate_time(stall.at("ms")), text_of(stall.at("kind")))});
+}
+
+void add_figures(Lines& lines, const Json& job) {
+  if (!job.contains("bytes_delivered")) return;
+  lines.push_back(
+      {"Delivered", fmt::format("{} in {}", approximate_size(job.at("bytes_delivered")),
+                                counted(job.at("messages_delivered"), "message", "messages"))});
+  const bool overflowed = job.at("overflow_episodes") != 0;
+  lines.push_back(
+      {"Overflows", !overflowed
+                        ? "none"
+                        : fmt::format("{}; {} rejected, {} sent twice",
+                                      job.at("overflow_episodes").get<std::uint64_t>(),
+                                      counted(job.at("messages_rejected"), "message", "messages"),
+                                      approximate_size(job.at("bytes_resent")))});
+  if (overflowed && job.contains("recoveries")) {
+    lines.push_back({"Recoveries", describe_recoveries(job)});
+  }
+  lines.push_back({"Peaks", fmt::format("{} of --pool {}, {} of --send-limit {}",
+                                        approximate_size(job.at("pool_peak_bytes")),
+                                        format_size(job.at("pool_bytes")),
+                                        approximate_size(job.at("send_copy_peak_bytes")),
+                                        format_size(job.at("send_limit_bytes")))});
+}
+
+void add_leaders(Lines& lines, const Json& report, const char* label, const char* field) {
+  const std::string text = list_first(report.value(field, Json::array()), [](const Json& rank) {
+    return fmt::format("rank {} ({})", rank.at("rank").get<int>(),
+                       approximate_size(rank.at("bytes")));
+  });
+  if (!text.empty()) lines.push_back({label, text});
+}
+
+void add_troubles(Lines& lines, const Json& status) {
+  if (const Json& cause = status.at("fatal_error"); !cause.is_null()) {
+    lines.push_back({"Failed", cause});
+  }
+  if (const Json& silent = status.at("silent_machines"); !silent.empty()) {
+    lines.push_back({"Silent", name_machines(silent)});
+  }
+  if (const Json& recovery = status.at("recovery_under_way"); !recovery.is_null()) {
+    const Json& awaited = recovery.at("waits_for");
+    lines.push_back({"Recovering",
+                     fmt::format("for {}, waiting for {}", approximate_time(recovery.at("for_ms")),
+                                 awaited.empty() ? "what is on its way" : name_machines(awaited))});
+  }
+  if (const Json& advice = status.at("deadlock"); !advice.is_null()) {
+    lines.push_back({"Deadlock", advice});
+  }
+}
+
+std::string tabulate(const Lines& lines) {
+  std::string text;
+  for (const SummaryLine& line : lines) text += fmt::format("{:<12}{}\n", line.label, line.text);
+  return text;
+}
+
+}  // namespace
+
+std::vector<SummaryLine> summarize_report(const Json& report) {
+  const Json& code = report.at("exit_code");
+  Lines lines{
+      {"Job", fmt::format("{}, {}, {}", shape_of(report), approximate_time(report.at("elapsed_ms")),
+                          code.is_null() ? "still running"
+                                         : fmt::format("exit code {}", code.get<int>()))}};
+  if (const Json& cause = report.at("fatal_error"); !cause.is_null()) {
+    lines.push_back({"Failed", cause});
+  }
+  add_figures(lines, report);
+  add_slowest_recovery(lines, report);
+  add_leaders(lines, report, "Collectors", "busiest_collectors");
+  add_leaders(lines, report, "Senders", "heaviest_senders");
+  if (const Json pool = report.value("pool_to_avoid_overflow_bytes", Json()); !pool.is_null()) {
+    lines.push_back(
+        {"Advice", fmt::format("--pool {} would have avoided overflow", format_size(pool))});
+  }
+  return lines;
+}
+
+std::string describe_report(const Json& report) { return tabulate(summarize_report(report)); }
+
+std::string describe_status(const Json& status) {
+  Lines lines{
+      {"Job", fmt::format("{}: {}, {}; {}, {} since its launch", text_of(status.at("job")),
+                          text_of(status.at("program")), shape_of(status),
+                          text_of(status.at("state")), approximate_time(status.at("elapsed_ms")))}};
+  add_figures(lines, status);
+  add_troubles(lines, status);
+  return tabulate(lines) + "\n" + describe_groups(status.at("groups"));
+}
+
+}  // namespace sluice::cli

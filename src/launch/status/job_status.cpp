@@ -1,0 +1,86 @@
+#include "launch/status/job_status.h"
+
+#include <fmt/format.h>
+
+#include "base/function_ref.h"
+#include "launch/option_values.h"
+#include "launch/status/rank_groups.h"
+#include "protocol/channel/packet.h"
+
+namespace sluice::launch {
+namespace {
+
+Json describe_machines(const std::vector<NodeId>& nodes, const Report& report) {
+  Json list = Json::array();
+  for (const NodeId node : nodes) {
+    list.push_back({{"machine", node}, {"host", report.host_names[node]}});
+  }
+  return list;
+}
+
+Json ranks_where(const JobPicture& picture, FunctionRef<bool(const EndpointStatus&)> holds) {
+  Json list = Json::array();
+  for (RankId rank = 0; rank < std::ssize(picture.ranks); ++rank) {
+    if (holds(picture.ranks[rank].endpoint)) list.push_back(rank);
+  }
+  return list;
+}
+
+const char* name_of_stage(const JobPicture& picture) {
+  Stage latest = Stage::kStart;
+  for (const std::optional<MachineStatus>& machine : picture.machines) {
+    if (machine) latest = std::max(latest, machine->stage);
+  }
+  if (latest == Stage::kStart) return "starting";
+  return latest == Stage::kFinalize ? "running" : "ending";
+}
+
+}  // namespace
+
+Json job_status(const Report& so_far, const JobPicture& picture) {
+  Json status = report_fields(so_far);
+  status["exit_code"] = nullptr;
+  status["state"] = name_of_stage(picture);
+  status["full_pools"] =
+      ranks_where(picture, [](const EndpointStatus& rank) { return rank.pool_is_full; });
+  status["senders_at_limit"] = ranks_where(
+      picture, [](const EndpointStatus& rank) { return rank.obstacle == SendObstacle::kAtLimit; });
+  status["silent_machines"] = describe_machines(picture.silent_machines(), so_far);
+  status["recovery_under_way"] = nullptr;
+  if (const std::optional<Duration> age = picture.recovery_age()) {
+    status["recovery_under_way"] = {
+        {"for_ms", milliseconds(*age)},
+        {"waits_for", describe_machines(picture.recovery_waits_for(), so_far)}};
+  }
+  status["deadlock"] =
+      picture.proves_deadlock() ? Json(deadlock_advice(so_far.job, picture)) : Json();
+  status["groups"] = group_ranks(picture, so_far.job.shape, so_far.host_names);
+  return status;
+}
+
+std::string deadlock_advice(const JobSettings& job, const JobPicture& picture) {
+  const std::string limit = format_size(job.send_limit_bytes);
+  const std::string pool = format_size(job.pool_bytes);
+  switch (picture.worst_obstacle()) {
+    case SendObstacle::kAtLimit:
+      return fmt::format(
+          "the program needs more buffering than it has: a larger --send-limit (now {}) or --pool "
+          "(now {}) would let the blocked sends go on",
+          limit, pool);
+    case SendObstacle::kPoolFull:
+      return fmt::format(
+          "the program needs more buffering than it has: a larger --pool (now {}) would let the "
+          "waiting sends complete",
+          pool);
+    case SendObstacle::kUnmatched:
+      return fmt::format(
+          "it is the program's own deadlock, and more buffering would not help: a synchronous "
+          "send, or one of over {}, waits for its receive",
+          format_size(kMaxPayload));
+    case SendObstacle::kNone:
+      break;
+  }
+  return "it is the program's own deadlock, and more buffering would not help: no send is waiting";
+}
+
+}  // namespace sluice::launch

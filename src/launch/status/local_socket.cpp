@@ -1,0 +1,79 @@
+#include "launch/status/local_socket.h"
+
+#include <fmt/format.h>
+#include <sys/socket.h>
+#include <sys/un.h>
+
+#include <fstream>
+#include <set>
+#include <sstream>
+
+#include "launch/net/sockets.h"
+
+namespace sluice::launch {
+namespace {
+
+std::string prefix() { return fmt::format("sluice/{}/", geteuid()); }
+
+struct Address {
+  Address(const std::string& job_id, NodeId node) {
+    const std::string name = fmt::format("{}{}/{}", prefix(), job_id, node);
+    length += 1 + name.copy(local.sun_path + 1, sizeof local.sun_path - 1);
+  }
+  const sockaddr* any() const { return reinterpret_cast<const sockaddr*>(&local); }
+
+  sockaddr_un local{.sun_family = AF_UNIX};
+  socklen_t length = offsetof(sockaddr_un, sun_path);
+};
+
+os::FileDescriptor open_socket() {
+  return os::FileDescriptor(socket(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+}
+
+}  // namespace
+
+std::string job_id_of(const JobKey& key) {
+  const Key hash = derive_key(key, {"job id"});
+  return fmt::format("{:02x}", fmt::join(std::span(hash).first(4), ""));
+}
+
+os::FileDescriptor listen_locally(const std::string& job_id, NodeId self) {
+  const Address address(job_id, self);
+  os::FileDescriptor fd = open_socket();
+  if (bind(fd.get(), address.any(), address.length) < 0 || listen(fd.get(), SOMAXCONN) < 0) {
+    return {};
+  }
+  return fd;
+}
+
+os::FileDescriptor connect_locally(const std::string& job_id, NodeId node) {
+  const Address address(job_id, node);
+  os::FileDescriptor fd = open_socket();
+  if (connect(fd.get(), address.any(), address.length) < 0 || !own_peer(fd.get())) return {};
+  return fd;
+}
+
+std::map<std::string, std::vector<NodeId>> find_local_jobs() {
+  const std::string mark = " @" + prefix();
+  std::map<std::string, std::set<NodeId>> found;  // an accepted socket repeats its listener's name
+  std::ifstream table("/proc/net/unix");
+  for (std::string line; std::getline(table, line);) {
+    const std::size_t at = line.find(mark);
+    if (at == std::string::npos) continue;
+    std::istringstream name(line.substr(at + mark.size()));
+    std::string job_id;
+    NodeId node = 0;
+    if (std::getline(name, job_id, '/') >> node) found[job_id].insert(node);
+  }
+  // Anybody can take such a name.
+  std::map<std::string, std::vector<NodeId>> jobs;
+  for (const auto& job : found) {
+    const auto is_ours = [&](NodeId node) { return bool(connect_locally(job.first, node)); };
+    if (std::ranges::any_of(job.second, is_ours)) {
+      jobs[job.first].assign(job.second.begin(), job.second.end());
+    }
+  }
+  return jobs;
+}
+
+}  // namespace sluice::launch

@@ -1,0 +1,53 @@
+// All that lets people see into a running job from one of its machines: the answers to `sluice
+// status`, and at machine 0 the metrics and the deadlock notice.
+#pragma once
+
+#include "agent/agent.h"
+#include "launch/launch.h"
+#include "launch/net/door.h"
+#include "launch/status/metrics.h"
+#include "launch/status/status_request.h"
+
+namespace sluice::launch {
+
+class Observatory {
+ public:
+  struct Place {
+    std::string job_id;
+    NodeId self = 0;
+    std::vector<std::string> host_names;
+  };
+
+  Observatory(const Launch& launch, const Place& place, Machine& machine, os::EventLoop& loop);
+
+  // The door must last as long as turns are taken.
+  void on_request(Door& door, Door::Caller caller, const Message& request);
+  // After each turn of the agent.
+  void turn();
+
+  Measurements measurements() const;
+
+ private:
+  struct Request {
+    Door* door;
+    Door::Caller caller;
+    StatusDetail detail;
+  };
+
+  Report report_so_far() const;
+  Json status_from(const JobPicture& picture, StatusDetail detail) const;
+  Json status_without_survey() const;
+  void answer(const Request& request, Json status) const;
+  void announce_deadlock(const JobPicture& picture);
+
+  const Launch& launch_;
+  const Place& place_;
+  Machine& machine_;
+  const Time began_;
+  std::optional<Door> local_door_;
+  std::optional<MetricsServer> metrics_;
+  std::vector<Request> waiting_;
+  bool has_announced_deadlock_ = false;
+};
+
+}  // namespace sluice::launch

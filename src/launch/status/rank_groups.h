@@ -1,0 +1,16 @@
+// Folds thousands of ranks into a few groups of the same state, and names the odd ones out.
+#pragma once
+
+#include "launch/report.h"
+#include "protocol/status/job_picture.h"
+
+namespace sluice::launch {
+
+// The largest group first. docs/operating.md lists the fields.
+Json group_ranks(const JobPicture& picture, const JobShape& shape,
+                 const std::vector<std::string>& host_names);
+
+// A line for each group, and for each rank that it names.
+std::string describe_groups(const Json& groups);
+
+}  // namespace sluice::launch

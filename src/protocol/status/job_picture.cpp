@@ -1,0 +1,62 @@
+#include "protocol/status/job_picture.h"
+
+#include "protocol/status/standstill.h"
+
+namespace sluice {
+
+std::vector<NodeId> JobPicture::silent_machines() const {
+  std::vector<NodeId> silent;
+  for (NodeId node = 0; node < std::ssize(machines); ++node) {
+    if (!machines[node]) silent.push_back(node);
+  }
+  return silent;
+}
+
+JobTotals JobPicture::totals() const {
+  JobTotals totals;
+  for (const std::optional<MachineStatus>& machine : machines) {
+    if (machine) totals.merge(machine->totals);
+  }
+  return totals;
+}
+
+std::optional<Duration> JobPicture::recovery_age() const {
+  std::optional<Duration> age;
+  for (const std::optional<MachineStatus>& machine : machines) {
+    if (!machine || machine->recovery.is_under_way == 0) continue;
+    age = std::max(age.value_or(Duration{}), machine->recovery.age);
+  }
+  return age;
+}
+
+std::vector<NodeId> JobPicture::recovery_waits_for() const {
+  std::vector<NodeId> silent = silent_machines();
+  if (!silent.empty()) return silent;  // a recovery needs every machine
+  NodeId node = 0;
+  // A child's number is higher than its parent's, so this ends whatever the machines have said.
+  for (NodeId child = 0;
+       (child = machines[node]->recovery.awaited_child) > node && child < std::ssize(machines);) {
+    node = child;
+  }
+  return node == 0 ? std::vector<NodeId>{} : std::vector{node};
+}
+
+// Each status was read during the survey, and was at most kStatusLifetime old. So if each rank had
+// been blocked for longer than both together, their blocked times have an instant in common.
+bool JobPicture::proves_deadlock() const {
+  const auto is_running = [](const std::optional<MachineStatus>& machine) {
+    return machine && machine->stage == Stage::kFinalize;
+  };
+  if (!std::ranges::all_of(machines, is_running)) return false;
+  Standstill standstill;
+  for (const RankStatus& rank : ranks) standstill.add(rank);
+  return standstill.looks_like_deadlock() && standstill.shortest > took + kStatusLifetime;
+}
+
+SendObstacle JobPicture::worst_obstacle() const {
+  SendObstacle worst = SendObstacle::kNone;
+  for (const RankStatus& rank : ranks) worst = std::max(worst, rank.endpoint.obstacle);
+  return worst;
+}
+
+}  // namespace sluice

@@ -1,0 +1,143 @@
+#include "protocol/status/survey.h"
+
+namespace sluice {
+namespace {
+
+constexpr int kRounds = 3;
+constexpr Duration kRoundTime = std::chrono::milliseconds(400);
+constexpr RankId kRanksPerPart = 256;
+constexpr std::size_t kRecoveriesSent = 256;  // of each of the log's two lists
+
+static_assert(kRanksPerPart * sizeof(RankStatus) < 60 * kKiB);
+static_assert(2 * kRecoveriesSent * sizeof(RecoveryRecord) < 60 * kKiB);
+
+template <class Value>
+void put(std::vector<std::byte>& out, const Value& value) {
+  static_assert(std::has_unique_object_representations_v<Value>, "padding would leak memory");
+  const ConstBytes bytes = std::as_bytes(std::span(&value, 1));
+  out.insert(out.end(), bytes.begin(), bytes.end());
+}
+
+std::vector<std::byte> pack(const RecoveryAccount& account) {
+  std::vector<std::byte> out;
+  put(out, account.figures);
+  for (const std::span list : {std::span(account.latest), std::span(account.slow)}) {
+    const std::span newest = list.last(std::min(list.size(), kRecoveriesSent));
+    put(out, std::uint64_t{newest.size()});
+    for (const RecoveryRecord& record : newest) put(out, record);
+  }
+  return out;
+}
+
+RecoveryAccount unpack_account(ConstBytes bytes) {
+  RecoveryAccount account{.figures = take_value<RecoveryFigures>(bytes)};
+  for (std::vector<RecoveryRecord>* list : {&account.latest, &account.slow}) {
+    for (auto left = take_value<std::uint64_t>(bytes); left > 0; --left) {
+      list->push_back(take_value<RecoveryRecord>(bytes));
+    }
+  }
+  return account;
+}
+
+}  // namespace
+
+void Survey::begin(Time now) {
+  if (picture_) return;
+  picture_ = std::make_unique<JobPicture>();
+  picture_->machines.resize(shape_.nodes);
+  picture_->ranks.resize(shape_.ranks);
+  ++number_;
+  answers_missing_ = shape_.nodes - 1;
+  round_ = 1;
+  began_ = now;
+  next_round_ = now + kRoundTime;
+
+  picture_->machines[self_] = subject_.machine_status(now);
+  for (RankId rank = shape_.first_rank(self_); rank < shape_.first_rank(self_ + 1); ++rank) {
+    picture_->ranks[rank] = subject_.rank_status(rank, now);
+  }
+  if (self_ == 0) picture_->recoveries = subject_.recovery_log().account();
+  for (NodeId node = 0; node < shape_.nodes; ++node) {
+    if (node != self_) send(RecordKind::kSurvey, {SurveyRoute::usual(grid_, self_, node), number_});
+  }
+}
+
+std::unique_ptr<JobPicture> Survey::advance(Time now) {
+  if (!picture_ || (answers_missing_ > 0 && now < next_round_)) return nullptr;
+  if (answers_missing_ > 0 && round_++ < kRounds) {
+    next_round_ = now + kRoundTime;
+    ask_again();
+    return nullptr;
+  }
+  picture_->took = now - began_;
+  return std::move(picture_);
+}
+
+void Survey::ask_again() {
+  const auto has_answered = [&](NodeId node) { return picture_->machines[node].has_value(); };
+  for (const NodeId node : picture_->silent_machines()) {
+    if (const auto route = SurveyRoute::detour(grid_, self_, node, has_answered)) {
+      send(RecordKind::kSurvey, {*route, number_});
+    }
+  }
+}
+
+void Survey::send(RecordKind kind, const Body& body, ConstBytes tail) {
+  const std::optional<NodeId> next = body.route.after(self_, kind == RecordKind::kSurveyAnswer);
+  require_of_peer(next && grid_.adjacent(self_, *next), "survey with an impossible route");
+  writer_.send(*next, kind, body, tail);
+}
+
+void Survey::on_record(RecordKind kind, ConstBytes body, Time now) {
+  const auto head = take_value<Body>(body);
+  const auto is_machine = [&](NodeId node) { return node >= 0 && node < shape_.nodes; };
+  require_of_peer(std::ranges::all_of(head.route.stops, is_machine), "survey of no machine");
+  if (kind == RecordKind::kSurvey && head.route.target() == self_) return answer(head, now);
+  if (kind == RecordKind::kSurveyAnswer && head.route.surveyor() == self_) {
+    return on_answer(head, body);
+  }
+  send(kind, head, body);
+}
+
+void Survey::answer(Body body, Time now) {
+  const auto send_part = [&](Part part, ConstBytes bytes) {
+    body.part = part;
+    send(RecordKind::kSurveyAnswer, body, bytes);
+  };
+  const RankId end = shape_.first_rank(self_ + 1);
+  for (RankId rank = shape_.first_rank(self_); rank < end;) {
+    std::vector<std::byte> ranks;
+    for (body.first_rank = rank; rank < std::min(end, body.first_rank + kRanksPerPart); ++rank) {
+      put(ranks, subject_.rank_status(rank, now));
+    }
+    send_part(Part::kRanks, ranks);
+  }
+  if (self_ == 0) send_part(Part::kRecoveries, pack(subject_.recovery_log().account()));
+  std::vector<std::byte> machine;
+  put(machine, subject_.machine_status(now));
+  send_part(Part::kMachine, machine);
+}
+
+void Survey::on_answer(const Body& body, ConstBytes tail) {
+  const NodeId node = body.route.target();
+  if (!picture_ || body.number != number_ || picture_->machines[node]) return;
+  switch (body.part) {
+    case Part::kRanks:
+      for (RankId rank = body.first_rank; !tail.empty(); ++rank) {
+        require_of_peer(rank >= shape_.first_rank(node) && rank < shape_.first_rank(node + 1),
+                        "status of another machine's rank");
+        picture_->ranks[rank] = take_value<RankStatus>(tail);
+      }
+      return;
+    case Part::kRecoveries:
+      picture_->recoveries = unpack_account(tail);
+      return;
+    case Part::kMachine:
+      picture_->machines[node] = take_value<MachineStatus>(tail);
+      --answers_missing_;
+      return;
+  }
+  throw ProtocolViolation("answer of an unknown kind");
+}
+
+}  // namespace sluice
