@@ -4,6 +4,7 @@
 #include <filesystem>
 
 #include "cli/mpiexec_command.h"
+#include "cli/report_command.h"
 #include "cli/run_command.h"
 #include "cli/status_command.h"
 #include "launch/option_values.h"
@@ -21,6 +22,7 @@ Usage: sluice COMMAND [ARG...]
 
   run         Run an MPI program, as in: sluice run -n 64 ./migrate
   status      Show what a running job is doing, and waiting for
+  report      Sum up what sluice run --report wrote, or draw it with --html
   --version   Print the version
 
 See also: sluice COMMAND --help
@@ -40,6 +42,8 @@ void dispatch(const std::string& own_name, const Arguments& arguments) {
     run({arguments.begin() + 1, arguments.end()});
   } else if (command == "status") {
     show_status({arguments.begin() + 1, arguments.end()});
+  } else if (command == "report") {
+    show_report({arguments.begin() + 1, arguments.end()});
   } else if (command == "--version") {
     fmt::print("Sluice {}\n", launch::version());
   } else if (command == "--help" || command == "-h" || command == "help") {

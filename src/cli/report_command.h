@@ -1,0 +1,12 @@
+// `sluice report`
+#pragma once
+
+#include <string>
+#include <vector>
+
+namespace sluice::cli {
+
+// Throws LaunchError.
+void show_report(const std::vector<std::string>& arguments);
+
+}  // namespace sluice::cli

@@ -1,0 +1,93 @@
+// scenes NAME: brings a job into a state to be looked at, and keeps it there until the flag "go".
+#include "e2e/programs/program.h"
+
+using namespace sluice_test;
+
+namespace {
+
+constexpr int kFloodCount = 100;
+
+void AwaitToken(int from) {
+  MPI_Recv(nullptr, 0, MPI_BYTE, from, 9, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
+}
+
+void SendTokens() {
+  for (int to = 1; to < Size(); ++to) MPI_Send(nullptr, 0, MPI_BYTE, to, 9, MPI_COMM_WORLD);
+}
+
+// Rank 0 is late. From the flag "flood" on, ranks 1 and 2 send to it; the rest wait for it.
+void LateCollector() {
+  Stream stream(1);
+  if (Rank() == 0) {
+    ComputeUntil("go");
+    for (int i = 0; i < 2 * kFloodCount; ++i) stream.Receive(1 + i % 2);
+    return SendTokens();
+  }
+  if (Rank() <= 2) ComputeUntil("flood");
+  for (int i = 0; Rank() <= 2 && i < kFloodCount; ++i) stream.Send(0);
+  AwaitToken(0);
+}
+
+// Each rank sends everything to the next before it receives anything.
+void SendFirst(int count, int size) {
+  Stream stream(1);
+  for (int i = 0; i < count; ++i) stream.Send((Rank() + 1) % Size(), size);
+  for (int i = 0; i < count; ++i) stream.Receive((Rank() + Size() - 1) % Size(), size);
+}
+
+// After traffic of every kind, so that a packet that was miscounted would show.
+void ReceiveFirst() {
+  Stream stream(2);
+  for (const int size : {8, 60'000, 3'000'000}) {
+    for (int i = 0; i < 8; ++i) stream.StartSend((Rank() + 1) % Size(), size);
+    MPI_Barrier(MPI_COMM_WORLD);
+    for (int i = 0; i < 8; ++i) stream.Receive((Rank() + Size() - 1) % Size(), size);
+    stream.FinishSends();
+  }
+  if (Rank() < 2) AwaitToken(1 - Rank());
+}
+
+void Poll() {
+  int found = 0;
+  while (!IsRaised("go")) MPI_Iprobe(1, 1, MPI_COMM_WORLD, &found, MPI_STATUS_IGNORE);
+}
+
+// Rank 0's main thread waits like all the others, for a thread that is outside MPI.
+void WaitForOwnThread() {
+  std::thread worker([] {
+    ComputeUntil("go");
+    MPI_Send(nullptr, 0, MPI_BYTE, 0, 9, MPI_COMM_WORLD);
+  });
+  AwaitToken(0);
+  worker.join();
+}
+
+}  // namespace
+
+int main(int argc, char** argv) {
+  const std::string scene = argv[1];
+  int provided = 0;
+  MPI_Init_thread(&argc, &argv, scene == "thread" ? MPI_THREAD_MULTIPLE : MPI_THREAD_FUNNELED,
+                  &provided);
+  MPI_Barrier(MPI_COMM_WORLD);
+  if (Rank() == 0) Raise("ready");
+
+  if (scene == "late-collector") {
+    LateCollector();
+  } else if (scene == "send-first") {
+    SendFirst(kFloodCount, kResultBytes);
+  } else if (scene == "large-send-first") {
+    SendFirst(1, 1 << 20);
+  } else if (scene == "receive-first") {
+    ReceiveFirst();
+    return MPI_Finalize();
+  } else if (Rank() != 0) {
+    AwaitToken(0);
+  } else {
+    if (scene == "poll") Poll();
+    if (scene == "thread") WaitForOwnThread();
+    ComputeUntil("go");
+    SendTokens();
+  }
+  return Finish();
+}
