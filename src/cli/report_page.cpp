@@ -86,7 +86,10 @@ std::string tooltip_of(const Json& recovery) {
 
 std::string timeline(const Json& report, const std::vector<Json>& recoveries) {
   constexpr const char* kTitle = "Recoveries, and their phases";
-  if (recoveries.empty()) return section(kTitle, "There were none.");
+  if (recoveries.empty()) {
+    return section(kTitle, report.value("recoveries", -1) == 0 ? "There were none."
+                                                               : "Only machine 0 had the list.");
+  }
   const double longest = total_of(std::ranges::max(recoveries, {}, total_of));
   Chart chart(job_time(report), {longest, approximate_time});
   for (const Json& recovery : recoveries) {
@@ -130,7 +133,8 @@ std::string pool_fill(const Json& report) {
   const Json history = report.value("pool_history", Json::object());
   const Json collectors = history.value("collectors", Json::array());
   if (collectors.empty() || collectors.at(0).at("peak_bytes").empty()) {
-    return section(kTitle, "No pool was used, or the job ended within its first second.");
+    return section(
+        kTitle, "No history: no pool was used, the job was over in a second, or machine 0 died.");
   }
   Chart chart(job_time(report), {report.at("pool_bytes"), approximate_size, Axis::binary_step});
   chart.add_level(report.at("pool_bytes"), "--pool " + format_size(report.at("pool_bytes")));

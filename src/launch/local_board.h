@@ -7,6 +7,7 @@
 
 #include "launch/process/pipe.h"
 #include "launch/process/shared_array.h"
+#include "launch/status/last_figures.h"
 #include "os/event_loop.h"
 #include "os/socket_address.h"
 #include "protocol/control/verdict.h"
@@ -22,6 +23,7 @@ class LocalBoard {
 
   const JobKey& key() const { return key_; }
   std::span<os::SocketAddress> addresses() { return addresses_; }
+  LastFigures& last_figures() { return last_figures_[0]; }
 
   // For the launcher.
   void start();  // when every agent is forked, and its address filled in
@@ -54,6 +56,7 @@ class LocalBoard {
   SharedArray<os::SocketAddress> addresses_;
   SharedArray<std::atomic<bool>> ended_;
   SharedArray<Notices> notices_{1};
+  SharedArray<LastFigures> last_figures_{1};
   // Nothing is written to these two. The launcher closes them, which every agent sees.
   Pipe start_;
   Pipe alarm_;

@@ -39,6 +39,10 @@ Ending serve_as_agent(const Launch& launch, LocalBoard& board, NodeId self,
                              .is_supervised = job.shape.nodes > 1},
                             loop, on_verdict);
   board.watch_alarm(loop, [&](const Verdict& why) { supervisor.fail(why.cause, why.exit_code); });
+  if (std::optional<Observatory>& observatory = supervisor.observatory();
+      observatory && self == 0 && !launch.options.report_path.empty()) {
+    observatory->leave_figures_in(board.last_figures());
+  }
   return supervisor.run();
 }
 
@@ -143,10 +147,13 @@ class LocalLauncher {
     }
     const int exit_code = verdict_ ? shell_exit_code(verdict_->exit_code) : exit_code_;
     if (!launch_.options.report_path.empty() && !board_.has_ended(0)) {
-      write_final_report(launch_, {.job = launch_.options.job,
-                                   .elapsed = os::now() - began_,
-                                   .exit_code = exit_code,
-                                   .verdict = verdict_});
+      write_final_report(
+          launch_, {.job = launch_.options.job,
+                    .host_names = std::vector(launch_.options.job.shape.nodes, own_host_name()),
+                    .elapsed = os::now() - began_,
+                    .exit_code = exit_code,
+                    .verdict = verdict_,
+                    .measurements = board_.last_figures().load()});
     }
     return {exit_code, interrupted_by_ != 0};
   }

@@ -56,6 +56,9 @@ class Report(SceneTest):
     def test_a_failed_jobs_report_covers_the_dead_machine(self):
         self.assert_covers_the_job_after_the_death_of(2)
 
+    def test_a_failed_jobs_report_outlives_machine_0(self):
+        self.assert_covers_the_job_after_the_death_of(0)
+
     def test_the_page_stands_alone_in_a_browser(self):
         self.overflow()
         self.finish()

@@ -58,7 +58,10 @@ bool Console::adopt(const RankStreams& streams) {
 }
 
 void Console::say(const std::string& line) {
-  speakers_.emplace_back([&sink = error_sink_, text = "sluice: " + line + "\n"] {
+  // Each speaker waits for the one before, so lines keep their order.
+  speaker_ = std::thread([&sink = error_sink_, text = "sluice: " + line + "\n",
+                          earlier = std::move(speaker_)]() mutable {
+    if (earlier.joinable()) earlier.join();
     sink.write(STDERR_FILENO, kLauncher, text);
   });
 }
@@ -76,8 +79,8 @@ void Console::finish(bool interrupted) {
     speaking = false;
     loop.remove(spoken.reader.get());
   });
-  std::thread([speakers = std::move(speakers_), done = std::move(spoken.writer)]() mutable {
-    for (std::thread& speaker : speakers) speaker.join();
+  std::thread([speaker = std::move(speaker_), done = std::move(spoken.writer)]() mutable {
+    if (speaker.joinable()) speaker.join();
   }).detach();
 
   // In an agent that was forked, the forwarder is no child, and waitpid fails.

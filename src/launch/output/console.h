@@ -3,7 +3,6 @@
 
 #include <string>
 #include <thread>
-#include <vector>
 
 #include "launch/output/line_sink.h"
 #include "launch/process/rank_spawner.h"
@@ -38,7 +37,7 @@ class Console {
   LineSink& error_sink_;
   os::FileDescriptor intake_;
   pid_t forwarder_ = 0;
-  std::vector<std::thread> speakers_;
+  std::thread speaker_;  // the latest
 };
 
 }  // namespace sluice::launch

@@ -38,6 +38,10 @@ void Observatory::on_request(Door& door, Door::Caller caller, const Message& req
 }
 
 void Observatory::turn() {
+  if (last_figures_ && os::now() >= figures_due_) {
+    last_figures_->store(machine_.totals(), machine_.recoveries().figures());
+    figures_due_ = os::now() + std::chrono::seconds(1);
+  }
   if (const std::unique_ptr<JobPicture> picture = machine_.take_picture()) {
     for (const Request& request : std::exchange(waiting_, {})) {
       answer(request, status_from(*picture, request.detail));

@@ -5,6 +5,7 @@
 #include "agent/agent.h"
 #include "launch/launch.h"
 #include "launch/net/door.h"
+#include "launch/status/last_figures.h"
 #include "launch/status/metrics.h"
 #include "launch/status/status_request.h"
 
@@ -26,6 +27,8 @@ class Observatory {
   void turn();
 
   Measurements measurements() const;
+  // From now on, once a second.
+  void leave_figures_in(LastFigures& place) { last_figures_ = &place; }
 
  private:
   struct Request {
@@ -48,6 +51,8 @@ class Observatory {
   std::optional<MetricsServer> metrics_;
   std::vector<Request> waiting_;
   bool has_announced_deadlock_ = false;
+  LastFigures* last_figures_ = nullptr;
+  Time figures_due_{};
 };
 
 }  // namespace sluice::launch

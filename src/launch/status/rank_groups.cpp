@@ -143,8 +143,9 @@ Json group_ranks(const JobPicture& picture, const JobShape& shape,
                       {"ranks", list_ranges(members, 6)},
                       {"named", named}});
   }
-  std::ranges::stable_sort(groups, std::greater(),
-                           [](const Json& group) { return group["count"].get<std::size_t>(); });
+  std::ranges::sort(groups, {}, [](const Json& group) {
+    return std::pair(-group["count"].get<int>(), std::stoi(group["ranks"].get<std::string>()));
+  });
   return groups;
 }
 
