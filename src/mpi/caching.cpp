@@ -58,7 +58,10 @@ int create_key(const char* function, Keyval::Owner owner, MPI_Copy_function* on_
 
 int free_key(const char* function, Keyval::Owner owner, int* key) {
   return enter(function, [&] {
-    Keyval::from(required(key, "key"), owner).take_from_program(*key, MPI_ERR_KEYVAL);
+    Keyval& keyval = Keyval::from(required(key, "key"), owner);
+    // MPICH lets a key that is still in use be freed again, as delete functions often do.
+    if (keyval.times_held_by_program() > 0) keyval.take_from_program(*key, MPI_ERR_KEYVAL);
+    *key = MPI_KEYVAL_INVALID;
   });
 }
 

@@ -229,7 +229,9 @@ SLUICE_MPI(Request_get_status)(MPI_Request handle, int* flag, MPI_Status* status
   return with_requests(__func__, Patience::kTest, 1, &handle, [&](RequestList& requests) {
     required(flag, "flag") = requests.until_all_done();
     if (!requests.has_active()) return fill_empty(status);
-    if (*flag) requests.active(0)->report(status);
+    if (!*flag) return;
+    requests.active(0)->was_seen_done = true;
+    requests.active(0)->report(status);
   });
 }
 

@@ -5,7 +5,7 @@ from job_test import KIB, MIB, JobTest
 
 class HeldCalls(JobTest):
     def run_everywhere(self, case):
-        for pool, nodes in (16 * KIB, 1), (16 * KIB, 6), (256 * KIB, 3), (8 * MIB, 2):
+        for pool, nodes in (16 * KIB, 1), (16 * KIB, 6), (256 * KIB, 3), (2 * MIB, 2):
             with self.subTest(pool=pool, nodes=nodes):
                 self.assert_overflowed(self.run_job("e2e_held_calls", case, pool, ranks=6,
                                                     nodes=nodes, pool=pool, seconds=60))

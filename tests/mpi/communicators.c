@@ -151,6 +151,36 @@ static void a_grid_knows_its_neighbours(void) {
   use_and_free(column), use_and_free(copy), use_and_free(grid);
 }
 
+static void a_grid_of_no_dimensions_goes_to_one_rank(void) {
+  MPI_Comm line, point;
+  MPI_Cart_create(WORLD, 1, &size, (int[]){0}, 0, &line);
+  MPI_Cart_sub(line, (int[]){0}, &point);
+  CHECK(rank == 0 ? size_of(point) == 1 : point == MPI_COMM_NULL);
+  if (rank == 0) MPI_Comm_free(&point);
+  MPI_Comm_free(&line);
+}
+
+static void equally_wide_grids_are_told_apart_by_their_small_sides(void) {
+  int sides[5] = {0};
+  MPI_Dims_create(14 * 12 * 12 * 7 * 7, 5, sides);
+  CHECK(memcmp(sides, (int[]){14, 14, 9, 8, 7}, sizeof sides) == 0);
+}
+
+static int free_own_key(MPI_Comm comm, int key, void* value, void* state) {
+  (void)comm, (void)value, (void)state;
+  return MPI_Comm_free_keyval(&key);
+}
+
+static void a_key_in_use_may_be_freed_again(void) {
+  MPI_Comm comm;
+  int key;
+  MPI_Comm_dup(WORLD, &comm);
+  MPI_Comm_create_keyval(MPI_COMM_NULL_COPY_FN, free_own_key, &key, NULL);
+  MPI_Comm_set_attr(comm, key, NULL);
+  MPI_Comm_free_keyval(&key);
+  CHECK(MPI_Comm_free(&comm) == MPI_SUCCESS);
+}
+
 int main(void) {
   start_test(MPI_THREAD_SINGLE);
   MPI_Comm_group(WORLD, &everyone);
@@ -159,6 +189,9 @@ int main(void) {
   RUN(splits_follow_colour_and_key);
   RUN(some_ranks_make_communicators_alone);
   RUN(a_grid_knows_its_neighbours);
+  RUN(a_grid_of_no_dimensions_goes_to_one_rank);
+  RUN(equally_wide_grids_are_told_apart_by_their_small_sides);
+  RUN(a_key_in_use_may_be_freed_again);
   MPI_Group_free(&everyone);
   return MPI_Finalize();
 }

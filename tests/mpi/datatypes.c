@@ -128,6 +128,15 @@ static void a_type_remembers_how_it_was_made(void) {
   CHECK(part == MPI_REAL8);
 }
 
+static void a_lower_bound_alone_leaves_the_upper_at_zero(void) {
+  MPI_Datatype type;
+  MPI_Aint lower, extent;
+  MPI_Type_create_struct(1, (int[]){1}, (MPI_Aint[]){24}, (MPI_Datatype[]){MPI_LB}, &type);
+  MPI_Type_get_extent(type, &lower, &extent);
+  CHECK(lower == 24 && extent == -24);
+  MPI_Type_free(&type);
+}
+
 int main(void) {
   start_test(MPI_THREAD_SINGLE);
   RUN(a_halo_is_replaced_and_its_surroundings_are_not);
@@ -136,5 +145,6 @@ int main(void) {
   RUN(packed_data_can_fill_part_of_a_type);
   RUN(a_status_holds_counts_beyond_32_bits);
   RUN(a_type_remembers_how_it_was_made);
+  RUN(a_lower_bound_alone_leaves_the_upper_at_zero);
   return MPI_Finalize();
 }

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 #include <cmath>
+#include <functional>
+#include <iterator>
 
 namespace sluice::mpi {
 namespace {
@@ -40,8 +42,10 @@ class Search {
  private:
   static int gap(const std::vector<int>& factors) { return factors.front() - factors.back(); }
   // Ties go as in MPICH, so that a program that moves here keeps its grid.
-  static std::pair<int, int> badness(const std::vector<int>& factors) {
-    return {gap(factors), -factors.back()};
+  static std::vector<int> badness(const std::vector<int>& factors) {
+    std::vector<int> measures = {gap(factors)};
+    std::transform(factors.rbegin(), factors.rend(), std::back_inserter(measures), std::negate());
+    return measures;
   }
 
   void consider(int ones) {

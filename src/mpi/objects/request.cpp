@@ -27,7 +27,7 @@ class RequestPool {
     request.work.emplace<std::monostate>();
     request.communicator = {};
     request.datatype = {};
-    request.is_persistent = request.is_active = false;
+    request.is_persistent = request.is_active = request.was_seen_done = false;
     free_.push_back(&request);
   }
 
@@ -103,15 +103,16 @@ void Request::start(Call& call) {
     attached_buffer().send(call, std::get<BufferedSend>(work).original);
   }
   is_active = true;
+  was_seen_done = false;
 }
 
 void Request::cancel(Call& call) {
   if (std::holds_alternative<OwnedOperation>(work)) {
     fail(MPI_ERR_REQUEST, "a collective cannot be cancelled");
   }
-  if (!is_active || done()) return;
+  if (!is_active || was_seen_done) return;
   if (auto* send = std::get_if<SendRequest>(&work)) return call.endpoint().cancel(*send);
-  call.endpoint().cancel(std::get<ReceiveRequest>(work));
+  if (!done()) call.endpoint().cancel(std::get<ReceiveRequest>(work));
 }
 
 void Request::report(MPI_Status* status) const {

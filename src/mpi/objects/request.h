@@ -38,7 +38,8 @@ struct Request {
   MPI_Request handle = MPI_REQUEST_NULL;
   bool is_held_by_program = false;
   bool is_persistent = false;
-  bool is_active = false;  // started, and not yet completed by the program
+  bool is_active = false;      // started, and not yet completed by the program
+  bool was_seen_done = false;  // by MPI_Request_get_status, so its buffer may be in other use
   Ref<Communicator> communicator;
   Ref<Datatype> datatype;
   Work work;

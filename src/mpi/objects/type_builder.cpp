@@ -88,6 +88,8 @@ void TypeBuilder::pad_like_a_struct() {
 
 TypeShape TypeBuilder::finish() {
   shape_.map = shape_.map.repeated(1, 0);  // one loop, which types built on this one can share
+  // As in MPICH, MPI_LB alone does not move the upper bound of a type with no data.
+  if (shape_.signature.empty() && !upper_.is_set) upper_.place.reset();
   shape_.lower_bound = lower_.get();
   shape_.extent = upper_.get() - lower_.get();
   shape_.lower_bound_is_set = lower_.is_set;

@@ -31,7 +31,8 @@ class Endpoint {
   void start(SendRequest& send);
   void start(ReceiveRequest& receive);
 
-  // The request becomes done without help from the peer's program, cancelled or not.
+  // The request becomes done without help from the peer's program, cancelled or not. A send that is
+  // done only because it was copied may become pending again, so its data must still be there.
   void cancel(SendRequest& send);
   void cancel(ReceiveRequest& receive);
 

@@ -22,6 +22,7 @@ void KeptMessages::copy(SendRequest& send) {
   const SlotIndex chain = arena_.allocate(send.data.bytes);
   arena_.for_each_piece(chain, send.data.bytes,
                         [&](std::uint64_t offset, Bytes piece) { send.data.read(offset, piece); });
+  send.message.copy_number = ++copies_made_;
   auto* copy = new (arena_.head(chain)) OutgoingMessage(send.message);
   copy->hook = {};
   copy->request = nullptr;
@@ -39,6 +40,25 @@ void KeptMessages::copy(SendRequest& send) {
   }
   if (copy->id != 0) by_id_.at(copy->id).message = copy;
   send.done = true;
+}
+
+bool KeptMessages::take_back_copy(SendRequest& send) {
+  const std::uint64_t number = std::exchange(send.message.copy_number, 0);
+  if (number == 0) return false;
+  Outbound& out = channels_.get(send.destination, lane_of(send.context)).out;
+  const auto take_back_from = [&](auto& list) {
+    OutgoingMessage* kept = list.find([&](const auto& each) { return each.copy_number == number; });
+    if (!kept) return false;
+    SLUICE_MARK("cancel: of a send that had been copied");
+    send.message.id = kept->id;
+    send.message.place = kept->place;
+    list.replace(*kept, send.message);
+    if (kept->id != 0) by_id_.at(kept->id).message = &send.message;
+    arena_.release(kept->copy);
+    send.done = false;
+    return true;
+  };
+  return take_back_from(out.in_flight) || take_back_from(out.unsent);
 }
 
 bool KeptMessages::copy_waiting() {

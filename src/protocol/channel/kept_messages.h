@@ -20,6 +20,8 @@ class KeptMessages {
   bool copy_fits(const SendRequest& send) const;
   // Puts a copy in the place of the request's message, and completes the request.
   void copy(SendRequest& send);
+  // Undoes that, unless the receiver has accepted or taken the message. True if it did.
+  bool take_back_copy(SendRequest& send);
 
   // Blocking sends at the limit are served from the program's buffer until their copy fits.
   void wait_for_room(SendRequest& send) { waiting_.push_back(send); }
@@ -50,6 +52,7 @@ class KeptMessages {
   IntrusiveList<SendRequest, &SendRequest::waiting_for_copy> waiting_;
   std::unordered_map<std::uint32_t, Named> by_id_;
   std::uint32_t last_id_;
+  std::uint64_t copies_made_ = 0;
 };
 
 }  // namespace sluice

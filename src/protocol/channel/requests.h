@@ -25,6 +25,7 @@ struct OutgoingMessage {
   std::uint32_t id = 0;
   std::uint64_t bytes = 0;
   std::uint64_t pulled_bytes = 0;
+  std::uint64_t copy_number = 0;  // the same in a copy and in the request that it came from
   Place place = Place::kUnsent;
   bool envelope_only = false;
   bool accepted = false;  // the receiver has its envelope, or has taken it

@@ -6,7 +6,8 @@
 namespace sluice {
 
 void Sender::cancel(SendRequest& send) {
-  if (send.done || std::exchange(send.cancelling, true)) return;
+  if (send.done && !kept_.take_back_copy(send)) return;
+  if (std::exchange(send.cancelling, true)) return;
   Channel& channel = channels_.get(send.destination, lane_of(send.context));
   OutgoingMessage& message = send.message;
   kept_.stop_waiting(send);

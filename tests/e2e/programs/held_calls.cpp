@@ -26,17 +26,16 @@ bool Cancel(MPI_Request& request) {
   return WaitAndSeeIfCancelled(request, status);
 }
 
-// A synchronous send is never complete before its receive, so its cancellation has to succeed: when
-// the receiver has not heard of it, when it has probed it, and while the receiver computes.
-void CancelSends() {
-  FullPool full(0);
+// A held message can always be cancelled: when the receiver has not heard of it, when it has probed
+// it, and while the receiver computes.
+void CancelSendsBegunWith(decltype(MPI_Isend) start_send, const std::string& name) {
   Stream wanted(kWantedTag);
   for (const bool probed : {false, true}) {
     for (const int size : kSizes) {
       const Bytes unwanted(size);
       MPI_Request request = MPI_REQUEST_NULL;
       if (Rank() != 0) {
-        MPI_Issend(unwanted.data(), size, MPI_BYTE, 0, kWantedTag, MPI_COMM_WORLD, &request);
+        start_send(unwanted.data(), size, MPI_BYTE, 0, kWantedTag, MPI_COMM_WORLD, &request);
         wanted.StartSend(0, 100);
       }
       for (int from = 1; probed && Rank() == 0 && from < Size(); ++from) {
@@ -45,7 +44,7 @@ void CancelSends() {
         EXPECT(Count(status) == size);
       }
       MPI_Barrier(MPI_COMM_WORLD);
-      const std::string flag = "cancelled-" + std::to_string(2 * size + (probed ? 1 : 0)) + "-";
+      const std::string flag = name + std::to_string(2 * size + (probed ? 1 : 0)) + "-";
       if (Rank() != 0) {
         EXPECT(Cancel(request));
         Raise(flag + std::to_string(Rank()));
@@ -57,6 +56,19 @@ void CancelSends() {
       wanted.FinishSends();
     }
   }
+}
+
+// Each sender first queues more than the whole pool, so that nothing behind that can be granted.
+// With a small pool that leaves room for copies, so a small standard send is copied at once.
+void CancelSends() {
+  FullPool full(0);
+  Stream ahead(kWantedTag + 10);
+  const int each = pool_bytes / kResultBytes + 1;
+  for (int i = 0; Rank() != 0 && i < each; ++i) ahead.StartSend(0);
+  CancelSendsBegunWith(MPI_Issend, "synchronous-");
+  CancelSendsBegunWith(MPI_Isend, "standard-");
+  for (int i = 0; Rank() == 0 && i < each * (Size() - 1); ++i) ahead.Receive(MPI_ANY_SOURCE);
+  ahead.FinishSends();
 }
 
 // The cancellation races with the search for the message. Either way it is received exactly once.

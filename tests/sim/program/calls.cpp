@@ -102,7 +102,8 @@ std::optional<Calls::Claim> Calls::claim(const Pattern& pattern) {
 
 void Calls::cancel(Send& send) {
   SIM_TRACE(world_.timeline, "rank {} cancels message {}", self_, send.id);
-  if (!send.request.done) rank_.endpoint().cancel(send.request);
+  send.cancel_called = true;
+  rank_.endpoint().cancel(send.request);
   end_call();
 }
 
@@ -122,7 +123,11 @@ void Calls::collect() {
     SIM_EXPECT(call.memory->is_blank(), "P1: rank {} had memory outside a message written", self_);
     return true;
   };
-  sends_.remove_if(record_if_done);
+  // A program may cancel a send that is done without its knowing, as a copied one is.
+  sends_.remove_if([&](const Send& send) {
+    const bool looks = send.cancel_called || !world_.plan.messages[send.id].cancels;
+    return looks && record_if_done(send);
+  });
   receives_.remove_if(record_if_done);
 }
 
