@@ -15,7 +15,7 @@ test:
 	@for check in $(checks); do $(MAKE) --no-print-directory $$check || exit; done
 
 test-release test-asan test-tsan: test-%:
-	@tools/install-packages build test
+	@tools/install-packages build test deb
 	@cmake --preset $* > /dev/null
 	@cmake --build --preset $*
 	ctest --preset $* -j $(shell nproc)
@@ -33,6 +33,11 @@ test-1000-nodes: all
 soak: all
 	cd tests/fault && TEST_COMPUTE_SECONDS=180 \
 	  $(unittest) soak test_processes.OnlyDelay.test_rank_computes
+
+.PHONY: deb
+deb: all
+	@tools/install-packages deb
+	cpack --config build/CPackConfig.cmake
 
 .PHONY: demo
 demo: packages

@@ -7,6 +7,7 @@ if(NOT SLUICE_SANITIZE)
   # A sanitized library cannot be loaded by a program that is not.
   add_subdirectory(languages)
   add_subdirectory(outside)
+  add_subdirectory(packaging)
 endif()
 add_subdirectory(incast_model)
 add_subdirectory(programs)

@@ -16,7 +16,8 @@ namespace {
 
 shm::MachineFacts facts_of(const AgentSetup& setup) {
   const JobShape& shape = setup.job.shape;
-  const int ranks_on_host = std::min(shape.ranks, shape.ranks_on(0) * setup.nodes_on_host);
+  const int ranks_on_host = std::min(
+      shape.ranks, shape.ranks_on(shape.band_count > 0 ? setup.self : 0) * setup.nodes_on_host);
   const int busy_agents = shape.nodes > 1 ? setup.nodes_on_host : 0;
   return {.job = setup.job,
           .node = setup.self,
@@ -34,13 +35,14 @@ struct Agent::Parts {
         segment_fd(shm::Segment::create(facts_of(setup))),
         segment(segment_fd.get()),
         bell(os::checked(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "eventfd")),
-        ranks(segment),
+        ranks(segment, !setup.owner_fails_ranks),
         network(loop, std::move(setup.listener), std::move(setup.addresses)),
         machine({.job = setup.job,
                  .self = setup.self,
                  .key = setup.key,
                  .host_names = std::move(setup.host_names),
-                 .credit = CreditLimits::for_pool(setup.job.pool_bytes)},
+                 .credit = CreditLimits::for_pool(setup.job.pool_bytes),
+                 .world_ranks = std::move(setup.world_ranks)},
                 network, ranks, os::now()) {
     segment.machine().agent_heartbeat.store(os::now());
     network.serve(machine.links());
@@ -74,6 +76,13 @@ struct Agent::Parts {
     if (moved_packets && !segment.facts().cores_are_shared) spin.emplace();
   }
 
+  void on_rank_gone(RankId rank, int exit_code, std::string_view how) {
+    const Time now = os::now();
+    segment.machine().has_news.store(true);  // its last words come first
+    ranks.read_news(machine, now);
+    machine.on_rank_exited(rank, exit_code, how, now);
+  }
+
   os::EventLoop& loop;
   os::FileDescriptor segment_fd;
   shm::Segment segment;
@@ -102,11 +111,13 @@ std::vector<std::string> Agent::environment(RankId rank) const {
 }
 
 void Agent::on_rank_exited(RankId rank, int wait_status) {
-  const Time now = os::now();
-  parts_->segment.machine().has_news.store(true);  // its last words come first
-  parts_->ranks.read_news(parts_->machine, now);
-  parts_->machine.on_rank_exited(rank, os::exit_code_of(wait_status),
-                                 os::describe_exit(wait_status), now);
+  parts_->on_rank_gone(rank, os::exit_code_of(wait_status), os::describe_exit(wait_status));
+}
+
+void Agent::on_rank_left(RankId rank) { parts_->on_rank_gone(rank, 0, "ended"); }
+
+void Agent::fail_ranks(const std::string& cause) {
+  parts_->segment.declare_failure(parts_->segment.agent_index(), cause);
 }
 
 void Agent::turn(Time deadline) {

@@ -21,6 +21,8 @@ struct AgentSetup {
   std::int32_t nodes_on_host = 1;             // how many of the job's machines share these cores
   Duration grace = std::chrono::seconds(10);  // a rank that lost its agent ends itself after this
   bool is_supervised = false;                 // someone else tells the user if this agent fails
+  bool owner_fails_ranks = false;   // a verdict reaches the ranks only through fail_ranks()
+  std::vector<RankId> world_ranks;  // by RankId; empty if they are the same
 };
 
 // The owner starts the ranks, reports their exits, and calls turn() until the machine has an exit
@@ -35,6 +37,10 @@ class Agent {
   std::vector<std::string> environment(RankId rank) const;
 
   void on_rank_exited(RankId rank, int wait_status);
+  // For a rank that is not our child: it has finalized, or died in a way that only its parent
+  // knows.
+  void on_rank_left(RankId rank);
+  void fail_ranks(const std::string& cause);
 
   // Runs the event loop once, waiting at most until the deadline, and does all that is due.
   void turn(Time deadline);

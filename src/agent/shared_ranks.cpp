@@ -18,8 +18,9 @@ std::uint64_t peak_resident_bytes() {
 
 }  // namespace
 
-SharedRanks::SharedRanks(const shm::Segment& segment)
+SharedRanks::SharedRanks(const shm::Segment& segment, bool passes_on_failure)
     : segment_(segment),
+      passes_on_failure_(passes_on_failure),
       outboxes_in_use_(segment.facts().job.shape.nodes > 1 ? segment.rank_count() : 0),
       phases_(segment.rank_count(), shm::RankPhase::kStarting),
       owed_wakeups_(segment.rank_count()) {}
@@ -78,7 +79,7 @@ void SharedRanks::on_job_finalized() {
 }
 
 void SharedRanks::on_job_failed(const Verdict& verdict) {
-  segment_.declare_failure(segment_.agent_index(), verdict.cause);
+  if (passes_on_failure_) segment_.declare_failure(segment_.agent_index(), verdict.cause);
 }
 
 Time SharedRanks::last_heartbeat(RankId rank) const { return board_of(rank).heartbeat.load(); }
@@ -128,7 +129,8 @@ void SharedRanks::read_board(Machine& machine, std::int32_t index, Time now) {
   const shm::RankPhase phase = board.phase.load();
   if (std::exchange(phases_[index], phase) == phase) return;
   if (phase == shm::RankPhase::kAborted) {
-    return machine.fail("rank " + std::to_string(rank) + " " + board.abort_reason.str(),
+    return machine.fail("rank " + std::to_string(machine.config().world_rank(rank)) + " " +
+                            board.abort_reason.str(),
                         board.abort_code, now);
   }
   machine.on_rank_joined(rank);

@@ -10,7 +10,7 @@ namespace sluice {
 
 class SharedRanks final : public LocalRanks {
  public:
-  explicit SharedRanks(const shm::Segment& segment);
+  SharedRanks(const shm::Segment& segment, bool passes_on_failure);
 
   bool deliver(const PacketHeader& header, ConstBytes payload) override;
   std::uint64_t closed_mask() const override { return closed_mask_; }
@@ -39,6 +39,7 @@ class SharedRanks final : public LocalRanks {
   void read_board(Machine& machine, std::int32_t index, Time now);
 
   const shm::Segment& segment_;
+  bool passes_on_failure_;
   std::int32_t outboxes_in_use_;
   std::vector<shm::RankPhase> phases_;
   std::uint64_t closed_mask_ = 0;

@@ -7,8 +7,11 @@
 #include "cli/report_command.h"
 #include "cli/run_command.h"
 #include "cli/status_command.h"
+#include "launch/hosted/hosted_agent.h"
 #include "launch/option_values.h"
+#include "launch/process/program.h"
 #include "launch/run.h"
+#include "pmi/meeting.h"
 
 namespace sluice::cli {
 namespace {
@@ -23,9 +26,15 @@ Usage: sluice COMMAND [ARG...]
   run         Run an MPI program, as in: sluice run -n 64 ./migrate
   status      Show what a running job is doing, and waiting for
   report      Sum up what sluice run --report wrote, or draw it with --html
+  --libdir    Print the folder for LD_LIBRARY_PATH, to run under another launcher
   --version   Print the version
 
-See also: sluice COMMAND --help
+Examples:
+  sluice run -n 64 --pool 1M --report run.json ./migrate
+  LD_LIBRARY_PATH=$(sluice --libdir) srun --mpi=pmi2 -n 4096 ./migrate
+  LD_LIBRARY_PATH=$(sluice --libdir) SLUICE_POOL=1M mpiexec.mpich -hosts a,b -n 64 ./migrate
+
+See also: sluice COMMAND --help, man sluice
 )";
 
 void run(const Arguments& arguments) {
@@ -44,6 +53,10 @@ void dispatch(const std::string& own_name, const Arguments& arguments) {
     show_status({arguments.begin() + 1, arguments.end()});
   } else if (command == "report") {
     show_report({arguments.begin() + 1, arguments.end()});
+  } else if (command == pmi::kAgentCommand) {
+    launch::run_hosted_agent(options_from_environment);
+  } else if (command == "--libdir") {
+    fmt::print("{}\n", launch::own_library_directory());
   } else if (command == "--version") {
     fmt::print("Sluice {}\n", launch::version());
   } else if (command == "--help" || command == "-h" || command == "help") {

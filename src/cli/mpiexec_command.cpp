@@ -21,6 +21,10 @@ constexpr const char* kHelp = R"(Usage: mpiexec [-n RANKS] [OPTIONS] PROGRAM [AR
 
 Every option of `sluice run` works here too. These change nothing, and are accepted:
   -genvall, -envall, -x NAME, --oversubscribe, --allow-run-as-root, --bind-to none
+
+Examples:
+  mpiexec -n 64 ./migrate
+  mpiexec -n 64 --pool 1M -genv OMP_NUM_THREADS 2 ./migrate
 )";
 
 [[noreturn]] void refuse(const std::string& line) {

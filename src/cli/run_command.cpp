@@ -6,6 +6,7 @@
 #include <charconv>
 
 #include "cli/secret.h"
+#include "cli/slurm.h"
 #include "launch/option_values.h"
 
 namespace sluice::cli {
@@ -23,7 +24,10 @@ Examples:
   sluice run -n 4096 --local-nodes 512 ./migrate       512 machines, played by this one
   sluice run -n 64 --pool 1M --report run.json ./migrate
   sluice run -n 4096 --nodes 512 --node-id $I --join head:7000 --secret-file ~/.job ./migrate
-                                                       the same line on each of 512 machines)";
+                                                       the same line on each of 512 machines
+  sluice run -n 4096 --interface ib0 ./migrate         in a Slurm batch script: on all its nodes
+
+Every option but -n, --env and those that place machines is also a variable, as in SLUICE_POOL.)";
 
 [[noreturn]] void refuse(const std::string& line) { throw LaunchError(line, kExitBadUsage); }
 
@@ -66,7 +70,7 @@ struct Value {
 
 struct Values {
   Value ranks, local_nodes, pool, send_limit, recovery, report, grace, library;
-  Value nodes, node_id, join, secret_file, join_timeout;
+  Value nodes, node_id, join, secret_file, join_timeout, interface;
   Value routing, tree_radix;
   Value on_deadlock, metrics;
   std::vector<std::string> environment;
@@ -112,6 +116,7 @@ void declare(CLI::App& app, Values& values) {
   shape(values.join, "--join", "HOST:PORT", "Machine 0. Links use the next free ports above PORT");
   setting(values.secret_file, "--secret-file", "FILE", "Holds the secret that all machines share");
   setting(values.join_timeout, "--join-timeout", "SECONDS", "How long to wait for the rest (60)");
+  setting(values.interface, "--interface", "NAME", "For the links (the one that reaches HOST)");
 
   group = "Advanced";
   setting(values.routing, "--routing", "auto|direct|relayed", "How data crosses machines (auto)");
@@ -168,7 +173,6 @@ JoinOptions read_join(const Values& values, const JobShape& shape, std::string s
   }
   return join;
 }
-
 // A port alone stays on this host, since anyone who reaches it may read it.
 HostAndPort read_metrics_address(const Value& value) {
   const std::size_t colon = value.text->rfind(':');
@@ -179,8 +183,8 @@ HostAndPort read_metrics_address(const Value& value) {
   value.refuse_as("PORT or HOST:PORT");
 }
 
-RunOptions read_options(const Values& values, std::vector<std::string> command) {
-  std::string secret = take_secret_from_environment();
+RunOptions read_options(const Values& values, std::vector<std::string> command,
+                        std::string secret) {
   RunOptions options{.job = read_settings(values),
                      .command = std::move(command),
                      .environment = values.environment,
@@ -195,6 +199,7 @@ RunOptions read_options(const Values& values, std::vector<std::string> command) 
   if (values.metrics) options.metrics = read_metrics_address(values.metrics);
   if (values.on_deadlock)
     options.on_deadlock = values.on_deadlock.choice<OnDeadlock>(kOnDeadlockNames);
+  options.interface = values.interface.text.value_or("");
   if (values.grace) options.grace = values.grace.duration();
   if (values.library) options.library = values.library.choice<Library>(kLibraryNames);
   if (values.join) options.join = read_join(values, options.job.shape, std::move(secret));
@@ -231,7 +236,24 @@ std::optional<RunOptions> parse_run_command(std::vector<std::string> arguments) 
   } catch (const CLI::ParseError& error) {
     refuse(fmt::format("{}; see sluice run --help", error.what()));
   }
-  return read_options(values, {program, arguments.end()});
+  const std::string secret = take_secret_from_environment();
+  const bool is_placed = values.nodes || values.node_id || values.join || values.local_nodes;
+  if (const auto place = is_placed ? std::nullopt : place_in_slurm_step()) {
+    values.nodes.text = place->nodes;
+    values.node_id.text = place->node_id;
+    values.join.text = place->join;
+  }
+  RunOptions options = read_options(values, {program, arguments.end()}, secret);
+  if (!is_placed) spread_over_slurm_allocation(options.job.shape.ranks, arguments, secret);
+  return options;
+}
+
+RunOptions options_from_environment(const JobShape& shape) {
+  RunOptions options = parse_run_command({"-n", "1", "--local-nodes", "1", "unused"}).value();
+  options.job.shape = shape;
+  options.local_nodes = false;
+  options.library = Library::kSluice;
+  return options;
 }
 
 }  // namespace sluice::cli

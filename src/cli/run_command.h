@@ -11,4 +11,7 @@ namespace sluice::cli {
 // `arguments` follow "run". Returns nothing if it has printed help. Throws LaunchError.
 std::optional<launch::RunOptions> parse_run_command(std::vector<std::string> arguments);
 
+// For an agent that has no command line: the defaults, and what SLUICE_* says.
+launch::RunOptions options_from_environment(const JobShape& shape);
+
 }  // namespace sluice::cli

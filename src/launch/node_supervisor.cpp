@@ -39,7 +39,10 @@ NodeSupervisor::NodeSupervisor(const Launch& launch, AgentSetup setup, os::Event
                       }}),
       next_rank_(launch.options.job.shape.first_rank(self_)),
       end_rank_(launch.options.job.shape.first_rank(self_ + 1)) {
-  if (Machine* machine = service_->machine()) observatory_.emplace(launch, place_, *machine, loop);
+  if (Machine* machine = service_->machine()) {
+    observatory_.emplace(launch.options, std::bind_front(&Console::say, &launch.console), place_,
+                         *machine, loop);
+  }
 }
 
 Ending NodeSupervisor::run() {

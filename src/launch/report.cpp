@@ -26,7 +26,7 @@ Json describe(const Stall& stall, const std::vector<std::string>& host_names) {
           {"ms", milliseconds(stall.length)}};
 }
 
-Json describe_each(const auto& recoveries, const std::vector<std::string>& host_names) {
+Json describe_each(const auto& recoveries, const Report& report) {
   Json list = Json::array();
   for (const RecoveryRecord& recovery : recoveries) {
     list.push_back({{"began_ms", milliseconds(recovery.began)},
@@ -34,8 +34,8 @@ Json describe_each(const auto& recoveries, const std::vector<std::string>& host_
                     {"alert_ms", milliseconds(recovery.alert)},
                     {"drain_ms", milliseconds(recovery.drain)},
                     {"resume_ms", milliseconds(recovery.resume)},
-                    {"first_rank", recovery.first_rank},
-                    {"stall", describe(recovery.stall, host_names)}});
+                    {"first_rank", report.world_rank(recovery.first_rank)},
+                    {"stall", describe(recovery.stall, report.host_names)}});
   }
   return list;
 }
@@ -55,13 +55,13 @@ Json describe(const Leaders& leaders, const Report& report) {
   for (const auto [rank, bytes] : leaders.entries()) {
     const auto node = static_cast<std::size_t>(report.job.shape.node_of(static_cast<RankId>(rank)));
     const std::string host = node < report.host_names.size() ? report.host_names[node] : "";
-    list.push_back({{"rank", rank}, {"host", host}, {"bytes", bytes}});
+    list.push_back({{"rank", report.world_rank(rank)}, {"host", host}, {"bytes", bytes}});
   }
   return list;
 }
 
 // 0 for a step in which the rank was not among the fullest.
-Json describe(const PoolHistory& history, const Leaders& collectors) {
+Json describe(const PoolHistory& history, const Leaders& collectors, const Report& report) {
   Json series = Json::array();
   for (const Leaders::Entry& collector : collectors.entries()) {
     std::vector<std::uint64_t> peaks;
@@ -70,7 +70,7 @@ Json describe(const PoolHistory& history, const Leaders& collectors) {
       const auto entry = std::ranges::find(fullest, collector.rank, &Leaders::Entry::rank);
       peaks.push_back(entry == fullest.end() ? 0 : entry->amount);
     }
-    series.push_back({{"rank", collector.rank}, {"peak_bytes", peaks}});
+    series.push_back({{"rank", report.world_rank(collector.rank)}, {"peak_bytes", peaks}});
   }
   return {{"step_ms", milliseconds(history.step())}, {"collectors", series}};
 }
@@ -162,10 +162,10 @@ Json report_fields(const Report& report) {
   const Measurements& measured = *report.measurements;
   if (measured.recoveries) json.update(describe(measured.recoveries->figures));
   json.update(describe(measured.totals, report));
-  json["pool_history"] = describe(measured.pool_history, measured.totals.collectors);
+  json["pool_history"] = describe(measured.pool_history, measured.totals.collectors, report);
   if (measured.recoveries) {
-    json["slow_recoveries"] = describe_each(measured.recoveries->slow, report.host_names);
-    json["latest_recoveries"] = describe_each(measured.recoveries->latest, report.host_names);
+    json["slow_recoveries"] = describe_each(measured.recoveries->slow, report);
+    json["latest_recoveries"] = describe_each(measured.recoveries->latest, report);
   }
   return json;
 }

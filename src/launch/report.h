@@ -24,10 +24,16 @@ struct Measurements {
 struct Report {
   JobSettings job;
   std::vector<std::string> host_names;  // by machine
+  std::vector<RankId> world_ranks;      // by RankId; empty if they are the same
   Duration elapsed{};
   int exit_code = 0;
   std::optional<Verdict> verdict;
   std::optional<Measurements> measurements;  // none if machine 0's agent died with them
+
+  int world_rank(std::int64_t id) const {
+    return static_cast<std::size_t>(id) < world_ranks.size() ? world_ranks[id]
+                                                             : static_cast<int>(id);
+  }
 };
 
 // Rounded up to a microsecond: a recovery's time is never understated.

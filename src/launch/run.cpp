@@ -51,6 +51,8 @@ void prepare_process() {
   });
 }
 
+}  // namespace
+
 AgentSetup only_machine(const RunOptions& options) {
   AgentSetup setup{.job = options.job,
                    .addresses = {loopback_address()},
@@ -59,8 +61,6 @@ AgentSetup only_machine(const RunOptions& options) {
   randombytes_buf(setup.key.data(), setup.key.size());
   return setup;
 }
-
-}  // namespace
 
 void run_job(const RunOptions& options) {
   prepare_process();

@@ -35,10 +35,12 @@ struct HostAndPort {
 
 struct JoinOptions {
   std::string host;
-  std::uint16_t port = 0;
+  std::uint16_t port = 0;  // 0: machine 0 takes any that is free
   NodeId self = 0;
   std::string secret;
   Duration timeout = std::chrono::seconds(60);
+  std::vector<std::string> other_hosts;  // more addresses of machine 0, to be tried in turn
+  bool is_by_invitation = false;         // through another launcher; the user gave no --join
 };
 
 struct RunOptions {
@@ -47,6 +49,7 @@ struct RunOptions {
   std::vector<std::string> command;      // the program and its arguments
   std::vector<std::string> environment;  // NAME=VALUE for the ranks, on top of our own
   std::string report_path;               // empty for none
+  std::string interface;                 // for the links; empty for the one that reaches machine 0
   Duration grace = std::chrono::seconds(10);
   bool local_nodes = false;  // every machine of the job is a process here
   std::optional<JoinOptions> join;

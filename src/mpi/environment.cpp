@@ -27,7 +27,10 @@ void initialize(int thread_level) {
   if (this_process.thread_level == MPI_THREAD_MULTIPLE) runtime().expect_calls_from_any_thread();
   main_thread = std::this_thread::get_id();
   Datatype::create_predefined_types();
-  Communicator::create_world(runtime().rank(), runtime().shape().ranks);
+  const std::span<const RankId> order = runtime().world_order();
+  Communicator::create_world(runtime().rank(), order.empty()
+                                                   ? Group::create(0, 1, runtime().shape().ranks)
+                                                   : Group::of(order));
   this_process.stage = Stage::kRunning;
   check_job();
 }

@@ -30,6 +30,7 @@ endforeach()
 
 function(sluice_compiler_wrapper name COMPILER OPTION VARIABLE)
   configure_file(mpi/compiler_wrapper.in ${CMAKE_RUNTIME_OUTPUT_DIRECTORY}/${name} @ONLY)
+  set_property(GLOBAL APPEND PROPERTY SLUICE_COMPILER_WRAPPERS ${name})
 endfunction()
 set(LIBRARIES -lmpich)
 sluice_compiler_wrapper(mpicc cc cc CC)

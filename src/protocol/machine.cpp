@@ -150,6 +150,7 @@ Machine::Machine(const MachineConfig& config, Wire& wire, LocalRanks& ranks, Tim
 
 Machine::~Machine() = default;
 
+const MachineConfig& Machine::config() const { return parts_->config; }
 LinkSet& Machine::links() { return parts_->links; }
 
 bool Machine::accepts_from(RankId rank) const {

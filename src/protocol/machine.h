@@ -24,6 +24,11 @@ struct MachineConfig {
   std::vector<std::string> host_names;  // by machine, for messages; may be empty
   CreditLimits credit;
   std::uint64_t counter_origin = 0;  // tests start the counters near their wrap-around
+  std::vector<RankId> world_ranks;   // by RankId, for messages; empty if they are the same
+
+  int world_rank(RankId rank) const {
+    return static_cast<std::size_t>(rank) < world_ranks.size() ? world_ranks[rank] : rank;
+  }
 };
 
 // Ranks' packets that this machine has put on the network, and taken off it.
@@ -38,6 +43,7 @@ class Machine {
   Machine(const MachineConfig& config, Wire& wire, LocalRanks& ranks, Time now);
   ~Machine();
 
+  const MachineConfig& config() const;
   // Takes the network's events.
   LinkSet& links();
 

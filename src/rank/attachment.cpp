@@ -4,21 +4,15 @@
 #include <fmt/format.h>
 #include <sys/eventfd.h>
 
-#include <charconv>
-#include <cstring>
-
 #include "os/clock.h"
+#include "pmi/client.h"
 
 namespace sluice {
 namespace {
 
 int number_in(const char* variable) {
-  const char* text = std::getenv(variable);
-  int number = 0;
-  if (!text || std::from_chars(text, text + std::strlen(text), number).ec != std::errc{}) {
-    throw std::runtime_error(fmt::format("{} is not as `sluice run` set it", variable));
-  }
-  return number;
+  if (const std::optional<int> number = pmi::number_in(variable)) return *number;
+  throw std::runtime_error(fmt::format("{} is not as `sluice run` set it", variable));
 }
 
 os::FileDescriptor inherited(const char* variable) {
@@ -32,24 +26,33 @@ os::FileDescriptor inherited(const char* variable) {
 
 Attachment Attachment::from_environment() {
   if (std::getenv(shm::kRankVariable)) {
-    return {shm::Segment(inherited(shm::kSegmentVariable).get()), number_in(shm::kRankVariable),
-            inherited(shm::kAgentBellVariable)};
+    return Attachment({number_in(shm::kRankVariable), inherited(shm::kSegmentVariable),
+                       inherited(shm::kAgentBellVariable)});
   }
+  if (auto admission = join_other_launcher()) return Attachment(std::move(*admission));
   const shm::MachineFacts alone{.job = {.recovery = RecoveryScope::kLocal}};
-  return {shm::Segment(shm::Segment::create(alone).get()), 0, {}};
+  return Attachment({.segment = shm::Segment::create(alone)});
 }
 
-Attachment::Attachment(shm::Segment segment, RankId rank, os::FileDescriptor agent_bell)
-    : segment_(std::move(segment)),
-      index_(rank - segment_.first_rank()),
-      agent_bell_(std::move(agent_bell)) {
+Attachment::Attachment(Admission admission)
+    : segment_(admission.segment.get()),
+      index_(admission.id - segment_.first_rank()),
+      agent_bell_(std::move(admission.agent_bell)),
+      agent_line_(std::move(admission.agent_line)),
+      world_order_(std::move(admission.world_order)),
+      common_ancestor_(agent_line_ ? admission.launcher : facts().agent_pid) {
   if (index_ < 0 || index_ >= segment_.rank_count()) {
-    throw std::runtime_error(fmt::format("rank {} does not belong on this machine", rank));
+    throw std::runtime_error(fmt::format("rank {} does not belong on this machine", rank()));
   }
   if (board().pid.exchange(getpid()) != 0) {
     throw std::runtime_error(
         "each rank can run one MPI program only; use one `sluice run` for each");
   }
+}
+
+int Attachment::world_rank() const {
+  if (world_order_.empty()) return rank();
+  return static_cast<int>(std::ranges::find(world_order_, rank()) - world_order_.begin());
 }
 
 void Attachment::wake_agent() const {

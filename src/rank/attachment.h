@@ -1,6 +1,7 @@
 // A process's place in its machine's shared memory, and its way to the agent.
 #pragma once
 
+#include "rank/other_launchers.h"
 #include "shm/segment.h"
 
 namespace sluice {
@@ -21,17 +22,26 @@ class Attachment {
   std::int32_t index() const { return index_; }
   bool has_agent() const { return facts().agent_pid != 0; }
 
+  // These matter under another launcher; see Admission.
+  const std::optional<AgentLine>& agent_line() const { return agent_line_; }
+  std::span<const RankId> world_order() const { return world_order_; }
+  int world_rank() const;
+  pid_t common_ancestor() const { return common_ancestor_; }
+
   void wake_agent() const;
   // After a change on this rank's board.
   void tell_agent() const;
   void beat() const;
 
  private:
-  Attachment(shm::Segment segment, RankId rank, os::FileDescriptor agent_bell);
+  explicit Attachment(Admission admission);
 
   shm::Segment segment_;
   std::int32_t index_;
   os::FileDescriptor agent_bell_;
+  std::optional<AgentLine> agent_line_;
+  std::vector<RankId> world_order_;
+  pid_t common_ancestor_;
 };
 
 }  // namespace sluice

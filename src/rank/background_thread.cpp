@@ -85,12 +85,19 @@ void BackgroundThread::tick(Time now) {
 
 void BackgroundThread::watch_agent(Time now) {
   const shm::MachineFacts& facts = attachment_.facts();
-  const bool has_died = agent_is_parent_ && getppid() != facts.agent_pid;
-  if (!has_died && now - attachment_.machine().agent_heartbeat.load() <= kSilenceLimit) return;
+  const Duration silence = now - attachment_.machine().agent_heartbeat.load();
+  bool has_died = agent_is_parent_ && getppid() != facts.agent_pid;
+  if (const std::optional<AgentLine>& line = attachment_.agent_line()) {
+    if (!has_lost_agent(*line, silence)) return;
+    has_died = silence <= kSilenceLimit;
+    line->kill_agent();
+  } else if (!has_died && silence <= kSilenceLimit) {
+    return;
+  }
 
-  const std::string cause =
-      fmt::format("the agent of machine {} {}; seen by rank {}", facts.node,
-                  has_died ? "has died" : "has been silent for more than 10 s", attachment_.rank());
+  const std::string cause = fmt::format(
+      "the agent of machine {} {}; seen by rank {}", facts.node,
+      has_died ? "has died" : "has been silent for more than 10 s", attachment_.world_rank());
   // A failure may end this process at once, so the line comes first. If another rank is printing
   // it, that one gets a tick in which to finish.
   const bool is_first_sight = give_up_at_ == kNever;
@@ -100,6 +107,17 @@ void BackgroundThread::watch_agent(Time now) {
   // Nobody else is left to end this process after the grace period.
   give_up_at_ = std::min(give_up_at_, now + facts.grace);
   if (now >= give_up_at_) kill(getpid(), SIGKILL);
+}
+
+// If other machines watch this one, they must have announced the loss before a rank here exits, or
+// the launcher may kill them first. An agent that was paused along with us gets to speak too.
+bool BackgroundThread::has_lost_agent(const AgentLine& line, Duration silence) {
+  constexpr int kExtraTicks = 3;
+  const AgentLine::State state = line.state();
+  if (state == AgentLine::State::kFinished) return false;
+  if (state == AgentLine::State::kBroken && !attachment_.facts().agent_is_supervised) return true;
+  ticks_past_limit_ = silence > kSilenceLimit ? ticks_past_limit_ + 1 : 0;
+  return ticks_past_limit_ > kExtraTicks;
 }
 
 bool BackgroundThread::announce(const std::string& cause) const {

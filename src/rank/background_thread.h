@@ -18,11 +18,13 @@ class BackgroundThread {
   bool is_needed() const;
   void tick(Time now);
   void watch_agent(Time now);
+  bool has_lost_agent(const AgentLine& line, Duration silence);
   bool announce(const std::string& cause) const;
 
   const Attachment& attachment_;
   Engine& engine_;
   bool agent_is_parent_;
+  int ticks_past_limit_ = 0;
   Time give_up_at_ = kNever;
   std::atomic<bool> quit_ = false;
   std::thread thread_;

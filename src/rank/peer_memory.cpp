@@ -10,8 +10,8 @@ PeerMemory::PeerMemory(const Attachment& attachment) : attachment_(attachment) {
   os::checked(getrandom(&cookie_, sizeof cookie_, 0), "getrandom");
   attachment.board().cookie = cookie_;
   attachment.board().cookie_address = reinterpret_cast<std::uint64_t>(&cookie_);
-  // Where Yama restricts tracing, this admits the agent's descendants.
-  if (attachment.has_agent()) prctl(PR_SET_PTRACER, attachment.facts().agent_pid, 0, 0, 0);
+  // Where Yama restricts tracing, this admits the machine's other ranks.
+  if (attachment.has_agent()) prctl(PR_SET_PTRACER, attachment.common_ancestor(), 0, 0, 0);
 }
 
 bool PeerMemory::read(const shm::RankBoard& owner, std::uint64_t address, Bytes out) {

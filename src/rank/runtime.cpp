@@ -2,6 +2,7 @@
 
 #include <cstdio>
 
+#include "protocol/liveness.h"
 #include "rank/background_thread.h"
 
 namespace sluice {
@@ -43,6 +44,8 @@ Runtime::~Runtime() = default;
 
 RankId Runtime::rank() const { return parts_->attachment.rank(); }
 const JobShape& Runtime::shape() const { return parts_->attachment.facts().job.shape; }
+std::span<const RankId> Runtime::world_order() const { return parts_->attachment.world_order(); }
+int Runtime::world_rank() const { return parts_->attachment.world_rank(); }
 bool Runtime::cores_are_shared() const { return parts_->attachment.facts().cores_are_shared; }
 bool Runtime::has_failed() const { return parts_->engine.has_failed(); }
 
@@ -56,6 +59,12 @@ void Runtime::expect_calls_from_any_thread() {
 bool Runtime::finalize() {
   if (!parts_->pass(*this, shm::RankPhase::kFinalizing, parts_->attachment.machine().finalized)) {
     return false;
+  }
+  // Another launcher returns when the ranks have exited, and by then the agents must have too.
+  if (const std::optional<AgentLine>& line = parts_->attachment.agent_line()) {
+    while (line->take_leave(kHeartbeatInterval) != AgentLine::State::kFinished && !has_failed()) {
+    }
+    if (has_failed()) return false;
   }
   parts_->background.reset();
   return true;

@@ -31,6 +31,9 @@ class Runtime {
 
   RankId rank() const;
   const JobShape& shape() const;
+  // Another launcher's ranks need not be in the order of the RankIds. Empty if they are.
+  std::span<const RankId> world_order() const;
+  int world_rank() const;
   // Whether the job has more processes than cores on this host. Machines may differ in this.
   bool cores_are_shared() const;
 

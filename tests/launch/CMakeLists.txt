@@ -11,6 +11,7 @@ foreach(suite ${suites})
 endforeach()
 set_tests_properties(launch.scale PROPERTIES RUN_SERIAL TRUE)
 if(SLUICE_SANITIZE)
-  # Thousands of sanitized processes do not fit in memory, and MPICH's faults are not ours.
-  set_tests_properties(launch.scale launch.system_library PROPERTIES DISABLED TRUE)
+  # Thousands of sanitized processes do not fit in memory, and others' faults are not ours.
+  set_tests_properties(launch.scale launch.system_library launch.slurm
+                       launch.slurm_silence PROPERTIES DISABLED TRUE)
 endif()

@@ -14,6 +14,30 @@ static void print_sum(void) {
   printf("rank %d of %d: sum %d\n", rank, size, sum);
 }
 
+/* Who shares this rank's machine, who sent to it, and a sum whose bits depend on its order. */
+static void print_place(void) {
+  MPI_Comm machine;
+  MPI_Comm_split_type(MPI_COMM_WORLD, MPI_COMM_TYPE_SHARED, 0, MPI_INFO_NULL, &machine);
+  int first = 0, before = 0;
+  MPI_Allreduce(&rank, &first, 1, MPI_INT, MPI_MIN, machine);
+  MPI_Comm_free(&machine);
+  MPI_Status status;
+  MPI_Sendrecv(&rank, 1, MPI_INT, (rank + 1) % size, 0, &before, 1, MPI_INT, MPI_ANY_SOURCE, 0,
+               MPI_COMM_WORLD, &status);
+  const char* launched_as = getenv("PMI_RANK");
+  if (before != (rank + size - 1) % size || status.MPI_SOURCE != before ||
+      (launched_as != NULL && atoi(launched_as) != rank)) {
+    abort();
+  }
+  enum { kCount = 100000 };
+  static float terms[kCount];
+  for (int i = 0; i < kCount; ++i) terms[i] = (float)(rank % 3 - 1) / (float)(rank + i + 3);
+  MPI_Allreduce(MPI_IN_PLACE, terms, kCount, MPI_FLOAT, MPI_SUM, MPI_COMM_WORLD);
+  double total = 0;
+  for (int i = 0; i < kCount; ++i) total += terms[i];
+  printf("place %d %d\nbits %a\n", rank, first, total);
+}
+
 static void say_ready(void) {
   MPI_Barrier(MPI_COMM_WORLD);
   printf("ready %d %d %d\n", rank, (int)getpid(), (int)getppid());
@@ -75,6 +99,7 @@ int main(int argc, char** argv) {
   const int is_last = rank == size - 1;
 
   if (strcmp(mode, "sum") == 0) print_sum();
+  if (strcmp(mode, "place") == 0) print_place();
   if (strcmp(mode, "overflow") == 0) overflow_rank_zero();
   if (strcmp(mode, "survive") == 0) survive(argv[2]);
   if (strcmp(mode, "stubborn") == 0) be_stubborn();
@@ -82,6 +107,9 @@ int main(int argc, char** argv) {
     say_ready();
     loop_until(argv[2]);
     print_sum();
+  }
+  if (strcmp(mode, "deadlock") == 0 && rank == 1) {
+    MPI_Recv(NULL, 0, MPI_INT, 3, 0, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
   }
   if (strcmp(mode, "abort") == 0 && is_last) MPI_Abort(MPI_COMM_WORLD, atoi(argv[2]));
   if (strcmp(mode, "crash") == 0 && is_last) raise(SIGKILL);

@@ -25,6 +25,11 @@ foreach(source ${programs})
   add_mpi_test(${name}.small_pool -n 5 --pool 16K ${program})
   add_mpi_test(${name}.nodes -n 7 --local-nodes 3 ${program})
   add_mpi_test(${name}.nodes_small_pool -n 6 --local-nodes 6 --pool 16K ${program})
+  # Here the world's ranks are not in the order of the machines, which differ in size.
+  add_test(NAME mpi.${name}.scattered
+           COMMAND mpiexec.hydra -launcher fork -iface lo -hosts a:1,b:1,c:3 -n 7 ${program})
+  set_tests_properties(mpi.${name}.scattered PROPERTIES TIMEOUT 120 PROCESSORS 4
+                       ENVIRONMENT SLUICE_POOL=16K)
 
   # A sanitized library cannot be loaded by a program that is not.
   if(NOT SLUICE_SANITIZE)

@@ -5,7 +5,7 @@
 namespace sluice {
 
 TEST(JobShape, EveryRankLiesInItsMachinesBlock) {
-  for (const JobShape shape : {JobShape{4096, 1000}, {4096, 512}, {7, 7}, {5, 1}, {9, 4}}) {
+  for (const JobShape& shape : {JobShape{4096, 1000}, {4096, 512}, {7, 7}, {5, 1}, {9, 4}}) {
     EXPECT_EQ(shape.first_rank(shape.nodes), shape.ranks);
     for (RankId rank = 0; rank < shape.ranks; ++rank) {
       const NodeId node = shape.node_of(rank);

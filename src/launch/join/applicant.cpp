@@ -3,8 +3,7 @@
 #include <fmt/format.h>
 #include <sodium.h>
 
-#include <fstream>
-
+#include "launch/net/interfaces.h"
 #include "launch/net/sockets.h"
 #include "launch/option_values.h"
 
@@ -24,18 +23,22 @@ std::map<std::string, std::string> terms_of(const RunOptions& options) {
           {"--library", name_of(options.library, kLibraryNames)}};
 }
 
-std::string boot_id() {
-  std::string id;
-  std::ifstream("/proc/sys/kernel/random/boot_id") >> id;
-  return id.empty() ? own_host_name() : id;
+// Loopback needs no naming: a machine that machine 0 sees there is reached as machine 0 is.
+std::optional<os::SocketAddress> chosen_address(const Applicant& applicant) {
+  const std::string& name = applicant.options.interface;
+  if (name.empty()) return std::nullopt;
+  const os::SocketAddress address = interface_address(name, applicant.join_address.any.sa_family);
+  return is_loopback(address) ? std::nullopt : std::optional(address);
 }
 
 // Ports next to the join's are the ones that a firewall is likely to let through.
 os::FileDescriptor listen_for_links(const Applicant& applicant) {
   const std::uint16_t join_port = applicant.options.join->port;
+  const os::SocketAddress address = applicant.link_address.value_or(applicant.listening_address(0));
+  if (applicant.options.join->is_by_invitation) return listen_on(address);
   for (std::uint16_t port = join_port + 1; port != 0; ++port) {
     try {
-      return listen_on(applicant.listening_address(port));
+      return listen_on(with_port(address, port));
     } catch (const std::system_error& error) {
       if (error.code() != std::errc::address_in_use) {
         throw LaunchError(fmt::format("cannot listen on port {}: {}; give --join another address",
@@ -65,12 +68,14 @@ Applicant::Applicant(const RunOptions& options)
     : options(options),
       join_address(resolve(options.join->host, options.join->port)),
       key(stretch_secret(options.join->secret)),
+      link_address(chosen_address(*this)),
       link_listener(listen_for_links(*this)),
       application{.terms = terms_of(options),
                   .node = options.join->self,
                   .attempt = random_bytes(16),
                   .host_name = own_host_name(),
                   .boot_id = boot_id(),
+                  .link_host = link_address ? host_of(*link_address) : "",
                   .link_port = port_of(local_address(link_listener.get()))} {}
 
 os::SocketAddress Applicant::listening_address(std::uint16_t port) const {

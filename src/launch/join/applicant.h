@@ -20,8 +20,9 @@ struct Applicant {
   AgentSetup take_place_in(const Roster& roster);
 
   const RunOptions& options;
-  const os::SocketAddress join_address;
-  const Key key;  // the secret, stretched
+  os::SocketAddress join_address;
+  const Key key;                                        // the secret, stretched
+  const std::optional<os::SocketAddress> link_address;  // if --interface chose one
   os::FileDescriptor link_listener;
   Application application;
 };

@@ -40,12 +40,21 @@ class Guest {
     for (int failed_calls = 0; call(), !roster_; ++failed_calls) {
       if (refusal_) throw LaunchError(*refusal_);
       if (os::now() >= deadline_) throw LaunchError(timeout_line());
+      if (!reached_) turn_to_address(failed_calls + 1);
       std::this_thread::sleep_for(pause_before_call(failed_calls, options_.job.shape.nodes));
     }
     return applicant_.take_place_in(*roster_);
   }
 
  private:
+  void turn_to_address(std::size_t turn) {
+    const JoinOptions& join = *options_.join;
+    if (join.other_hosts.empty()) return;
+    const std::size_t index = turn % (join.other_hosts.size() + 1);
+    applicant_.join_address =
+        resolve(index == 0 ? join.host : join.other_hosts[index - 1], join.port);
+  }
+
   void call() try {
     bool closed = false;
     const auto on_closed = [&](const SecureConnection::Closure& closure) {
@@ -92,6 +101,12 @@ class Guest {
           "the join timed out after {}: machine 0 at {} did not start the job ({}); its output "
           "says who is missing",
           timeout, where_, trouble_);
+    }
+    if (options_.join->is_by_invitation) {
+      return fmt::format(
+          "{} could not reach machine 0 at {} within {} ({}); set SLUICE_INTERFACE to an "
+          "interface on which it can",
+          own_host_name(), where_, timeout, trouble_);
     }
     return fmt::format(
         "the join timed out after {}: machine 0 is missing at {} ({}); start it there with "

@@ -156,7 +156,8 @@ Roster JoinHost::make_roster() const {
   Roster roster{.salt = random_bytes(32)};
   for (const auto& [node, seat] : seats_) {
     roster.host_names.push_back(seat.application.host_name);
-    roster.hosts.push_back(seat.host);
+    const std::string& chosen = seat.application.link_host;
+    roster.hosts.push_back(chosen.empty() ? seat.host : chosen);
     roster.link_ports.push_back(seat.application.link_port);
     roster.nodes_on_host.push_back(nodes_by_boot[seat.application.boot_id]);
   }
@@ -174,7 +175,10 @@ std::string JoinHost::failure_line() const {
   if (!disagreements_.empty()) return disagreements_.begin()->second.line;
   const std::vector<NodeId> missing = missing_machines();
   std::string advice = "start every --node-id, or raise --join-timeout";
-  if (claimed_twice_) {
+  if (options_.join->is_by_invitation) {
+    advice = fmt::format("set SLUICE_INTERFACE to an interface on which all can reach {}",
+                         own_.application.host_name);
+  } else if (claimed_twice_) {
     advice = fmt::format("two machines had --node-id {}: give each its own", *claimed_twice_);
   } else if (!door_.wrong_key_from().empty()) {
     advice = fmt::format("a caller from {} had another secret: use the same on every machine",

@@ -12,6 +12,8 @@ class JoinHost {
  public:
   JoinHost(const RunOptions& options, os::EventLoop& loop);
 
+  std::uint16_t port() const { return door_.port(); }
+
   // Waits for all machines. Throws LaunchError, having told those that came, if some do not.
   AgentSetup gather();
 

@@ -15,10 +15,12 @@ struct Application {
   NodeId node = 0;
   std::string attempt;  // random; tells a process that calls again from another with its node id
   std::string host_name;
-  std::string boot_id;  // the same for machines that share their cores
+  std::string boot_id;    // the same for machines that share their cores
+  std::string link_host;  // empty: the address that this message comes from
   std::uint16_t link_port = 0;
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Application, terms, node, attempt, host_name, boot_id, link_port)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Application, terms, node, attempt, host_name, boot_id, link_host,
+                                   link_port)
 
 // Columns by machine, which keeps it small: everyone gets all of it.
 struct Roster {

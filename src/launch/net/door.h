@@ -5,7 +5,7 @@
 #include <set>
 
 #include "launch/net/secure_connection.h"
-#include "os/socket_address.h"
+#include "launch/net/sockets.h"
 
 namespace sluice::launch {
 
@@ -22,12 +22,12 @@ class Door {
   Door(os::EventLoop& loop, os::FileDescriptor listener, const Key& key, std::size_t expected,
        Handlers handlers);
   ~Door() { loop_.remove(listener_.get()); }
-
   bool is_inside(Caller caller) const { return callers_.contains(caller); }
   // For a caller that has not closed yet.
   SecureConnection& connection(Caller caller) { return *callers_.at(caller).connection; }
   const os::SocketAddress& address(Caller caller) const { return callers_.at(caller).address; }
 
+  std::uint16_t port() const { return port_of(local_address(listener_.get())); }
   std::size_t callers_inside() const { return callers_.size() - strangers_.size(); }
   // The host of the latest caller that spoke our protocol with another key, or empty.
   const std::string& wrong_key_from() const { return wrong_key_from_; }

@@ -41,6 +41,13 @@ Key derive_key(const Key& key, std::initializer_list<std::string_view> pieces) {
   return result;
 }
 
+std::string random_text() {
+  std::array<unsigned char, 32> bytes{};
+  std::array<char, 2 * bytes.size() + 1> text{};
+  randombytes_buf(bytes.data(), bytes.size());
+  return sodium_bin2hex(text.data(), text.size(), bytes.data(), bytes.size());
+}
+
 std::string random_bytes(std::size_t count) {
   std::string bytes(count, '\0');
   randombytes_buf(bytes.data(), count);

@@ -21,6 +21,7 @@ using Message = nlohmann::json;
 // A keyed hash of the pieces, one after the other.
 Key derive_key(const Key& key, std::initializer_list<std::string_view> pieces);
 std::string random_bytes(std::size_t count);
+std::string random_text();  // 256 bits, in hexadecimal
 
 class SecureConnection {
  public:

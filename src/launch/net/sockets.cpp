@@ -5,6 +5,7 @@
 #include <netinet/tcp.h>
 
 #include <cstring>
+#include <fstream>
 #include <memory>
 
 #include "launch/run_options.h"
@@ -32,6 +33,12 @@ std::string own_host_name() {
   char name[256] = {};
   gethostname(name, sizeof name - 1);
   return name;
+}
+
+std::string boot_id() {
+  std::string id;
+  std::ifstream("/proc/sys/kernel/random/boot_id") >> id;
+  return id.empty() ? own_host_name() : id;
 }
 
 os::SocketAddress loopback_address() {

@@ -11,6 +11,7 @@
 namespace sluice::launch {
 
 std::string own_host_name();
+std::string boot_id();  // the same for all who share this kernel
 
 os::SocketAddress loopback_address();  // with port 0
 // Prefers IPv4. Throws LaunchError.

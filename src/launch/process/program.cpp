@@ -39,11 +39,11 @@ std::string locate(const std::string& name, const std::string& search_path) {
       kExitNoProgram);
 }
 
+}  // namespace
+
 std::string own_library_directory() {
   return fs::read_symlink("/proc/self/exe").parent_path().parent_path() / "lib";
 }
-
-}  // namespace
 
 Program find_program(const RunOptions& options) {
   std::vector<std::string> environment;

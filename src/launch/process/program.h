@@ -17,4 +17,7 @@ Program find_program(const RunOptions& options);
 // Replaces any earlier value of that name.
 void set_variable(std::vector<std::string>& environment, const std::string& assignment);
 
+// Beside our own executable's folder, in the build and when installed.
+std::string own_library_directory();
+
 }  // namespace sluice::launch

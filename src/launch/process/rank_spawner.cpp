@@ -5,6 +5,7 @@
 #include <csignal>
 
 #include "launch/process/file_limit.h"
+#include "os/argument_list.h"
 
 namespace sluice::launch {
 namespace {
@@ -19,14 +20,6 @@ struct Plan {
   rlimit file_limit;
   volatile int error = 0;
 };
-
-std::vector<char*> pointers_to(const std::vector<std::string>& strings) {
-  std::vector<char*> pointers;
-  pointers.reserve(strings.size() + 1);
-  for (const std::string& text : strings) pointers.push_back(const_cast<char*>(text.c_str()));
-  pointers.push_back(nullptr);
-  return pointers;
-}
 
 // posix_spawn would do, if it could set a resource limit.
 [[gnu::noinline, gnu::no_sanitize("address", "thread")]] pid_t vfork_and_exec(Plan& plan) {
@@ -53,8 +46,8 @@ pid_t spawn_rank(const Program& program, RankId rank, const RankStreams& streams
       os::checked(open("/dev/null", O_RDONLY | O_CLOEXEC), "opening /dev/null"));
 
   Plan plan{.path = program.path.c_str(),
-            .arguments = pointers_to(program.arguments),
-            .environment = pointers_to(environment),
+            .arguments = os::pointers_to(program.arguments),
+            .environment = os::pointers_to(environment),
             .standard_streams = {rank == 0 ? STDIN_FILENO : nothing.get(),
                                  streams.output.writer.get(), streams.error.writer.get()},
             .kept = inheritance.descriptors,

@@ -18,11 +18,13 @@ Json describe_machines(const std::vector<NodeId>& nodes, const Report& report) {
   return list;
 }
 
-Json ranks_where(const JobPicture& picture, FunctionRef<bool(const EndpointStatus&)> holds) {
+Json ranks_where(const JobPicture& picture, const Report& report,
+                 FunctionRef<bool(const EndpointStatus&)> holds) {
   Json list = Json::array();
   for (RankId rank = 0; rank < std::ssize(picture.ranks); ++rank) {
-    if (holds(picture.ranks[rank].endpoint)) list.push_back(rank);
+    if (holds(picture.ranks[rank].endpoint)) list.push_back(report.world_rank(rank));
   }
+  std::sort(list.begin(), list.end());
   return list;
 }
 
@@ -42,9 +44,10 @@ Json job_status(const Report& so_far, const JobPicture& picture) {
   status["exit_code"] = nullptr;
   status["state"] = name_of_stage(picture);
   status["full_pools"] =
-      ranks_where(picture, [](const EndpointStatus& rank) { return rank.pool_is_full; });
-  status["senders_at_limit"] = ranks_where(
-      picture, [](const EndpointStatus& rank) { return rank.obstacle == SendObstacle::kAtLimit; });
+      ranks_where(picture, so_far, [](const EndpointStatus& rank) { return rank.pool_is_full; });
+  status["senders_at_limit"] = ranks_where(picture, so_far, [](const EndpointStatus& rank) {
+    return rank.obstacle == SendObstacle::kAtLimit;
+  });
   status["silent_machines"] = describe_machines(picture.silent_machines(), so_far);
   status["recovery_under_way"] = nullptr;
   if (const std::optional<Duration> age = picture.recovery_age()) {
@@ -54,7 +57,7 @@ Json job_status(const Report& so_far, const JobPicture& picture) {
   }
   status["deadlock"] =
       picture.proves_deadlock() ? Json(deadlock_advice(so_far.job, picture)) : Json();
-  status["groups"] = group_ranks(picture, so_far.job.shape, so_far.host_names);
+  status["groups"] = group_ranks(picture, so_far);
   return status;
 }
 

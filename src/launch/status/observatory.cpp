@@ -10,9 +10,9 @@
 
 namespace sluice::launch {
 
-Observatory::Observatory(const Launch& launch, const Place& place, Machine& machine,
-                         os::EventLoop& loop)
-    : launch_(launch), place_(place), machine_(machine), began_(os::now()) {
+Observatory::Observatory(const RunOptions& options, Speaker say, const Place& place,
+                         Machine& machine, os::EventLoop& loop)
+    : options_(options), say_(std::move(say)), place_(place), machine_(machine), began_(os::now()) {
   // Another user can take the name first, which must not stop the job.
   if (os::FileDescriptor listener = listen_locally(place_.job_id, place_.self)) {
     const auto on_message = [this](Door::Caller caller, const Message& request) {
@@ -21,8 +21,8 @@ Observatory::Observatory(const Launch& launch, const Place& place, Machine& mach
     local_door_.emplace(loop, std::move(listener), kLocalKey, 0,
                         Door::Handlers{on_message, [](Door::Caller) {}});
   }
-  if (place_.self == 0 && launch.options.metrics) {
-    metrics_.emplace(loop, listen_for_metrics(*launch.options.metrics), [this] {
+  if (place_.self == 0 && options.metrics) {
+    metrics_.emplace(loop, listen_for_metrics(*options.metrics), [this] {
       Report report = report_so_far();
       report.measurements = {machine_.totals(), RecoveryAccount{machine_.recoveries().figures()}};
       return metrics_text(report);
@@ -59,15 +59,17 @@ Measurements Observatory::measurements() const {
 }
 
 Report Observatory::report_so_far() const {
-  return {.job = launch_.options.job,
+  return {.job = options_.job,
           .host_names = place_.host_names,
+          .world_ranks = machine_.config().world_ranks,
           .elapsed = os::now() - began_,
           .verdict = machine_.verdict()};
 }
 
 Json Observatory::status_from(const JobPicture& picture, StatusDetail detail) const {
   Report report = report_so_far();
-  Measurements& measured = report.measurements.emplace(picture.totals(), picture.recoveries);
+  Measurements& measured =
+      report.measurements.emplace(Measurements{picture.totals(), picture.recoveries});
   // Machine 0 still has what the silent ones last told it.
   if (place_.self == 0 && !picture.silent_machines().empty()) measured.totals = machine_.totals();
   if (detail == StatusDetail::kFull) {
@@ -89,7 +91,7 @@ Json Observatory::status_without_survey() const {
 void Observatory::answer(const Request& request, Json status) const {
   if (!request.door->is_inside(request.caller)) return;
   status["job"] = place_.job_id;
-  status["program"] = launch_.options.command.front();
+  status["program"] = options_.command.front();
   SecureConnection& connection = request.door->connection(request.caller);
   connection.send({{kStatusTextKey, status.dump(-1, ' ', false, Json::error_handler_t::replace)}});
   connection.hang_up();
@@ -97,13 +99,13 @@ void Observatory::answer(const Request& request, Json status) const {
 
 void Observatory::announce_deadlock(const JobPicture& picture) {
   if (std::exchange(has_announced_deadlock_, true)) return;
-  const JobSettings& job = launch_.options.job;
-  const bool aborts = launch_.options.on_deadlock == OnDeadlock::kAbort;
+  const JobSettings& job = options_.job;
+  const bool aborts = options_.on_deadlock == OnDeadlock::kAbort;
   const std::string advice = deadlock_advice(job, picture);
-  launch_.console.say(fmt::format(
+  say_(fmt::format(
       "deadlock: every rank has been blocked for {} s with nothing in flight; {}\n{}{:8}{}",
       kDeadlockAfter / std::chrono::seconds(1), advice,
-      describe_groups(group_ranks(picture, job.shape, place_.host_names)), "",
+      describe_groups(group_ranks(picture, report_so_far())), "",
       aborts ? "Ending the job, as --on-deadlock abort asks."
              : "The job is left as it is; --on-deadlock abort would end it."));
   if (aborts) machine_.fail("deadlock: " + advice, kExitFailure, os::now());

@@ -19,13 +19,17 @@ class Observatory {
     std::vector<std::string> host_names;
   };
 
-  Observatory(const Launch& launch, const Place& place, Machine& machine, os::EventLoop& loop);
+  using Speaker = std::function<void(const std::string& line)>;
+
+  Observatory(const RunOptions& options, Speaker say, const Place& place, Machine& machine,
+              os::EventLoop& loop);
 
   // The door must last as long as turns are taken.
   void on_request(Door& door, Door::Caller caller, const Message& request);
   // After each turn of the agent.
   void turn();
 
+  Report report_so_far() const;  // without measurements
   Measurements measurements() const;
   // From now on, once a second.
   void leave_figures_in(LastFigures& place) { last_figures_ = &place; }
@@ -37,13 +41,13 @@ class Observatory {
     StatusDetail detail;
   };
 
-  Report report_so_far() const;
   Json status_from(const JobPicture& picture, StatusDetail detail) const;
   Json status_without_survey() const;
   void answer(const Request& request, Json status) const;
   void announce_deadlock(const JobPicture& picture);
 
-  const Launch& launch_;
+  const RunOptions& options_;
+  const Speaker say_;
   const Place& place_;
   Machine& machine_;
   const Time began_;

@@ -90,6 +90,14 @@ Groups fold(const Groups& by_peers, std::size_t ranks) {
   return folded;
 }
 
+RankStatus with_world_ranks(RankStatus status, const Report& job) {
+  EndpointStatus& endpoint = status.endpoint;
+  for (RankId* peer : {&endpoint.receives.rank, &endpoint.sends.rank, &endpoint.last_probed}) {
+    *peer = job.world_rank(*peer);
+  }
+  return status;
+}
+
 Json describe_rank(RankId rank, const RankStatus& status, const std::string& host) {
   return {{"rank", rank},
           {"host", host},
@@ -121,13 +129,16 @@ std::string describe_member(const Json& member, const std::string& state) {
 
 }  // namespace
 
-Json group_ranks(const JobPicture& picture, const JobShape& shape,
-                 const std::vector<std::string>& host_names) {
+Json group_ranks(const JobPicture& picture, const Report& job) {
+  const JobShape& shape = job.job.shape;
+  std::vector<RankId> ids(picture.ranks.size());  // by world rank, which is what people know
+  for (RankId id = 0; id < std::ssize(ids); ++id) ids.at(job.world_rank(id)) = id;
+  const auto status_of = [&](int rank) { return with_world_ranks(picture.ranks[ids[rank]], job); };
   const State unknown{"on a silent machine"};
   Groups by_peers;
   for (RankId rank = 0; rank < std::ssize(picture.ranks); ++rank) {
-    const bool is_known = picture.machines[shape.node_of(rank)].has_value();
-    by_peers[is_known ? state_of(picture.ranks[rank]) : unknown].push_back(rank);
+    const bool is_known = picture.machines[shape.node_of(ids[rank])].has_value();
+    by_peers[is_known ? state_of(status_of(rank)) : unknown].push_back(rank);
   }
   std::vector<Json> groups;
   for (const auto& [state, members] : fold(by_peers, shape.ranks)) {
@@ -136,7 +147,8 @@ Json group_ranks(const JobPicture& picture, const JobShape& shape,
     Json named = Json::array();
     for (const RankId rank : members) {
       if (!is_odd || state == unknown || named.size() == kMostNamed) break;
-      named.push_back(describe_rank(rank, picture.ranks[rank], host_names[shape.node_of(rank)]));
+      named.push_back(
+          describe_rank(rank, status_of(rank), job.host_names[shape.node_of(ids[rank])]));
     }
     groups.push_back({{"state", state.doing + (state.peers.empty() ? "" : " ") + state.peers},
                       {"count", members.size()},

@@ -7,8 +7,7 @@
 namespace sluice::launch {
 
 // The largest group first. docs/operating.md lists the fields.
-Json group_ranks(const JobPicture& picture, const JobShape& shape,
-                 const std::vector<std::string>& host_names);
+Json group_ranks(const JobPicture& picture, const Report& job);
 
 // A line for each group, and for each rank that it names.
 std::string describe_groups(const Json& groups);

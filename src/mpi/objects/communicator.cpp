@@ -10,10 +10,9 @@ Communicator::Communicator(Ref<Group> group, RankId self, ContextId context,
   error_handler.set(std::move(handler));
 }
 
-void Communicator::create_world(RankId self, int ranks) {
+void Communicator::create_world(RankId self, Ref<Group> everyone) {
   ErrorHandler& fatal = ErrorHandler::from(MPI_ERRORS_ARE_FATAL);
-  world_ =
-      &create_predefined(MPI_COMM_WORLD, Group::create(0, 1, ranks), self, kWorldContext, fatal);
+  world_ = &create_predefined(MPI_COMM_WORLD, std::move(everyone), self, kWorldContext, fatal);
   self_ = &create_predefined(MPI_COMM_SELF, Group::create(self, 1, 1), self, kSelfContext, fatal);
   world_->name.set("MPI_COMM_WORLD");
   self_->name.set("MPI_COMM_SELF");

@@ -23,7 +23,7 @@ class Communicator : public Object<Communicator, MPI_COMM_NULL> {
   Communicator(Ref<Group> group, RankId self, ContextId context, Ref<ErrorHandler> handler);
 
   // Makes MPI_COMM_WORLD and MPI_COMM_SELF.
-  static void create_world(RankId self, int ranks);
+  static void create_world(RankId self, Ref<Group> everyone);
 
   static Communicator* find(MPI_Comm handle) {
     if (handle == MPI_COMM_WORLD) return world_;

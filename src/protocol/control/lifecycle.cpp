@@ -50,8 +50,9 @@ void Lifecycle::on_rank_exited(RankId rank, std::int32_t exit_code, std::string_
                                Time now) {
   if (roster_.on_exited(rank, exit_code, stages_.current())) return;
   const bool was_early = stages_.current() <= Stage::kFinalize && exit_code == 0;
-  fail(fmt::format("rank {} {}{}", rank, how, was_early ? " before MPI_Finalize" : ""), exit_code,
-       now);
+  fail(fmt::format("rank {} {}{}", config_.world_rank(rank), how,
+                   was_early ? " before MPI_Finalize" : ""),
+       exit_code, now);
 }
 
 void Lifecycle::on_record(NodeId from, RecordKind kind, ConstBytes body, Time now) {
@@ -106,7 +107,8 @@ void Lifecycle::watch_ranks(Time now) {
   next_watch_ = now + kHeartbeatInterval;
   if (stages_.current() > Stage::kFinalize) return;
   if (const std::optional<RankId> rank = roster_.find_silent(ranks_, now)) {
-    fail(fmt::format("rank {} has been stopped for more than 10 s", *rank), 1, now);
+    fail(fmt::format("rank {} has been stopped for more than 10 s", config_.world_rank(*rank)), 1,
+         now);
   }
 }
 
@@ -127,7 +129,9 @@ void Lifecycle::consider_leaving(Time now) {
 
 void Lifecycle::on_stage_passed(const StageSummary& job, Time now) {
   if (job.a_joined_rank >= 0 && job.an_absent_rank >= 0) {
-    return fail(fmt::format("rank {} exited without calling MPI_Init", job.an_absent_rank), 1, now);
+    return fail(fmt::format("rank {} exited without calling MPI_Init",
+                            config_.world_rank(job.an_absent_rank)),
+                1, now);
   }
   if (job.stage == Stage::kStart) return ranks_.on_job_started();
   if (job.stage == Stage::kFinalize) return ranks_.on_job_finalized();

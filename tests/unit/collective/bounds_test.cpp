@@ -26,7 +26,7 @@ class Buffers {
 };
 
 TEST(CollectiveBounds, NobodyLeavesABarrierBeforeAllHaveEntered) {
-  for (const JobShape shape : {JobShape{2, 1}, {11, 1}, {23, 1}, {23, 4}, {23, 23}}) {
+  for (const JobShape& shape : {JobShape{2, 1}, {11, 1}, {23, 1}, {23, 4}, {23, 23}}) {
     for (int late = 0; late < shape.ranks; ++late) {
       TestJob job({shape});
       job.hold_back(late);
@@ -37,7 +37,7 @@ TEST(CollectiveBounds, NobodyLeavesABarrierBeforeAllHaveEntered) {
 }
 
 TEST(CollectiveBounds, AShortAllreduceTakesAboutTwoMessagesForEachRankAndMachine) {
-  for (const JobShape shape : {JobShape{512, 64}, {4096, 1000}}) {
+  for (const JobShape& shape : {JobShape{512, 64}, {4096, 1000}}) {
     TestJob job({shape});
     Buffers data(shape.ranks, kWord);
     Mixing mixing;

@@ -278,7 +278,7 @@ TEST_P(CollectiveResults, ShuffledSubsetsOfTheJobInTheSmallestPool) {
 // These allow wide rounds of halving, and a ring for each place in a site.
 TEST_P(CollectiveResults, SitesOfOneSize) {
   unsigned seed = 0;
-  for (const JobShape shape : {JobShape{32, 4}, {16, 16}, {24, 3}, {32, 1}, {48, 12}, {24, 2}}) {
+  for (const JobShape& shape : {JobShape{32, 4}, {16, 16}, {24, 3}, {32, 1}, {48, 12}, {24, 2}}) {
     for (const SendMode mode : {SendMode::kBlocking, SendMode::kSynchronous}) {
       JobPlan plan{shape, kMiniature, {}, 64 * kKiB, 64, ++seed};
       plan.tuning.local_radix = 8;
@@ -290,7 +290,7 @@ TEST_P(CollectiveResults, SitesOfOneSize) {
 }
 
 TEST_P(CollectiveResults, RealSizesOfMessage) {
-  for (const JobShape shape : {JobShape{2, 1}, {7, 2}}) {
+  for (const JobShape& shape : {JobShape{2, 1}, {7, 2}}) {
     check({shape}, {1100, 9000, GetParam().has_blocks ? 20'000U : 150'000U});
   }
 }

@@ -1,0 +1,50 @@
+# Sluice's library and headers have MPICH's names, so they go into a folder of their own, laid out
+# like the build's. No program gets Sluice unless it asks. Only names with "sluice" go outside it.
+set(home lib/sluice)
+
+install(TARGETS sluice RUNTIME DESTINATION ${home}/bin)
+install(TARGETS mpich LIBRARY DESTINATION ${home}/lib)
+install(DIRECTORY ${PROJECT_SOURCE_DIR}/include DESTINATION ${home})
+
+# Relative, so that an installed tree can be moved.
+function(install_link folder name target)
+  file(MAKE_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR}/links/${folder})
+  file(CREATE_LINK ${target} ${CMAKE_CURRENT_BINARY_DIR}/links/${folder}/${name} SYMBOLIC)
+  install(FILES ${CMAKE_CURRENT_BINARY_DIR}/links/${folder}/${name} DESTINATION ${folder})
+endfunction()
+
+install_link(bin sluice ../${home}/bin/sluice)
+foreach(name libmpi.so.12 libmpi.so)
+  install_link(${home}/lib ${name} libmpich.so.12)
+endforeach()
+foreach(name mpiexec mpirun)
+  install_link(${home}/bin ${name} sluice)
+  install_link(bin ${name}.sluice ../${home}/bin/${name})
+endforeach()
+get_property(wrappers GLOBAL PROPERTY SLUICE_COMPILER_WRAPPERS)
+foreach(name ${wrappers})
+  install(PROGRAMS ${CMAKE_RUNTIME_OUTPUT_DIRECTORY}/${name} DESTINATION ${home}/bin)
+  install_link(bin ${name}.sluice ../${home}/bin/${name})
+endforeach()
+
+configure_file(sluice.pc.in sluice.pc @ONLY)
+configure_file(sluice.1.in sluice.1 @ONLY)
+install(FILES ${CMAKE_CURRENT_BINARY_DIR}/sluice.pc DESTINATION lib/pkgconfig)
+install(FILES ${CMAKE_CURRENT_BINARY_DIR}/sluice.1 DESTINATION share/man/man1)
+install(FILES ${PROJECT_SOURCE_DIR}/README.md DESTINATION share/doc/sluice)
+install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs DESTINATION share/doc/sluice)
+
+set(CPACK_GENERATOR DEB)
+set(CPACK_PACKAGE_NAME sluice)
+set(CPACK_PACKAGE_CONTACT "The Sluice developers" CACHE STRING "The package's maintainer")
+set(CPACK_PACKAGE_DESCRIPTION_SUMMARY "MPI runtime whose receivers can overflow and lose nothing")
+set(CPACK_DEBIAN_PACKAGE_DESCRIPTION
+    "Sluice has MPICH's binary interface and installs beside it. A program uses
+Sluice when it is started with `sluice run`, or built with mpicc.sluice.")
+set(CPACK_PACKAGE_DIRECTORY ${CMAKE_BINARY_DIR})
+set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
+set(CPACK_DEBIAN_PACKAGE_SECTION net)
+set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
+set(CPACK_DEBIAN_PACKAGE_SUGGESTS "g++, gfortran, libmpich-dev")
+set(CPACK_STRIP_FILES ON)
+include(CPack)

@@ -1,0 +1,42 @@
+// Runs one machine of a job whose ranks belong to another launcher.
+//
+// That launcher may kill this process as soon as a rank has exited. So the report is written, and
+// a failure is announced, before any rank hears that the job has ended.
+#pragma once
+
+#include "agent/agent.h"
+#include "launch/hosted/rank_lines.h"
+#include "launch/status/observatory.h"
+
+namespace sluice::launch {
+
+// All machines share one standard error, so only one announces a failure: machine 0, or machine 1
+// if machine 0 is what failed.
+NodeId announcer_of(const Verdict& verdict, const JobShape& shape);
+
+class HostedSupervisor {
+ public:
+  HostedSupervisor(const RunOptions& options, AgentSetup setup, RankLines& ranks,
+                   os::EventLoop& loop);
+
+  // Returns when the ranks have finalized or are gone. End the process then: they wait for that.
+  void run();
+
+ private:
+  void notice_verdict();
+  bool is_over();
+  std::optional<std::string> write_report();  // returns what went wrong
+
+  const RunOptions& options_;
+  const Observatory::Place place_;
+  RankLines& ranks_;
+  os::EventLoop& loop_;
+  Agent agent_;
+  Observatory observatory_;
+  bool failed_ = false;
+  Time stay_until_{};
+  Time kill_at_ = kNever;
+  Time leave_at_ = kNever;
+};
+
+}  // namespace sluice::launch

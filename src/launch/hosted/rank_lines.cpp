@@ -1,0 +1,101 @@
+#include "launch/hosted/rank_lines.h"
+
+#include <fmt/format.h>
+#include <sched.h>
+#include <sys/epoll.h>
+#include <sys/socket.h>
+
+#include <csignal>
+#include <fstream>
+
+#include "base/quantity.h"
+#include "launch/net/secure_connection.h"
+#include "launch/net/sockets.h"
+#include "launch/run_options.h"
+#include "os/clock.h"
+#include "os/local_socket.h"
+#include "pmi/meeting.h"
+
+namespace sluice::launch {
+
+RankLines::RankLines(const JobShape& shape, NodeId self)
+    : first_(shape.first_rank(self)),
+      count_(shape.ranks_on(self)),
+      name_("sluice-" + random_text()),
+      listener_(os::listen_locally(name_)) {}
+
+void RankLines::gather(Duration patience) {
+  const Time deadline = os::now() + patience;
+  admit(os::FileDescriptor(pmi::kFirstRankSocket), deadline);
+  while (std::ssize(lines_) < count_) {
+    if (os::now() >= deadline || !os::wait_for_input(listener_.get(), deadline)) {
+      throw LaunchError(fmt::format("only {} of the {} ranks on {} reached their agent within {}",
+                                    lines_.size(), count_, own_host_name(),
+                                    format_duration(patience)));
+    }
+    admit(os::FileDescriptor(accept4(listener_.get(), nullptr, nullptr, SOCK_CLOEXEC)), deadline);
+  }
+  listener_ = {};
+}
+
+// Any user can call a socket with an abstract name, so the kernel is asked who it is.
+void RankLines::admit(os::FileDescriptor socket, Time deadline) {
+  const os::Peer peer = os::peer_of(socket.get());
+  RankId rank = -1;
+  if (!peer.is_own_user || !os::wait_for_input(socket.get(), deadline)) return;
+  if (recv(socket.get(), &rank, sizeof rank, 0) != sizeof rank) return;
+  if (rank < first_ || rank >= first_ + count_ || !os::wait_for_input(socket.get(), deadline))
+    return;
+  std::vector<os::FileDescriptor> streams = os::receive_descriptors(socket.get());
+  lines_.try_emplace(rank, Line{std::move(socket), peer.pid, std::move(streams)});
+}
+
+std::string RankLines::program() const {
+  std::string name;
+  std::ifstream arguments(fmt::format("/proc/{}/cmdline", lines_.at(first_).pid));
+  std::getline(arguments, name, '\0');
+  return name;
+}
+
+void RankLines::share_their_cores() const {
+  cpu_set_t all;
+  if (sched_getaffinity(0, sizeof all, &all) != 0) return;
+  for (const auto& [rank, line] : lines_) {
+    cpu_set_t own;
+    if (sched_getaffinity(line.pid, sizeof own, &own) == 0) CPU_OR(&all, &all, &own);
+  }
+  sched_setaffinity(0, sizeof all, &all);
+}
+
+void RankLines::welcome(std::span<const int> descriptors, os::EventLoop& loop,
+                        const std::function<void(RankId)>& on_left) {
+  const pid_t self = getpid();
+  for (const auto& [rank, line] : lines_) {
+    const int socket = line.socket.get();
+    // If this fails the rank is dead, as the loop will find.
+    os::send_descriptors(socket, descriptors);
+    // In a PID namespace of its own, a rank would take the number for another process's.
+    const pid_t known_as = line.pid != 0 && os::shares_our_pids(line.pid) ? self : 0;
+    send(socket, &known_as, sizeof known_as, MSG_NOSIGNAL);
+    loop.add(socket, EPOLLIN, [this, &loop, on_left, socket, id = rank](std::uint32_t) {
+      loop.remove(socket);
+      lines_.at(id).has_left = true;
+      ++left_;
+      on_left(id);
+    });
+  }
+}
+
+void RankLines::kill_the_rest() const {
+  for (const auto& [rank, line] : lines_) {
+    if (!line.has_left && line.pid != 0) kill(line.pid, SIGKILL);
+  }
+}
+
+void RankLines::say_farewell() const {
+  for (const auto& [rank, line] : lines_) {
+    send(line.socket.get(), &pmi::kFarewell, 1, MSG_NOSIGNAL | MSG_DONTWAIT);
+  }
+}
+
+}  // namespace sluice::launch

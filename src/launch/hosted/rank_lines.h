@@ -1,0 +1,50 @@
+// An agent's sockets to ranks that are not its children. pmi/meeting.h has what is said on them.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <string>
+
+#include "os/event_loop.h"
+#include "protocol/job_shape.h"
+
+namespace sluice::launch {
+
+class RankLines {
+ public:
+  RankLines(const JobShape& shape, NodeId self);
+
+  const std::string& socket_name() const { return name_; }
+
+  // Waits for all the machine's ranks, and then stops listening. Throws LaunchError.
+  void gather(Duration patience);
+  std::string program() const;  // that the first rank runs
+  // A launcher may have bound each rank to a core, and we inherited the first one's.
+  void share_their_cores() const;
+  // Lets the ranks go on. The handler runs once for each, when it has finalized or died.
+  void welcome(std::span<const int> descriptors, os::EventLoop& loop,
+               const std::function<void(RankId)>& on_left);
+
+  bool all_have_left() const { return left_ == count_; }
+  void kill_the_rest() const;
+  void say_farewell() const;
+
+ private:
+  struct Line {
+    os::FileDescriptor socket;
+    pid_t pid = 0;
+    // MPICH's mpiexec looks for dead ranks when these close, and then kills the rest at once.
+    std::vector<os::FileDescriptor> output_streams;
+    bool has_left = false;
+  };
+  void admit(os::FileDescriptor socket, Time deadline);
+
+  const RankId first_;
+  const std::int32_t count_;
+  const std::string name_;
+  os::FileDescriptor listener_;
+  std::map<RankId, Line> lines_;
+  std::int32_t left_ = 0;
+};
+
+}  // namespace sluice::launch

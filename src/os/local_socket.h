@@ -1,0 +1,31 @@
+// Sockets between one user's processes on one machine. Their names are in no file system.
+#pragma once
+
+#include <span>
+#include <string>
+#include <vector>
+
+#include "base/types.h"
+#include "os/file_descriptor.h"
+
+namespace sluice::os {
+
+// False if the deadline came first. A hang-up counts as input.
+bool wait_for_input(int fd, Time deadline);
+
+// These throw std::system_error.
+FileDescriptor listen_locally(const std::string& name);  // nonblocking
+FileDescriptor connect_locally(const std::string& name);
+
+// The process at the other end, as the kernel knows it.
+struct Peer {
+  pid_t pid = 0;  // 0 if our PID namespace does not have it
+  bool is_own_user = false;
+};
+Peer peer_of(int socket);
+bool shares_our_pids(pid_t process);
+
+bool send_descriptors(int socket, std::span<const int> descriptors);
+std::vector<FileDescriptor> receive_descriptors(int socket);  // none after a hang-up
+
+}  // namespace sluice::os

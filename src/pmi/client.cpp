@@ -1,0 +1,131 @@
+#include "pmi/client.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/socket.h>
+
+#include <charconv>
+#include <cstring>
+
+#include "base/quantity.h"
+#include "os/clock.h"
+#include "os/local_socket.h"
+
+namespace sluice::pmi {
+namespace {
+
+constexpr Duration kAnswerLimit = std::chrono::seconds(60);
+
+int required_number(const char* variable) {
+  if (const std::optional<int> number = number_in(variable)) return *number;
+  throw std::runtime_error(fmt::format("the launcher did not set {}", variable));
+}
+
+std::string field(const std::string& line, std::string_view name) {
+  const std::size_t found = line.find(fmt::format(" {}=", name));
+  if (found == std::string::npos) return "";
+  const std::size_t start = found + name.size() + 2;
+  return line.substr(start, line.find_first_of(" \n", start) - start);
+}
+
+bool send_line(int socket, const std::string& line) {
+  return send(socket, line.data(), line.size(), MSG_NOSIGNAL) == std::ssize(line);
+}
+
+}  // namespace
+
+std::optional<int> number_in(const char* variable) {
+  const char* text = std::getenv(variable);
+  int number = 0;
+  if (!text || std::from_chars(text, text + std::strlen(text), number).ec != std::errc{}) return {};
+  return number;
+}
+
+Duration start_timeout() {
+  const char* text = std::getenv("SLUICE_JOIN_TIMEOUT");
+  if (!text) return std::chrono::seconds(60);
+  if (const auto timeout = parse_duration(text)) return *timeout;
+  throw std::runtime_error(
+      fmt::format("SLUICE_JOIN_TIMEOUT must be a time such as 10, 2.5s or 500ms, not '{}'", text));
+}
+
+Client::Client()
+    : socket_(required_number(kSocketVariable)),
+      rank_(required_number("PMI_RANK")),
+      size_(required_number("PMI_SIZE")) {
+  // Whatever else has the number by now belongs to the program.
+  int type = 0;
+  socklen_t length = sizeof type;
+  if (getsockopt(socket_, SOL_SOCKET, SO_TYPE, &type, &length) != 0 || type != SOCK_STREAM) {
+    throw std::runtime_error(
+        "the launcher's descriptor PMI_FD was closed before MPI_Init; keep it open, and run one "
+        "MPI program in each task");
+  }
+  fcntl(socket_, F_SETFD, FD_CLOEXEC);
+}
+
+std::string Client::ask(const std::string& request, Duration patience) {
+  const std::string command = request.substr(0, request.find(' '));
+  const Time deadline = os::now() + patience;
+  std::string answer;
+  bool is_open = send_line(socket_, fmt::format("cmd={}\n", request));
+  while (is_open && !answer.ends_with('\n')) {
+    if (!os::wait_for_input(socket_, deadline)) {
+      throw std::runtime_error(
+          command != "barrier_in"
+              ? fmt::format("the launcher did not answer PMI's {}", command)
+              : fmt::format("not every rank called MPI_Init within {} of rank {}; if one is only "
+                            "slow, raise SLUICE_JOIN_TIMEOUT",
+                            format_duration(patience), rank_));
+    }
+    char piece[1024];
+    const ssize_t bytes = recv(socket_, piece, sizeof piece, 0);
+    is_open = bytes > 0;
+    if (is_open) answer.append(piece, bytes);
+  }
+  if (!is_open) {
+    throw std::runtime_error("the launcher has hung up; each task can run one MPI program only");
+  }
+  if (const std::string code = field(answer, "rc");
+      !code.empty() && code != "0" && command != "get") {
+    throw std::runtime_error(
+        fmt::format("the launcher refused PMI's {}; use `sluice run`", command));
+  }
+  return answer;
+}
+
+const std::string& Client::space() {
+  if (space_.empty()) space_ = field(ask("get_my_kvsname", kAnswerLimit), "kvsname");
+  return space_;
+}
+
+void Client::init() { ask("init pmi_version=1 pmi_subversion=1", kAnswerLimit); }
+
+void Client::put(const std::string& key, const std::string& value) {
+  ask(fmt::format("put kvsname={} key={} value={}", space(), key, value), kAnswerLimit);
+}
+
+std::optional<std::string> Client::find(const std::string& key) {
+  const std::string answer = ask(fmt::format("get kvsname={} key={}", space(), key), kAnswerLimit);
+  const std::string value = field(answer, "value");
+  return field(answer, "rc") == "0" && !value.empty() ? std::optional(value) : std::nullopt;
+}
+
+std::string Client::get(const std::string& key) {
+  if (auto value = find(key)) return *value;
+  throw std::runtime_error(
+      fmt::format("the launcher has no {}; do all ranks have Sluice in LD_LIBRARY_PATH?", key));
+}
+
+void Client::barrier() { ask("barrier_in", start_timeout()); }
+
+void Client::finalize() {
+  ask("finalize", kAnswerLimit);
+  close(std::exchange(socket_, -1));
+}
+
+void Client::abort(int exit_code) const {
+  send_line(socket_, fmt::format("cmd=abort exitcode={}\n", exit_code));
+}
+
+}  // namespace sluice::pmi

@@ -1,0 +1,50 @@
+// PMI-1, which MPICH's mpiexec and `srun --mpi=pmi2` both serve: a line each way for each request.
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "base/types.h"
+
+namespace sluice::pmi {
+
+inline constexpr const char* kSocketVariable = "PMI_FD";
+
+// Nothing if the variable is not set to a number.
+std::optional<int> number_in(const char* variable);
+
+// How long the processes of a job wait for each other to start: SLUICE_JOIN_TIMEOUT.
+Duration start_timeout();
+
+// It reads nothing beyond an answer, so a rank can lend its socket to the agent that it starts.
+// Every call throws std::exception with a line for the user.
+class Client {
+ public:
+  Client();  // as the environment says
+
+  int socket() const { return socket_; }
+  int rank() const { return rank_; }
+  int size() const { return size_; }
+
+  void init();  // once for each socket
+  // Others can get it after the next barrier. The value has no spaces, '=' or ';'.
+  void put(const std::string& key, const std::string& value);
+  std::string get(const std::string& key);
+  std::optional<std::string> find(const std::string& key);
+  void barrier();
+  void finalize();  // closes the socket
+
+  // Asks the launcher to kill the job. Never throws.
+  void abort(int exit_code) const;
+
+ private:
+  std::string ask(const std::string& request, Duration patience);
+  const std::string& space();
+
+  int socket_;
+  int rank_;
+  int size_;
+  std::string space_;
+};
+
+}  // namespace sluice::pmi

@@ -1,0 +1,69 @@
+#include "pmi/mapping.h"
+
+#include <fmt/format.h>
+#include <unistd.h>
+
+#include <map>
+
+#include "pmi/placement.h"
+
+namespace sluice::pmi {
+namespace {
+
+constexpr std::size_t kLongestValue = 1000;
+
+std::string place_key(int rank) { return fmt::format("sluice-place-{}", rank); }
+std::string piece_key(std::size_t offset) { return fmt::format("sluice-mapping-{}", offset); }
+
+// MPICH's mpiexec may itself run in a step of Slurm's, whose variables then say nothing of ours.
+bool is_srun() { return number_in("SLURM_STEP_NUM_NODES") && !number_in("MPI_LOCALRANKID"); }
+
+// MPICH's mpiexec gives no mapping if it is long. For a placement that follows no rule, srun claims
+// a node for each rank.
+std::optional<std::string> launchers_mapping(Client& launcher) {
+  std::optional<std::string> mapping = launcher.find("PMI_process_mapping");
+  if (!mapping || !mapping->starts_with("(vector,")) return std::nullopt;
+  const std::int32_t nodes = Placement(*mapping, launcher.size()).shape.nodes;
+  return !is_srun() || nodes == number_in("SLURM_STEP_NUM_NODES") ? mapping : std::nullopt;
+}
+
+std::string own_place() {
+  if (is_srun()) return std::to_string(number_in("SLURM_NODEID").value_or(0));
+  std::array<char, 256> host{};
+  gethostname(host.data(), host.size() - 1);
+  return host.data();
+}
+
+std::string gather_mapping(Client& launcher) {
+  std::map<std::string, std::size_t> hosts;
+  std::vector<std::pair<std::size_t, int>> runs;
+  for (int rank = 0; rank < launcher.size(); ++rank) {
+    const std::size_t host =
+        hosts.try_emplace(launcher.get(place_key(rank)), hosts.size()).first->second;
+    if (runs.empty() || runs.back().first != host) runs.emplace_back(host, 0);
+    ++runs.back().second;
+  }
+  std::string mapping = "(vector";
+  for (const auto& [host, ranks] : runs) mapping += fmt::format(",({},1,{})", host, ranks);
+  return mapping + ")";
+}
+
+}  // namespace
+
+std::string find_mapping(Client& launcher) {
+  if (auto mapping = launchers_mapping(launcher)) return *mapping;
+  launcher.put(place_key(launcher.rank()), own_place());
+  launcher.barrier();
+  if (launcher.rank() == 0) {
+    const std::string mapping = gather_mapping(launcher);
+    for (std::size_t offset = 0; offset < mapping.size(); offset += kLongestValue) {
+      launcher.put(piece_key(offset), mapping.substr(offset, kLongestValue));
+    }
+  }
+  launcher.barrier();
+  std::string mapping;
+  while (!mapping.ends_with("))")) mapping += launcher.get(piece_key(mapping.size()));
+  return mapping;
+}
+
+}  // namespace sluice::pmi

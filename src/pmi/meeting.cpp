@@ -1,0 +1,21 @@
+#include "pmi/meeting.h"
+
+#include <unistd.h>
+
+#include <cstdio>
+#include <thread>
+
+namespace sluice::pmi {
+
+void refuse_job(const Client& launcher, int turn, const std::string& line, int exit_code) {
+  constexpr Duration kTurn = std::chrono::seconds(2);
+  std::fflush(nullptr);
+  std::this_thread::sleep_for(turn * kTurn);
+  dprintf(STDERR_FILENO, "sluice: %s\n", line.c_str());
+  // MPICH's mpiexec drops output that it has not read by the time that it hears of an abort.
+  std::this_thread::sleep_for(std::chrono::milliseconds(100));
+  launcher.abort(exit_code);
+  _exit(exit_code);
+}
+
+}  // namespace sluice::pmi

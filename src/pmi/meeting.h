@@ -1,0 +1,31 @@
+// How ranks that another launcher has started meet their agent. docs/launching.md tells the story.
+#pragma once
+
+#include <string>
+
+#include "pmi/client.h"
+#include "protocol/job_shape.h"
+
+namespace sluice::pmi {
+
+// A machine's first rank runs `sluice agent` with these descriptors, and the mapping.
+inline constexpr const char* kAgentCommand = "agent";
+inline constexpr const char* kMappingVariable = "SLUICE_PROCESS_MAPPING";
+inline constexpr int kFirstRankSocket = 3;
+inline constexpr int kLentLauncherSocket = 4;
+
+// The others find the name of the agent's socket under this key, after these barriers.
+inline std::string agent_key(NodeId node) { return "sluice-agent-" + std::to_string(node); }
+inline int barrier_count(const JobShape& shape) { return shape.nodes > 1 ? 2 : 1; }
+
+// On the agent's socket, a rank sends its RankId and then its output streams, and is answered with
+// the segment and the agent's bell, and then the agent's pid. It ends its side when it finalizes or
+// dies. The agent's last byte says that all is done.
+inline constexpr char kFarewell = 'F';
+
+// Ends a job that cannot start, with one line. Many processes may have the same to say, so the
+// higher their `turn`, the longer they leave the launcher to kill them first.
+[[noreturn]] void refuse_job(const Client& launcher, int turn, const std::string& line,
+                             int exit_code = 1);
+
+}  // namespace sluice::pmi

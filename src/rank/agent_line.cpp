@@ -1,0 +1,32 @@
+#include "rank/agent_line.h"
+
+#include <poll.h>
+#include <sys/socket.h>
+
+#include <csignal>
+#include <thread>
+
+#include "pmi/meeting.h"
+
+namespace sluice {
+
+AgentLine::State AgentLine::state() const {
+  char last_word = 0;
+  const ssize_t bytes = recv(socket_.get(), &last_word, 1, MSG_PEEK | MSG_DONTWAIT);
+  if (bytes < 0 && errno == EAGAIN) return State::kOpen;
+  return last_word == pmi::kFarewell ? State::kFinished : State::kBroken;
+}
+
+void AgentLine::kill_agent() const {
+  if (agent_ > 0 && state() == State::kOpen) kill(agent_, SIGKILL);  // so the pid is still its own
+}
+
+AgentLine::State AgentLine::take_leave(Duration patience) const {
+  if (state() == State::kBroken) std::this_thread::sleep_for(patience);
+  shutdown(socket_.get(), SHUT_WR);
+  pollfd hang_up{.fd = socket_.get()};
+  poll(&hang_up, 1, static_cast<int>(patience / std::chrono::milliseconds(1)));
+  return state();
+}
+
+}  // namespace sluice

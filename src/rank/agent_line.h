@@ -1,0 +1,26 @@
+// A rank's socket to an agent that is not its parent. Each sees the other's death on it.
+#pragma once
+
+#include "base/types.h"
+#include "os/file_descriptor.h"
+
+namespace sluice {
+
+class AgentLine {
+ public:
+  enum class State : std::uint8_t { kOpen, kFinished, kBroken };
+
+  AgentLine(os::FileDescriptor socket, pid_t agent) : socket_(std::move(socket)), agent_(agent) {}
+
+  State state() const;
+  // Nobody else would end an agent that has stopped.
+  void kill_agent() const;
+  // Tells the agent that this rank is done, and waits a while for the agent to end too.
+  State take_leave(Duration patience) const;
+
+ private:
+  os::FileDescriptor socket_;
+  pid_t agent_;
+};
+
+}  // namespace sluice

@@ -1,0 +1,124 @@
+#include "rank/other_launchers.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/socket.h>
+
+#include <algorithm>
+#include <cstdio>
+#include <thread>
+
+#include "os/clock.h"
+#include "os/local_socket.h"
+#include "pmi/mapping.h"
+#include "pmi/meeting.h"
+#include "pmi/placement.h"
+#include "rank/agent_starter.h"
+
+namespace sluice {
+namespace {
+
+struct UnknownProtocol {
+  const char* name;
+  const char* sign;  // a variable that only this launcher sets
+  const char* rank;
+  const char* size;
+};
+
+constexpr std::array<UnknownProtocol, 6> kUnknownProtocols{{
+    {"Open MPI's mpirun", "OMPI_COMM_WORLD_SIZE", "OMPI_COMM_WORLD_RANK", "OMPI_COMM_WORLD_SIZE"},
+    {"a PMIx launcher", "PMIX_RANK", "PMIX_RANK", "SLURM_STEP_NUM_TASKS"},
+    {"a launcher with PMI_PORT", "PMI_PORT", "PMI_ID", "PMI_SIZE"},
+    {"a launcher with no PMI_FD", "PMI_RANK", "PMI_RANK", "PMI_SIZE"},
+    {"Cray's PALS", "PALS_RANKID", "PALS_RANKID", "PMI_SIZE"},
+    {"srun without --mpi=pmi2", "SLURM_STEP_NUM_TASKS", "SLURM_PROCID", "SLURM_STEP_NUM_TASKS"},
+}};
+
+// Each process would take itself for the whole job, and the answers would look right.
+void refuse_unknown_protocols() {
+  const auto* launcher = std::ranges::find_if(
+      kUnknownProtocols, [](const UnknownProtocol& each) { return std::getenv(each.sign); });
+  if (launcher == kUnknownProtocols.end() || pmi::number_in(launcher->size) == 1) return;
+  std::fflush(nullptr);
+  if (pmi::number_in(launcher->rank).value_or(0) == 0) {
+    fmt::print(stderr,
+               "sluice: cannot join a job started by {}; use srun --mpi=pmi2, MPICH's mpiexec or "
+               "`sluice run`\n",
+               launcher->name);
+  } else {
+    std::this_thread::sleep_for(std::chrono::seconds(2));  // an exit may get rank 0 killed
+  }
+  _exit(EXIT_FAILURE);
+}
+
+// The agent has said why, or is about to, unless it was killed.
+struct AgentLost : std::runtime_error {
+  using runtime_error::runtime_error;
+};
+
+os::FileDescriptor call_agent(pmi::Client& launcher, const JobShape& shape, NodeId node) {
+  for (int barrier = 0; barrier < pmi::barrier_count(shape); ++barrier) launcher.barrier();
+  os::FileDescriptor socket = os::connect_locally(launcher.get(pmi::agent_key(node)));
+  if (!os::peer_of(socket.get()).is_own_user) {
+    throw std::runtime_error("this machine's agent belongs to another user");
+  }
+  return socket;
+}
+
+std::vector<int> open_output_streams() {
+  std::vector<int> streams{STDOUT_FILENO, STDERR_FILENO};
+  std::erase_if(streams, [](int fd) { return fcntl(fd, F_GETFD) != 0; });
+  return streams;
+}
+
+Admission meet_agent(pmi::Client& launcher) {
+  launcher.init();
+  const std::string mapping = pmi::find_mapping(launcher);
+  pmi::Placement placement(mapping, launcher.size());
+  const JobShape& shape = placement.shape;
+  const RankId id = placement.ids.at(launcher.rank());
+  const NodeId node = shape.node_of(id);
+  // Two barriers and the join, each of which the agent gives up on first.
+  const Time deadline = os::now() + 3 * pmi::start_timeout() + std::chrono::seconds(5);
+  os::FileDescriptor socket = id == shape.first_rank(node) ? start_agent(launcher.socket(), mapping)
+                                                           : call_agent(launcher, shape, node);
+  send(socket.get(), &id, sizeof id, MSG_NOSIGNAL);
+  os::send_descriptors(socket.get(), open_output_streams());
+
+  std::vector<os::FileDescriptor> given;
+  if (os::wait_for_input(socket.get(), deadline)) given = os::receive_descriptors(socket.get());
+  pid_t agent = 0;
+  if (given.size() != 2 || recv(socket.get(), &agent, sizeof agent, 0) != sizeof agent) {
+    throw AgentLost(fmt::format("rank {} lost its agent during start-up", launcher.rank()));
+  }
+  if (std::ranges::is_sorted(placement.ids)) placement.ids = std::vector<RankId>();
+  return {.id = id,
+          .segment = std::move(given[0]),
+          .agent_bell = std::move(given[1]),
+          .agent_line = AgentLine(std::move(socket), agent),
+          .world_order = std::move(placement.ids),
+          .launcher = os::peer_of(launcher.socket()).pid};
+}
+
+}  // namespace
+
+std::optional<Admission> join_other_launcher() {
+  if (!std::getenv(pmi::kSocketVariable)) {
+    refuse_unknown_protocols();
+    return std::nullopt;
+  }
+  pmi::Client launcher;
+  try {
+    Admission admission = meet_agent(launcher);
+    // From here on the agents end the job if a rank dies. Were the launcher still watching, it
+    // would kill the survivors before they had their errors.
+    launcher.finalize();
+    return admission;
+  } catch (const AgentLost& error) {
+    pmi::refuse_job(launcher, launcher.rank() == 0 ? 2 : 3, error.what());
+  } catch (const std::exception& error) {
+    pmi::refuse_job(launcher, launcher.rank() == 0 ? 0 : 2, error.what());
+  }
+}
+
+}  // namespace sluice

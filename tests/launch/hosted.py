@@ -1,0 +1,153 @@
+"""What must hold when another launcher starts the ranks. test_hydra*.py and test_slurm*.py run it."""
+
+import json
+import os
+import signal
+import time
+from pathlib import Path
+
+from harness import BUILD, FATAL, subject, wait_until
+
+LIBRARY = {"LD_LIBRARY_PATH": str(BUILD / "lib")}
+
+
+class Hosted:
+    """A test class adds launch(hosts, ...), which starts rank i on the pretend host hosts[i]."""
+
+    def job(self, hosts, *arguments, options=(), **variables):
+        return self.launch(hosts, *options, subject(), *arguments, env={**LIBRARY, **variables})
+
+    def report(self):
+        return json.loads((self.directory / "report.json").read_text())
+
+    def agents(self):
+        """{the world rank that started it: pid}"""
+        found = {}
+        for pid, name in self.processes().items():
+            if name == "sluice-agent":
+                variables = Path(f"/proc/{pid}/environ").read_text().split("\0")
+                found[next(int(v[9:]) for v in variables if v.startswith("PMI_RANK="))] = pid
+        return found
+
+    def assert_one_line(self, run, *words):
+        """The launcher adds lines of its own."""
+        self.assertNotEqual(run.code, 0)
+        lines = [line for line in run.err.splitlines() if line.startswith("sluice: ")]
+        self.assertEqual(len(lines), 1, run.err)
+        for word in words:
+            self.assertIn(word, lines[0])
+        wait_until(lambda: not self.processes(), "the launcher to kill the job")
+
+
+class Running(Hosted):
+    def test_any_placement_gives_the_same_bits(self):
+        reference = self.start("-n", 7, subject(), "place")
+        self.assert_succeeds(reference)
+        for hosts in ("aaaaaaa", "aaabbcc", "abcabca", "abbbbcc", "abbabba"):
+            with self.subTest(hosts):
+                run = self.job(hosts, "place")
+                self.assert_succeeds(run)
+                self.assertEqual(self.processes(), {})
+                self.assertEqual(run.lines("place "),
+                                 [f"place {rank} {hosts.index(h)}" for rank, h in enumerate(hosts)])
+                self.assertEqual(run.lines("bits "), reference.lines("bits "))
+
+    def test_one_rank(self):
+        self.assert_sums([self.job("a", "sum")], 1)
+
+    def test_options_come_from_the_environment_and_the_report_is_there_at_the_end(self):
+        self.assert_succeeds(
+            self.job("abcabc", "overflow", SLUICE_POOL="64K", SLUICE_REPORT="report.json"))
+        report = self.report()
+        self.assertEqual([report[key] for key in ("ranks", "nodes", "pool_bytes", "exit_code")],
+                         [6, 3, 65536, 0])
+        self.assertGreater(report["recoveries"], 0)
+        self.assertEqual(report["busiest_collectors"][0]["rank"], 0)
+        self.assertGreaterEqual(report["bytes_delivered"], 5 * 50 * 8000)
+
+    def test_exit_code_after_finalize_is_the_launchers_to_report(self):
+        run = self.job("abab", "return", 5)
+        self.assertEqual(run.code, 5)
+        self.assertNotIn("sluice:", run.err)
+
+    def test_a_bad_option_is_named_once(self):
+        self.assert_one_line(self.job("abab", "sum", SLUICE_POOL="lots"), "pool", "lots")
+        self.assert_one_line(self.job("abab", "sum", SLUICE_REPORT="/no/such/r.json"), "/no/such")
+
+    def test_a_rank_that_never_arrives_ends_the_start(self):
+        script = f'[ $PMI_RANK = 3 ] && kill -STOP $$; exec {subject()} sum'
+        run = self.launch("abab", "sh", "-c", script, env={**LIBRARY, "SLUICE_JOIN_TIMEOUT": "1"})
+        self.assert_one_line(run, "not every rank called MPI_Init")
+
+    def test_each_machine_has_one_agent_that_shows_nothing_to_others(self):
+        run = self.job("abcabc", "until", "stop")
+        run.wait_ready(6)
+        agents = self.agents()
+        self.assertEqual(sorted(agents), [0, 1, 2])
+        for pid in agents.values():
+            self.assertEqual(Path(f"/proc/{pid}/cmdline").read_text().split("\0")[1:], ["agent", ""])
+            files = {os.readlink(fd): fd for fd in Path(f"/proc/{pid}/fd").iterdir()}
+            self.assertEqual(files["/memfd:sluice (deleted)"].stat().st_mode & 0o077, 0)
+            for row in Path(f"/proc/{pid}/net/tcp").read_text().splitlines()[1:]:
+                if f"socket:[{row.split()[9]}]" in files:
+                    self.assertRegex(row.split()[1], "^0100007F:", "not on loopback")
+        (self.directory / "stop").touch()
+        self.assert_sums([run], 6)
+
+    def test_a_death_is_announced_once_with_the_world_rank(self):
+        for mode, cause in ((["crash"], "rank 4 ended before MPI_Finalize"),
+                            (["quit"], "rank 4 ended before MPI_Finalize"),
+                            (["abort", 7], "rank 4 called MPI_Abort with code 7")):
+            for hosts in ("aaaaa", "abcab"):
+                with self.subTest(mode=mode, hosts=hosts):
+                    self.assert_fatal(self.job(hosts, *mode, SLUICE_REPORT="report.json"), cause)
+                    self.assertIn(cause, self.report()["fatal_error"])
+                    (self.directory / "report.json").unlink()
+
+    def test_survivors_get_their_errors_and_their_grace(self):
+        run = self.job("abab", "survive", self.directory, options=self.SPARE_SURVIVORS)
+        os.kill(run.wait_ready(4)[1][0], signal.SIGKILL)
+        self.assert_fatal(run, "rank 1 ended")
+        for rank in self.SPARED:
+            self.assertTrue((self.directory / f"survived.{rank}").exists(), rank)
+
+    def test_the_only_agent_dies(self):
+        run = self.job("aaa", "survive", self.directory)
+        run.wait_ready(3)
+        os.kill(self.agents()[0], signal.SIGKILL)
+        self.assert_fatal(run, "the agent of machine 0 has died")
+        self.assertEqual(len(run.lines("survivor ")), 3)
+
+
+class Silence(Hosted):
+    """Each takes the 10 s that tell a pause from a death."""
+
+    def check(self, victim, number, cause):
+        run = self.job("abcabc", "survive", self.directory, SLUICE_GRACE="3")
+        ranks = run.wait_ready(6)
+        kind, index = victim
+        os.kill(self.agents()[index] if kind == "agent" else ranks[index][0], number)
+        began = time.monotonic()
+        survivors = 6 if kind == "agent" else 5
+        wait_until(lambda: len(run.lines("survivor ")) == survivors, "every survivor's error")
+        self.assertLess(time.monotonic() - began, 30)
+        self.assert_fatal(run, cause)
+
+    def test_rank_stops(self):
+        self.check(("rank", 1), signal.SIGSTOP, "rank 1 has been stopped")
+
+    def test_first_agent_dies(self):
+        self.check(("agent", 0), signal.SIGKILL, FATAL + "machine 0 ")
+
+    def test_other_agent_stops(self):
+        self.check(("agent", 2), signal.SIGSTOP, FATAL + "machine 2 ")
+
+    def test_short_pause_of_an_agent_is_only_delay(self):
+        run = self.job("abab", "until", "stop")
+        run.wait_ready(4)
+        agent = self.agents()[1]
+        os.kill(agent, signal.SIGSTOP)
+        time.sleep(9.5)
+        os.kill(agent, signal.SIGCONT)
+        (self.directory / "stop").touch()
+        self.assert_sums([run], 4)

@@ -1,0 +1,92 @@
+"""A real Slurm cluster of three nodes, in a network namespace that has loopback only."""
+
+import os
+import shutil
+import socket
+import subprocess
+import sys
+import tempfile
+import unittest
+from pathlib import Path
+
+from harness import HERE, LaunchTest, wait_until
+
+sys.path += [str(HERE.parent / "fault"), str(HERE.parent / "support")]
+import network  # noqa: E402
+
+NODES = {"a": "node08", "b": "node09", "c": "node10"}
+
+CONFIGURATION = """
+ClusterName=test
+SlurmctldHost={host}(127.0.0.1)
+SlurmUser=root
+AuthType=auth/munge
+AuthInfo=socket={home}/munge.socket
+StateSaveLocation={home}/state
+SlurmdSpoolDir={home}/%n
+SlurmctldPidFile={home}/slurmctld.pid
+SlurmdPidFile={home}/%n.pid
+SlurmctldLogFile={home}/slurmctld.log
+SlurmdLogFile={home}/%n.log
+TmpFS={home}
+MailProg=/bin/true
+ProctrackType=proctrack/pgid
+TaskPlugin=task/none
+SelectType=select/cons_tres
+SelectTypeParameters=CR_CPU
+SchedulerParameters=sched_min_interval=0,batch_sched_delay=0,sched_interval=1
+SlurmdParameters=config_overrides
+MpiDefault=none
+NodeName=node[08-10] NodeHostname={host} NodeAddr=127.0.0.1 Port=[17008-17010] CPUs=16
+PartitionName=all Nodes=ALL Default=YES State=UP
+"""
+
+
+class SlurmTest(LaunchTest):
+    SPARE_SURVIVORS = []
+    SPARED = (0, 2, 3)
+
+    @classmethod
+    def setUpClass(cls):
+        if not network.IS_REAL_ROOT:
+            raise unittest.SkipTest("slurmd needs root")
+        network.isolate()
+        # With no address but 127.0.0.1, the C library tells Slurm that there is no IPv4.
+        network.run("ip", "address", "add", "127.0.0.2/8", "dev", "lo")
+        home = Path(tempfile.mkdtemp())
+        cls.addClassCleanup(shutil.rmtree, home)
+        home.chmod(0o755)
+        (home / "slurm.conf").write_text(
+            CONFIGURATION.format(home=home, host=socket.gethostname().split(".")[0]))
+        (home / "munge.key").write_bytes(os.urandom(64))
+        (home / "munge.key").chmod(0o600)
+        for name in [name for name in os.environ if name.startswith(("SLURM_", "SRUN_"))]:
+            del os.environ[name]
+        os.environ["SLURM_CONF"] = str(home / "slurm.conf")
+
+        cls.start_daemon("munged", "--foreground", "--force",
+                         *(f"--{name}-file={home}/munge.{name}" for name in ("key", "pid", "seed")),
+                         f"--socket={home}/munge.socket")
+        wait_until((home / "munge.socket").exists, "munged")
+        cls.start_daemon("slurmctld", "-D", "-i")
+        for node in NODES.values():
+            cls.start_daemon("slurmd", "-D", "-N", node)
+        wait_until(lambda: network.run("sinfo", "-h", "-o", "%D %t") == "3 idle\n", "the nodes")
+        cls.addClassCleanup(cls.cancel_jobs)
+
+    @classmethod
+    def start_daemon(cls, *command):
+        daemon = subprocess.Popen(["setpriv", "--pdeathsig", "KILL", *command],
+                                  stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
+        cls.addClassCleanup(daemon.wait)
+        cls.addClassCleanup(daemon.kill)
+
+    @staticmethod
+    def cancel_jobs():
+        network.run("scancel", "--user=root")
+        wait_until(lambda: not network.run("squeue", "-h"), "Slurm's own processes to end")
+
+    def launch(self, hosts, *command, env):
+        (self.directory / "hosts").write_text("".join(NODES[host] + "\n" for host in hosts))
+        return self.start_command("srun", "--quiet", "--mpi=pmi2", "--distribution=arbitrary",
+                                  "-n", len(hosts), *command, env={**env, "SLURM_HOSTFILE": "hosts"})

@@ -1,0 +1,57 @@
+"""Jobs that srun starts, and `sluice run` inside an allocation."""
+
+import hosted
+import slurm
+from harness import BUILD, SECRET, SLUICE, subject, sums
+
+
+class Slurm(hosted.Running, slurm.SlurmTest):
+    def srun(self, *arguments, env=hosted.LIBRARY):
+        return self.start_command("srun", "--quiet", *arguments, env=env)
+
+    def test_slurms_own_distributions(self):
+        script = f"echo node $SLURM_PROCID $SLURM_NODEID; exec {subject()} place"
+        for order in ("block", "cyclic", "plane=3"):
+            with self.subTest(order):
+                run = self.srun("--mpi=pmi2", "-N", 3, "-n", 20, "-m", order, "sh", "-c", script)
+                self.assert_succeeds(run)
+                nodes = [node for _, node in
+                         sorted((int(row.split()[1]), row.split()[2]) for row in run.lines("node "))]
+                self.assertEqual(run.lines("place "), sorted(
+                    f"place {rank} {nodes.index(node)}" for rank, node in enumerate(nodes)))
+
+    def test_a_long_placement_that_follows_no_rule(self):
+        run = self.job("abcccbcaab" * 17, "sum", options=["--overcommit"], SLUICE_REPORT="report.json")
+        self.assert_sums([run], 170)
+        self.assertEqual(self.report()["nodes"], 3)
+
+    def test_kill_on_bad_exit_leaves_the_line_and_the_report(self):
+        run = self.srun("--mpi=pmi2", "-K1", "-N", 3, "-n", 3, subject(), "abort", 7,
+                        env={**hosted.LIBRARY, "SLUICE_REPORT": "report.json"})
+        self.assert_one_line(run, "rank 2 called MPI_Abort")
+        self.assertEqual(self.report()["exit_code"], 7)
+
+    def test_other_protocols_are_refused(self):
+        for protocol, words in (("none", "srun without --mpi=pmi2"), ("pmix", "PMIx")):
+            run = self.srun(f"--mpi={protocol}", "-N", 1, "-n", 4, subject(), "sum")
+            self.assert_one_line(run, words)
+            self.assertEqual(run.lines("rank "), [])
+        self.assert_sums([self.srun("-n", 1, subject(), "sum")], 1)
+
+    def test_sluice_run_on_each_node_of_a_step(self):
+        command = (SLUICE, "run", "-n", 7, "--report", "report.json", subject(), "sum")
+        self.assert_sums([self.srun("-N", 3, *command, env={"SLUICE_SECRET": SECRET})], 7)
+        self.assertEqual(self.report()["nodes"], 3)
+        crowded = self.srun("-N", 2, "-n", 4, *command, env={"SLUICE_SECRET": SECRET})
+        self.assertEqual(crowded.code, 2)
+        self.assertIn("--ntasks-per-node=1", crowded.err)
+
+    def test_a_batch_script_spreads_over_its_allocation(self):
+        script = f"{BUILD}/bin/mpiexec -n 12 --report report.json {subject()} sum"
+        run = self.start_command("salloc", "--quiet", "-N", 3, "-n", 12, "sh", "-c", script)
+        self.assert_sums([run], 12)
+        (self.directory / "report.json").unlink()
+        self.assert_succeeds(self.start_command("sbatch", "--quiet", "--wait", "-N", 3, "-n", 12,
+                                                "-o", "output", "--wrap", script))
+        self.assertEqual(sorted((self.directory / "output").read_text().splitlines()), sums(12))
+        self.assertEqual(self.report()["nodes"], 3)

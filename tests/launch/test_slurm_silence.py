@@ -1,0 +1,8 @@
+"""Processes that fall silent under srun."""
+
+import hosted
+import slurm
+
+
+class Slurm(hosted.Silence, slurm.SlurmTest):
+    pass
