@@ -42,7 +42,7 @@ BackgroundThread::~BackgroundThread() {
 
 bool BackgroundThread::is_needed() const {
   return attachment_.board().needs_attention.load() &&
-         attachment_.board().threads_in_calls.load() == 0;
+         attachment_.board().lock.threads_in_calls() == 0;
 }
 
 // It never waits for the mutex, which a long copy or a user's reduction may hold past the silence

@@ -171,12 +171,12 @@ void Engine::idle(FunctionRef<int()> receives_missing) {
     board_.packets_awaited.store(idle_threads_ == 0 ? receives_missing() : 1);
   }
   ++idle_threads_;
-  mutex_.unlock();
+  mutex().unlock();
   if (attachment_.facts().cores_are_shared || !spin_until(has_news)) {
     const os::Bell::Ticket ticket = board_.program_bell.arm();
     if (!has_news()) board_.program_bell.sleep(ticket);
   }
-  mutex_.lock();
+  mutex().lock();
   --idle_threads_;
 }
 
@@ -190,7 +190,7 @@ void Engine::publish_status() {
                                             .endpoint = endpoint_.status(idle_threads_ > 0),
                                             .pool_peak_bytes = endpoint_.take_recent_pool_peak(),
                                             .waiting_threads = idle_threads_,
-                                            .is_in_call = board_.threads_in_calls.load() > 0,
+                                            .is_in_call = mutex().threads_in_calls() > 0,
                                             .has_unread_news = has_unread_news})});
 }
 

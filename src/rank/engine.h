@@ -14,7 +14,7 @@ class Engine {
  public:
   explicit Engine(const Attachment& attachment);
 
-  std::mutex& mutex() { return mutex_; }
+  os::CallLock& mutex() { return board_.lock; }
   Endpoint& endpoint() { return endpoint_; }
   bool has_failed() const { return attachment_.machine().has_failed(); }
 
@@ -56,7 +56,6 @@ class Engine {
   bool in_background_ = false;
   SelfPortrait portrait_;
   std::atomic<bool> status_is_due_ = false;
-  std::mutex mutex_;
   // One thread's progress may complete another's request.
   int idle_threads_ = 0;
   std::atomic<std::uint32_t> stirs_ = 0;

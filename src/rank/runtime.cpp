@@ -75,18 +75,16 @@ void Runtime::abort(int exit_code, const std::string& what) {
 }
 
 Runtime::Call::Call(Runtime& runtime, const char* name) : runtime_(runtime) {
-  ++runtime.parts_->attachment.board().threads_in_calls;
-  runtime.parts_->engine.mutex().lock();
+  runtime.parts_->engine.mutex().enter();
   runtime.parts_->engine.portrait().on_call(name);
 }
 
 Runtime::Call::~Call() {
   Parts& parts = *runtime_.parts_;
   parts.engine.end_call();
-  parts.engine.mutex().unlock();
+  parts.engine.mutex().leave();
   // Whoever asked for attention during the call left the background thread asleep.
   shm::RankBoard& board = parts.attachment.board();
-  --board.threads_in_calls;
   if (board.needs_attention.load()) board.demand_attention();
 }
 

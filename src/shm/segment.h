@@ -5,6 +5,7 @@
 #include <string>
 
 #include "os/bell.h"
+#include "os/call_lock.h"
 #include "os/mapping.h"
 #include "protocol/channel/rank_counters.h"
 #include "protocol/control/verdict.h"
@@ -124,7 +125,7 @@ struct RankBoard {
   std::uint64_t cookie_address;
   std::uint64_t cookie;
 
-  alignas(2 * kCacheLine) std::atomic<std::uint32_t> threads_in_calls;
+  alignas(2 * kCacheLine) os::CallLock lock;  // on the rank's engine
 
   alignas(2 * kCacheLine) std::atomic<bool> needs_attention;
   os::Bell background_bell;
@@ -154,7 +155,7 @@ struct RankBoard {
   void demand_attention() {
     needs_attention.store(true);
     program_bell.ring();  // it may have been left armed, so this proves no sleeper
-    if (threads_in_calls.load() == 0) background_bell.ring();
+    if (lock.threads_in_calls() == 0) background_bell.ring();
   }
 };
 

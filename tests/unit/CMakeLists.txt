@@ -8,7 +8,7 @@ set_target_properties(unit_tests PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BIN
 
 if(SLUICE_SANITIZE MATCHES thread)
   # The others have one thread, and would take minutes.
-  add_test(NAME unit COMMAND unit_tests --gtest_brief=1 --gtest_filter=Ring.*:Bell.*:SharedSegment.*)
+  add_test(NAME unit COMMAND unit_tests --gtest_brief=1 --gtest_filter=Ring.*:Bell.*:CallLock.*:SharedSegment.*)
 elseif(SLUICE_SANITIZE)
   foreach(shard RANGE 7)
     add_test(NAME unit.${shard} COMMAND unit_tests --gtest_brief=1)
