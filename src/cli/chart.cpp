@@ -4,12 +4,20 @@
 
 #include <algorithm>
 #include <cmath>
+#include <vector>
 
 namespace sluice::cli {
 namespace {
 
 constexpr double kWidth = 960, kHeight = 190;
 constexpr double kLeft = 70, kRight = kWidth - 24, kTop = 14, kBottom = kHeight - 24;
+
+std::vector<double> ticks_of(const Axis& axis, int most_steps) {
+  const double step = axis.step_at_least(axis.most / most_steps);
+  std::vector<double> ticks;
+  for (int index = 0; index * step <= axis.most; ++index) ticks.push_back(index * step);
+  return ticks;
+}
 
 }  // namespace
 
@@ -36,13 +44,13 @@ Chart::Chart(Axis x, Axis y) : x_(std::move(x)), y_(std::move(y)) {
   constexpr double kSmallest = 1e-3, kLargest = 1e18;
   x_.most = std::clamp(x_.most, kSmallest, kLargest);
   y_.most = std::clamp(y_.most, kSmallest, kLargest) * 1.08;
-  for (double at = 0; at <= y_.most; at += y_.step_at_least(y_.most / 5)) {
+  for (const double at : ticks_of(y_, 5)) {
     marks_ +=
         fmt::format(R"(<path class="grid" d="M{0} {1:.1f}H{2}"/><text x="{3}" y="{1:.1f}" dy="4" )"
                     R"(text-anchor="end">{4}</text>)",
                     kLeft, to_y(at), kRight, kLeft - 8, at == 0 ? "0" : y_.label(at));
   }
-  for (double at = 0; at <= x_.most; at += x_.step_at_least(x_.most / 10)) {
+  for (const double at : ticks_of(x_, 10)) {
     marks_ += fmt::format(R"(<text x="{:.1f}" y="{}" text-anchor="middle">{}</text>)", to_x(at),
                           kBottom + 17, at == 0 ? "0" : x_.label(at));
   }
