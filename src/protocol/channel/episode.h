@@ -25,6 +25,8 @@ class Episode {
     peak_demand_slots_ = std::max(peak_demand_slots_, demand_slots_);
   }
   std::uint64_t peak_demand_slots() const;
+  // What the counter still lacks. A job can end before its last held channel has been reopened.
+  Duration held_so_far() const { return held_.empty() ? Duration() : port_.now() - changed_at_; }
 
   bool is_running() const { return overflowed_ && !held_.empty(); }
   // Nothing is granted or asked until the job has drained and resumed.

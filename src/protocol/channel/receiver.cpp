@@ -277,6 +277,7 @@ void Receiver::describe(EndpointStatus& status, bool with_peers) const {
 
 RankCounters Receiver::counters() const {
   RankCounters counters = counters_;
+  counters.held_ns += episode_.held_so_far().count();
   counters.pool_peak_bytes = matcher_.pool().peak_bytes();
   if (counters.overflow_episodes > 0) {
     counters.pool_wanted_bytes = episode_.peak_demand_slots() * SlotArena::kFootprint;

@@ -59,6 +59,12 @@ TEST_F(Receiving, MessageBehindARejectedOneIsRejectedThoughItIsWanted) {
   EXPECT_EQ(alerts, 1);
 }
 
+TEST_F(Receiving, HeldTimeCountsWhileTheChannelIsStillHeld) {
+  overflow();
+  clock += std::chrono::nanoseconds(700);
+  EXPECT_EQ(endpoint.counters().held_ns, 700U);
+}
+
 TEST_F(Receiving, MessageTrimmedOnStaleNewsIsFetchedWithoutARecovery) {
   EXPECT_EQ(feed(message(0, 0, kTrimmed)), (Kinds{kReject, kGrant}));
   EXPECT_EQ(alerts, 0);

@@ -55,6 +55,7 @@ class ScriptedEndpoint : public ::testing::Test, private Port {
 
   std::vector<PacketHeader> sent;
   int alerts = 0;
+  Time clock = Time{} + std::chrono::hours(1);
 
  private:
   std::optional<Bytes> reserve(RankId, std::size_t bytes) override {
@@ -65,7 +66,7 @@ class ScriptedEndpoint : public ::testing::Test, private Port {
   void set_closed(bool) override {}
   void raise_alert(Time) override { ++alerts; }
   bool read_memory(RankId, std::uint64_t, Bytes) override { return false; }
-  Time now() const override { return Time{} + std::chrono::hours(1); }
+  Time now() const override { return clock; }
 
   Buffer buffer() { return {user_memory_.data(), user_memory_.size()}; }
 
