@@ -4,6 +4,7 @@
 #include <sched.h>
 #include <sys/epoll.h>
 #include <sys/socket.h>
+#include <sys/syscall.h>
 
 #include <csignal>
 #include <fstream>
@@ -47,7 +48,9 @@ void RankLines::admit(os::FileDescriptor socket, Time deadline) {
   if (rank < first_ || rank >= first_ + count_ || !os::wait_for_input(socket.get(), deadline))
     return;
   std::vector<os::FileDescriptor> streams = os::receive_descriptors(socket.get());
-  lines_.try_emplace(rank, Line{std::move(socket), peer.pid, std::move(streams)});
+  os::FileDescriptor process(static_cast<int>(syscall(SYS_pidfd_open, peer.pid, 0)));
+  lines_.try_emplace(rank,
+                     Line{std::move(socket), peer.pid, std::move(process), std::move(streams)});
 }
 
 std::string RankLines::program() const {
@@ -88,7 +91,12 @@ void RankLines::welcome(std::span<const int> descriptors, os::EventLoop& loop,
 
 void RankLines::kill_the_rest() const {
   for (const auto& [rank, line] : lines_) {
-    if (!line.has_left && line.pid != 0) kill(line.pid, SIGKILL);
+    if (line.has_left || line.pid == 0) continue;
+    if (line.process) {
+      syscall(SYS_pidfd_send_signal, line.process.get(), SIGKILL, nullptr, 0);
+    } else {
+      kill(line.pid, SIGKILL);  // before Linux 5.3
+    }
   }
 }
 

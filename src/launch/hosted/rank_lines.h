@@ -33,6 +33,8 @@ class RankLines {
   struct Line {
     os::FileDescriptor socket;
     pid_t pid = 0;
+    os::FileDescriptor
+        process;  // a rank's children may keep its socket open after its pid is reused
     // MPICH's mpiexec looks for dead ranks when these close, and then kills the rest at once.
     std::vector<os::FileDescriptor> output_streams;
     bool has_left = false;
