@@ -35,8 +35,9 @@ std::vector<Interface> usable_interfaces(sa_family_t family) {
     if (kind == AF_INET6 && IN6_IS_ADDR_LINKLOCAL(&address.v6.sin6_addr)) continue;
     found.push_back({entry->ifa_name, address});
   }
-  std::ranges::stable_partition(
-      found, [&](const Interface& each) { return each.address.any.sa_family == family; });
+  std::stable_partition(found.begin(), found.end(), [&](const Interface& each) {
+    return each.address.any.sa_family == family;
+  });
   return found;
 }
 
@@ -71,7 +72,8 @@ std::vector<std::string> outward_hosts() {
   }
   if (hosts.size() < 2) return hosts;
   const std::string named = host_of_own_name();
-  std::ranges::stable_partition(hosts, [&](const std::string& host) { return host == named; });
+  std::stable_partition(hosts.begin(), hosts.end(),
+                        [&](const std::string& host) { return host == named; });
   return hosts;
 }
 
