@@ -61,3 +61,20 @@ Keys are still used once. Keeping an expanded key would save 150 ns a frame, but
 nonces that never repeat. The library exists only for x86, so OpenSSL's GMAC stands in elsewhere, and a unit
 test holds the two to the same tags. It is linked statically, which adds 12 MB to the `sluice` file, of which an
 agent touches little; the MPI library does not contain it.
+
+## Later still: our own GMAC for AMD's Milan
+
+On an EPYC of that generation a stream ran at half of Open MPI's rate, and the tag was again the largest
+cost: 3,700 samples in the sending agent, against 2,900 for the kernel's copy. It was the largest in a
+collector's agent too. Debian's version of Intel's library multiplies 256 bits at a time only if there is
+AVX-512, which Milan lacks. In µs, with a fresh key each time:
+
+| bytes | Milan: Intel's | OpenSSL | `avx2_gmac` | Xeon with AVX-512: Intel's | `avx2_gmac` |
+|---|---|---|---|---|---|
+| 2,100 | 0.54 | 1.26 | 0.46 | 0.29 | 0.29 |
+| 8,300 | 1.68 | 2.60 | 1.17 | 0.52 | 0.75 |
+| 65,600 | 11.2 | 8.95 | 4.76 | 2.23 | 3.42 |
+
+So `avx2_gmac.cpp` is used where there is no AVX-512. The tags are the same, so the wire is too. It has no
+table and no branch that depends on the key. The stream went from 1,670 to 1,980 MB/s, medians of four
+runs whose ranges overlap. The price is 130 lines of cryptography that are our own.
