@@ -68,6 +68,10 @@ OVERFLOW = (
     throughput("overflow in every step", 0.9),
     Row("intake after an overflow", "intake_receiving_mb_s", "MB/s", higher_is_better=True),
 )
+RECOVERY_SCOPE = (
+    throughput("global recovery", None),
+    Row("intake after a global recovery", "intake_receiving_mb_s", "MB/s", higher_is_better=True),
+)
 RANK_ORDER = (
     Row("a full collector in rank order", "intake_receiving_mb_s", "MB/s", higher_is_better=True,
         target=0.5),
@@ -88,6 +92,8 @@ CASES = (
     Case("main-16-shm", 16, 1, SMALL_JOB, main_job_rows(0.95)),
     Case("overflow", 512, 64, FLOOD, OVERFLOW,
          against=Variant("huge pool", sluice_options="--pool 1G"), least_recoveries=15),
+    Case("recovery-scope", 512, 64, FLOOD, RECOVERY_SCOPE,
+         against=Variant("local recovery", sluice_options="--recovery local"), least_recoveries=15),
     Case("rank-order", 512, 64, f"{FLOOD} --order rank", RANK_ORDER,
          against=Variant("arrival order", command=FLOOD), least_recoveries=15),
     Case("pingpong-shm", 2, 1, "micro pingpong", PING_PONG),

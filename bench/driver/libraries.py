@@ -39,7 +39,8 @@ class Sluice:
         return Sluice(variant.name, self.build_folder, options, variant.command)
 
     def build(self):
-        subprocess.run(["cmake", "--build", self.build_folder], check=True, stdout=subprocess.PIPE)
+        command = ["cmake", "--build", self.build_folder, "--target", "sluice", "main_job", "micro"]
+        subprocess.run(command, check=True, stdout=subprocess.PIPE)
 
     def why_not(self, _case):
         return None

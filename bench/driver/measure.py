@@ -40,6 +40,7 @@ class Outcome:
     case: Case
     series: dict[str, Series]
     busy_cores_before: float = 0
+    stolen_cores: float = 0  # on average, by the host of a virtual machine
 
     def digests_agree(self):
         return len({run.get("digest") for each in self.series.values() for run in each.runs}) <= 1
@@ -58,6 +59,10 @@ def busy_cores():
     before, interval = busy_seconds(), 0.2
     time.sleep(interval)
     return (busy_seconds() - before) / interval
+
+
+def stolen_seconds():
+    return int(Path("/proc/stat").read_text().split()[8]) / os.sysconf("SC_CLK_TCK")
 
 
 def stop(process):
@@ -143,6 +148,7 @@ def take_turn(launches, timeout):
 
 def measure(case, contenders, repeats, timeout, try_settings):
     outcome = Outcome(case, {}, busy_cores())
+    began, stolen_before = time.monotonic(), stolen_seconds()
     chosen = {}
     for contender in contenders:
         series = Series(contender.name, contender.is_peer, skipped=contender.why_not(case))
@@ -164,4 +170,5 @@ def measure(case, contenders, repeats, timeout, try_settings):
                 series.failures.append(str(failure))
                 said = f"FAILED, {failure}"
             print(f"{case.name}: {name}: {said}", flush=True)
+    outcome.stolen_cores = (stolen_seconds() - stolen_before) / (time.monotonic() - began)
     return outcome

@@ -32,6 +32,8 @@ def notes(outcome):
     found = [f"**{problem}**" for problem in problems(outcome)]
     if outcome.busy_cores_before >= 1:
         found.append(f"**other programs were using {outcome.busy_cores_before:.0f} cores**")
+    if outcome.stolen_cores >= 0.2:
+        found.append(f"**the host of this virtual machine took {outcome.stolen_cores:.1f} cores**")
     for series in outcome.series.values():
         if series.skipped:
             found.append(f"{series.name} was skipped: {series.skipped}")
