@@ -99,8 +99,7 @@ def curve_point(machines, lateness):
             Case("plain", machines, ranks, "", 100, 0.01 + machines / 2200, 3)]
 
 
-def at_full_size(machines, lateness):
-    ranks = ranks_for(machines)
+def at_full_size(machines, ranks, lateness):
     load = Workloads(ranks, lateness)
     nearly_full = f"{load.incast(1, 200)} {NEARLY_FULL}"
     storm = (f"--collectors 8 --skew 1 {load.burst(16)} {load.late(150)} --stagger-ms 15 "
@@ -153,18 +152,17 @@ def against_mpich(machines):
     return cases
 
 
-def hold(machines, lateness, seconds):
+def hold(machines, ranks, lateness, seconds):
     """Peak traffic for faults from outside. The long grace lets no rank be killed before it is told."""
-    ranks = ranks_for(machines)
     load = Workloads(ranks, lateness)
     flood = f"--collectors 8 --skew 1 {load.burst(8)} {load.late(50)} {NEARLY_FULL}"
     return Case("hold", machines, ranks, flood, 1_000_000, 0.5, seconds, "--grace 60", patience=90)
 
 
-def series(machines, lateness):
+def series(machines, ranks, lateness):
     """Largest first, so that a machine that has nothing to do has nothing more to wait for."""
     middle = min(machines, 512)
-    cases = at_full_size(machines, lateness) + main_job(middle, lateness)
+    cases = at_full_size(machines, ranks, lateness) + main_job(middle, lateness)
     if middle < machines:
         cases.append(netfloor(middle))
     for size in CURVE_SIZES:

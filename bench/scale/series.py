@@ -26,6 +26,7 @@ def parse_options():
     add("--list", action="store_true", help="only print the cases and their times")
     add("--build", type=Path, default=Path("build"), help="holds bin/sluice and bench/main_job")
     add("--machines", type=int, required=True)
+    add("--ranks", type=int, help="of the incasts, storm and hold; default: 4,096 for 1,000 machines")
     add("--machine-id", type=int, default=0)
     add("--host-format", default="localhost", help="such as host%%d; without %%d, all share one host")
     add("--port", type=int, default=7000, help="the first; each case takes four")
@@ -42,6 +43,7 @@ def parse_options():
     options = parser.parse_intermixed_args()
     if options.machines < 2:
         parser.error("--machines must be at least 2")
+    options.ranks = options.ranks or cases.ranks_for(options.machines)
     return options
 
 
@@ -61,8 +63,9 @@ def is_wanted(case, options):
 def make_plan(options):
     """The wanted cases, each with its port."""
     everything = [case.shortened(options.length)
-                  for case in cases.series(options.machines, options.lateness)]
-    everything.insert(1, cases.hold(options.machines, options.lateness, options.hold_seconds))
+                  for case in cases.series(options.machines, options.ranks, options.lateness)]
+    everything.insert(1, cases.hold(options.machines, options.ranks, options.lateness,
+                                    options.hold_seconds))
     stride = 4 if "%d" in options.host_format else options.machines + 2
     plan = [(case, options.port + stride * index) for index, case in enumerate(everything)
             if is_wanted(case, options)]
