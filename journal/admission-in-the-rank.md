@@ -24,3 +24,9 @@ that a background thread must empty the inbox while the program computes.
 **What followed.** "Drained" now means that every packet is in its destination machine's memory, not
 that it has been judged. That keeps ranks, and their turn on a shared core, out of the recovery's
 path. It is safe because order rests on the channels' sequence numbers and not on the drain.
+
+**A sender starved.** A message larger than a small pool was never granted; the idea was that a
+receive would ask for it. But a wildcard receive that others keep satisfying from the pool never
+asks. The simulator could not see it, since its programs end. The outside audit did, with an endless
+flood: 52,000 other messages passed a 64 KiB one at a 64 KiB pool. Such a message now takes its turn
+like any other, and is granted one slot for its envelope.

@@ -19,6 +19,12 @@ using MessageList = IntrusiveList<OutgoingMessage, &OutgoingMessage::hook>;
 using WantList = TaggedList<Want, &Want::hook>;
 using PullList = IntrusiveList<ReceiveRequest, &ReceiveRequest::pulling>;
 
+// Slots reserved for a held sender.
+struct Grant {
+  std::uint64_t slots = 0;
+  bool envelope_only = false;  // for its oldest message, whose data stays with it
+};
+
 // A question to a held sender.
 struct Ask {
   Pattern pattern;
@@ -43,7 +49,7 @@ struct Outbound {
   std::uint32_t next_sequence = 0;
 
   bool held = false;
-  std::optional<std::uint64_t> grant;  // slots left of the grant being served
+  std::optional<Grant> grant;  // what is left of the one being served
   std::optional<Ask> ask;
   bool answered_none = false;
   bool news_due = false;
@@ -91,6 +97,7 @@ struct Inbound {
   Request request = Request::kNone;  // a held channel has one outstanding
   bool request_due = false;
   std::uint64_t reserved_slots = 0;
+  bool grants_envelope = false;
   Ask ask;
   bool ask_is_void = false;  // a take has crossed it, so its reply may offer the taken message
   std::optional<Answer> answer;

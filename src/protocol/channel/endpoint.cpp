@@ -62,7 +62,7 @@ void Endpoint::on_packet(const PacketHeader& header, ConstBytes payload) {
       sender.on_reject(channel);
       break;
     case PacketKind::kGrant:
-      sender.on_grant(channel, header.amount);
+      sender.on_grant(channel, {header.amount, header.has(kEnvelopeOnly)});
       break;
     case PacketKind::kAsk:
       sender.on_ask(channel,

@@ -43,10 +43,7 @@ void Grants::enqueue(Channel& channel) {
   if (channel.in.oldest_slots == 0) {  // takes have emptied the backlog: this reopens the channel
     SLUICE_MARK("grant: empty, to reopen");
     waiting_.erase(turn);
-    grant(channel, 0);
-  } else if (channel.in.oldest_slots > pool_.capacity() - headroom_) {
-    SLUICE_MARK("grant: never, since the message is larger than the pool");
-    waiting_.erase(turn);
+    grant(channel, {});
   } else {
     waiting_.emplace(turn, &channel);
   }
@@ -85,24 +82,30 @@ void Grants::issue() {
     Channel& channel = *next->second;
     const std::uint64_t fair_share =
         std::max(pool_.capacity() / (2 * (waiting_.size() + outstanding_)), kWorthwhileGrant);
+    // A message that the pool could never hold gets its turn too, for its envelope alone.
+    const bool is_too_large = channel.in.oldest_slots > pool_.capacity() - headroom_;
+    const std::uint64_t least = is_too_large ? 1 : channel.in.oldest_slots;
     const std::uint64_t share =
-        std::max(channel.in.oldest_slots,
-                 std::min({channel.in.backlog_slots, fair_share, pool_.capacity() / 4}));
+        is_too_large
+            ? least
+            : std::max(least,
+                       std::min({channel.in.backlog_slots, fair_share, pool_.capacity() / 4}));
     // While other grants are bringing data in, wait until a whole share is free.
-    if (room < (outstanding_ > 0 ? share : channel.in.oldest_slots)) return;
+    if (room < (outstanding_ > 0 ? share : least)) return;
     if (!follows_program()) last_turn_ = next->first;
     waiting_.erase(next);
-    grant(channel, std::min(share, room));
+    grant(channel, {std::min(share, room), is_too_large});
   }
 }
 
-void Grants::grant(Channel& channel, std::uint64_t slots) {
+void Grants::grant(Channel& channel, const Grant& granted) {
   Inbound& in = channel.in;
   SLUICE_CHECK(in.held && in.request != Inbound::Request::kGrant);
   in.request = Inbound::Request::kGrant;
   in.request_due = true;
-  in.reserved_slots = slots;
-  reserved_ += slots;
+  in.reserved_slots = granted.slots;
+  in.grants_envelope = granted.envelope_only;
+  reserved_ += granted.slots;
   ++outstanding_;
   channels_.note_output(channel);
 }

@@ -39,7 +39,7 @@ class Grants {
   std::uint64_t unreserved(std::uint64_t kept_back) const;
   bool follows_program() const;
   Waiting::iterator next_in_line();
-  void grant(Channel& channel, std::uint64_t slots);
+  void grant(Channel& channel, const Grant& granted);
 
   const SlotArena& pool_;
   Channels& channels_;

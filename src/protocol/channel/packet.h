@@ -23,7 +23,7 @@ enum class PacketKind : std::uint8_t {
   // From a channel's receiver.
   kAck,
   kReject,     // transmission `ack` and all behind it were refused; the channel is held
-  kGrant,      // `amount` slots are reserved for the oldest held messages
+  kGrant,      // `amount` slots are reserved for the oldest held messages, or one envelope
   kAsk,        // which is the earliest held message that fits (context, tag)?
   kTake,       // message `id` is matched and leaves the backlog
   kPull,       // send the first `amount` bytes of message `id`

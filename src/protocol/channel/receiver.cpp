@@ -249,8 +249,10 @@ bool Receiver::emit(Channel& channel) {
 
 bool Receiver::send_request(Channel& channel) {
   Inbound& in = channel.in;
-  const PacketHeader grant{
-      .kind = PacketKind::kGrant, .urgency = Urgency::kUrgent, .amount = in.reserved_slots};
+  const PacketHeader grant{.kind = PacketKind::kGrant,
+                           .flags = in.grants_envelope ? kEnvelopeOnly : PacketFlag{},
+                           .urgency = Urgency::kUrgent,
+                           .amount = in.reserved_slots};
   const PacketHeader ask{.kind = PacketKind::kAsk,
                          .flags = in.ask.with_data ? kWithData : PacketFlag{},
                          .urgency = Urgency::kUrgent,

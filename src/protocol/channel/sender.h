@@ -15,7 +15,7 @@ class Sender {
 
   void on_ack(Channel& channel, std::uint32_t next_expected);
   void on_reject(Channel& channel);
-  void on_grant(Channel& channel, std::uint64_t slots);
+  void on_grant(Channel& channel, const Grant& grant);
   void on_ask(Channel& channel, const Ask& ask);
   void on_take(Channel& channel, std::uint32_t id, bool had_data);
   void on_pull(Channel& channel, std::uint32_t id, std::uint64_t bytes);
@@ -32,6 +32,7 @@ class Sender {
   bool transmit_unsent(Channel& channel);
   bool serve_backlog(Channel& channel);
   bool serve_grant(Channel& channel);
+  bool send_granted_envelope(Channel& channel);
   bool serve_ask(Channel& channel);
   bool stream_chunks(Channel& channel);
   bool send_withdrawal(Channel& channel);

@@ -32,9 +32,9 @@ void Sender::on_reject(Channel& channel) {
   }
 }
 
-void Sender::on_grant(Channel& channel, std::uint64_t slots) {
+void Sender::on_grant(Channel& channel, const Grant& grant) {
   require_of_peer(channel.out.held && !channel.out.grant, "grant out of turn");
-  channel.out.grant = slots;
+  channel.out.grant = grant;
   channel.out.ask.reset();  // a grant overrides an ask
   channels_.note_output(channel);
 }
@@ -82,13 +82,14 @@ bool Sender::serve_backlog(Channel& channel) {
 // A granted message cannot be refused, so the grant is its acknowledgement.
 bool Sender::serve_grant(Channel& channel) {
   Outbound& out = channel.out;
-  while (!out.unsent.empty() && pool_slots(*out.unsent.front()) <= *out.grant) {
+  if (out.grant->envelope_only && !send_granted_envelope(channel)) return false;
+  while (!out.unsent.empty() && pool_slots(*out.unsent.front()) <= out.grant->slots) {
     OutgoingMessage& message = *out.unsent.front();
     const PacketHeader header{
         .kind = PacketKind::kMessage, .flags = kGranted, .sequence = out.next_sequence};
     if (!send_message(channel, message, header, !message.envelope_only)) return false;
     ++out.next_sequence;
-    *out.grant -= pool_slots(message);
+    out.grant->slots -= pool_slots(message);
     out.unsent_slots -= pool_slots(message);
     on_accepted(channel, out.unsent.pop_front());
   }
@@ -97,6 +98,23 @@ bool Sender::serve_grant(Channel& channel) {
   }
   out.grant.reset();
   out.held = !out.unsent.empty();
+  return true;
+}
+
+// The message then waits to be pulled, like a large one.
+bool Sender::send_granted_envelope(Channel& channel) {
+  Outbound& out = channel.out;
+  if (OutgoingMessage* oldest = out.unsent.front()) {
+    const PacketHeader header{
+        .kind = PacketKind::kMessage, .flags = kGranted, .sequence = out.next_sequence};
+    if (!send_message(channel, *oldest, header, false)) return false;
+    SLUICE_MARK("grant: of an envelope, since the message is larger than the pool");
+    ++out.next_sequence;
+    remove_from_backlog(channel, *oldest);
+    out.demand_due = false;  // the grant's end says the same
+    oldest->accepted = true;
+  }
+  out.grant = Grant{};
   return true;
 }
 
