@@ -43,8 +43,8 @@ frame counts too, though it is not yet authenticated. The price: someone on the 
 by trickling bytes.
 
 The opposite trap is a path that drops only large packets. Every handshake succeeds and ends the silence,
-and the job would hang. Eight reconnects over 15 s with nothing acknowledged now lose the link. So do
-eight without a heartbeat, at the other end (see simulator.md).
+and the job would hang. Repeated reconnects over 15 s with nothing acknowledged now lose the link. So do
+those without a heartbeat, at the other end (see simulator.md).
 
 ## A machine's own pause
 
@@ -52,3 +52,30 @@ If A stands still for 9.5 s and B from the ninth second on, B wakes to 18 s with
 own pause must not count (`PausesThatOverlapDoNotAddUp`). Excusing pauses without limit would let an
 overloaded machine never decide, so one silence is excused by at most 10.9 s. And if every machine is
 stopped together, nobody sees a silence at all, so a machine holds its own long pause against itself.
+
+## A starved peer
+
+1,000 agents on two busy cores once failed with "accepted connections but no data for 15.0 s". On the fake
+wire, a machine that gets a turn every 1.1 s or more fails the same way (`AStarvedMachineIsOnlySlow`): in
+each turn it answers the next dial before it writes on the last connection, so the dialer has always
+dropped that one already. This is the likely cause; two real runs on two cores with the old code did not fail.
+
+The first cure doubled the wait at each fruitless reconnect: 1, 2, 4, 10 s. The simulator then had a path
+that drops large packets, after a pause, take over 30 s to fail. The two ends' counts seem to differ by one,
+which that schedule turns into seconds. Now three reconnects come quickly, as before, and the third
+connection gets 10 s. An end that has counted fewer takes so long a wait as the sign; without that, 1 seed
+in 600,000 failed too late. Also, a machine that gets a hello first writes what it owes on the old connection.
+
+512 local nodes reported 0 to 2 reconnects in four runs, before and after. On two cores, 1,000 nodes still
+report over 2,000, and finish.
+
+## The gap between two cuts
+
+With a dial every 250 ms, two cuts of 9.5 s that were 50 or 150 ms apart were fatal in 6 runs of 8. Dialling
+faster only near the limit would not help a cut of 5 s followed by one of 9.5 s. Dialling faster throughout
+would, with six attempts at most, give each up before a slow path could answer. So the dials stay, and
+short-lived probes go between them, from a budget for the whole machine. On real processes, gaps of 50 and
+100 ms then passed 8 runs of 8.
+
+The simulator found two wrong guesses. Probes stopped at a peer's hello, but that hello may be its goodbye.
+And they were only for links that had had a quick handshake, but a cut can make the only handshake slow.

@@ -32,6 +32,12 @@ void ConnectionTable::forget(Connection& connection) {
   connections_.erase(ConnectionId{connection.id});
 }
 
+void ConnectionTable::on_own_pause(Duration length) {
+  for (Connection* next = with_peers_.front(); next; next = next->unfinished.next) {
+    next->expires += length;
+  }
+}
+
 Connection* ConnectionTable::find(ConnectionId id) {
   const auto found = connections_.find(id);
   return found == connections_.end() ? nullptr : &found->second;

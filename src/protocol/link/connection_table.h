@@ -22,6 +22,8 @@ class ConnectionTable {
   void establish(Connection& connection);
   void close(Connection& connection);
   void forget(Connection& connection);  // the wire has closed it already
+  // The next message of a peer's handshake may have been waiting all that time.
+  void on_own_pause(Duration length);
 
   Connection* find(ConnectionId id);
   Connection* oldest_in_lobby() const { return lobby_.front(); }

@@ -111,6 +111,10 @@ Doorkeeper::Outcome Doorkeeper::on_welcome(Connection& connection, Time now) {
       !connection.link->recognises(transcript.welcome)) {
     return Outcome::kStranger;
   }
+  if (connection.link->has_working_connection(now)) {
+    SLUICE_MARK("link: a slow peer spoke just ahead of its welcome");
+    return Outcome::kSuperseded;
+  }
   // The link writes this, together with its first frames.
   connection.outgoing.push(transcript.derive(key, Purpose::kProof));
   establish(connection, now);

@@ -14,8 +14,11 @@ using namespace std::chrono_literals;
 constexpr Duration kOverdueAfter = 1s;
 constexpr Duration kUrgentBeforeLimit = 2s;
 
-// A path that passes handshakes but no data (one that drops large packets, say) is a cut too.
-constexpr int kHopelessReconnects = 8;
+// A path that passes handshakes but no data (one that drops large packets, say) is a cut too. But a
+// peer that is short of processor time looks the same, if each connection is replaced before its
+// turn to use it. So after a few fruitless reconnects, one connection is left alone for long.
+constexpr int kHopelessReconnects = 3;
+constexpr Duration kLastChanceOverdueAfter = 10s;
 constexpr Duration kHopelessAfter = 15s;  // with a pause before it, still within 30 s
 
 double seconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }
@@ -25,7 +28,7 @@ double seconds(Duration duration) { return std::chrono::duration<double>(duratio
 Link::Link(Context& context, NodeId peer)
     : context_(context),
       peer_(peer),
-      dialer_(context.connections, context.config.self, peer),
+      dialer_(context.connections, context.probes, context.config.self, peer),
       outgoing_(context.buffers, context.config.counter_origin) {}
 
 void Link::open(LinkWatch watch) {
@@ -40,6 +43,17 @@ bool Link::recognises(const Greeting& from_peer) const {
   return !peer_incarnation_ || *peer_incarnation_ == from_peer.incarnation;
 }
 
+// If the peer dials only because this machine was slow, what is overdue reaches it ahead of the
+// welcome, and the old connection stays.
+bool Link::on_hello(const Greeting& hello, Time now) {
+  if (!dialer_.on_hello(hello, !is_up(), now)) return false;
+  if (connection_) {
+    if (acknowledgement_due_ != kNever) must_speak_ = true;
+    flush(now);
+  }
+  return true;
+}
+
 bool Link::prefers(const Connection& connection) const {
   return precedence_of(connection.transcript.hello) > precedence_;
 }
@@ -49,6 +63,7 @@ void Link::adopt(Connection& connection, const Greeting& from_peer, Time now) {
     SLUICE_MARK("link: connection replaced");
     drop_connection(now);
   }
+  dialer_.on_handshake(now - (connection.expires - kHandshakeLimit));
   dialer_.forget(connection);
   dialer_.stop(now);
   connection_ = &connection;
@@ -71,14 +86,24 @@ void Link::adopt(Connection& connection, const Greeting& from_peer, Time now) {
 // The end that only waits for heartbeats judges too, since a verdict cannot cross such a path.
 void Link::count_fruitless_reconnect(Time now) {
   if (is_delivered() && watch_ != LinkWatch::kAlways) return;
-  if (fruitless_reconnects_++ == 0) first_fruitless_reconnect_ = now;
+  if (is_last_chance()) return;
+  if (fruitless_reconnects_++ == 0) {
+    first_fruitless_reconnect_ = now;
+  } else if (now >= last_chance_.reaches(kLastChanceOverdueAfter - kHeartbeatInterval)) {
+    // The peer has counted more of them, and has given the last chance already.
+    fruitless_reconnects_ = kHopelessReconnects;
+    return;
+  }
+  last_chance_.restart(now);
 }
+
+bool Link::is_last_chance() const { return fruitless_reconnects_ >= kHopelessReconnects; }
 
 // A deadline of its own: once the other end has given up, no further reconnect will come.
 Time Link::hopeless_due() const {
-  return is_lost_ || fruitless_reconnects_ < kHopelessReconnects
-             ? kNever
-             : first_fruitless_reconnect_ + kHopelessAfter;
+  return is_lost_ || !is_last_chance() ? kNever
+                                       : std::max(first_fruitless_reconnect_ + kHopelessAfter,
+                                                  last_chance_.reaches(kSilenceLimit));
 }
 
 void Link::drop_connection(Time now) {
@@ -97,6 +122,7 @@ void Link::on_gone(Connection& connection, Time now) {
 void Link::on_own_pause(Duration length, Time now) {
   if (is_up())
     silence_.excuse(length);  // the wait for a first contact has room for a pause already
+  last_chance_.excuse(length);
   // The peer has given us up, unless it was stopped as well. The outcome must not depend on that.
   if (watch_ == LinkWatch::kAlways && is_up() && length >= kSilenceLimit) {
     SLUICE_MARK("link: lost to our own pause");
@@ -127,7 +153,7 @@ void Link::advance(Time now) {
   }
   if (now >= dial_due()) {
     dialer_.dial(now).link = this;
-  } else if (connection_ && dialer_.is_dialing() && now < silence_.reaches(kOverdueAfter)) {
+  } else if (dialer_.is_dialing() && has_working_connection(now)) {
     SLUICE_MARK("link: overdue connection spoke again");
     dialer_.stop(now);
   }
@@ -140,10 +166,14 @@ Time Link::deadline() const {
 
 Time Link::loss_due() const { return is_lost_ ? kNever : silence_.reaches(silence_limit()); }
 
+Time Link::overdue_from() const {
+  return silence_.reaches(is_last_chance() ? kLastChanceOverdueAfter : kOverdueAfter);
+}
+
 Time Link::dial_due() const {
   if (is_lost_ || !silence_.is_counting()) return kNever;
   const Time allowed = dialer_.next_dial(loss_due() - kUrgentBeforeLimit);
-  return connection_ ? std::max(allowed, silence_.reaches(kOverdueAfter)) : allowed;
+  return connection_ ? std::max(allowed, overdue_from()) : allowed;
 }
 
 // The link stops dialling but goes on working, so that a peer that comes back is told the verdict.

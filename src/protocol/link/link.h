@@ -17,6 +17,7 @@ struct Context {
   LinkListener& listener;
   BufferPool buffers{};
   ConnectionTable connections{wire};
+  ProbeBudget probes{};
   LinkCounters counters{};
   bool closing = false;
 };
@@ -43,7 +44,8 @@ class Link {
 
   // From handshakes.
   bool recognises(const Greeting& from_peer) const;
-  bool on_hello(const Greeting& hello, Time now) { return dialer_.on_hello(hello, !is_up(), now); }
+  bool on_hello(const Greeting& hello, Time now);
+  bool has_working_connection(Time now) const { return connection_ && now < overdue_from(); }
   bool prefers(const Connection& connection) const;
   void adopt(Connection& connection, const Greeting& from_peer, Time now);
 
@@ -68,8 +70,10 @@ class Link {
   void drop_connection(Time now);
   Duration silence_limit() const { return is_up() ? kSilenceLimit : kFirstContactLimit; }
   Time loss_due() const;
+  Time overdue_from() const;
   Time dial_due() const;
   void count_fruitless_reconnect(Time now);
+  bool is_last_chance() const;
   Time hopeless_due() const;
   void lose(std::string_view what_happened, Time now);
 
@@ -86,6 +90,7 @@ class Link {
   Silence silence_;
   int fruitless_reconnects_ = 0;  // since the peer last gave what was awaited
   Time first_fruitless_reconnect_;
+  Silence last_chance_;  // since the latest of them, or the one given the long wait
 
   ReplayBuffer outgoing_;
   Time last_sent_ = kNever;

@@ -34,6 +34,7 @@ struct LinkSet::Parts {
     if (!was_paused) [[likely]]
       return;
     SLUICE_MARK("link: woke from a pause");
+    context.connections.on_own_pause(gap);
     links.touch_all([&](link::Link& link) { link.on_own_pause(gap, now); });
   }
 

@@ -138,6 +138,8 @@ void FakeNetwork::deliver_due_events() {
     return !host(end.host).is_paused && !end.events.empty() && end.events.front().at <= now;
   };
   for (auto due = ends_.begin(); (due = std::ranges::find_if(ends_, is_due)) != ends_.end();) {
+    if (reads_newest_first)
+      due = std::prev(std::find_if(ends_.rbegin(), ends_.rend(), is_due).base());
     const Event event = std::move(due->second.events.front());
     due->second.events.pop_front();
     deliver(due->first, event);

@@ -55,7 +55,8 @@ class FakeNetwork {
 
   Time now = Time{} + std::chrono::hours(1);
   Duration delay = std::chrono::milliseconds(1);
-  std::size_t window = kMiB;  // what a connection takes before the other end reads
+  std::size_t window = kMiB;        // what a connection takes before the other end reads
+  bool reads_newest_first = false;  // of the connections that are ready together
   // Sees, and may change, each write. `position` is its place in that connection's stream.
   std::function<void(NodeId from, std::size_t position, Blob& bytes)> tamper;
   std::mt19937 random;

@@ -72,6 +72,18 @@ TEST_P(LinkFault, AShortFaultJustBeforeALongOneIsOnlyDelay) {
   }
 }
 
+TEST_P(LinkFault, FortyMillisecondsBetweenTwoAreEnough) {
+  if (GetParam() == Fault::kRefuse) return;  // a port that refuses is not probed
+  for (const Duration first : {500ms, 900ms, 1050ms, 1200ms, 5000ms, 9500ms}) {
+    at_every_phase(LinkWatch::kAlways, [&](FakeNetwork& network) {
+      suffer(network, GetParam(), first, 40ms);
+      for (int round = 0; round < 5; ++round) suffer(network, GetParam(), 9500ms, 40ms);
+      network.run(15s);
+      EXPECT_FALSE(network.lost_anything()) << first.count();
+    });
+  }
+}
+
 TEST_P(LinkFault, ElevenAndAHalfSecondsAreFatalAndReportedOnce) {
   at_every_phase(LinkWatch::kAlways, [&](FakeNetwork& network) {
     suffer(network, GetParam(), 11500ms, 30s);
@@ -105,6 +117,20 @@ TEST(LinkLiveness, PausesThatOverlapDoNotAddUp) {
   });
 }
 
+TEST(LinkLiveness, AHandshakeOutlivesTheMachinesOwnPause) {
+  FakeNetwork network;
+  network.a->links.open(1, LinkWatch::kAlways);
+  network.a->send(100);
+  network.run(3500us);  // the welcome is on its way
+  set_fault(network, Fault::kPauseA, true);
+  network.run(3s);
+  set_fault(network, Fault::kPauseB, true);
+  network.run(9500ms);
+  const std::size_t open_ends = network.open_ends(1);
+  network.b->links.advance(network.now);  // before it has read the proof
+  EXPECT_EQ(network.open_ends(1), open_ends);
+}
+
 TEST(LinkLiveness, AMachineThatKeepsStallingStillReachesItsVerdict) {
   at_every_phase(LinkWatch::kAlways, [](FakeNetwork& network) {
     network.b->is_paused = true;
@@ -114,6 +140,36 @@ TEST(LinkLiveness, AMachineThatKeepsStallingStillReachesItsVerdict) {
     }
     EXPECT_EQ(network.a->records.losses.size(), 1u);
   });
+}
+
+TEST(LinkLiveness, ASlowMachineKeepsItsConnection) {
+  for (const LinkWatch watch : {LinkWatch::kAlways, LinkWatch::kWhileInUse}) {
+    at_every_phase(watch, [](FakeNetwork& network) {
+      network.a->send(100);
+      suffer(network, Fault::kPauseB, 3s, 1s);
+      EXPECT_TRUE(network.a->links.is_delivered(1));
+      EXPECT_EQ(network.a->links.counters().reconnects, 0u);
+    });
+  }
+}
+
+// Each turn comes after the peer's next dial, whose welcome then overtakes the turn's frames.
+TEST(LinkLiveness, AStarvedMachineIsOnlySlow) {
+  for (const LinkWatch watch : {LinkWatch::kAlways, LinkWatch::kWhileInUse}) {
+    for (Duration starved = 500ms; starved <= 9500ms; starved += 300ms) {
+      FakeNetwork network;
+      network.reads_newest_first = true;
+      network.open_both(watch);
+      network.run(1s);
+      for (int turn = 0; turn < 40; ++turn) {
+        network.a->send(100);
+        suffer(network, Fault::kPauseB, starved, 0s);
+      }
+      network.run(1s);
+      EXPECT_FALSE(network.lost_anything()) << starved.count();
+      EXPECT_TRUE(network.b->got_all_from(*network.a));
+    }
+  }
 }
 
 TEST(LinkLiveness, AMachineThatComesBackIsStillToldTheVerdict) {
