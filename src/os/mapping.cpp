@@ -4,6 +4,8 @@
 #include <sys/mman.h>
 #include <sys/stat.h>
 
+#include <cstdlib>
+
 namespace sluice::os {
 
 Mapping::Mapping(std::size_t bytes, int flags, int fd) {
@@ -28,6 +30,7 @@ Mapping Mapping::shared(int fd) {
 }
 
 void keep_freed_memory() {
+  if (std::getenv("MALLOC_MMAP_THRESHOLD_")) return;  // the user has tuned malloc already
   mallopt(M_TRIM_THRESHOLD, 16 << 20);
   mallopt(M_MMAP_THRESHOLD, 1 << 20);  // it no longer adapts once the other is set
 }

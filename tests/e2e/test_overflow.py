@@ -51,6 +51,11 @@ class FullPool(JobTest):
     def test_default_pool_on_local_nodes(self):
         self.run_cases(64 * MIB, 4)
 
+    def test_default_pool_passed_by_forty_thousand(self):
+        """Each takes a round trip, so on a busy host this needs a minute."""
+        self.assert_overflowed(self.run_job("e2e_full_pool", "all-pending-sends", 64 * MIB, ranks=8,
+                                            nodes=4, pool=64 * MIB, seconds=240))
+
     def test_small_pool_on_one_node(self):
         self.run_cases(256 * KIB, 1)
 

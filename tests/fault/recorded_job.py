@@ -151,10 +151,11 @@ class FaultTest(JobTest):
         if not (job.folder / "finish").exists():
             job.advance()
             (job.folder / "finish").touch()
-        pids = job.all_pids()
+        births = {pid: birth for pid in job.all_pids() if (birth := processes.birth(pid))}
         codes = [launcher.wait(60) for launcher in job.launchers.values()]
         self.assertFalse(any(codes), f"exit codes {codes}\n{job.logs()}")
-        self.assertEqual(list(filter(processes.is_alive, pids)), [], "left behind")
+        self.assertEqual([pid for pid in births if processes.birth(pid) == births[pid]], [],
+                         "left behind")
         report = json.loads((job.folder / "report-0.json").read_text())
         self.assert_sound_report(report, RANKS, MACHINES, POOL, SEND_LIMIT)
         self.assertGreaterEqual(overflows(report), job.steps() / 4, "too little overflow")

@@ -1,7 +1,5 @@
 """Large jobs start and end under the usual limit on open files."""
 
-import os
-
 from harness import SLUICE, LaunchTest, subject
 
 
@@ -12,9 +10,7 @@ class Scale(LaunchTest):
         self.assert_sums([run], ranks)
 
     def test_a_thousand_local_nodes(self):
-        """Fewer on under 8 cores: on 2, a thousand agents starve until they give up on each other."""
-        nodes = min(1000, 128 * len(os.sched_getaffinity(0)))
-        self.run_limited(4096 * nodes // 1000, "--local-nodes", nodes)
+        self.run_limited(4096, "--local-nodes", 1000)
 
     def test_three_thousand_ranks_on_one_machine(self):
         self.run_limited(3001)

@@ -30,6 +30,13 @@ def is_alive(pid):
     return status(pid).get("State", "Z")[0] not in "ZX"
 
 
+def birth(pid):
+    """When it started, which tells it from a later process with the same id. None if it is dead."""
+    with contextlib.suppress(OSError, IndexError):
+        fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
+        return None if fields[0] in "ZX" else int(fields[19])
+
+
 def descendants(pid):
     children = []
     with contextlib.suppress(OSError):

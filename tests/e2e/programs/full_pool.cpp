@@ -121,10 +121,12 @@ void LargerThanThePool() {
   }
 }
 
-// Rank 0 makes no MPI call until all the sends have returned. It takes only the first few past the
-// full pool, because each of those costs a round trip.
+// Rank 0 makes no MPI call until all the sends have returned. Each that it takes past the full pool
+// costs a round trip.
+constexpr int kSends = 40'000;
+template <int kTakenEarly>
 void ManyPendingSends() {
-  constexpr int kSends = 40'000, kTakenEarly = 2000, kBytes = 2000;  // five times the send limit
+  constexpr int kBytes = 2000;  // in all, five times the send limit
   Stream wanted(kWantedTag);
   const int sender = Size() - 1;
   {
@@ -152,7 +154,8 @@ int main(int argc, char** argv) {
                                                    {"reduction", Reduction},
                                                    {"two-collectors", TwoCollectors},
                                                    {"larger-than-the-pool", LargerThanThePool},
-                                                   {"many-pending-sends", ManyPendingSends}};
+                                                   {"many-pending-sends", ManyPendingSends<2000>},
+                                                   {"all-pending-sends", ManyPendingSends<kSends>}};
   cases.at(argv[1])();
   return Finish();
 }

@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <map>
+#include <set>
 #include <tuple>
 
 #include "engine/violation.h"
@@ -45,7 +46,8 @@ class MatchingCheck {
   using Key = std::tuple<RankId, ContextId, Tag>;
   struct Stream {
     std::vector<MessageId> messages;
-    std::size_t next = 0;
+    // More than one place only if a message in doubt has the same bytes as one behind it.
+    std::set<std::size_t> next{0};
   };
 
   static Key key_of(const Envelope& e) { return {e.source, e.context, e.tag}; }
@@ -72,21 +74,25 @@ class MatchingCheck {
     SIM_EXPECT(receive.pattern.fits(receive.envelope),
                "P1: receive {} of rank {} got a message that does not fit it", index, rank_);
     Stream& stream = streams_[key_of(receive.envelope)];
-    for (;;) {
-      SIM_EXPECT(stream.next < stream.messages.size(),
-                 "P1: receive {} of rank {} got a duplicate, or a message that was cancelled",
-                 index, rank_);
-      const MessageId id = stream.messages[stream.next++];
-      const bool in_doubt = is_in_doubt(id, receive.posted);
-      if (in_doubt) doubtful_sources_.push_back(envelope(id).source);
-      if (carries(receive, id)) {
-        if (!is_doubtful(envelope(id).source)) taker_[id] = index;
-        return;
+    std::set<std::size_t> after;
+    std::size_t at = 0;
+    for (const std::size_t next : stream.next) {
+      for (at = next; at < stream.messages.size(); ++at) {
+        const MessageId id = stream.messages[at];
+        const bool in_doubt = is_in_doubt(id, receive.posted);
+        if (in_doubt) doubtful_sources_.push_back(envelope(id).source);
+        if (carries(receive, id)) after.insert(at + 1);
+        if (!in_doubt) break;
       }
-      SIM_EXPECT(in_doubt,
-                 "P1: receive {} of rank {} should hold message {}, but holds other bytes", index,
-                 rank_, id);
     }
+    SIM_EXPECT(!after.empty() || at < stream.messages.size(),
+               "P1: receive {} of rank {} got a duplicate, or a message that was cancelled", index,
+               rank_);
+    SIM_EXPECT(!after.empty(),
+               "P1: receive {} of rank {} should hold message {}, but holds other bytes", index,
+               rank_, stream.messages[at]);
+    if (!is_doubtful(receive.envelope.source)) taker_[stream.messages[at]] = index;
+    stream.next = std::move(after);
   }
 
   bool is_doubtful(RankId source) const {

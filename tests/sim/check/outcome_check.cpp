@@ -136,8 +136,13 @@ void OutcomeCheck::on_job_started() {
 void OutcomeCheck::on_verdict(const Verdict& verdict) {
   SIM_EXPECT(fatal_at_, "P6: the job failed without a fatal fault: {}", verdict.cause);
   SIM_EXPECT(verdict.exit_code != 0 && !verdict.cause.empty(), "P6: the verdict says nothing");
-  // Other faults may keep the verdict from a machine, which then reaches one of its own.
-  SIM_EXPECT(!lost_rank_ || !must_fail_ || world_.scenario.faults.size() > 1 ||
+  // A second fault that silences a link may keep the verdict from a machine, which then reaches one
+  // of its own.
+  const auto silences = [](const Fault& fault) {
+    return fault.is_fatal() || fault.is_outage() || fault.kind == Fault::Kind::kStall;
+  };
+  SIM_EXPECT(!lost_rank_ || !must_fail_ ||
+                 std::ranges::count_if(world_.scenario.faults, silences) > 1 ||
                  verdict.cause.find(fmt::format("rank {} ", *lost_rank_)) != std::string::npos,
              "P6: rank {} was lost, but the verdict is: {}", *lost_rank_, verdict.cause);
 }

@@ -56,7 +56,7 @@ void Faults::strike(const Fault& fault, NodeId node, int repeats) {
 
 // A cut link needs time to be dialled again; a paused process needs only a moment to run.
 void Faults::repeat(const Fault& fault, NodeId node, int repeats) {
-  const Duration gap = random_.spread(fault.kind <= Kind::kPairCut ? 700ms : 50ms, 2s);
+  const Duration gap = random_.spread(fault.kind <= Kind::kPairCut ? 100ms : 50ms, 2s);
   spared_until_[node] = world_.timeline.now() + fault.length + gap;
   const Duration delay = fault.overlaps ? random_.up_to(fault.length) : fault.length + gap;
   if (fault.overlaps || random_.percent(30)) node = random_.below(world_.scenario.job.shape.nodes);

@@ -172,7 +172,9 @@ void Network::close(ConnectionId id) {
   // Closing with unread input sends a reset, which throws away what has not left yet.
   if (!socket.readable.empty() && random_.percent(50)) {
     peer.arriving.clear();
-    world_.outcome.on_delay(0s);
+    // If that was a machine's last acknowledgement, its parent waits out the silence, and ends
+    // well.
+    if (world_.outcome.programs_finished()) world_.outcome.on_delay(0s);
   }
   transmit(socket.peer, {});
 }
