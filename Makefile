@@ -39,6 +39,11 @@ deb: all
 	@tools/install-packages deb
 	cpack --config build/CPackConfig.cmake
 
+.PHONY: audit
+audit: all
+	@tools/install-packages test
+	tests/audit/audit.py
+
 .PHONY: demo
 demo: packages
 	@cmake --preset release > /dev/null

@@ -1,0 +1,73 @@
+#!/usr/bin/env python3
+"""Plays the scenarios on this host, as root, and prints a row for each promise."""
+
+import argparse
+import concurrent.futures
+import fnmatch
+import os
+import shutil
+import sys
+import tempfile
+from pathlib import Path
+
+import doctor
+import network
+import results
+import verdict
+from scenarios import SCENARIOS
+
+DOCTORED = {"uneven-machines": doctor.OF_FINISHED_JOB, "kill-rank": doctor.OF_FAILED_JOB}
+
+
+def play(name, folder):
+    """Records are kept only if there is something to see in them."""
+    try:
+        outcome = SCENARIOS[name].play(folder).outcome()
+    except TimeoutError as error:
+        outcome = verdict.outcome_of_hang(str(error))
+    if name in DOCTORED and not outcome["complaints"]:
+        accepted = doctor.forgeries_accepted(folder, DOCTORED[name])
+        outcome["checked"].add("checker")
+        outcome["complaints"] += [("checker", f"it accepted {forgery}") for forgery in accepted]
+    if not outcome["complaints"]:
+        shutil.rmtree(folder)
+    return outcome
+
+
+def audit(names, jobs):
+    """True if every promise was kept."""
+    folder, outcomes = Path(tempfile.mkdtemp(prefix="sluice-audit-")), {}
+    with concurrent.futures.ProcessPoolExecutor(jobs) as pool:
+        running = {pool.submit(play, name, folder / name): name for name in names}
+        for future in concurrent.futures.as_completed(running):
+            outcomes[running[future]] = future.result()
+            print(results.describe(running[future], future.result()), flush=True)
+    print("\n" + results.table(outcomes))
+    if any(folder.iterdir()):
+        print(f"The records of what failed are in {folder}")
+        return False
+    folder.rmdir()
+    return True
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("patterns", nargs="*", default=["*"], help="of scenarios, such as 'kill-*'")
+    parser.add_argument(
+        "--jobs", type=int, default=max(1, os.cpu_count() // 4), help="scenarios at a time"
+    )
+    arguments = parser.parse_args()
+    names = [
+        name
+        for name in SCENARIOS
+        if any(fnmatch.fnmatch(name, each) for each in arguments.patterns)
+    ]
+    if not names:
+        sys.exit("the scenarios are: " + " ".join(SCENARIOS))
+    if any(SCENARIOS[name].networked for name in names) and not network.is_possible():
+        sys.exit("these scenarios need network namespaces and nftables, so run as root")
+    sys.exit(not audit(names, arguments.jobs))
+
+
+if __name__ == "__main__":
+    main()

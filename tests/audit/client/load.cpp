@@ -1,0 +1,233 @@
+// A step is a halo exchange, a burst at a late collector, a reduction and a broadcast. The
+// collector, its way of receiving, the sizes and the reduction change from step to step.
+#include <signal.h>
+#include <sys/time.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <bit>
+#include <cinttypes>
+#include <cmath>
+#include <cstdlib>
+
+#include "lane.h"
+#include "programs.h"
+#include "record.h"
+
+namespace audit {
+namespace {
+
+constexpr int kTags = 3;
+constexpr int kRounds = 2;
+constexpr int kBurst = kTags * kRounds;
+constexpr int kBurstSizes[] = {kSmallestMessage, 101,       4 * kKiB,     9001, 16 * kKiB, 30011,
+                               48 * kKiB,        64 * kKiB, 64 * kKiB + 1};
+constexpr int kLargestInBurst = 64 * kKiB + 1;
+constexpr int kLargestHalo = 300007;
+constexpr double kCollectorLateSeconds = 0.015;
+constexpr double kLongerThanAnyLimitSeconds = 13;
+constexpr int kQuirkStep = 20;
+
+enum Collecting {
+  kAny,
+  kBackwards,
+  kPostedByTag,
+  kProbing,
+  kMatching,
+  kPolling,
+  kMixed,
+  kCancelling,
+  kWays
+};
+
+void exchange_halos(Lane& lane, int step) {
+  for (const int distance : {1, world.size - 1}) {
+    lane.post({(world.rank + world.size - distance) % world.size, distance});
+    lane.send((world.rank + distance) % world.size, distance, step % 5 ? 8 * kKiB : kLargestHalo,
+              Mode::kNonblocking);
+  }
+  lane.wait_for_all();
+}
+
+void send_burst(Lane& lane, int step, int collector, Collecting way) {
+  // A blocking send is only legal where the collector takes each sender's messages in their order.
+  const bool in_order = way == kAny || way == kMatching || way == kCancelling;
+  for (int i = 0; i < kBurst; ++i) {
+    const uint64_t dice = scramble(step, world.rank, i);
+    Mode mode = dice / 16 % 8 == 0 ? Mode::kSynchronous : Mode::kNonblocking;
+    if (in_order && world.rank != collector && dice / 128 % 4) mode = Mode::kBlocking;
+    lane.send(collector, i % kTags, kBurstSizes[dice % std::size(kBurstSizes)], mode);
+  }
+}
+
+void collect_by_polling(Lane& lane) {
+  for (int left = world.size * kBurst; left > 0;) {
+    const int before = left;
+    for (int source = 0; source < world.size; ++source) {
+      left -= lane.poll_and_receive({source, kTags - 1 - source % 2});
+    }
+    left -= lane.poll_and_receive({.tag = 2});
+    // The earliest messages are wanted last, so the pool stays full of them.
+    if (left <= world.size * kRounds * 2) left -= lane.poll_and_receive({.tag = 1});
+    if (left <= world.size * kRounds) left -= lane.poll_and_receive({});
+    if (left == before) sleep_for(0.0001);
+  }
+}
+
+void collect(Lane& lane, Collecting way) {
+  const int all = world.size * kBurst;
+  if (way == kPolling) return collect_by_polling(lane);
+  for (int i = 0; i < all;) {
+    const int source = world.size - 1 - i % world.size;
+    const int falling_tag = kTags - 1 - i * kTags / all;
+    if (way == kAny) lane.receive({});
+    if (way == kBackwards) lane.receive({source, falling_tag});
+    if (way == kPostedByTag) lane.post({.tag = falling_tag});
+    if (way == kProbing) lane.probe_and_receive({.tag = falling_tag});
+    if (way == kMatching) lane.match_and_receive({.source = source});
+    if (way == kMixed) {
+      const Pattern ever_wider[] = {{source, 2}, {.tag = 1}, {.source = source}, {}};
+      lane.post(ever_wider[std::min(i / world.size, 3)]);
+    }
+    if (way == kCancelling && !lane.post_and_cancel({.tag = i % kTags})) lane.receive({});
+    ++i;
+  }
+}
+
+// The checker has the same formula. Magnitudes differ so much that each order gives another sum.
+constexpr int kPeriod = 4;
+double operand(int rank, int step, int index) {
+  const int64_t mixed = (rank * 7919LL + step * 104729LL + index * 1299709LL + 1) % 1000003;
+  return std::ldexp((mixed * mixed % 1000003 - 500001) / 7.0, mixed % 23);
+}
+
+void record_sums(int step, int operands, const std::vector<double>& sums, int length) {
+  const auto bits = [&](int i) { return std::bit_cast<uint64_t>(sums[i]); };
+  int strays = 0;
+  for (int i = 0; i < length; ++i) strays += bits(i) != bits(i % kPeriod);
+  record("sums %d %d %d %" PRIx64 " %" PRIx64 " %" PRIx64 " %" PRIx64, step, operands, strays,
+         bits(0), bits(1), bits(2), bits(3));
+}
+
+std::vector<double> operands(MPI_Comm group, int step, int length) {
+  int rank = 0;
+  MPI_Comm_rank(group, &rank);
+  std::vector<double> values(length);
+  for (int i = 0; i < length; ++i) {
+    values[i] = i < kPeriod ? operand(rank, step, i) : values[i - kPeriod];
+  }
+  return values;
+}
+
+void reduce(MPI_Comm group, int step) {
+  int rank = 0;
+  int size = 0;
+  MPI_Comm_rank(group, &rank);
+  MPI_Comm_size(group, &size);
+  const int block = kPeriod * (step % 7 < 4 ? 1 : 1 + (step % 7 == 6 ? 9000 : 300) / size);
+  const int length = block * size;
+  const std::vector<double> mine = operands(group, step, length);
+  std::vector<double> sums(length);
+  const int kind = step / 2 % 4;
+  if (kind == 0) {
+    CHECKED(MPI_Allreduce, mine.data(), sums.data(), length, MPI_DOUBLE, MPI_SUM, group);
+    record_sums(step, size, sums, length);
+  } else if (kind == 1) {
+    const int root = scramble(step) % size;
+    CHECKED(MPI_Reduce, mine.data(), sums.data(), length, MPI_DOUBLE, MPI_SUM, root, group);
+    if (rank == root) record_sums(step, size, sums, length);
+  } else if (kind == 2) {
+    CHECKED(MPI_Scan, mine.data(), sums.data(), length, MPI_DOUBLE, MPI_SUM, group);
+    record_sums(step, rank + 1, sums, length);
+  } else {
+    CHECKED(MPI_Reduce_scatter_block, mine.data(), sums.data(), block, MPI_DOUBLE, MPI_SUM, group);
+    record_sums(step, size, sums, block);
+  }
+}
+
+// A reduction is under way while the collector's pool is full.
+void burst_and_reduce(Lane& lane, int step, int collector) {
+  const auto way = static_cast<Collecting>(step % kWays);
+  const std::vector<double> mine = operands(MPI_COMM_WORLD, step, 64 * kPeriod);
+  std::vector<double> sums(mine.size());
+  MPI_Request reduction;
+  CHECKED(MPI_Iallreduce, mine.data(), sums.data(), mine.size(), MPI_DOUBLE, MPI_SUM,
+          MPI_COMM_WORLD, &reduction);
+  send_burst(lane, step, collector, way);
+  if (world.rank == collector) {
+    sleep_for(kCollectorLateSeconds);
+    collect(lane, way);
+  }
+  lane.wait_for_all();
+  CHECKED(MPI_Wait, &reduction, MPI_STATUS_IGNORE);
+  record_sums(step, world.size, sums, sums.size());
+}
+
+void compute_for(double seconds) {
+  for (const double end = now() + seconds; now() < end;) continue;
+}
+
+void reduce_with_slow_operation() {
+  const auto slow = [](void*, void*, int*, MPI_Datatype*) {
+    if (raise_flag("slow")) sleep_for(kLongerThanAnyLimitSeconds);
+  };
+  MPI_Op operation;
+  int in = 0;
+  int out = 0;
+  CHECKED(MPI_Op_create, slow, 0, &operation);
+  CHECKED(MPI_Allreduce, &in, &out, 1, MPI_INT, operation, MPI_COMM_WORLD);
+  CHECKED(MPI_Op_free, &operation);
+}
+
+void interrupt_often() {
+  struct sigaction action = {};
+  action.sa_handler = [](int) {};
+  sigaction(SIGALRM, &action, nullptr);
+  const itimerval every_millisecond = {{0, 1000}, {0, 1000}};
+  setitimer(ITIMER_REAL, &every_millisecond, nullptr);
+}
+
+void crash(const std::string& how) {
+  record("crash %.4f", now());
+  if (how == "exit") std::exit(0);
+  if (how == "abort") MPI_Abort(MPI_COMM_SELF, 7);
+  // The child holds all of the rank's descriptors and mappings open.
+  if (how == "orphan" && fork() == 0) {
+    sleep_for(100);
+    _exit(0);
+  }
+  raise(SIGKILL);
+}
+
+void show_quirk(const std::string& quirk) {
+  if (quirk == "slow-operation") reduce_with_slow_operation();
+  if (quirk == "signals") interrupt_often();
+  if (world.rank != world.size / 2) return;
+  if (quirk == "compute") compute_for(kLongerThanAnyLimitSeconds);
+  if (quirk == "signals" && std::system("true") != 0) std::abort();
+  if (quirk == "exit" || quirk == "abort" || quirk == "orphan") crash(quirk);
+}
+
+}  // namespace
+
+void run_load(double seconds, const std::string& quirk) {
+  Lane halos("halo", kLargestHalo);
+  Lane bursts("burst", kLargestInBurst);
+  MPI_Comm shuffled;
+  CHECKED(MPI_Comm_split, MPI_COMM_WORLD, world.rank % 3 == 1, scramble(world.rank) % 1000,
+          &shuffled);
+  const double end = now() + seconds;
+  for (int step = 1, stop = 0; !stop; ++step) {
+    record_step(step);
+    if (step == kQuirkStep) show_quirk(quirk);
+    const int collector = scramble(step) % world.size;
+    exchange_halos(halos, step);
+    burst_and_reduce(bursts, step, collector);
+    reduce(step % 2 ? shuffled : MPI_COMM_WORLD, step);
+    bursts.broadcast(collector, step % 6 ? 1000 : kLargestHalo);
+    stop = world.rank == 0 && step > kQuirkStep && (now() > end || flag_is_up("stop"));
+    CHECKED(MPI_Allreduce, MPI_IN_PLACE, &stop, 1, MPI_INT, MPI_MAX, MPI_COMM_WORLD);
+  }
+}
+
+}  // namespace audit

@@ -1,0 +1,154 @@
+"""Runs the client under one `sluice run`, notes how that went, and strikes its processes."""
+
+import contextlib
+import dataclasses
+import json
+import os
+import signal
+import subprocess
+import time
+from pathlib import Path
+
+KIB = 1024
+
+
+@dataclasses.dataclass
+class Job:
+    ranks: int = 12
+    machines: int = 4
+    program: str = "load"
+    seconds: float = 2
+    quirk: str = ""
+    pool: int = 256 * KIB
+    send_limit: int = 1024 * KIB
+    options: tuple = ()
+    overflows: bool = True
+    aim: str = "load"  # where faults strike: "start", "load" or "end"
+
+
+def all_processes():
+    """Yields the pid, parent, session and name of each living process."""
+    for path in Path("/proc").glob("[0-9]*/stat"):
+        with contextlib.suppress(OSError, ValueError):
+            head, _, tail = path.read_text().rpartition(") ")
+            state, parent, _, session = tail.split()[:4]
+            if state not in "ZX":
+                yield int(path.parent.name), int(parent), int(session), head.partition("(")[2]
+
+
+def send_signal(pids, number):
+    for pid in pids:
+        with contextlib.suppress(ProcessLookupError):
+            os.kill(pid, number)
+
+
+class Machine:
+    """With no `join`, one launcher plays all of the job's machines."""
+
+    def __init__(
+        self, build, folder, job, *, number=0, join=None, prefix=(), secret=None, stranger=False
+    ):
+        self.folder, self.number, self.faults = Path(folder), number, []
+        self.folder.mkdir(parents=True)
+        self.write(
+            "launch", id=number, job=dataclasses.asdict(job), stranger=stranger, began=time.time()
+        )
+        place = ["--nodes", job.machines, "--node-id", number, "--join", join]
+        command = [
+            *prefix,
+            Path(build) / "bin/sluice",
+            "run",
+            "-n",
+            job.ranks,
+            *(place if join else ["--local-nodes", job.machines] if job.machines > 1 else []),
+            "--pool",
+            job.pool,
+            "--send-limit",
+            job.send_limit,
+            "--report",
+            self.folder / "report.json",
+            *job.options,
+            Path(build) / "tests/audit_client",
+            self.folder,
+            job.program,
+            job.seconds,
+            job.quirk,
+        ]
+        with open(self.folder / "output", "w") as output:
+            self.launcher = subprocess.Popen(
+                list(map(str, command)),
+                stdin=subprocess.DEVNULL,
+                stdout=output,
+                stderr=output,
+                env=os.environ | ({"SLUICE_SECRET": secret} if secret else {}),
+                start_new_session=True,
+            )
+
+    def write(self, name, **fields):
+        (self.folder / f"{name}.json").write_text(json.dumps(fields))
+
+    def records(self):
+        return {int(path.stem): path for path in sorted(self.folder.glob("*.record"))}
+
+    def ranks_that_wrote(self, text):
+        return [pid for pid, path in self.records().items() if text in path.read_text()]
+
+    def processes(self):
+        """Those of the launcher's session, and of any session that one of them has begun."""
+        everyone = list(all_processes())
+        sessions = {self.launcher.pid, *self.records()}
+        found = {}
+        while more := {
+            pid: name
+            for pid, parent, session, name in everyone
+            if pid not in found and (session in sessions or parent in found)
+        }:
+            found |= more
+        return found
+
+    def victims(self, target):
+        """The pids of "rank", "agent", "output" or "machine"."""
+        if target == "rank":
+            waiting = self.ranks_that_wrote("finalizing")
+            return (waiting or list(self.records()))[-1:]
+        if target == "agent":
+            return [self.launcher.pid]
+        return [
+            pid
+            for pid, name in self.processes().items()
+            if target in ("machine", name.removeprefix("sluice-"))
+        ]
+
+    def note(self, **fault):
+        self.faults.append(fault)
+        (self.folder / "faults.json").write_text(json.dumps(self.faults))
+
+    def kill(self, target, number=signal.SIGKILL):
+        """With SIGSTOP, a pause that never ends."""
+        pids = self.victims(target)
+        # Ranks outlive a killed agent, and must fail. They do not outlive one that is told to end.
+        survive = {} if target == "machine" or number == signal.SIGTERM else {"pids": pids}
+        self.note(
+            kind=f"{number.name} to {target}", at=time.time(), machines=[self.number], **survive
+        )
+        send_signal(pids, number)
+
+    def pause(self, target, seconds):
+        pids = self.victims(target)
+        began = time.time()
+        send_signal(pids, signal.SIGSTOP)
+        time.sleep(seconds)
+        send_signal(pids, signal.SIGCONT)
+        self.note(kind=f"pause of {target}", at=began, seconds=time.time() - began)
+
+    def finish(self, deadline):
+        """Waits for the launcher and all that it started, and ends what is left at the deadline."""
+        with contextlib.suppress(subprocess.TimeoutExpired):
+            self.launcher.wait(max(0, deadline - time.time()))
+        code = self.launcher.poll()
+        patience = deadline if code == -signal.SIGKILL else time.time() + 2
+        while (left := self.processes()) and time.time() < patience:
+            time.sleep(0.2)
+        send_signal(left, signal.SIGKILL)
+        self.launcher.wait()
+        self.write("ending", code=code, at=time.time(), left_behind=sorted(left.values()))

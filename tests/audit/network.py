@@ -1,0 +1,84 @@
+"""Machines as network namespaces on a bridge, where nftables cuts and corrupts what passes."""
+
+import itertools
+import os
+import subprocess
+import time
+
+RULES = """
+table bridge audit {
+  set cut { type ifname . ifname; flags timeout; }
+  chain passing {
+    type filter hook forward priority 0;
+    iifname . oifname @cut drop
+    jump spoil
+  }
+  chain spoil {}
+}
+"""
+
+
+def is_possible():
+    return (
+        subprocess.run("unshare -n nft list ruleset", shell=True, capture_output=True).returncode
+        == 0
+    )
+
+
+class Namespace:
+    """Lasts as long as the pipe to its one process, so not even a killed audit leaves it behind."""
+
+    def __init__(self):
+        self.holder = subprocess.Popen(["unshare", "-n", "cat"], stdin=subprocess.PIPE)
+        self.path = f"/proc/{self.holder.pid}/ns/net"
+        while os.readlink(self.path) == os.readlink("/proc/self/ns/net"):
+            time.sleep(0.005)
+        self.prefix = ["nsenter", f"--net={self.path}"]
+
+    def run(self, *command, script):
+        subprocess.run([*self.prefix, *command], input=script, text=True, check=True)
+
+    def ip(self, *lines):
+        self.run("ip", "-batch", "-", script="\n".join(lines))
+
+    def nft(self, script):
+        self.run("nft", "-f", "-", script=script)
+
+
+class Network:
+    def __init__(self, hosts):
+        self.switch = Namespace()
+        self.hosts = [Namespace() for _ in range(hosts)]
+        self.switch.ip("link add name switch type bridge", "link set dev switch up")
+        for number, host in enumerate(self.hosts):
+            self.switch.ip(
+                f"link add name port{number} type veth peer name eth0 netns {host.holder.pid}",
+                f"link set dev port{number} master switch up",
+            )
+            host.ip(
+                f"address add {self.address(number)}/24 dev eth0",
+                "link set dev eth0 up",
+                "link set dev lo up",
+            )
+        self.switch.nft(RULES)
+
+    @staticmethod
+    def address(number):
+        return f"192.0.2.{number + 1}"
+
+    def cut(self, senders, receivers, seconds, both_ways):
+        """The kernel itself ends the cut, so it is exact however busy this machine is."""
+        pairs = list(itertools.product(senders, receivers))
+        pairs += [pair[::-1] for pair in pairs] if both_ways else []
+        timeout = f"timeout {round(seconds * 1000)}ms" if seconds else ""
+        elements = ", ".join(f'"port{one}" . "port{other}" {timeout}' for one, other in pairs)
+        self.switch.nft(f"add element bridge audit cut {{ {elements} }}")
+
+    def spoil(self, rule, seconds):
+        self.switch.nft(f"add rule bridge audit spoil {rule}")
+        time.sleep(seconds)
+        self.switch.nft("flush chain bridge audit spoil")
+
+    def close(self):
+        for namespace in (self.switch, *self.hosts):
+            namespace.holder.communicate()

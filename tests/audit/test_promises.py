@@ -1,0 +1,34 @@
+"""The share of the audit that `make test` runs. `make audit` runs all of it."""
+
+import unittest
+
+import network
+from audit import audit
+
+
+class Promises(unittest.TestCase):
+    def assert_kept(self, *names, jobs=1):
+        self.assertTrue(audit(names, jobs))
+
+    def test_placements_and_doctored_records(self):
+        self.assert_kept("one-machine", "uneven-machines", "smallest-pool", "no-overflow")
+
+    def test_corners(self):
+        self.assert_kept(
+            "starvation", "deep-backlog", "buffering", "flood", "churn", "bad-arguments"
+        )
+
+    def test_faults(self):
+        if not network.is_possible():
+            self.skipTest("network namespaces are not allowed")
+        self.assert_kept(
+            "short-cut",
+            "short-pause-root",
+            "long-pause-agent",
+            "long-cut-one-way",
+            "kill-rank",
+            "kill-machine-and-restart",
+            "kill-rank-finalizing",
+            "strangers",
+            jobs=4,
+        )

@@ -1,0 +1,316 @@
+"""The checker's second half: holds the summaries of a job's machines against each promise."""
+
+import collections
+import math
+
+ONLY_DELAY_SECONDS = 10
+FATAL_SECONDS = 11.5
+TOLD_WITHIN_SECONDS = 30
+MIB = 1 << 20
+
+CHECK_OF_FACT = {
+    "P1": "once",
+    "P2": "progress",
+    "P5": "memory",
+    "P7": "strangers",
+    "input": "input",
+}
+
+
+def is_fatal(fault):
+    seconds = fault.get("seconds", math.inf)
+    if ONLY_DELAY_SECONDS <= seconds < FATAL_SECONDS:
+        raise ValueError(f"nothing is promised for {fault}")
+    return seconds >= FATAL_SECONDS
+
+
+class Verdict:
+    """A fault is {kind, at, [seconds], [machines], [pids]}. Without seconds it lasts for ever, and
+    the machines that it names, or only those pids on them, are no survivors."""
+
+    def __init__(self, machines, faults=()):
+        self.machines = [machine for machine in machines if not machine["stranger"]]
+        self.strangers = [machine for machine in machines if machine["stranger"]]
+        self.job = self.machines[0]["job"]
+        self.records = [record for machine in self.machines for record in machine["records"]]
+        self.faults = [*faults, *(fault for machine in machines for fault in machine["faults"])]
+        for machine in self.machines:
+            self.faults += [
+                {
+                    "kind": "crash",
+                    "at": record["times"]["crash"],
+                    "machines": [machine["id"]],
+                    "pids": [record["pid"]],
+                }
+                for record in machine["records"]
+                if "crash" in record["times"]
+            ]
+        self.fatal_at = min((fault["at"] for fault in self.faults if is_fatal(fault)), default=None)
+        self.report = next(
+            (machine["report"] for machine in self.machines if machine["report"]), {}
+        )
+        self.complaints = []
+        self.figures = collections.Counter()
+        self.checked = {"once", "order", "ending"}
+        self.judge()
+
+    def expect(self, check, holds, text):
+        self.checked.add(check)
+        if not holds:
+            self.complaints.append((check, text))
+
+    def judge(self):
+        self.check_records()
+        self.check_delivery()
+        self.check_strangers()
+        if self.fatal_at is None:
+            self.check_success()
+            self.check_memory()
+        else:
+            self.check_survivors()
+            self.check_failed_launchers()
+        if "recoveries" in self.report:
+            self.check_report()
+
+    def check_records(self):
+        for record in self.records:
+            self.complaints += map(tuple, record["complaints"])
+            self.figures.update(record["counts"])
+            for promise, name, value, least, most in record["facts"]:
+                if promise != "P7" or not least <= value <= most:
+                    text = f"rank {record['rank']}: {name} is {value}"
+                    self.expect(CHECK_OF_FACT[promise], least <= value <= most, text)
+        self.checked |= {
+            check
+            for check, count in (("probe", "probes"), ("bits", "reductions"))
+            if self.figures[count]
+        }
+        for machine in self.machines:
+            left = (machine["ending"] or {}).get("left_behind")
+            self.expect("ending", not left, f"machine {machine['id']} left {left} behind")
+
+    def check_delivery(self):
+        ranks = sorted(record["rank"] for record in self.records if record["rank"] is not None)
+        self.steps = min((record["step"] for record in self.records), default=0)
+        if self.job["aim"] == "start":
+            return
+        self.expect(
+            "once",
+            ranks == list(range(self.job["ranks"])),
+            f"only {len(ranks)} ranks left a record",
+        )
+        self.expect("once", self.steps > 0, "no step was begun")
+        for step in range(self.steps):
+            balance = sum(record["balance"][step] for record in self.records) % (1 << 32)
+            self.expect(
+                "once", balance == 0, f"step {step}: what was received is not what was sent"
+            )
+        # In steps that the failure cut short, messages may be missing, but none may be made up.
+        surplus = collections.Counter()
+        for record in self.records:
+            for back, entries in enumerate(reversed(record["detail"])):
+                for sign, message in entries if record["step"] - back >= self.steps else ():
+                    surplus[message] += sign
+        for message, count in surplus.items():
+            self.expect("once", count >= 0, f"received more often than sent: {message}")
+
+    def check_strangers(self):
+        for stranger in self.strangers:
+            code = (stranger["ending"] or {}).get("code")
+            self.expect("strangers", code not in (0, None), f"a stranger ended with {code}")
+            joined = [record for record in stranger["records"] if record["rank"] is not None]
+            self.expect("strangers", not joined, "a stranger's ranks got into the job")
+
+    def check_success(self):
+        problems = [
+            f"rank {record['rank']} did not finish: {record['error']}"
+            for record in self.records
+            if record["error"] or "finalized" not in record["times"]
+        ] + [
+            f"machine {machine['id']} ended with {machine['ending']}: {machine['output'][:2]}"
+            for machine in self.machines
+            if (machine["ending"] or {}).get("code") != 0
+        ]
+        self.expect("progress", not problems and self.records, "; ".join(problems[:3]))
+        if self.faults or self.job["quirk"]:
+            self.expect("delay", not problems, "; ".join(problems[:3]))
+        for fault in self.faults if self.job["aim"] == "load" and not problems else ():
+            times = self.records[0]["times"]
+            under_load = times["first step"] < fault["at"] < times["step"] - fault["seconds"]
+            self.expect("delay", under_load, f"the job did not run on through {fault}")
+        for machine in self.machines:
+            noise = [line for line in machine["output"] if "deadlock" in line or "fatal" in line]
+            self.expect("ending", problems or not noise, f"a sound job printed {noise}")
+
+    def check_memory(self):
+        job = self.job
+        neighbours = math.ceil(job["ranks"] / job["machines"])
+        # From docs/architecture.md: the rings that a rank maps, and scratch space for collectives.
+        allowed = job["pool"] + job["send_limit"] + (neighbours + 1) * 2.1 * MIB + 8 * MIB
+        if job["program"] == "load":  # the buffers of the client itself
+            allowed += job["ranks"] * 6 * 66_000 + 2 * MIB
+        elif job["program"] == "deep-backlog":
+            allowed += job["ranks"] * 400 * 8000
+        for record in self.records:
+            if "last" in record["memory"]:
+                growth = record["memory"]["last"][0] - record["memory"]["first"][0]
+                self.expect(
+                    "memory", growth <= allowed, f"rank {record['rank']} grew by {growth} bytes"
+                )
+        # The agent's sum, with its spare link buffers and the rings of its ranks.
+        allowed = (8 + 22 + 24 + 4.5 + 16 + neighbours * 4.2) * MIB
+        for field, limit in (
+            ("pool", job["pool"]),
+            ("send_copy", job["send_limit"]),
+            ("agent", allowed),
+        ):
+            peak = self.report.get(
+                field + ("_peak_rss_bytes" if field == "agent" else "_peak_bytes"), math.inf
+            )
+            self.expect("memory", peak <= limit, f"the peak of {field} is {peak}, over {limit}")
+
+    def is_lost(self, machine, pid=None):
+        return any(
+            "seconds" not in fault
+            and machine["id"] in fault.get("machines", ())
+            and ("pids" not in fault or pid in fault["pids"])
+            for fault in self.faults
+        )
+
+    def check_survivors(self):
+        for machine in self.machines:
+            for record in machine["records"]:
+                if not self.is_lost(machine, record["pid"]):
+                    self.check_survivor(record)
+
+    def check_survivor(self, record):
+        who, times = f"rank {record['rank']}", record["times"]
+        self.expect("fatal", "finalized" not in times, f"{who} finalized a failed job")
+        if (
+            record["rank"] is None
+        ):  # MPI_Init can only exit, and one who has not called it is killed
+            self.expect("fatal", self.job["aim"] == "start", "a rank never got through MPI_Init")
+            self.expect(
+                "fatal", times.get("exit", 0) < self.fatal_at + TOLD_WITHIN_SECONDS, "a late exit"
+            )
+            return
+        if not record["error"]:
+            dawdler = self.job["aim"] == "end" and "finalizing" not in times
+            return self.expect("fatal", dawdler, f"{who} was never told")
+        for time, call, class_is_other, text in (record["error"], *record["later"]):
+            after = time - self.fatal_at
+            self.expect(
+                "fatal", after < TOLD_WITHIN_SECONDS, f"{who}: {call} failed after {after:.1f} s"
+            )
+            # Clocks of real machines agree only roughly.
+            self.expect(
+                "delay" if after < -0.5 else "fatal",
+                after >= -0.5,
+                f"{who} failed before the fault",
+            )
+            self.expect(
+                "fatal",
+                class_is_other and "job-fatal error: " in text,
+                f"{who}: {call} said {text}",
+            )
+        last_call = (record["later"] or [record["error"]])[-1][1]
+        self.expect(
+            "fatal", last_call.endswith("Finalize"), f"{who} hung in the call after {last_call}"
+        )
+        self.figures["told"] = max(self.figures["told"], record["error"][0] - self.fatal_at)
+
+    def check_failed_launchers(self):
+        for machine in self.machines:
+            if self.is_lost(machine):
+                continue
+            who, ending = f"machine {machine['id']}", machine["ending"] or {}
+            self.expect("ending", ending.get("code") not in (0, None), f"{who} ended with {ending}")
+            if self.job["quirk"] == "abort":
+                self.expect("ending", ending.get("code") == 7, f"{who} lost the code of MPI_Abort")
+            lines = [line for line in machine["output"] if "job-fatal error" in line]
+            self.expect(
+                "ending",
+                len(lines) == 1,
+                f"{who} gave {len(lines)} causes: {machine['output'][:3]}",
+            )
+        if self.report:
+            honest = self.report["exit_code"] != 0 and self.report["fatal_error"]
+            self.expect("report", honest, "the report does not say that the job failed")
+
+    def check_report(self):
+        report, job = self.report, self.job
+        times, latest = report["recovery_ms"], report["latest_recoveries"]
+        totals = [recovery["total_ms"] for recovery in latest]
+        slow = report["slow_recoveries"]
+        count, over = report["recoveries"], report["recoveries_over_100ms"]
+        claims = {
+            "the job's shape": (report["ranks"], report["nodes"])
+            == (job["ranks"], job["machines"]),
+            "percentiles": not count or times["p50"] <= times["p99"] <= times["max"],
+            "every recovery": len(latest) == min(count, 1024) and len(slow) == min(over, 1024),
+            "the maximum": max(totals, default=0) <= (times["max"] or 0) + 0.01,
+            "the count over 100 ms": sum(total > 100 for total in totals) <= over,
+        }
+        if self.fatal_at is None:
+            claims |= self.claims_of_finished_job()
+        for what, holds in claims.items():
+            self.expect("report", holds, f"the report is wrong about {what}")
+        self.figures["recoveries"] = count
+        if not self.faults and job["program"] == "load" and not job["quirk"]:
+            unexcused = [
+                r for r in slow if r["total_ms"] - (r.get("stall") or {}).get("ms", 0) > 100
+            ]
+            self.figures.update(
+                calm=count, slow=over, unexcused=len(unexcused), slowest=times["max"] or 0
+            )
+
+    def claims_of_finished_job(self):
+        report, job = self.report, self.job
+        agent_peak = max(
+            (record["memory"].get("last", (0, 0))[1] for record in self.records), default=0
+        )
+        claims = {
+            "bytes delivered": report["bytes_delivered"] >= self.figures["bytes"],
+            "the agents' memory": report["agent_peak_rss_bytes"] >= agent_peak - MIB,
+            "the ending": report["exit_code"] == 0 and report["fatal_error"] is None,
+        }
+        if job["overflows"] and job["program"] == "load":
+            claims["constant overflow"] = report["overflow_episodes"] >= self.steps / 2
+        if job["overflows"] and report["recovery"] == "global":
+            claims["overflow"] = report["recoveries"] > 0 and report["messages_rejected"] > 0
+        if not job["overflows"]:
+            claims["a job without overflow"] = (
+                report["recoveries"] == report["messages_rejected"] == 0
+            )
+        for record in self.records:
+            if record["stalled"]:
+                # The first rejection may come a little after the sends have returned.
+                claims["a stalled recovery"] = (report["recovery_ms"]["max"] or 0) >= 800 * record[
+                    "stalled"
+                ]
+                named = [
+                    (recovery.get("stall") or {}).get("machine")
+                    for recovery in report["slow_recoveries"]
+                ]
+                claims["who stalled"] = record["rank"] in named
+        return claims
+
+    def outcome(self):
+        """What the table needs, as plain data."""
+        return {
+            "checked": self.checked,
+            "complaints": self.complaints,
+            "figures": self.figures,
+            "faults": len(self.faults),
+            "steps": self.steps,
+        }
+
+
+def outcome_of_hang(text):
+    return {
+        "checked": {"progress"},
+        "complaints": [("progress", text)],
+        "figures": collections.Counter(),
+        "faults": 0,
+        "steps": 0,
+    }
