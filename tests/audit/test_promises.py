@@ -15,7 +15,13 @@ class Promises(unittest.TestCase):
 
     def test_corners(self):
         self.assert_kept(
-            "starvation", "deep-backlog", "buffering", "flood", "churn", "bad-arguments"
+            "starvation",
+            "starvation-one-machine",
+            "deep-backlog",
+            "buffering",
+            "flood",
+            "churn",
+            "bad-arguments",
         )
 
     def test_faults(self):
