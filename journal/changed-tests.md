@@ -28,16 +28,21 @@ the new probes before they landed: see [link-redial.md](link-redial.md).
 | 9 | The time in the fatal message | **Sound.** It must lie between the fault and the check. The upper end is loose, but the 30 s are checked from each rank's record. |
 | 10 | The reference run's time limit (33bb940) | **Sound.** That run has no fault and only supplies the expected bits. |
 | 11 | A barrier in `by-sender`; episodes in place of recoveries (33dba5b) | **Sound.** Without the barrier, MPI lets the wildcards match the next round's messages. Local recovery has no global recoveries to count, and the default mode's checks are unchanged. |
-| 12 | `many-pending-sends` takes 2,000 of 40,000 past the full pool (33dba5b) | **The old workload was right; restored** as a test of its own. It was cut for speed: each message costs a round trip, 24 to 61 s in all on a very busy host, and 0.7 s in a later, calmer run. So its guard against hangs is 240 s and not 60. |
+| 12 | `many-pending-sends` takes 2,000 of 40,000 past the full pool (33dba5b) | **The old workload was right; restored** as a test of its own. It was cut for speed: each message costs a round trip, 24 to 61 s in all on a very busy host, and 0.7 s in a later, calmer run. Its guard against hangs became 240 s, until 17 below. |
 | 13 | `launch.scale` sized by the cores (d5d3771) | **The old test was right; restored,** and the system fixed: see [link-redial.md](link-redial.md). |
 | 14 | `Imaging` and `FullPool.default` left out under TSan (d5d3771) | **`Imaging` is sound:** it had not ended after 200 s, and tests no fault. **`FullPool.default` is restored:** it passes under TSan in 34 s. Only the new test of 12 stays out of the sanitizers. |
 
-## Changed during this review, and not yet checked by anyone else
+## A second review
 
-Two cut tests once reported processes "left behind" while jobs of 4,600 processes ran beside them, on a host
-with 32,768 process ids. The ids had been noted 10 s earlier, and had probably been used again. The check
-now compares each process's start time too.
+Someone else again checked the changes made during that review (15 to 17), and four more. 18 and 21 were
+made before their test's first commit.
 
-Seed 572445 reported a receive with the wrong bytes. Of three identical empty messages, the first had been
-cancelled, and the job failed before its sender learned so. The receives were right, but the checker had
-given the first one the cancelled message. It now keeps every reading that a message in doubt allows.
+| | Change | Verdict |
+|---|---|---|
+| 15 | The matching checker keeps every reading that a message in doubt allows (092cff1) | **Sound.** Seed 572445 still fails with the old checker. Of three identical empty messages the first was being cancelled when the job failed, and two were received. The old checker gave them to the first two, and then missed the third. A job that finishes has no message in doubt, so nothing changes there. |
+| 16 | "Left behind" compares start times too (092cff1) | **As strict.** A process that outlives its launcher keeps its start time, and is still reported. Two cut tests had failed once beside jobs of 4,600 processes, on a host with 32,768 ids. That ids were reused then is likely, but was not shown. |
+| 17 | The 40,000 receives of 12 get 240 s, and no sanitizers (092cff1) | **Too loose; restored.** 240 s would hide a stall of 5 ms on every message. Also, the old test ran with two pools on one machine and on four, and only one of those had come back. All four now run, with 60 s each; they took 0.2 to 1.4 s in 24 runs, at a load of 50 to 70 on 32 cores. A host as overloaded as in 12 can still fail it. **Leaving out the sanitizers is sound:** the old test never ran under them, and the case with 2,000 does. By hand, on a slightly older library, it passed on four machines under ASan in 4 to 6 s and under TSan in 8 to 10 s. |
+| 18 | Under MPICH's `mpiexec`, the survivor on the dead rank's host need not get its grace (5a0b67c) | **The old test was wrong, but the new one left a gap; closed.** `mpiexec` kills that survivor in a job of plain shell scripts too. Its error is checked in `tests/fault/test_hosted.py`, but its grace was not. A new test demands the grace for all, with survivors that print nothing. Its first form sent the ranks' output to files instead, and failed: then too `mpiexec` usually kills that survivor at once. That limit is now in docs/other-launchers.md. |
+| 19 | The simulator also cancels sends that were copied (120605f) | **A harder workload, but it widened an excuse; tightened.** 4,908 seeds in 30,000 reach the new branch. But a send that is to be cancelled now stays open for longer, and in a failed job the checker held it in doubt even before the cancel was called. Now only from that call on. All 30,000 seeds pass. |
+| 20 | The ring's expected count (b0141c6) | **Sound.** The old formula had the ring's size built in, and expected 2,048 packets in 1,024 cells. The new one is still exact, and gives the old counts for the old size. |
+| 21 | The audit calls a sender starved after 50,000 other messages, not 200,000 (d49f512) | **Stricter, and not too strict.** What fails the old limit fails the new. A library from before 1050d9a fails it; with that fix, the most in the three scenarios was 1,015. |

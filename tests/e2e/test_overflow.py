@@ -37,8 +37,8 @@ class FullPool(JobTest):
     CASES = ("by-sender", "by-tag", "by-communicator", "any-tag", "probes", "reduction",
              "two-collectors", "larger-than-the-pool", "many-pending-sends")
 
-    def run_cases(self, pool, nodes):
-        for case in self.CASES:
+    def run_cases(self, pool, nodes, cases=CASES):
+        for case in cases:
             with self.subTest(case):
                 report = self.run_job("e2e_full_pool", case, pool, ranks=8, nodes=nodes, pool=pool,
                                       seconds=60)
@@ -51,10 +51,11 @@ class FullPool(JobTest):
     def test_default_pool_on_local_nodes(self):
         self.run_cases(64 * MIB, 4)
 
-    def test_default_pool_passed_by_forty_thousand(self):
-        """Each takes a round trip, so on a busy host this needs a minute."""
-        self.assert_overflowed(self.run_job("e2e_full_pool", "all-pending-sends", 64 * MIB, ranks=8,
-                                            nodes=4, pool=64 * MIB, seconds=240))
+    def test_passed_by_forty_thousand(self):
+        for pool in (64 * MIB, 256 * KIB):
+            for nodes in (1, 4):
+                with self.subTest(pool=pool, nodes=nodes):
+                    self.run_cases(pool, nodes, ["all-pending-sends"])
 
     def test_small_pool_on_one_node(self):
         self.run_cases(256 * KIB, 1)

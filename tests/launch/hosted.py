@@ -111,6 +111,16 @@ class Running(Hosted):
         for rank in self.SPARED:
             self.assertTrue((self.directory / f"survived.{rank}").exists(), rank)
 
+    def test_survivors_that_print_nothing_get_their_grace_on_every_host(self):
+        run = self.job("abab", "survive", self.directory, options=self.SPARE_SURVIVORS,
+                       SURVIVE_QUIETLY="1")
+        victim = run.wait_ready(4)[1][0]
+        time.sleep(0.5)  # mpiexec looks for dead ranks just after it has passed a line on
+        os.kill(victim, signal.SIGKILL)
+        self.assert_fatal(run, "rank 1 ended")
+        for rank in (0, 2, 3):
+            self.assertTrue((self.directory / f"survived.{rank}").exists(), rank)
+
     def test_the_only_agent_dies(self):
         run = self.job("aaa", "survive", self.directory)
         run.wait_ready(3)

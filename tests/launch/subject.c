@@ -72,7 +72,7 @@ static void survive(const char* directory) {
   MPI_Comm_set_errhandler(MPI_COMM_WORLD, MPI_ERRORS_RETURN);
   say_ready();
   loop_until(NULL);
-  printf("survivor %d has its error\n", rank);
+  if (!getenv("SURVIVE_QUIETLY")) printf("survivor %d has its error\n", rank);
   sleep(1);
   char path[4096];
   snprintf(path, sizeof path, "%s/survived.%d", directory, rank);

@@ -15,6 +15,7 @@ inline constexpr Tick kNotYet = ~Tick{0};
 struct SendEntry {
   Tick started = kNotYet;
   Tick done = kNotYet;
+  bool cancel_called = false;
   bool cancelled = false;
 };
 

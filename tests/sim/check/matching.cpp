@@ -56,7 +56,7 @@ class MatchingCheck {
 
   // When a job fails, a message may be on its way into an unfinished receive, or being withdrawn.
   bool is_in_doubt(MessageId id, Tick before) const {
-    if (plan_.messages[id].cancels && sent(id).done == kNotYet) return true;
+    if (sent(id).cancel_called && sent(id).done == kNotYet) return true;
     return std::ranges::any_of(receives_, [&](const ReceiveEntry& receive) {
       return receive.done == kNotYet && receive.posted < before &&
              receive.pattern.fits(envelope(id));

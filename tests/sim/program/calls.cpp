@@ -102,7 +102,7 @@ std::optional<Calls::Claim> Calls::claim(const Pattern& pattern) {
 
 void Calls::cancel(Send& send) {
   SIM_TRACE(world_.timeline, "rank {} cancels message {}", self_, send.id);
-  send.cancel_called = true;
+  world_.ledger.sends[send.id].cancel_called = true;
   rank_.endpoint().cancel(send.request);
   end_call();
 }
@@ -125,7 +125,8 @@ void Calls::collect() {
   };
   // A program may cancel a send that is done without its knowing, as a copied one is.
   sends_.remove_if([&](const Send& send) {
-    const bool looks = send.cancel_called || !world_.plan.messages[send.id].cancels;
+    const bool looks =
+        world_.ledger.sends[send.id].cancel_called || !world_.plan.messages[send.id].cancels;
     return looks && record_if_done(send);
   });
   receives_.remove_if(record_if_done);

@@ -18,7 +18,6 @@ class Calls {
     MessageId id;
     UserMemory* memory;
     SendRequest request;
-    bool cancel_called = false;
   };
   struct Receive {
     std::size_t entry;
