@@ -9,8 +9,18 @@ the request back in its place, and the ordinary withdrawal goes on from there. N
 program has not yet seen the request complete, so its buffer is intact; after `MPI_Request_get_status` it
 may not be, and then the cancel does nothing. The simulator reaches the new branch in 4,928 of 30,000 seeds.
 
-**Not done.** Withdrawing a whole message from its receiver's pool. That needs a name for every small message,
-on the wire and in the pool, for a call that MPI-4 deprecates. So `scancel` itself still fails.
+**From the pool.** `scancel` itself still failed, since it cancels messages that have arrived whole. We had
+thought that this needs an id for every small message, but each has a name already: its transmission's number.
+Two things could make that name another message.
+
+- *Wrap-around.* The first plan kept 32 bits, with an age limit at the sender and a periodic sweep of the pool.
+  Counting in 64 bits at both ends needs neither. A message's header still carries 32, and both records fit in
+  the 96 bytes that head a chain of slots. A message pays three more stores; we did not time them.
+- *Rejection*, which hands numbers out again. The request notes the channel's count of rejections, and the
+  cancel fails if that has moved. A link from the copy back to its request would be exact, but every completion
+  would have to undo it. The planted bug `stale_number_withdrawn` leaves this check out.
+
+A buffered send shares its inner request with the attached buffer, which costs it one more allocation.
 
 **A wrong guess.** The first test took a full pool to mean that every sender was held with a backlog. Some had
 none, their message was granted at once, and it could rightly not be cancelled. Each sender now queues more

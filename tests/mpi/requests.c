@@ -171,8 +171,44 @@ static void a_send_is_either_cancelled_or_delivered(void) {
   free(in), free(out);
 }
 
+/* Three alike but for their data, of which the first has been received. */
+static void cancel_among_three(int buffered) {
+  const int out[3] = {10, 11, 12};
+  int in = 0, flag = 1;
+  MPI_Request sends[3];
+  MPI_Status status;
+  for (int i = 0; i < 3; ++i) {
+    (buffered ? MPI_Ibsend : MPI_Isend)(&out[i], 1, MPI_INT, right, 0, WORLD, &sends[i]);
+  }
+  MPI_Recv(&in, 1, MPI_INT, left, 0, WORLD, &status);
+  MPI_Barrier(WORLD);
+  for (int i = 0; i < 2; ++i) {
+    MPI_Cancel(&sends[i]);
+    MPI_Wait(&sends[i], &status);
+    CHECK(was_cancelled(&status) == i);
+  }
+  MPI_Barrier(WORLD);
+  MPI_Recv(&in, 1, MPI_INT, left, 0, WORLD, &status);
+  MPI_Wait(&sends[2], &status);
+  MPI_Iprobe(left, 0, WORLD, &flag, &status);
+  CHECK(in == 12 && !flag);
+  MPI_Barrier(WORLD);
+}
+
+static void only_the_cancelled_message_leaves_the_pool(void) {
+  char room[3 * (sizeof(int) + MPI_BSEND_OVERHEAD)];
+  void* detached;
+  int bytes;
+  if (!is_sluice()) return;
+  MPI_Buffer_attach(room, sizeof room);
+  cancel_among_three(0);
+  cancel_among_three(1);
+  MPI_Buffer_detach(&detached, &bytes);
+}
+
 int main(void) {
   start_test(MPI_THREAD_FUNNELED);
+  RUN(only_the_cancelled_message_leaves_the_pool); /* first, while no channel can be held */
   RUN(forty_thousand_are_pending_at_once);
   RUN(null_and_inactive_requests_give_an_empty_status);
   RUN(requests_complete_only_as_their_messages_come);

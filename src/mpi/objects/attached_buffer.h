@@ -2,6 +2,7 @@
 #pragma once
 
 #include <list>
+#include <memory>
 #include <optional>
 #include <utility>
 
@@ -16,14 +17,15 @@ class AttachedBuffer {
   Bytes detach(Call& call);
 
   // Copies the message and starts to send the copy, or fails if there is no room.
-  void send(Call& call, const SendRequest& original);
+  // The result is for cancelling it, and null if there is nobody to send to.
+  std::shared_ptr<SendRequest> send(Call& call, const SendRequest& original);
 
  private:
   // Each takes MPI_BSEND_OVERHEAD more than its message, which bounds how many there can be.
   struct Parcel {
     std::size_t begin;
     std::size_t end;
-    SendRequest send;
+    std::shared_ptr<SendRequest> send = std::make_shared<SendRequest>();
   };
 
   Parcel* place_last(std::size_t bytes);

@@ -64,6 +64,14 @@ RequestPool& pool() {
   return instance;
 }
 
+void cancel_buffered(Call& call, BufferedSend& buffered) {
+  if (!buffered.sent) return;
+  // Its room in the attached buffer may be in other use by now, but the program's buffer is intact.
+  if (buffered.sent->done) buffered.sent->data = buffered.original.data;
+  buffered.cancelling = true;
+  call.endpoint().cancel(*buffered.sent);
+}
+
 }  // namespace
 
 Request& Request::create(Call& /*call*/, Communicator& communicator) {
@@ -100,7 +108,9 @@ void Request::start(Call& call) {
     if (send->done) *send = {send->destination, send->context, send->tag, send->data, send->mode};
     mpi::start(call, *send);
   } else {
-    attached_buffer().send(call, std::get<BufferedSend>(work).original);
+    auto& buffered = std::get<BufferedSend>(work);
+    buffered.cancelling = false;
+    buffered.sent = attached_buffer().send(call, buffered.original);
   }
   is_active = true;
   was_seen_done = false;
@@ -112,6 +122,7 @@ void Request::cancel(Call& call) {
   }
   if (!is_active || was_seen_done) return;
   if (auto* send = std::get_if<SendRequest>(&work)) return call.endpoint().cancel(*send);
+  if (auto* buffered = std::get_if<BufferedSend>(&work)) return cancel_buffered(call, *buffered);
   if (!done()) call.endpoint().cancel(std::get<ReceiveRequest>(work));
 }
 
@@ -120,6 +131,7 @@ void Request::report(MPI_Status* status) const {
     return mpi::report(*communicator, *receive, status);
   }
   const auto* send = std::get_if<SendRequest>(&work);
+  if (const auto* buffered = std::get_if<BufferedSend>(&work)) send = buffered->sent.get();
   fill(status, MPI_ANY_SOURCE, MPI_ANY_TAG, 0, send && send->cancelled);
   if (const auto* operation = std::get_if<OwnedOperation>(&work)) (*operation)->check_result();
 }

@@ -8,9 +8,11 @@
 
 namespace sluice::mpi {
 
-// A send through the attached buffer. It is done as soon as it has started.
+// A send through the attached buffer. It is done as soon as it has started, unless cancelled.
 struct BufferedSend {
   SendRequest original;
+  std::shared_ptr<SendRequest> sent = nullptr;  // of the message's copy in that buffer
+  bool cancelling = false;
 };
 
 struct Request {
@@ -29,6 +31,9 @@ struct Request {
   bool done() const {
     if (const auto* receive = std::get_if<ReceiveRequest>(&work)) return receive->done;
     if (const auto* send = std::get_if<SendRequest>(&work)) return send->done;
+    if (const auto* buffered = std::get_if<BufferedSend>(&work)) {
+      return !buffered->cancelling || buffered->sent->done;
+    }
     const auto* operation = std::get_if<std::unique_ptr<Operation>>(&work);
     return !operation || (*operation)->done();
   }

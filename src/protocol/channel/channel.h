@@ -46,7 +46,8 @@ struct Outbound {
   MessageList streaming;  // pulled, in the order of their pulls
   std::uint64_t unsent_slots = 0;
   std::uint64_t streamed_bytes = 0;  // of the first streaming message
-  std::uint32_t next_sequence = 0;
+  std::uint64_t next_sequence = 0;
+  std::uint64_t era = 1;  // each rejection starts a new one
 
   bool held = false;
   std::optional<Grant> grant;  // what is left of the one being served
@@ -57,7 +58,9 @@ struct Outbound {
   bool nudge_due = false;
 
   IntrusiveList<SendRequest, &SendRequest::withdrawing> withdrawals;
-  std::uint32_t withdrawing_id = 0;  // one withdrawal is under way at a time
+  // One withdrawal is under way at a time: of a message that is still kept, or of one handed over.
+  std::uint32_t withdrawing_id = 0;
+  SendRequest* withdrawing_whole = nullptr;
 };
 
 // How far the search through a held sender's backlog has come.
@@ -85,7 +88,7 @@ struct Inbound {
   WantList wants;  // those that name this peer
   PullList pulls_due;
   PullList pulls_running;
-  std::uint32_t next_sequence = 0;
+  std::uint64_t next_sequence = 0;
   std::uint64_t unacknowledged_slots = 0;
   std::optional<Urgency> ack_due;
   std::optional<Withdrawn> withdrawn_due;

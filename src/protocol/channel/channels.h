@@ -44,7 +44,7 @@ class Channels {
     fill(*payload);
     header.source = self_;
     header.destination = channel.peer;
-    header.ack = channel.in.next_sequence;
+    header.ack = on_wire(channel.in.next_sequence);
     if (channel.lane == Lane::kCollective) header.flags |= kCollectiveLane;
     port_.commit(header);
     channel.in.unacknowledged_slots = 0;

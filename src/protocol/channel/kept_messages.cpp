@@ -52,6 +52,7 @@ bool KeptMessages::take_back_copy(SendRequest& send) {
     SLUICE_MARK("cancel: of a send that had been copied");
     send.message.id = kept->id;
     send.message.place = kept->place;
+    send.message.transmission = kept->transmission;
     list.replace(*kept, send.message);
     if (kept->id != 0) by_id_.at(kept->id).message = &send.message;
     arena_.release(kept->copy);

@@ -19,7 +19,7 @@ enum class PacketKind : std::uint8_t {
   kNews,      // a send was added since the last kNone
   kChunk,     // the next piece of the oldest unfinished pull
   kNudge,     // copies are running short: acknowledge now
-  kWithdraw,  // the program has cancelled message `id`
+  kWithdraw,  // the program has cancelled message `id`, or if that is 0, transmission `amount`
   // From a channel's receiver.
   kAck,
   kReject,     // transmission `ack` and all behind it were refused; the channel is held
@@ -63,6 +63,11 @@ struct PacketHeader {
   bool has(PacketFlag flag) const { return (flags & flag) != 0; }
 };
 static_assert(sizeof(PacketHeader) == 40);
+
+// Both ends count transmissions in 64 bits. A header's `sequence` and `ack` carry the lower half.
+inline std::uint32_t on_wire(std::uint64_t sequence) {
+  return static_cast<std::uint32_t>(sequence);
+}
 
 // A closed receiver would reject this packet, so its payload need not travel.
 inline bool is_worth_trimming(const PacketHeader& header, std::size_t payload_bytes) {

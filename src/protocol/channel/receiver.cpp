@@ -98,7 +98,7 @@ void Receiver::on_packet(Channel& channel, const PacketHeader& header, ConstByte
     case PacketKind::kNudge:
       return owe_ack(channel, Urgency::kUrgent);
     case PacketKind::kWithdraw:
-      return on_withdraw(channel, header.id);
+      return on_withdraw(channel, header.id, header.amount);
     default:
       throw ProtocolViolation("packet of an unknown kind");
   }
@@ -133,17 +133,18 @@ void Receiver::on_message(Channel& channel, const PacketHeader& header, ConstByt
 
 void Receiver::accept(Channel& channel, const PacketHeader& header, ConstBytes payload,
                       ReceiveRequest* receive) {
-  require_of_peer(header.sequence == channel.in.next_sequence, "message out of order");
+  require_of_peer(header.sequence == on_wire(channel.in.next_sequence), "message out of order");
   const Envelope envelope = envelope_of(header);
   const bool has_data = !header.has(kEnvelopeOnly);
   require_of_peer(!has_data || payload.size() == envelope.bytes, "message of the wrong size");
   const std::uint64_t address = has_data ? 0 : address_in(payload);
-  ++channel.in.next_sequence;
+  const std::uint64_t sequence = channel.in.next_sequence++;
 
   if (!receive) {
     ArrivedMessage& message = matcher_.store(channel, envelope, has_data ? payload : ConstBytes{});
     message.id = has_data ? 0 : header.id;
     message.address = address;
+    message.sequence = sequence;
     return;
   }
   matcher_.unpost(receive->want);
@@ -190,15 +191,17 @@ void Receiver::on_backlog_report(Channel& channel, const PacketHeader& header) {
   search_.on_reopened(channel);
 }
 
-void Receiver::on_withdraw(Channel& channel, std::uint32_t id) {
-  require_of_peer(id != 0 && !channel.in.withdrawn_due, "withdrawal out of turn");
-  ArrivedMessage* message =
-      channel.in.arrived.find([&](const ArrivedMessage& arrived) { return arrived.id == id; });
+void Receiver::on_withdraw(Channel& channel, std::uint32_t id, std::uint64_t sequence) {
+  require_of_peer(!channel.in.withdrawn_due, "withdrawal out of turn");
+  ArrivedMessage* message = channel.in.arrived.find([&](const ArrivedMessage& arrived) {
+    return arrived.id == id && (id != 0 || arrived.sequence == sequence);
+  });
   if (message) {
+    if (id == 0) SLUICE_MARK("cancel: a whole message left the pool");
     matcher_.unlink(*message);
     matcher_.release(*message);
   }
-  search_.on_left_backlog(channel, id);
+  if (id != 0) search_.on_left_backlog(channel, id);
   channel.in.withdrawn_due = {id, message != nullptr};
   channels_.note_output(channel);
 }

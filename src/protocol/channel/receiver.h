@@ -36,7 +36,7 @@ class Receiver {
               ReceiveRequest* receive);
   void reject(Channel& channel, const PacketHeader& header, ConstBytes payload);
   void on_backlog_report(Channel& channel, const PacketHeader& header);
-  void on_withdraw(Channel& channel, std::uint32_t id);
+  void on_withdraw(Channel& channel, std::uint32_t id, std::uint64_t sequence);
   void owe_ack(Channel& channel, Urgency urgency);
   void consume(ArrivedMessage& message, ReceiveRequest& receive);
   bool serve_held_channels();

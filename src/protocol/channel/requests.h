@@ -13,9 +13,22 @@ namespace sluice {
 struct SendRequest;
 struct ReceiveRequest;
 
+// Which of its channel's transmissions a message was. A rejection hands numbers out again, so one
+// is sure to name this message only while the channel stays in the same era.
+struct Transmission {
+  std::uint64_t sequence = 0;
+  std::uint64_t era = 0;  // 0: never transmitted
+};
+
 // A message that its sender still keeps: inside its request, or at the head of its copy.
 struct OutgoingMessage {
-  enum class Place : std::uint8_t { kUnsent, kInFlight, kAwaitingPull, kStreaming };
+  enum class Place : std::uint8_t {
+    kUnsent,
+    kInFlight,
+    kAwaitingPull,
+    kStreaming,
+    kHandedOver,  // accepted whole, and now being withdrawn
+  };
 
   ListHook<OutgoingMessage> hook;
   SendRequest* request = nullptr;  // null once copied
@@ -26,6 +39,7 @@ struct OutgoingMessage {
   std::uint64_t bytes = 0;
   std::uint64_t pulled_bytes = 0;
   std::uint64_t copy_number = 0;  // the same in a copy and in the request that it came from
+  Transmission transmission;
   Place place = Place::kUnsent;
   bool envelope_only = false;
   bool accepted = false;  // the receiver has its envelope, or has taken it
@@ -39,7 +53,8 @@ struct ArrivedMessage {
   ListHook<ArrivedMessage> in_lane;
   Envelope envelope;
   std::uint64_t address = 0;  // of the data in its sender's memory, if it can be read there
-  std::uint32_t id = 0;       // not 0: the data is still with its sender
+  std::uint64_t sequence = 0;
+  std::uint32_t id = 0;  // not 0: the data is still with its sender
   SlotIndex slots = kNoSlot;
 
   TagKey tag_key() const { return {envelope.context, envelope.tag}; }

@@ -56,12 +56,12 @@ bool Sender::transmit_unsent(Channel& channel) {
   while (OutgoingMessage* message = out.unsent.front()) {
     const bool program_waits = message->request && message != about_to_be_copied_;
     const bool wants_ack = !message->envelope_only && (program_waits || kept_.has_waiting());
-    PacketHeader header{.kind = PacketKind::kMessage, .sequence = out.next_sequence};
+    PacketHeader header{.kind = PacketKind::kMessage, .sequence = on_wire(out.next_sequence)};
     if (wants_ack) header.flags |= kWantsAck;
     if (wants_ack || message->envelope_only) header.urgency = Urgency::kUrgent;
     if (!send_message(channel, *message, header, !message->envelope_only)) return false;
 
-    ++out.next_sequence;
+    message->transmission = {out.next_sequence++, out.era};
     out.unsent.erase(*message);
     out.unsent_slots -= pool_slots(*message);
     message->place = Place::kInFlight;
@@ -103,16 +103,20 @@ bool Sender::send_message(Channel& channel, OutgoingMessage& message, PacketHead
 
 void Sender::on_ack(Channel& channel, std::uint32_t next_expected) {
   Outbound& out = channel.out;
-  const std::uint32_t still_in_flight = out.next_sequence - next_expected;
+  const std::uint32_t still_in_flight = on_wire(out.next_sequence) - next_expected;
   require_of_peer(static_cast<std::int32_t>(still_in_flight) >= 0, "ack for nothing sent");
   while (out.in_flight.size() > still_in_flight) on_accepted(channel, out.in_flight.pop_front());
 }
 
 void Sender::on_accepted(Channel& channel, OutgoingMessage& message) {
-  if (!message.envelope_only) return kept_.finish(channel, message);
-  message.place = Place::kAwaitingPull;
-  message.accepted = true;
-  if (std::exchange(message.request->cancelling, false)) cancel(*message.request);
+  SendRequest* send = message.request;
+  if (message.envelope_only) {
+    message.place = Place::kAwaitingPull;
+    message.accepted = true;
+  } else {
+    kept_.finish(channel, message);
+  }
+  if (send && std::exchange(send->cancelling, false)) cancel(*send);
 }
 
 void Sender::on_pull(Channel& channel, std::uint32_t id, std::uint64_t bytes) {

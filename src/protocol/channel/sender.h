@@ -40,6 +40,7 @@ class Sender {
                     bool with_data);
 
   void on_accepted(Channel& channel, OutgoingMessage& message);
+  bool reopen_handed_over(SendRequest& send);
   void remove_from_backlog(Channel& channel, OutgoingMessage& message);
   void request_acks();
 

@@ -20,6 +20,7 @@ void Sender::on_reject(Channel& channel) {
   Outbound& out = channel.out;
   require_of_peer(!out.held && !out.in_flight.empty(), "rejection of nothing");
   out.held = true;
+  ++out.era;
   out.answered_none = out.news_due = out.demand_due = false;
   while (OutgoingMessage* message = out.in_flight.back()) {
     out.in_flight.erase(*message);
@@ -86,9 +87,9 @@ bool Sender::serve_grant(Channel& channel) {
   while (!out.unsent.empty() && pool_slots(*out.unsent.front()) <= out.grant->slots) {
     OutgoingMessage& message = *out.unsent.front();
     const PacketHeader header{
-        .kind = PacketKind::kMessage, .flags = kGranted, .sequence = out.next_sequence};
+        .kind = PacketKind::kMessage, .flags = kGranted, .sequence = on_wire(out.next_sequence)};
     if (!send_message(channel, message, header, !message.envelope_only)) return false;
-    ++out.next_sequence;
+    message.transmission = {out.next_sequence++, out.era};
     out.grant->slots -= pool_slots(message);
     out.unsent_slots -= pool_slots(message);
     on_accepted(channel, out.unsent.pop_front());
@@ -106,7 +107,7 @@ bool Sender::send_granted_envelope(Channel& channel) {
   Outbound& out = channel.out;
   if (OutgoingMessage* oldest = out.unsent.front()) {
     const PacketHeader header{
-        .kind = PacketKind::kMessage, .flags = kGranted, .sequence = out.next_sequence};
+        .kind = PacketKind::kMessage, .flags = kGranted, .sequence = on_wire(out.next_sequence)};
     if (!send_message(channel, *oldest, header, false)) return false;
     SLUICE_MARK("grant: of an envelope, since the message is larger than the pool");
     ++out.next_sequence;

@@ -182,6 +182,18 @@ TEST_F(Receiving, WithdrawSaysWhetherTheMessageWasStillThere) {
   EXPECT_FALSE(endpoint.probe({}));
 }
 
+TEST_F(Receiving, WithdrawOfAWholeMessageNeedsAllOfItsNumber) {
+  feed(message(0, 0));
+  const auto withdraws = [&](std::uint64_t sequence) {
+    EXPECT_EQ(feed({.kind = kWithdraw, .amount = sequence}), Kinds{kWithdrawn});
+    return sent.at(0).amount == 1;
+  };
+  EXPECT_FALSE(withdraws(kFirst + (1ull << 32)));
+  EXPECT_TRUE(withdraws(kFirst));
+  EXPECT_FALSE(withdraws(kFirst));
+  EXPECT_FALSE(endpoint.probe({}));
+}
+
 TEST_F(Receiving, NudgeIsAnsweredEachTime) {
   feed(message(0, 0));
   for (int time = 0; time < 2; ++time) {

@@ -130,6 +130,42 @@ TEST_F(Sending, WithdrawnCancelsOnce) {
   EXPECT_THROW(feed(withdrawn, kFirst + 1), ProtocolViolation);
 }
 
+TEST_F(Sending, WholeMessageIsWithdrawnByItsFullNumber) {
+  const std::array sends{&send(0), &send(0)};
+  feed({.kind = kAck}, kFirst + 2);
+  EXPECT_THROW(feed({.kind = kWithdrawn}, kFirst + 2), ProtocolViolation);
+  for (const std::uint64_t which : {1, 0}) {
+    SendRequest& request = *sends.at(which);
+    endpoint.cancel(request);
+    ASSERT_EQ(pump(), Kinds{kWithdraw});
+    EXPECT_EQ(sent[0].amount, kFirst + which);
+    EXPECT_FALSE(request.done);
+    feed({.kind = kWithdrawn, .amount = which}, kFirst + 2);
+    endpoint.cancel(request);
+    EXPECT_EQ(pump(), Kinds{});
+    EXPECT_TRUE(request.done && request.cancelled == (which == 1));
+  }
+}
+
+TEST_F(Sending, WholeMessageInFlightIsWithdrawnOnceAccepted) {
+  SendRequest& request = send(0);
+  endpoint.cancel(request);
+  ASSERT_EQ(pump(), Kinds{kNudge});
+  ASSERT_EQ(feed({.kind = kAck}, kFirst + 1), Kinds{kWithdraw});
+  EXPECT_FALSE(request.done);
+}
+
+TEST_F(Sending, NumberFromBeforeARejectionIsNotUsed) {
+  SendRequest& request = *send_two_in_vain()[0];
+  feed({.kind = kAsk, .flags = kWithData});
+  feed({.kind = kTake, .flags = kWithData, .id = sent.at(0).id});
+  feed(kGrantForOne);
+  ASSERT_EQ(sent.at(0).sequence, kFirst);  // the other message now has the taken one's number
+  endpoint.cancel(request);
+  EXPECT_EQ(pump(), Kinds{});
+  EXPECT_TRUE(request.done && !request.cancelled);
+}
+
 TEST_F(Sending, WithdrawnThatAPullCameBeforeCancelsNothing) {
   SendRequest& request = send(0, SendMode::kSynchronous);
   const std::uint32_t id = sent.at(0).id;
