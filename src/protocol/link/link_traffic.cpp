@@ -67,7 +67,8 @@ void Link::owe_acknowledgement(std::size_t bytes, Time now) {
 
 Time Link::empty_frame_due() const {
   const bool has_heartbeats = watch_ == LinkWatch::kAlways;
-  const Time heartbeat = last_sent_ + (has_heartbeats ? kHeartbeatInterval : kKeepAliveInterval);
+  const Duration interval = has_heartbeats ? kHeartbeatInterval : kKeepAliveInterval;
+  const Time heartbeat = last_sent_ == kNever ? Time{} : last_sent_ + interval;
   // A link that cannot write keeps its beat all the same: a missed one is how a pause is noticed.
   if (!connection_ || connection_->blocked) return has_heartbeats ? heartbeat : kNever;
   return std::min(heartbeat, acknowledgement_due_);
