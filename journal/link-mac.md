@@ -78,3 +78,7 @@ AVX-512, which Milan lacks. In µs, with a fresh key each time:
 So `avx2_gmac.cpp` is used where there is no AVX-512. The tags are the same, so the wire is too. It has no
 table and no branch that depends on the key. The stream went from 1,670 to 1,980 MB/s, medians of four
 runs whose ranges overlap. The price is 130 lines of cryptography that are our own.
+
+**Taken out again.** It agreed with OpenSSL on every length tried, but it was our own AES and GHASH
+in the one place that guards every byte, and cryptography is not our idea. It is in commit `f8538a2`.
+The cost of doing without it is in [performance](../docs/performance.md).

@@ -10,7 +10,6 @@
 #include <optional>
 
 #include "base/check.h"
-#include "protocol/link/avx2_gmac.h"
 
 namespace sluice::link {
 namespace {
@@ -74,10 +73,6 @@ const std::optional<IntelGcm>& intel_gcm() {
   }();
   return gcm;
 }
-
-bool library_is_wider() { return __builtin_cpu_supports("avx512f") && intel_gcm(); }
-#else
-bool library_is_wider() { return false; }
 #endif
 
 }  // namespace
@@ -100,8 +95,6 @@ FrameTag poly1305(const Key& key, ConstBytes message) {
 }
 
 FrameTag gmac(const Key& key, ConstBytes message) {
-  static const bool avx2_is_best = has_avx2_gmac() && !library_is_wider();
-  if (avx2_is_best) return avx2_gmac(key, message);
 #ifdef SLUICE_HAS_IPSEC_MB
   if (const std::optional<IntelGcm>& gcm = intel_gcm()) {
     gcm_key_data expanded;

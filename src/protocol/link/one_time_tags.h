@@ -1,5 +1,5 @@
-// Two ways to tag a message under a key that is used once. Each has several implementations, which
-// give the same tags; see journal/link-mac.md.
+// Two ways to tag a message under a key that is used once. Each has two implementations, which give
+// the same tags; see journal/link-mac.md.
 #pragma once
 
 #include <array>

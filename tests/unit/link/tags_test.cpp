@@ -3,7 +3,6 @@
 #include <random>
 #include <vector>
 
-#include "protocol/link/avx2_gmac.h"
 #include "protocol/link/frame_mac.h"
 
 namespace sluice::link {
@@ -24,8 +23,6 @@ TEST(FrameTags, BothImplementationsOfGmacAgreeAtAnyLengthAndAlignment) {
     fill(key, random);
     const ConstBytes message = ConstBytes(data).subspan(random() % 64, bytes);
     ASSERT_EQ(gmac(key, message), portable_gmac(key, message)) << bytes;
-    if (!has_avx2_gmac()) continue;
-    ASSERT_EQ(avx2_gmac(key, message), portable_gmac(key, message)) << bytes;
   }
 }
 
