@@ -17,9 +17,8 @@ set(SLUICE_SANITIZE "" CACHE STRING "Sanitizers to build with, as for -fsanitize
 if(SLUICE_SANITIZE)
   add_compile_options(-fsanitize=${SLUICE_SANITIZE} -fno-sanitize-recover=all
                       -fno-omit-frame-pointer)
-  # UBSan's check of dynamic types opens a pipe, and so cries wolf in tests that use up every
-  # descriptor.
-  add_compile_options(-fno-sanitize=vptr)
+  # The test preset makes this one fatal too, except where tests/unit says why it cannot be.
+  add_compile_options(-fsanitize-recover=vptr)
   add_link_options(-fsanitize=${SLUICE_SANITIZE})
   # Clang 14 cannot compile coroutines with this check.
   add_compile_options($<$<CXX_COMPILER_ID:Clang>:-fno-sanitize=function>)

@@ -46,3 +46,10 @@ made before their test's first commit.
 | 19 | The simulator also cancels sends that were copied (120605f) | **A harder workload, but it widened an excuse; tightened.** 4,908 seeds in 30,000 reach the new branch. But a send that is to be cancelled now stays open for longer, and in a failed job the checker held it in doubt even before the cancel was called. Now only from that call on. All 30,000 seeds pass. |
 | 20 | The ring's expected count (b0141c6) | **Sound.** The old formula had the ring's size built in, and expected 2,048 packets in 1,024 cells. The new one is still exact, and gives the old counts for the old size. |
 | 21 | The audit calls a sender starved after 50,000 other messages, not 200,000 (d49f512) | **Stricter, and not too strict.** What fails the old limit fails the new. A library from before 1050d9a fails it; with that fix, the most in the three scenarios was 1,015. |
+
+A third reader checked two more.
+
+| | Change | Verdict |
+|---|---|---|
+| 22 | UBSan's check of dynamic types was turned off, after a test that uses up every descriptor failed it (2c748a9) | **A false report, but too loose; restored.** `strace` shows the check's own `pipe2` failing with `EMFILE`. It is fatal again everywhere but in the two tests that do this. |
+| 23 | The new test of 18 keeps its survivors silent, after a form with their output in files failed (01dab15) | **Sound, but it avoids a gap that is probably ours; open.** In jobs of shell scripts the survivor lived in 3 of 3 runs when the dead rank's PMI socket was held open, and in 0 of 3 otherwise. The agent holds only its output. Try holding that socket too, and bring the first form back. |

@@ -10,8 +10,12 @@ if(SLUICE_SANITIZE MATCHES thread)
   # The others have one thread, and would take minutes.
   add_test(NAME unit COMMAND unit_tests --gtest_brief=1 --gtest_filter=Ring.*:Bell.*:CallLock.*:SharedSegment.*)
 elseif(SLUICE_SANITIZE)
+  # UBSan's check of dynamic types opens a pipe, and so cries wolf when no descriptor is free.
+  set(famine LinkNetwork.StrangersGiveUpTheirDescriptorsToPeers:LinkNetwork.DoesNotSpinWhenOutOfDescriptors)
+  add_test(NAME unit.famine COMMAND unit_tests --gtest_brief=1 --gtest_filter=${famine})
+  set_tests_properties(unit.famine PROPERTIES ENVIRONMENT UBSAN_OPTIONS=halt_on_error=0)
   foreach(shard RANGE 7)
-    add_test(NAME unit.${shard} COMMAND unit_tests --gtest_brief=1)
+    add_test(NAME unit.${shard} COMMAND unit_tests --gtest_brief=1 --gtest_filter=-${famine})
     set_tests_properties(unit.${shard} PROPERTIES
                          ENVIRONMENT "GTEST_TOTAL_SHARDS=8;GTEST_SHARD_INDEX=${shard}")
   endforeach()
