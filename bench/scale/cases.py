@@ -128,10 +128,10 @@ def main_job(machines, lateness):
     ranks = 8 * machines
     load = Workloads(ranks, lateness)
     # These three must finish all their steps for their digests to agree, so the limit is loose.
-    every = Case("main-every", machines, ranks, f"{load.burst(4)} {load.late(600)}", 20, 0.8, 30)
+    every = Case("main-every", machines, ranks, f"{load.burst(4)} {load.late(600)}", 24, 0.8, 60)
     full = f"--collectors 1 {load.burst(4)} {load.late(600)}"
     return [
-        replace(every, kind="main-rare", job_options=f"{load.burst(4)} {load.late(600, every=20)}",
+        replace(every, kind="main-rare", job_options=f"{load.burst(4)} {load.late(600, every=12)}",
                 step_seconds=0.5),
         every,
         replace(every, kind="main-huge-pool", sluice_options="--pool 256M"),
