@@ -19,7 +19,7 @@ class LocalRanks {
   // Bit (i % 64) is set if this machine's i-th rank is closed.
   virtual std::uint64_t closed_mask() const = 0;
   // A hint that no rank here is about to overflow. It may be stale.
-  virtual bool pools_have_room() const { return false; }
+  virtual bool pools_have_room() const = 0;
 
   // While stopped, no rank sends anything, even within the machine.
   virtual void set_stopped(bool stopped) = 0;

@@ -78,6 +78,7 @@ struct Ranks : LocalRanks {
     return has_room;
   }
   std::uint64_t closed_mask() const override { return closed; }
+  bool pools_have_room() const override { return !pool_is_tight; }
   void set_stopped(bool) override {}
   void on_recovered(RankId rank) override { SLUICE_CHECK(kShape.node_of(rank) == node); }
   void on_job_started() override {}
@@ -91,6 +92,7 @@ struct Ranks : LocalRanks {
   NodeId node = 0;
   Time now{};
   bool has_room = true;
+  bool pool_is_tight = false;
   std::uint64_t closed = 0;
 };
 
@@ -102,7 +104,14 @@ class MachineScript {
     const MachineConfig config{
         .job = {.shape = kShape, .tree_radix = 2, .routing = static_cast<Routing>(choice / 2 % 3)},
         .self = self_,
-        .credit = {900, 2000, 1, 8 * kKiB, 1500, 1000, 4000}};
+        .credit = {.standing_total = 900,
+                   .standing_ceiling = 6000,
+                   .standing_heavy = 2000,
+                   .heavy_pairs = 1,
+                   .heavy_after = 8 * kKiB,
+                   .lent_total = 1500,
+                   .lent_per_link = 1000,
+                   .queued_total = 4000}};
     for (NodeId node = 0; node < kShape.nodes; ++node) {
       Switchboard::Socket& socket = board_.sockets.emplace_back(board_, node);
       socket.links = node == self_ ? &machine_.emplace(config, socket, ranks_, ranks_.now).links()
@@ -191,6 +200,7 @@ class MachineScript {
         return;
       case 6:
         ranks_.closed = byte();
+        ranks_.pool_is_tight = ranks_.closed % 4 != 0;
         return;
       default:
         ranks_.now += std::chrono::milliseconds(byte() * 16);

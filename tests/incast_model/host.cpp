@@ -117,6 +117,11 @@ std::uint64_t Host::closed_mask() const {
   return mask;
 }
 
+// A sender has no pool here, and in a real job an empty one.
+bool Host::pools_have_room() const {
+  return std::ranges::none_of(processes_, &Process::collects_into_tight_pool);
+}
+
 void Host::on_overflow(RankId rank, Time rejected_at) {
   cluster_.rejected_at = rejected_at;
   machine_.on_overflow(rank, rejected_at);

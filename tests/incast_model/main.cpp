@@ -116,7 +116,7 @@ void declare_options(CLI::App& app, Settings& settings) {
       "--direct", [&] { job.routing = Routing::kDirect; }, "No relays");
   app.add_flag_callback(
       "--local", [&] { job.recovery = RecoveryScope::kLocal; }, "No quiesce");
-  app.add_option("--lent", settings.credit.lent_total, "Credit on loan; half of it is used (4M)")
+  app.add_option("--lent", settings.credit.lent_total, "Credit on loan; half in a tight pool (4M)")
       ->transform(size);
   app.add_option("--steps", settings.steps);
   app.add_option("--burst", settings.burst, "Messages from each rank in a step");

@@ -37,6 +37,7 @@ class Process final : private Port {
 
   RankId rank() const { return self_; }
   bool closed() const { return closed_; }
+  bool collects_into_tight_pool() const { return is_collector() && endpoint_.is_pool_tight(); }
   RankCounters counters() const { return endpoint_.counters(); }
 
  private:
