@@ -23,4 +23,6 @@ using Duration = std::chrono::nanoseconds;
 using Time = std::chrono::time_point<std::chrono::steady_clock, Duration>;
 inline constexpr Time kNever = Time::max();
 
+inline double in_seconds(Duration time) { return std::chrono::duration<double>(time).count(); }
+
 }  // namespace sluice

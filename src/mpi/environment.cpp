@@ -108,9 +108,7 @@ SLUICE_MPI(Get_processor_name)(char* name, int* length) {
   });
 }
 
-SLUICE_MPI_RETURNING(double, Wtime)() {
-  return std::chrono::duration<double>(os::now().time_since_epoch()).count();
-}
+SLUICE_MPI_RETURNING(double, Wtime)() { return in_seconds(os::now().time_since_epoch()); }
 
 SLUICE_MPI_RETURNING(double, Wtick)() {
   timespec resolution{};

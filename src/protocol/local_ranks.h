@@ -4,6 +4,7 @@
 #include "protocol/channel/packet.h"
 #include "protocol/control/job_totals.h"
 #include "protocol/control/verdict.h"
+#include "protocol/link/link_set.h"
 #include "protocol/status/rank_status.h"
 
 namespace sluice {
@@ -37,5 +38,11 @@ class LocalRanks {
   // Ranks that publish nothing are shown as starting.
   virtual RankStatus status_of(RankId, Time) const { return {}; }
 };
+
+inline JobTotals machine_totals(const LocalRanks& ranks, const LinkSet& links) {
+  JobTotals totals = ranks.totals();
+  totals.links = links.counters();
+  return totals;
+}
 
 }  // namespace sluice

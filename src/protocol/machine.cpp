@@ -112,7 +112,7 @@ struct Machine::Parts final : LinkListener, Recovery::Traffic, Survey::Subject {
   void on_recovered(RankId rank) override { ranks.on_recovered(rank); }
 
   MachineStatus machine_status(Time now) const override {
-    return {pulse.own_totals(), recovery.progress(now), lifecycle.stage()};
+    return {machine_totals(ranks, links), recovery.progress(now), lifecycle.stage()};
   }
   RankStatus rank_status(RankId rank, Time now) const override {
     return ranks.status_of(rank, now);

@@ -73,8 +73,7 @@ void BackgroundThread::tick(Time now) {
   shm::RankBoard& board = attachment_.board();
   if (attachment_.inbox().has_packet() || board.inbox_has_waiters.load()) board.demand_attention();
   if (attachment_.machine().has_failed()) {
-    // Whoever declared the failure may have ended before it woke everyone, or in the midst of a
-    // ring.
+    // Whoever declared the failure may have ended before it woke everyone, or during a ring.
     board.program_bell.arm();
     board.program_bell.ring();
   }

@@ -116,8 +116,10 @@ bool Engine::progress(FunctionRef<bool()> has_enough) {
     progressed = true;
   }
   port_.flush();
-  if (progressed) publish_pressure();
-  if (progressed) stir_waiters();
+  if (progressed) {
+    publish_pressure();
+    stir_waiters();
+  }
   return progressed;
 }
 

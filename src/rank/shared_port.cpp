@@ -58,8 +58,7 @@ void SharedPort::hurry_receivers() {
   unhurried_.clear();
 }
 
-// Thousands may be waiting, and only a few dozen packets fit, so it wakes one word of them at a
-// time.
+// Thousands may be waiting, and only a few dozen packets fit, so it wakes a word of them at a time.
 void SharedPort::wake_inbox_waiters() {
   attachment_.inbox().publish_pops();
   std::atomic<bool>& has_waiters = attachment_.board().inbox_has_waiters;

@@ -67,7 +67,7 @@ class PmiService : public NodeService {
     if (exit_code_) return;
     const std::string cause =
         fmt::format("{}; seen by machine {} ({}) at {:.1f} s into the job", what, self_,
-                    host_names_[self_], std::chrono::duration<double>(os::now() - began_).count());
+                    host_names_[self_], in_seconds(os::now() - began_));
     const Message failure{{kFailed, {self_, exit_code, cause}}};
     end_with(failure);
     star_.report(failure);

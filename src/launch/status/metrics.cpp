@@ -12,8 +12,6 @@ namespace {
 constexpr std::size_t kMostCallers = 16;
 constexpr std::size_t kLongestRequest = 8 * kKiB;
 
-double seconds(Duration time) { return std::chrono::duration<double>(time).count(); }
-
 }  // namespace
 
 std::string metrics_text(const Report& so_far) {
@@ -29,15 +27,15 @@ std::string metrics_text(const Report& so_far) {
   add("nodes", so_far.job.shape.nodes, "Machines in the job");
   add("pool_bytes", so_far.job.pool_bytes, "Each rank's pool");
   add("send_limit_bytes", so_far.job.send_limit_bytes, "Each rank's send limit");
-  add("elapsed_seconds", seconds(so_far.elapsed), "Time since the job was launched");
+  add("elapsed_seconds", in_seconds(so_far.elapsed), "Time since the job was launched");
   add("failed", int{so_far.verdict.has_value()}, "1 after a job-fatal error");
   add("recoveries_total", log.count, "Recoveries that have ended");
   add("slow_recoveries_total", log.over_budget, "Recoveries that took over 100 ms");
-  add("recovery_p50_seconds", seconds(log.p50), "Median time of a recovery");
-  add("recovery_p99_seconds", seconds(log.p99), "99th percentile of a recovery's time");
-  add("recovery_max_seconds", seconds(log.longest), "The longest recovery");
-  add("quiesced_seconds_total", seconds(log.quiesced), "Time that recoveries stopped the job");
-  add("held_seconds_total", seconds(Duration(ranks.held_ns)), "Most time one rank held senders");
+  add("recovery_p50_seconds", in_seconds(log.p50), "Median time of a recovery");
+  add("recovery_p99_seconds", in_seconds(log.p99), "99th percentile of a recovery's time");
+  add("recovery_max_seconds", in_seconds(log.longest), "The longest recovery");
+  add("quiesced_seconds_total", in_seconds(log.quiesced), "Time that recoveries stopped the job");
+  add("held_seconds_total", in_seconds(Duration(ranks.held_ns)), "Most time one rank held senders");
   add("overflow_episodes_total", ranks.overflow_episodes, "Times that a pool overflowed");
   add("messages_delivered_total", ranks.messages_delivered, "Messages received");
   add("messages_rejected_total", ranks.messages_rejected, "Messages that had to be sent again");

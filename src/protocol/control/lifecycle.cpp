@@ -11,8 +11,6 @@ namespace {
 // A neighbour that misses the verdict reaches its own when this machine falls silent.
 constexpr Duration kVerdictLinger = std::chrono::seconds(1);
 
-double in_seconds(Duration time) { return std::chrono::duration<double>(time).count(); }
-
 }  // namespace
 
 Lifecycle::Lifecycle(const MachineConfig& config, const Tree& tree, LinkSet& links,
@@ -118,7 +116,7 @@ void Lifecycle::advance(bool recovery_is_idle, Time now) {
          roster_.has_reached(stages_.current()) &&
          (stages_.current() != Stage::kExit || recovery_is_idle)) {
     StageSummary own = roster_.summary();
-    own.totals = own_totals();
+    own.totals = machine_totals(ranks_, links_);
     if (const auto job = stages_.reach(own)) on_stage_passed(*job, now);
   }
 }
@@ -152,14 +150,8 @@ std::optional<std::int32_t> Lifecycle::exit_code() const {
   return has_left_ ? std::optional(exit_code_) : std::nullopt;
 }
 
-JobTotals Lifecycle::own_totals() const {
-  JobTotals totals = ranks_.totals();
-  totals.links = links_.counters();
-  return totals;
-}
-
 JobTotals Lifecycle::totals() const {
-  JobTotals totals = own_totals();
+  JobTotals totals = machine_totals(ranks_, links_);
   totals.merge(stages_.totals_below());
   return totals;
 }

@@ -44,7 +44,6 @@ class Lifecycle {
     std::int32_t exit_code = 0;
   };
 
-  JobTotals own_totals() const;
   void watch_ranks(Time now);
   void on_stage_passed(const StageSummary& job, Time now);
   void adopt(Verdict verdict, Time now);

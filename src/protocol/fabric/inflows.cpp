@@ -118,13 +118,19 @@ void Inflows::advance(Time now) {
   allowance_.advance(now);
   if (!parked_.empty()) deliver_parked();
   announce_closed_ranks();
-  lend();
-  if (credit_due_.empty()) return;
+  do {
+    lend();
+  } while (send_due_credit());
+}
+
+// True if loans have thereby become standing credit, so that more can be lent.
+bool Inflows::send_due_credit() {
+  if (credit_due_.empty()) return false;
   const std::uint64_t standing =
       standing_share(allowance_.standing_total(ranks_.pools_have_room()), config_.job.shape);
   const std::uint64_t lent_before = lent_;
   while (!credit_due_.empty()) send_credit(credit_due_.pop_front(), standing);
-  if (lent_ < lent_before) advance(now);  // loans have become standing credit, so more can be lent
+  return lent_ < lent_before;
 }
 
 void Inflows::deliver_parked() {

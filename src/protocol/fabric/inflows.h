@@ -61,6 +61,7 @@ class Inflows {
   void lend();
   void grant_want(Flow& flow);
   void announce_closed_ranks();
+  bool send_due_credit();
   void send_credit(Flow& flow, std::uint64_t standing);
 
   const MachineConfig& config_;

@@ -88,8 +88,8 @@ void Dialer::on_handshake(Duration length) { path_is_quick_ |= length < kQuickHa
 void Dialer::stop(Time now) {
   for (Connection* attempt : attempts_) {
     if (attempt->stage == Connection::Stage::kDialing) {
-      attempt->link =
-          nullptr;  // it says hello before it hangs up, or it would pass for a port scan
+      // It says hello before it hangs up, or it would pass for a port scan.
+      attempt->link = nullptr;
     } else {
       connections_.close(*attempt);
     }

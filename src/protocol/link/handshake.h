@@ -14,8 +14,8 @@ struct Greeting {
   std::array<char, 8> magic{'s', 'l', 'u', 'i', 'c', 'e', 'L', '1'};
   NodeId from = 0;
   NodeId to = 0;
-  std::uint64_t generation =
-      0;  // above that of every connection of this link that the dialer knows
+  // Above that of every connection of this link that the dialer knows.
+  std::uint64_t generation = 0;
   std::uint64_t incarnation = 0;  // drawn once by each agent
   std::uint64_t counter_origin = 0;
   std::array<std::byte, 24> nonce{};

@@ -21,8 +21,6 @@ constexpr int kHopelessReconnects = 3;
 constexpr Duration kLastChanceOverdueAfter = 10s;
 constexpr Duration kHopelessAfter = 15s;  // with a pause before it, still within 30 s
 
-double seconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }
-
 }  // namespace
 
 Link::Link(Context& context, NodeId peer)
@@ -120,14 +118,14 @@ void Link::on_gone(Connection& connection, Time now) {
 }
 
 void Link::on_own_pause(Duration length, Time now) {
-  if (is_up())
-    silence_.excuse(length);  // the wait for a first contact has room for a pause already
+  // The wait for a first contact has room for a pause already.
+  if (is_up()) silence_.excuse(length);
   last_chance_.excuse(length);
   // The peer has given us up, unless it was stopped as well. The outcome must not depend on that.
   if (watch_ == LinkWatch::kAlways && is_up() && length >= kSilenceLimit) {
     SLUICE_MARK("link: lost to our own pause");
     lose(fmt::format("was out of reach while this machine stood still for {:.1f} s",
-                     seconds(length)),
+                     in_seconds(length)),
          now);
   }
 }
@@ -142,13 +140,13 @@ void Link::advance(Time now) {
   if (now >= hopeless_due()) {
     SLUICE_MARK("link: lost to hopeless reconnects");
     lose(fmt::format("accepted connections but no data for {:.1f} s",
-                     seconds(now - first_fruitless_reconnect_)),
+                     in_seconds(now - first_fruitless_reconnect_)),
          now);
   }
   if (now >= loss_due()) {
     SLUICE_MARK("link: lost to silence");
     lose(fmt::format("{} for {:.1f} s", is_up() ? "was silent" : "could not be reached",
-                     seconds(silence_.length(now))),
+                     in_seconds(silence_.length(now))),
          now);
   }
   if (now >= dial_due()) {

@@ -34,8 +34,7 @@ void LinkTable::advance(Time now) {
   while (!touched_.empty()) {
     Entry& entry = touched_.pop_front();
     entry.link.advance(now);
-    // Traffic keeps moving a deadline later. Letting the timer fire early is cheaper than moving
-    // it.
+    // Traffic keeps moving a deadline later. A timer that fires early is cheaper than moving it.
     const Time deadline = entry.link.deadline();
     if (deadline < entry.timer->first) set_timer(entry, deadline);
   }

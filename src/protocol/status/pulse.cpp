@@ -59,14 +59,8 @@ Pulse::Digest Pulse::gather(Time now) const {
   return digest;
 }
 
-JobTotals Pulse::own_totals() const {
-  JobTotals totals = ranks_.totals();
-  totals.links = links_.counters();
-  return totals;
-}
-
 JobTotals Pulse::subtree_totals() const {
-  JobTotals totals = own_totals();
+  JobTotals totals = machine_totals(ranks_, links_);
   for (const Child& child : children_) totals.merge(child.digest.totals);
   return totals;
 }

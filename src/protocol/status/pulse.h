@@ -27,7 +27,6 @@ class Pulse {
   // job's standstill whenever that has been summed afresh.
   std::optional<Standstill> advance(Time now);
 
-  JobTotals own_totals() const;
   JobTotals subtree_totals() const;
   const PoolHistory& history() const { return history_; }  // at the root
 
