@@ -2,7 +2,7 @@
 #pragma once
 
 #include "mpi/objects/datatype.h"
-#include "protocol/collective/blocks.h"
+#include "protocol/collective/memory/blocks.h"
 
 namespace sluice::mpi {
 

@@ -1,7 +1,7 @@
 #include "protocol/channel/endpoint.h"
 
-#include "protocol/channel/receiver.h"
-#include "protocol/channel/sender.h"
+#include "protocol/channel/receiving/receiver.h"
+#include "protocol/channel/sending/sender.h"
 
 namespace sluice {
 

@@ -9,9 +9,9 @@
 // the root may be empty elsewhere.
 #pragma once
 
-#include "protocol/collective/blocks.h"
+#include "protocol/collective/memory/blocks.h"
 #include "protocol/collective/operation.h"
-#include "protocol/collective/reduction.h"
+#include "protocol/collective/reducing/reduction.h"
 
 namespace sluice::collective {
 

@@ -7,9 +7,9 @@
 #include <utility>
 
 #include "protocol/channel/endpoint.h"
-#include "protocol/collective/block_pool.h"
+#include "protocol/collective/memory/block_pool.h"
+#include "protocol/collective/memory/view.h"
 #include "protocol/collective/team.h"
-#include "protocol/collective/view.h"
 
 namespace sluice::collective {
 

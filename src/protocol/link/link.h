@@ -3,9 +3,9 @@
 
 #include <optional>
 
-#include "protocol/link/dialer.h"
+#include "protocol/link/connecting/dialer.h"
+#include "protocol/link/framing/replay_buffer.h"
 #include "protocol/link/link_set.h"
-#include "protocol/link/replay_buffer.h"
 #include "protocol/link/silence.h"
 
 namespace sluice::link {

@@ -1,7 +1,7 @@
 #include "protocol/link/link_set.h"
 
 #include "base/mark.h"
-#include "protocol/link/doorkeeper.h"
+#include "protocol/link/connecting/doorkeeper.h"
 
 namespace sluice {
 namespace {

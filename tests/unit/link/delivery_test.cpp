@@ -1,7 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "fake_network.h"
-#include "protocol/link/frame.h"
+#include "protocol/link/framing/frame.h"
 
 namespace sluice::testing {
 namespace {

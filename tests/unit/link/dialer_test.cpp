@@ -1,4 +1,4 @@
-#include "protocol/link/dialer.h"
+#include "protocol/link/connecting/dialer.h"
 
 #include <gtest/gtest.h>
 

@@ -9,8 +9,8 @@
 #include <vector>
 
 #include "base/check.h"
-#include "protocol/link/frame.h"
-#include "protocol/link/handshake.h"
+#include "protocol/link/connecting/handshake.h"
+#include "protocol/link/framing/frame.h"
 #include "protocol/link/link_set.h"
 
 namespace sluice::testing {

@@ -1,7 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "fake_network.h"
-#include "protocol/link/connection_table.h"
+#include "protocol/link/connecting/connection_table.h"
 
 namespace sluice::testing {
 namespace {

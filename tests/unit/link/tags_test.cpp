@@ -3,7 +3,7 @@
 #include <random>
 #include <vector>
 
-#include "protocol/link/frame_mac.h"
+#include "protocol/link/framing/frame_mac.h"
 
 namespace sluice::link {
 namespace {

@@ -1,0 +1,293 @@
+#include "protocol/channel/receiving/receiver.h"
+
+#include "base/mark.h"
+
+namespace sluice {
+namespace {
+
+// Acknowledgements only free the sender's copies, so they wait for a lift or for this much.
+constexpr std::uint64_t kSlotsPerAck = 128 * kKiB / SlotArena::kSlotBytes;
+
+std::uint64_t pool_slots(const PacketHeader& header) {
+  return SlotArena::slots_for(header.has(kEnvelopeOnly) ? 0 : header.amount);
+}
+
+Envelope envelope_of(const PacketHeader& header) {
+  return {header.source, header.context, header.tag, header.amount};
+}
+
+}  // namespace
+
+Receiver::Receiver(const EndpointConfig& config, Port& port, Channels& channels)
+    : port_(port),
+      channels_(channels),
+      matcher_(config.pool, channels),
+      delivery_(port, channels, counters_),
+      episode_(config.recovery, port, counters_),
+      grants_(matcher_.pool(), channels),
+      search_(config.ranks, channels, matcher_, delivery_, episode_, counters_) {}
+
+void Receiver::start(ReceiveRequest& receive) {
+  grants_.on_receive_started(receive.pattern);
+  if (ArrivedMessage* message = matcher_.earliest_arrival(receive.pattern)) {
+    matcher_.unlink(*message);
+    return consume(*message, receive);
+  }
+  receive.want.pattern = receive.pattern;
+  receive.want.receive = &receive;
+  matcher_.post(receive.want);
+  search_.on_want_posted(receive.pattern);
+}
+
+void Receiver::start(ReceiveRequest& receive, const ClaimedMessage& message) {
+  if (message.arrived) return consume(*message.arrived, receive);
+  delivery_.from_sender(receive, message.envelope, message.id, 0);
+}
+
+void Receiver::consume(ArrivedMessage& message, ReceiveRequest& receive) {
+  if (message.id != 0) {
+    delivery_.from_sender(receive, message.envelope, message.id, message.address);
+  } else {
+    matcher_.copy_out(message, receive.buffer);
+    delivery_.complete(receive, message.envelope);
+  }
+  matcher_.release(message);
+}
+
+void Receiver::cancel(ReceiveRequest& receive) {
+  if (!WantList::is_linked(receive.want)) return;
+  matcher_.unpost(receive.want);
+  receive.cancelled = receive.done = true;
+}
+
+std::optional<Envelope> Receiver::probe(const Pattern& pattern) {
+  if (const ArrivedMessage* message = matcher_.earliest_arrival(pattern)) {
+    search_.stop_probing(pattern);
+    return message->envelope;
+  }
+  const std::optional<Answer> answer = search_.probe(pattern);
+  return answer ? std::optional(answer->envelope) : std::nullopt;
+}
+
+std::optional<ClaimedMessage> Receiver::claim(const Pattern& pattern) {
+  if (ArrivedMessage* message = matcher_.earliest_arrival(pattern)) {
+    search_.stop_probing(pattern);
+    matcher_.unlink(*message);
+    return ClaimedMessage{.envelope = message->envelope, .arrived = message};
+  }
+  const std::optional<Answer> answer = search_.claim(pattern);
+  if (!answer) return std::nullopt;
+  return ClaimedMessage{.envelope = answer->envelope, .id = answer->id};
+}
+
+void Receiver::on_packet(Channel& channel, const PacketHeader& header, ConstBytes payload) {
+  switch (header.kind) {
+    case PacketKind::kMessage:
+      return on_message(channel, header, payload);
+    case PacketKind::kGrantEnd:
+    case PacketKind::kDemand:
+      return on_backlog_report(channel, header);
+    case PacketKind::kOffer:
+      return search_.on_offer(channel, header, payload);
+    case PacketKind::kNone:
+      return search_.on_none(channel);
+    case PacketKind::kNews:
+      return search_.on_news(channel);
+    case PacketKind::kChunk:
+      return delivery_.on_chunk(channel, header, payload);
+    case PacketKind::kNudge:
+      return owe_ack(channel, Urgency::kUrgent);
+    case PacketKind::kWithdraw:
+      return on_withdraw(channel, header.id, header.amount);
+    default:
+      throw ProtocolViolation("packet of an unknown kind");
+  }
+}
+
+void Receiver::on_message(Channel& channel, const PacketHeader& header, ConstBytes payload) {
+  Inbound& in = channel.in;
+  require_of_peer(lane_of(header.context) == channel.lane &&
+                      (header.has(kEnvelopeOnly) ? header.id != 0 : header.amount <= kMaxPayload),
+                  "malformed message");
+  if (header.has(kWantsAck)) owe_ack(channel, Urgency::kUrgent);
+
+  if (header.has(kGranted)) {
+    require_of_peer(in.request == Inbound::Request::kGrant && !in.request_due, "no such grant");
+    grants_.on_granted_message(channel, pool_slots(header));
+    episode_.on_waited_with_sender(pool_slots(header));
+    if (header.id != 0) search_.on_left_backlog(channel, header.id);
+    return accept(channel, header, payload,
+                  matcher_.earliest_receive(channel, envelope_of(header)));
+  }
+  // Behind a rejected message everything is rejected, so that nothing overtakes its resend.
+  if (in.held || header.has(kTrimmed)) return reject(channel, header, payload);
+
+  ReceiveRequest* receive = matcher_.earliest_receive(channel, envelope_of(header));
+  if (!receive && !grants_.admits(channel.lane, pool_slots(header), episode_.is_running())) {
+    return reject(channel, header, payload);
+  }
+  accept(channel, header, payload, receive);
+  in.unacknowledged_slots += pool_slots(header);
+  if (in.unacknowledged_slots >= kSlotsPerAck) owe_ack(channel, Urgency::kQuiet);
+}
+
+void Receiver::accept(Channel& channel, const PacketHeader& header, ConstBytes payload,
+                      ReceiveRequest* receive) {
+  require_of_peer(header.sequence == on_wire(channel.in.next_sequence), "message out of order");
+  const Envelope envelope = envelope_of(header);
+  const bool has_data = !header.has(kEnvelopeOnly);
+  require_of_peer(!has_data || payload.size() == envelope.bytes, "message of the wrong size");
+  const std::uint64_t address = has_data ? 0 : address_in(payload);
+  const std::uint64_t sequence = channel.in.next_sequence++;
+
+  if (!receive) {
+    ArrivedMessage& message = matcher_.store(channel, envelope, has_data ? payload : ConstBytes{});
+    message.id = has_data ? 0 : header.id;
+    message.address = address;
+    message.sequence = sequence;
+    return;
+  }
+  matcher_.unpost(receive->want);
+  if (has_data) return delivery_.from_packet(*receive, envelope, payload);
+  delivery_.from_sender(*receive, envelope, header.id, address);
+}
+
+void Receiver::reject(Channel& channel, const PacketHeader& header, ConstBytes payload) {
+  Inbound& in = channel.in;
+  ++counters_.messages_rejected;
+  if (!header.has(kEnvelopeOnly)) counters_.bytes_resent += payload.size();
+  if (in.held) {
+    SLUICE_MARK("receive: rejected behind a rejected message");
+    in.backlog_slots += pool_slots(header);
+    return;
+  }
+  in.held = in.reject_due = true;
+  in.backlog_slots = in.oldest_slots = pool_slots(header);
+  channels_.note_output(channel);
+  if (episode_.held().empty()) episode_.start_counting_demand(matcher_.pool().used());
+  episode_.on_held(channel, !header.has(kTrimmed));
+  grants_.enqueue(channel);
+  search_.on_held(channel);
+  publish_closed();
+}
+
+void Receiver::on_backlog_report(Channel& channel, const PacketHeader& header) {
+  Inbound& in = channel.in;
+  require_of_peer(in.held && !in.reject_due, "backlog report from an open channel");
+  in.backlog_slots = header.amount;
+  in.oldest_slots = header.id;
+  if (header.kind == PacketKind::kDemand) {
+    if (in.request != Inbound::Request::kGrant) grants_.enqueue(channel);
+    return;
+  }
+  require_of_peer(in.request == Inbound::Request::kGrant && !in.request_due, "no such grant");
+  grants_.on_grant_end(channel);
+  if (in.oldest_slots > 0) {
+    grants_.enqueue(channel);
+    return search_.on_idle(channel);
+  }
+  in.held = false;
+  episode_.on_reopened(channel);
+  search_.on_reopened(channel);
+}
+
+void Receiver::on_withdraw(Channel& channel, std::uint32_t id, std::uint64_t sequence) {
+  require_of_peer(!channel.in.withdrawn_due, "withdrawal out of turn");
+  ArrivedMessage* message = channel.in.arrived.find([&](const ArrivedMessage& arrived) {
+    return arrived.id == id && (id != 0 || arrived.sequence == sequence);
+  });
+  if (message) {
+    if (id == 0) SLUICE_MARK("cancel: a whole message left the pool");
+    matcher_.unlink(*message);
+    matcher_.release(*message);
+  }
+  if (id != 0) search_.on_left_backlog(channel, id);
+  channel.in.withdrawn_due = {id, message != nullptr};
+  channels_.note_output(channel);
+}
+
+void Receiver::owe_ack(Channel& channel, Urgency urgency) {
+  channel.in.ack_due = std::max(channel.in.ack_due.value_or(urgency), urgency);
+  channels_.note_output(channel);
+}
+
+bool Receiver::serve_held_channels() {
+  bool answered_probe = false;
+  if (!episode_.awaits_recovery()) {
+    grants_.issue();
+    answered_probe = search_.advance(grants_);
+  }
+  publish_closed();
+  return answered_probe;
+}
+
+void Receiver::publish_closed() {
+  const bool closed = episode_.is_running() && grants_.is_scarce();
+  if (std::exchange(closed_, closed) != closed) port_.set_closed(closed);
+}
+
+// The order matters: a pull follows its take, and so do the next request and a withdrawal's answer.
+bool Receiver::emit(Channel& channel) {
+  Inbound& in = channel.in;
+  const Inbound::Take take = in.take_due.value_or(Inbound::Take{});
+  const Inbound::Withdrawn withdrawn = in.withdrawn_due.value_or(Inbound::Withdrawn{});
+  // An ack that the sender is waiting for must not wake it before the rejection is there to read.
+  return channels_.send_if_due(channel, in.reject_due,
+                               {.kind = PacketKind::kReject, .urgency = Urgency::kQuiet}) &&
+         channels_.send_if_due(channel, in.take_due,
+                               {.kind = PacketKind::kTake,
+                                .flags = take.had_data ? kWithData : PacketFlag{},
+                                .urgency = Urgency::kUrgent,
+                                .id = take.id}) &&
+         delivery_.send_pulls(channel) && send_request(channel) &&
+         channels_.send_if_due(channel, in.withdrawn_due,
+                               {.kind = PacketKind::kWithdrawn,
+                                .urgency = Urgency::kUrgent,
+                                .id = withdrawn.id,
+                                .amount = withdrawn.was_in_pool}) &&
+         channels_.send_if_due(
+             channel, in.ack_due,
+             {.kind = PacketKind::kAck, .urgency = in.ack_due.value_or(Urgency::kQuiet)});
+}
+
+bool Receiver::send_request(Channel& channel) {
+  Inbound& in = channel.in;
+  const PacketHeader grant{.kind = PacketKind::kGrant,
+                           .flags = in.grants_envelope ? kEnvelopeOnly : PacketFlag{},
+                           .urgency = Urgency::kUrgent,
+                           .amount = in.reserved_slots};
+  const PacketHeader ask{.kind = PacketKind::kAsk,
+                         .flags = in.ask.with_data ? kWithData : PacketFlag{},
+                         .urgency = Urgency::kUrgent,
+                         .context = in.ask.pattern.context,
+                         .tag = in.ask.pattern.tag};
+  return channels_.send_if_due(channel, in.request_due,
+                               in.request == Inbound::Request::kGrant ? grant : ask);
+}
+
+void Receiver::describe(EndpointStatus& status, bool with_peers) const {
+  status.pool_used_bytes = matcher_.pool().used() * SlotArena::kFootprint;
+  status.held_channels = static_cast<std::int32_t>(episode_.held_count());
+  status.pool_is_full = episode_.is_running();
+  status.has_work |= episode_.awaits_recovery();
+  if (!with_peers) return;
+  for (const Channel* channel : channels_.in_use()) {
+    const Inbound& in = channel->in;
+    if (!in.wants.empty() || !in.pulls_running.empty()) status.receives.add(channel->peer);
+  }
+  for (const Lane lane : {Lane::kProgram, Lane::kCollective}) {
+    if (!matcher_.wildcard_wants(lane).empty()) status.receives = {kAnySource, 1};
+  }
+}
+
+RankCounters Receiver::counters() const {
+  RankCounters counters = counters_;
+  counters.held_ns += episode_.held_so_far().count();
+  counters.pool_peak_bytes = matcher_.pool().peak_bytes();
+  if (counters.overflow_episodes > 0) {
+    counters.pool_wanted_bytes = episode_.peak_demand_slots() * SlotArena::kFootprint;
+  }
+  return counters;
+}
+
+}  // namespace sluice

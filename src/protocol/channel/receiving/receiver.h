@@ -1,0 +1,57 @@
+// The receiving half of every channel: admission to the pool, rejection, and the program's
+// receives.
+#pragma once
+
+#include "protocol/channel/receiving/search.h"
+
+namespace sluice {
+
+class Receiver {
+ public:
+  Receiver(const EndpointConfig& config, Port& port, Channels& channels);
+
+  void start(ReceiveRequest& receive);
+  void start(ReceiveRequest& receive, const ClaimedMessage& message);
+  void cancel(ReceiveRequest& receive);
+  std::optional<Envelope> probe(const Pattern& pattern);
+  std::optional<ClaimedMessage> claim(const Pattern& pattern);
+
+  void on_packet(Channel& channel, const PacketHeader& header, ConstBytes payload);
+  void on_recovered() { episode_.on_recovered(); }
+
+  // Decides what to grant and ask, now that receives have freed slots and replies have come. True
+  // if that answered a probe.
+  bool plan() { return (!episode_.held().empty() || closed_) && serve_held_channels(); }
+  // Sends the replies and requests that the channel has due. False if the path filled first.
+  bool emit(Channel& channel);
+
+  bool is_pool_tight() const { return grants_.is_tight(); }
+  RankCounters counters() const;
+  void describe(EndpointStatus& status, bool with_peers) const;
+  std::uint64_t take_recent_pool_peak() { return matcher_.take_recent_peak_bytes(); }
+
+ private:
+  void on_message(Channel& channel, const PacketHeader& header, ConstBytes payload);
+  void accept(Channel& channel, const PacketHeader& header, ConstBytes payload,
+              ReceiveRequest* receive);
+  void reject(Channel& channel, const PacketHeader& header, ConstBytes payload);
+  void on_backlog_report(Channel& channel, const PacketHeader& header);
+  void on_withdraw(Channel& channel, std::uint32_t id, std::uint64_t sequence);
+  void owe_ack(Channel& channel, Urgency urgency);
+  void consume(ArrivedMessage& message, ReceiveRequest& receive);
+  bool serve_held_channels();
+  void publish_closed();
+  bool send_request(Channel& channel);
+
+  Port& port_;
+  Channels& channels_;
+  RankCounters counters_;
+  Matcher matcher_;
+  Delivery delivery_;
+  Episode episode_;
+  Grants grants_;
+  Search search_;
+  bool closed_ = false;
+};
+
+}  // namespace sluice

@@ -1,0 +1,249 @@
+#include "protocol/channel/receiving/search.h"
+
+#include "base/mark.h"
+
+namespace sluice {
+namespace {
+
+constexpr std::uint64_t kGrantsToRipen = 256;
+
+// Wants are in posting order, and the unanswered ones are usually all of them or the last few.
+Want* first_after(const WantList& wants, std::uint64_t number) {
+  if (wants.empty() || wants.front()->number > number) return wants.front();
+  Want* first = nullptr;
+  for (Want* want = wants.back(); want->number > number; want = want->hook.previous) first = want;
+  return first;
+}
+
+bool nothing_fits(const Sweep& sweep, const Pattern& pattern) {
+  return std::ranges::any_of(sweep.nothing_fits, [&](const std::optional<Pattern>& answered) {
+    return answered && answered->covers(pattern);
+  });
+}
+
+// Whether the answer is also the sender's earliest message for this pattern.
+bool settles(const Answer& answer, const Pattern& pattern) {
+  return answer.asked.covers(pattern) && pattern.fits(answer.envelope);
+}
+
+}  // namespace
+
+Search::Search(std::int32_t ranks, Channels& channels, Matcher& matcher, Delivery& delivery,
+               Episode& episode, RankCounters& counters)
+    : channels_(channels),
+      matcher_(matcher),
+      delivery_(delivery),
+      episode_(episode),
+      counters_(counters),
+      watches_(matcher, ranks) {}
+
+void Search::on_want_posted(const Pattern& pattern) {
+  if (episode_.held().empty() || pattern.source == kAnySource) return;  // wildcards ripen first
+  Channel& channel = channels_.get(pattern.source, lane_of(pattern.context));
+  if (channel.in.held) to_examine_.include(channel);
+}
+
+void Search::on_held(Channel& channel) {
+  channel.in.sweep = {};
+  channel.in.answer.reset();
+  to_examine_.include(channel);
+}
+
+void Search::on_reopened(Channel& channel) {
+  to_examine_.exclude(channel);
+  if (episode_.held().empty()) watches_.clear();
+}
+
+void Search::on_left_backlog(Channel& channel, std::uint32_t id) {
+  if (channel.in.answer && channel.in.answer->id == id) channel.in.answer.reset();
+  watches_.forget(channel.peer, id);
+}
+
+// False for the reply to an ask that a grant has overridden, or a take has crossed.
+bool Search::accept_reply(Channel& channel) {
+  Inbound& in = channel.in;
+  if (in.request == Inbound::Request::kGrant) {
+    SLUICE_MARK("search: a grant overtook the answer");
+    return false;
+  }
+  require_of_peer(in.request == Inbound::Request::kAsk && !in.request_due, "answer to no ask");
+  in.request = Inbound::Request::kNone;
+  to_examine_.include(channel);
+  if (in.ask_is_void) SLUICE_MARK("search: a claim crossed the answer");
+  return !in.ask_is_void;
+}
+
+void Search::on_offer(Channel& channel, const PacketHeader& header, ConstBytes payload) {
+  const bool has_data = !header.has(kEnvelopeOnly);
+  if (accept_reply(channel)) {
+    Inbound& in = channel.in;
+    const Envelope envelope{channel.peer, header.context, header.tag, header.amount};
+    require_of_peer(header.id != 0 && in.ask.pattern.fits(envelope) &&
+                        (!has_data || payload.size() == envelope.bytes),
+                    "offer that does not answer the ask");
+    in.answer = Answer{in.ask.pattern, envelope, header.id, has_data ? 0 : address_in(payload)};
+    if (has_data && use_answer(channel, payload)) return;
+  }
+  if (has_data) counters_.bytes_resent += payload.size();
+}
+
+void Search::on_none(Channel& channel) {
+  if (!accept_reply(channel)) return;
+  auto& answered = channel.in.sweep.nothing_fits;
+  std::shift_right(answered.begin(), answered.end(), 1);
+  answered.front() = channel.in.ask.pattern;
+  next_unanswered(channel);  // moves the sweep on, before news can wipe this answer out
+}
+
+// Starting again at once could keep the later wants from ever being asked for.
+void Search::on_news(Channel& channel) {
+  require_of_peer(channel.in.held, "news from an open channel");
+  Sweep& sweep = channel.in.sweep;
+  sweep.nothing_fits = {};
+  if (!sweep.restart_at) sweep.restart_at = matcher_.next_number();
+  to_examine_.include(channel);
+}
+
+bool Search::advance(const Grants& grants) {
+  ripen_wildcards(grants);
+  while (!to_examine_.empty()) examine(to_examine_.pop_front());
+  return std::exchange(answered_probe_, false);
+}
+
+// Asking thousands of senders is dear, and needless for a wildcard that the next granted message
+// will satisfy. So a wildcard waits until the grants have stopped, or many have passed it by.
+void Search::ripen_wildcards(const Grants& grants) {
+  if (grants.outstanding() == 0) {
+    ripening_below_ = matcher_.next_number();
+  } else if (grants.completed() - grants_at_last_ripening_ < kGrantsToRipen) {
+    return;
+  }
+  grants_at_last_ripening_ = grants.completed();
+  const std::uint64_t first_ripened = ripe_below_;
+  ripe_below_ = std::exchange(ripening_below_, matcher_.next_number());
+
+  const auto has_ripened = [&](Lane lane) {
+    const Want* newest = matcher_.wildcard_wants(lane).back();
+    while (newest && newest->number >= ripe_below_) newest = newest->hook.previous;
+    return newest && newest->number >= first_ripened;
+  };
+  // Each examined channel goes to the back, so that the same sender does not always win.
+  Episode::HeldChannels& held = episode_.held();
+  for (std::size_t left = held.size();
+       left > 0 && (has_ripened(Lane::kProgram) || has_ripened(Lane::kCollective)); --left) {
+    Channel& channel = held.pop_front();
+    held.push_back(channel);
+    examine(channel);
+  }
+}
+
+void Search::examine(Channel& channel) {
+  Inbound& in = channel.in;
+  if (in.request != Inbound::Request::kNone) return;
+  if (in.answer) use_answer(channel, std::nullopt);
+  while (in.request == Inbound::Request::kNone) {
+    Want* want = next_unanswered(channel);
+    if (!want) return;
+    if (!want->receive && in.answer && settles(*in.answer, want->pattern)) {
+      watches_.resolve(*want, *in.answer);
+      answered_probe_ = true;
+    } else {
+      ask(channel, *want);
+    }
+  }
+}
+
+// The answered message belongs to the earliest receive that it fits, but only if it is that
+// receive's earliest message too. True if it was taken.
+bool Search::use_answer(Channel& channel, std::optional<ConstBytes> data) {
+  const Answer answer = *channel.in.answer;
+  ReceiveRequest* receive = matcher_.earliest_receive(channel, answer.envelope);
+  if (!receive) return false;
+  // After a claim the take is still due, and there is room for one only: asking again waits for it.
+  if (!settles(answer, receive->pattern) || channel.in.take_due) {
+    SLUICE_MARK("search: the answer fits an earlier, wider receive");
+    ask(channel, receive->want);
+    return false;
+  }
+  matcher_.unpost(receive->want);
+  take(channel, answer.id, data.has_value());
+  episode_.on_waited_with_sender(
+      SlotArena::slots_for(answer.envelope.bytes > kMaxPayload ? 0 : answer.envelope.bytes));
+  if (data) {
+    delivery_.from_packet(*receive, answer.envelope, *data);
+  } else {
+    delivery_.from_sender(*receive, answer.envelope, answer.id, answer.address);
+  }
+  return true;
+}
+
+// The earliest want for which this sender is not known to have nothing.
+Want* Search::next_unanswered(Channel& channel) {
+  Sweep& sweep = channel.in.sweep;
+  const auto skip_answered = [&](const WantList& wants, std::uint64_t& done) {
+    Want* want = first_after(wants, done);
+    for (; want && nothing_fits(sweep, want->pattern); want = WantList::next(*want)) {
+      done = want->number;
+    }
+    return want;
+  };
+  Want* named = skip_answered(channel.in.wants, sweep.named_done);
+  Want* wildcard = skip_answered(matcher_.wildcard_wants(channel.lane), sweep.wildcard_done);
+  if (wildcard && wildcard->number >= ripe_below_) wildcard = nullptr;
+  Want* next = wildcard && (!named || wildcard->number < named->number) ? wildcard : named;
+
+  if (!sweep.restart_at || (next && next->number < *sweep.restart_at)) return next;
+  SLUICE_MARK("search: swept again after news");
+  sweep.named_done = sweep.wildcard_done = 0;
+  sweep.restart_at.reset();
+  return next_unanswered(channel);
+}
+
+void Search::ask(Channel& channel, const Want& want) {
+  Inbound& in = channel.in;
+  in.request = Inbound::Request::kAsk;
+  in.request_due = true;
+  in.ask_is_void = false;
+  // A receive that names its sender will almost surely take the answer, so the data comes with it.
+  in.ask = {want.pattern, want.receive && want.pattern.source != kAnySource};
+  channels_.note_output(channel);
+}
+
+void Search::take(Channel& channel, std::uint32_t id, bool had_data) {
+  SLUICE_CHECK(channel.in.request != Inbound::Request::kGrant && !channel.in.take_due);
+  channel.in.ask_is_void = true;
+  channel.in.take_due = {id, had_data};
+  channels_.note_output(channel);
+  on_left_backlog(channel, id);
+}
+
+std::optional<Answer> Search::probe(const Pattern& pattern) {
+  if (episode_.held().empty()) return std::nullopt;
+  if (!watches_.contains(pattern)) {
+    watches_.add(pattern);
+    on_want_posted(pattern);
+  }
+  const Answer* answer = watches_.answer_for(pattern);
+  if (!answer) return std::nullopt;
+  Channel& channel = channels_.get(answer->envelope.source, lane_of(pattern.context));
+  if (matcher_.earliest_receive(channel, answer->envelope)) {
+    SLUICE_MARK("probe: the held message may go to a pending receive");
+    return std::nullopt;
+  }
+  SLUICE_MARK("probe: saw a held message");
+  return *answer;
+}
+
+std::optional<Answer> Search::claim(const Pattern& pattern) {
+  const std::optional<Answer> answer = probe(pattern);
+  if (!answer) return std::nullopt;
+  Channel& channel = channels_.get(answer->envelope.source, lane_of(pattern.context));
+  // A take must not cross a grant, whose reply could hold the same message. It cannot wait for asks
+  // too: a program that polls other patterns may always have one outstanding.
+  if (channel.in.request == Inbound::Request::kGrant || channel.in.take_due) return std::nullopt;
+  SLUICE_MARK("probe: claimed a held message");
+  take(channel, answer->id, false);
+  return answer;
+}
+
+}  // namespace sluice

@@ -1,0 +1,60 @@
+// The way past a full pool. The pool may be full of messages that the program wants last, so the
+// receiver asks held senders for their earliest message that fits a pattern, and then takes it.
+#pragma once
+
+#include "protocol/channel/receiving/delivery.h"
+#include "protocol/channel/receiving/episode.h"
+#include "protocol/channel/receiving/grants.h"
+#include "protocol/channel/receiving/watches.h"
+
+namespace sluice {
+
+class Search {
+ public:
+  Search(std::int32_t ranks, Channels& channels, Matcher& matcher, Delivery& delivery,
+         Episode& episode, RankCounters& counters);
+
+  void on_want_posted(const Pattern& pattern);
+  void on_held(Channel& channel);
+  void on_reopened(Channel& channel);
+  // The channel has no request outstanding any more.
+  void on_idle(Channel& channel) { to_examine_.include(channel); }
+  void on_left_backlog(Channel& channel, std::uint32_t id);
+
+  void on_offer(Channel& channel, const PacketHeader& header, ConstBytes payload);
+  void on_none(Channel& channel);
+  void on_news(Channel& channel);
+
+  // Puts the next question to each channel that needs one. True if a probe got its answer.
+  bool advance(const Grants& grants);
+
+  // These look at held messages only; the pool has been searched.
+  std::optional<Answer> probe(const Pattern& pattern);
+  std::optional<Answer> claim(const Pattern& pattern);
+  void stop_probing(const Pattern& pattern) { watches_.remove(pattern); }
+
+ private:
+  void ripen_wildcards(const Grants& grants);
+  void examine(Channel& channel);
+  bool use_answer(Channel& channel, std::optional<ConstBytes> data);
+  Want* next_unanswered(Channel& channel);
+  void ask(Channel& channel, const Want& want);
+  bool accept_reply(Channel& channel);
+  void take(Channel& channel, std::uint32_t id, bool had_data);
+
+  Channels& channels_;
+  Matcher& matcher_;
+  Delivery& delivery_;
+  Episode& episode_;
+  RankCounters& counters_;
+  Watches watches_;
+  bool answered_probe_ = false;
+  IntrusiveList<Channel, &Channel::to_examine> to_examine_;
+
+  // Wildcard wants numbered below ripe_below_ are asked for; those below ripening_below_ are next.
+  std::uint64_t ripe_below_ = 0;
+  std::uint64_t ripening_below_ = 0;
+  std::uint64_t grants_at_last_ripening_ = 0;
+};
+
+}  // namespace sluice

@@ -1,0 +1,153 @@
+#include "protocol/channel/sending/sender.h"
+
+#include "base/mark.h"
+
+namespace sluice {
+
+Sender::Sender(const EndpointConfig& config, Port& port, Channels& channels)
+    : port_(port), channels_(channels), max_payload_(config.max_payload), kept_(config, channels) {}
+
+void Sender::start(SendRequest& send) {
+  Channel& channel = channels_.get(send.destination, lane_of(send.context));
+  Outbound& out = channel.out;
+  OutgoingMessage& message = send.message;
+  message.request = &send;
+  message.context = send.context;
+  message.tag = send.tag;
+  message.bytes = send.data.bytes;
+  message.envelope_only = send.mode == SendMode::kSynchronous || message.bytes > max_payload_;
+  out.unsent.push_back(message);
+  out.unsent_slots += pool_slots(message);
+  out.news_due |= std::exchange(out.answered_none, false);
+
+  // The packet leaves first, so that making the copy adds nothing to its latency.
+  const bool copies = !message.envelope_only && kept_.copy_fits(send);
+  about_to_be_copied_ = copies ? &message : nullptr;
+  if (!Channels::OutputQueue::is_linked(channel) && !emit(channel)) channels_.note_output(channel);
+  about_to_be_copied_ = nullptr;
+
+  if (send.done || message.envelope_only) return;
+  if (copies) return kept_.copy(send);
+  if (send.mode == SendMode::kBlocking) kept_.wait_for_room(send);
+  request_acks();
+}
+
+// Receivers acknowledge lazily, so copies of messages long since accepted may be taking up room.
+void Sender::request_acks() {
+  while (!unacknowledged_.empty()) {
+    Channel& channel = unacknowledged_.pop_front();
+    if (channel.out.in_flight.empty()) continue;
+    channel.out.nudge_due = true;
+    channels_.note_output(channel);
+  }
+}
+
+bool Sender::emit(Channel& channel) {
+  Outbound& out = channel.out;
+  if (out.held && !serve_backlog(channel)) return false;
+  if (!out.held && !transmit_unsent(channel)) return false;
+  return channels_.send_if_due(channel, out.nudge_due,
+                               {.kind = PacketKind::kNudge, .urgency = Urgency::kUrgent}) &&
+         send_withdrawal(channel) && stream_chunks(channel);
+}
+
+bool Sender::transmit_unsent(Channel& channel) {
+  Outbound& out = channel.out;
+  while (OutgoingMessage* message = out.unsent.front()) {
+    const bool program_waits = message->request && message != about_to_be_copied_;
+    const bool wants_ack = !message->envelope_only && (program_waits || kept_.has_waiting());
+    PacketHeader header{.kind = PacketKind::kMessage, .sequence = on_wire(out.next_sequence)};
+    if (wants_ack) header.flags |= kWantsAck;
+    if (wants_ack || message->envelope_only) header.urgency = Urgency::kUrgent;
+    if (!send_message(channel, *message, header, !message->envelope_only)) return false;
+
+    message->transmission = {out.next_sequence++, out.era};
+    out.unsent.erase(*message);
+    out.unsent_slots -= pool_slots(*message);
+    message->place = Place::kInFlight;
+    out.in_flight.push_back(*message);
+    if (wants_ack) {
+      unacknowledged_.exclude(channel);
+    } else {
+      unacknowledged_.include(channel);
+    }
+  }
+  return true;
+}
+
+bool Sender::send_message(Channel& channel, OutgoingMessage& message, PacketHeader header,
+                          bool with_data) {
+  header.context = message.context;
+  header.tag = message.tag;
+  header.amount = message.bytes;
+  header.id = message.id;
+  if (with_data) {
+    if (is_worth_trimming(header, message.bytes) && channel.lane == Lane::kProgram &&
+        port_.is_closed(channel.peer)) {
+      SLUICE_MARK("send: trimmed for a closed rank on this machine");
+      header.flags |= kTrimmed;
+      return channels_.send(channel, header);
+    }
+    return channels_.send(channel, header, message.bytes,
+                          [&](Bytes payload) { kept_.read(message, 0, payload); });
+  }
+  header.flags |= kEnvelopeOnly;
+  header.id = kept_.give_id(channel, message);
+  // Only a message that is never copied stays at its address.
+  const bool readable = message.envelope_only && !message.request->data.layout;
+  const auto address = readable ? reinterpret_cast<std::uint64_t>(message.request->data.base) : 0;
+  return channels_.send(channel, header, sizeof address, [&](Bytes payload) {
+    std::memcpy(payload.data(), &address, sizeof address);
+  });
+}
+
+void Sender::on_ack(Channel& channel, std::uint32_t next_expected) {
+  Outbound& out = channel.out;
+  const std::uint32_t still_in_flight = on_wire(out.next_sequence) - next_expected;
+  require_of_peer(static_cast<std::int32_t>(still_in_flight) >= 0, "ack for nothing sent");
+  while (out.in_flight.size() > still_in_flight) on_accepted(channel, out.in_flight.pop_front());
+}
+
+void Sender::on_accepted(Channel& channel, OutgoingMessage& message) {
+  SendRequest* send = message.request;
+  if (message.envelope_only) {
+    message.place = Place::kAwaitingPull;
+    message.accepted = true;
+  } else {
+    kept_.finish(channel, message);
+  }
+  if (send && std::exchange(send->cancelling, false)) cancel(*send);
+}
+
+void Sender::on_pull(Channel& channel, std::uint32_t id, std::uint64_t bytes) {
+  OutgoingMessage* message = kept_.find(channel, id);
+  require_of_peer(message && message->place == Place::kAwaitingPull && message->accepted &&
+                      bytes <= message->bytes,
+                  "pull of a message that is not awaiting one");
+  if (bytes == 0) return kept_.finish(channel, *message);
+  if (message->request) kept_.stop_waiting(*message->request);
+  message->place = Place::kStreaming;
+  message->pulled_bytes = bytes;
+  channel.out.streaming.push_back(*message);
+  channels_.note_output(channel);
+}
+
+bool Sender::stream_chunks(Channel& channel) {
+  Outbound& out = channel.out;
+  while (OutgoingMessage* message = out.streaming.front()) {
+    const std::size_t bytes =
+        std::min<std::uint64_t>(message->pulled_bytes - out.streamed_bytes, max_payload_);
+    const PacketHeader header{
+        .kind = PacketKind::kChunk, .id = message->id, .amount = out.streamed_bytes};
+    const auto fill = [&](Bytes payload) { kept_.read(*message, out.streamed_bytes, payload); };
+    if (!channels_.send(channel, header, bytes, fill)) return false;
+    out.streamed_bytes += bytes;
+    if (out.streamed_bytes == message->pulled_bytes) {
+      out.streamed_bytes = 0;
+      kept_.finish(channel, out.streaming.pop_front());
+    }
+  }
+  return true;
+}
+
+}  // namespace sluice

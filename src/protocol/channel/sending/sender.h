@@ -1,0 +1,55 @@
+// The sending half of every channel. sender.cpp has the open channel, sender_backlog.cpp the held
+// one, and sender_cancel.cpp the withdrawal of a message.
+#pragma once
+
+#include "protocol/channel/sending/kept_messages.h"
+
+namespace sluice {
+
+class Sender {
+ public:
+  Sender(const EndpointConfig& config, Port& port, Channels& channels);
+
+  void start(SendRequest& send);
+  void cancel(SendRequest& send);
+
+  void on_ack(Channel& channel, std::uint32_t next_expected);
+  void on_reject(Channel& channel);
+  void on_grant(Channel& channel, const Grant& grant);
+  void on_ask(Channel& channel, const Ask& ask);
+  void on_take(Channel& channel, std::uint32_t id, bool had_data);
+  void on_pull(Channel& channel, std::uint32_t id, std::uint64_t bytes);
+  void on_withdrawn(Channel& channel, std::uint32_t id, bool was_in_pool);
+
+  // Sends all that the channel has due. False if the path filled first, as with each step below.
+  bool emit(Channel& channel);
+
+  KeptMessages& kept() { return kept_; }
+
+ private:
+  using Place = OutgoingMessage::Place;
+
+  bool transmit_unsent(Channel& channel);
+  bool serve_backlog(Channel& channel);
+  bool serve_grant(Channel& channel);
+  bool send_granted_envelope(Channel& channel);
+  bool serve_ask(Channel& channel);
+  bool stream_chunks(Channel& channel);
+  bool send_withdrawal(Channel& channel);
+  bool send_message(Channel& channel, OutgoingMessage& message, PacketHeader header,
+                    bool with_data);
+
+  void on_accepted(Channel& channel, OutgoingMessage& message);
+  bool reopen_handed_over(SendRequest& send);
+  void remove_from_backlog(Channel& channel, OutgoingMessage& message);
+  void request_acks();
+
+  Port& port_;
+  Channels& channels_;
+  std::size_t max_payload_;
+  KeptMessages kept_;
+  IntrusiveList<Channel, &Channel::unacknowledged> unacknowledged_;
+  const OutgoingMessage* about_to_be_copied_ = nullptr;
+};
+
+}  // namespace sluice

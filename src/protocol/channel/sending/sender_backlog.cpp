@@ -1,0 +1,139 @@
+// A held channel at its sender: nothing leaves the backlog until the receiver grants or takes it.
+#include "base/mark.h"
+#include "protocol/channel/sending/sender.h"
+
+namespace sluice {
+namespace {
+
+PacketHeader describe_backlog(PacketKind kind, Urgency urgency, const Outbound& out) {
+  const std::uint64_t oldest = out.unsent.empty() ? 0 : pool_slots(*out.unsent.front());
+  return {.kind = kind,
+          .urgency = urgency,
+          .id = static_cast<std::uint32_t>(oldest),
+          .amount = out.unsent_slots};
+}
+
+}  // namespace
+
+// The packet's ack has been applied, so all that is still in flight was refused.
+void Sender::on_reject(Channel& channel) {
+  Outbound& out = channel.out;
+  require_of_peer(!out.held && !out.in_flight.empty(), "rejection of nothing");
+  out.held = true;
+  ++out.era;
+  out.answered_none = out.news_due = out.demand_due = false;
+  while (OutgoingMessage* message = out.in_flight.back()) {
+    out.in_flight.erase(*message);
+    --out.next_sequence;
+    message->place = Place::kUnsent;
+    out.unsent.push_front(*message);
+    out.unsent_slots += pool_slots(*message);
+    SendRequest* send = message->request;
+    if (send && std::exchange(send->cancelling, false)) cancel(*send);
+  }
+}
+
+void Sender::on_grant(Channel& channel, const Grant& grant) {
+  require_of_peer(channel.out.held && !channel.out.grant, "grant out of turn");
+  channel.out.grant = grant;
+  channel.out.ask.reset();  // a grant overrides an ask
+  channels_.note_output(channel);
+}
+
+void Sender::on_ask(Channel& channel, const Ask& ask) {
+  require_of_peer(channel.out.held && !channel.out.grant && !channel.out.ask, "ask out of turn");
+  channel.out.ask = ask;
+  channels_.note_output(channel);
+}
+
+void Sender::on_take(Channel& channel, std::uint32_t id, bool had_data) {
+  OutgoingMessage* message = kept_.find(channel, id);
+  require_of_peer(message && !message->accepted && message->place != Place::kInFlight,
+                  "take of a message that is not in the backlog");
+  if (message->place == Place::kUnsent) {
+    remove_from_backlog(channel, *message);
+  } else {
+    SLUICE_MARK("cancel: a take crossed the withdrawal");
+  }
+  message->accepted = true;
+  if (had_data) kept_.finish(channel, *message);
+}
+
+void Sender::remove_from_backlog(Channel& channel, OutgoingMessage& message) {
+  Outbound& out = channel.out;
+  if (out.held && out.unsent.front() == &message) {
+    out.demand_due = true;
+    channels_.note_output(channel);
+  }
+  out.unsent.erase(message);
+  out.unsent_slots -= pool_slots(message);
+  message.place = Place::kAwaitingPull;
+}
+
+bool Sender::serve_backlog(Channel& channel) {
+  Outbound& out = channel.out;
+  const Urgency demand_urgency = out.unsent.empty() ? Urgency::kNormal : Urgency::kQuiet;
+  return channels_.send_if_due(channel, out.news_due,
+                               {.kind = PacketKind::kNews, .urgency = Urgency::kUrgent}) &&
+         channels_.send_if_due(channel, out.demand_due,
+                               describe_backlog(PacketKind::kDemand, demand_urgency, out)) &&
+         (!out.ask || serve_ask(channel)) && (!out.grant || serve_grant(channel));
+}
+
+// A granted message cannot be refused, so the grant is its acknowledgement.
+bool Sender::serve_grant(Channel& channel) {
+  Outbound& out = channel.out;
+  if (out.grant->envelope_only && !send_granted_envelope(channel)) return false;
+  while (!out.unsent.empty() && pool_slots(*out.unsent.front()) <= out.grant->slots) {
+    OutgoingMessage& message = *out.unsent.front();
+    const PacketHeader header{
+        .kind = PacketKind::kMessage, .flags = kGranted, .sequence = on_wire(out.next_sequence)};
+    if (!send_message(channel, message, header, !message.envelope_only)) return false;
+    message.transmission = {out.next_sequence++, out.era};
+    out.grant->slots -= pool_slots(message);
+    out.unsent_slots -= pool_slots(message);
+    on_accepted(channel, out.unsent.pop_front());
+  }
+  if (!channels_.send(channel, describe_backlog(PacketKind::kGrantEnd, Urgency::kUrgent, out))) {
+    return false;
+  }
+  out.grant.reset();
+  out.held = !out.unsent.empty();
+  return true;
+}
+
+// The message then waits to be pulled, like a large one.
+bool Sender::send_granted_envelope(Channel& channel) {
+  Outbound& out = channel.out;
+  if (OutgoingMessage* oldest = out.unsent.front()) {
+    const PacketHeader header{
+        .kind = PacketKind::kMessage, .flags = kGranted, .sequence = on_wire(out.next_sequence)};
+    if (!send_message(channel, *oldest, header, false)) return false;
+    SLUICE_MARK("grant: of an envelope, since the message is larger than the pool");
+    ++out.next_sequence;
+    remove_from_backlog(channel, *oldest);
+    out.demand_due = false;  // the grant's end says the same
+    oldest->accepted = true;
+  }
+  out.grant = Grant{};
+  return true;
+}
+
+bool Sender::serve_ask(Channel& channel) {
+  Outbound& out = channel.out;
+  OutgoingMessage* earliest = out.unsent.earliest_for(out.ask->pattern);
+  if (earliest) {
+    kept_.give_id(channel, *earliest);
+    const PacketHeader offer{.kind = PacketKind::kOffer, .urgency = Urgency::kUrgent};
+    const bool with_data = out.ask->with_data && !earliest->envelope_only;
+    if (!send_message(channel, *earliest, offer, with_data)) return false;
+  } else {
+    const PacketHeader none{.kind = PacketKind::kNone, .urgency = Urgency::kUrgent};
+    if (!channels_.send(channel, none)) return false;
+    out.answered_none = true;
+  }
+  out.ask.reset();
+  return true;
+}
+
+}  // namespace sluice

@@ -1,0 +1,120 @@
+#include "protocol/link/framing/one_time_tags.h"
+
+#include <openssl/evp.h>
+#include <sodium.h>
+#ifdef SLUICE_HAS_IPSEC_MB
+#include <intel-ipsec-mb.h>
+#endif
+
+#include <memory>
+#include <optional>
+
+#include "base/check.h"
+
+namespace sluice::link {
+namespace {
+
+constexpr std::array<unsigned char, 12> kZeroNonce{};
+
+const unsigned char* raw(const void* bytes) { return static_cast<const unsigned char*>(bytes); }
+unsigned char* raw(void* bytes) { return static_cast<unsigned char*>(bytes); }
+
+using MacContext = std::unique_ptr<EVP_MAC_CTX, decltype(&EVP_MAC_CTX_free)>;
+
+// Null where OpenSSL is configured without it.
+MacContext openssl_context(const char* algorithm) {
+  EVP_MAC* mac = EVP_MAC_fetch(nullptr, algorithm, nullptr);
+  MacContext context(mac ? EVP_MAC_CTX_new(mac) : nullptr, EVP_MAC_CTX_free);
+  EVP_MAC_free(mac);
+  return context;
+}
+
+EVP_MAC_CTX* openssl_poly1305() {
+  thread_local const MacContext context = openssl_context("POLY1305");
+  return context.get();
+}
+
+EVP_MAC_CTX* openssl_gmac() {
+  thread_local const MacContext context = [] {
+    MacContext made = openssl_context("GMAC");
+    char cipher[] = "AES-256-GCM";
+    const OSSL_PARAM settings[] = {OSSL_PARAM_construct_utf8_string("cipher", cipher, 0),
+                                   OSSL_PARAM_construct_end()};
+    SLUICE_CHECK(made && EVP_MAC_CTX_set_params(made.get(), settings));
+    return made;
+  }();
+  return context.get();
+}
+
+FrameTag openssl_tag(EVP_MAC_CTX* context, const Key& key, const OSSL_PARAM* settings,
+                     ConstBytes message) {
+  FrameTag tag;
+  std::size_t tag_bytes = 0;
+  SLUICE_CHECK(EVP_MAC_init(context, raw(key.data()), key.size(), settings));
+  SLUICE_CHECK(EVP_MAC_update(context, raw(message.data()), message.size()));
+  SLUICE_CHECK(EVP_MAC_final(context, raw(tag.data()), &tag_bytes, tag.size()));
+  return tag;
+}
+
+#ifdef SLUICE_HAS_IPSEC_MB
+struct IntelGcm {
+  aes_gcm_pre_t expand_key;
+  aes_gcm_enc_dec_t seal;
+};
+
+// The manager only picks the code for this processor. It is too large to keep.
+const std::optional<IntelGcm>& intel_gcm() {
+  static const std::optional<IntelGcm> gcm = []() -> std::optional<IntelGcm> {
+    const std::unique_ptr<IMB_MGR, decltype(&free_mb_mgr)> manager(alloc_mb_mgr(0), free_mb_mgr);
+    IMB_ARCH architecture = IMB_ARCH_NONE;
+    if (manager) init_mb_mgr_auto(manager.get(), &architecture);
+    if (architecture < IMB_ARCH_SSE || imb_get_errno(manager.get()) != 0) return std::nullopt;
+    return IntelGcm{manager->gcm256_pre, manager->gcm256_enc};
+  }();
+  return gcm;
+}
+#endif
+
+}  // namespace
+
+void prepare_cryptography() {
+  SLUICE_CHECK(sodium_init() >= 0);
+  openssl_poly1305();
+  gmac(Key{}, Key{});
+}
+
+FrameTag poly1305(const Key& key, ConstBytes message) {
+  // libsodium starts sooner and OpenSSL runs three times as fast.
+  constexpr std::size_t kLongMessageBytes = 384;
+  EVP_MAC_CTX* context = message.size() >= kLongMessageBytes ? openssl_poly1305() : nullptr;
+  if (context) return openssl_tag(context, key, nullptr, message);
+  FrameTag tag;
+  crypto_onetimeauth_poly1305(raw(tag.data()), raw(message.data()), message.size(),
+                              raw(key.data()));
+  return tag;
+}
+
+FrameTag gmac(const Key& key, ConstBytes message) {
+#ifdef SLUICE_HAS_IPSEC_MB
+  if (const std::optional<IntelGcm>& gcm = intel_gcm()) {
+    gcm_key_data expanded;
+    gcm_context_data context;
+    FrameTag tag;
+    gcm->expand_key(key.data(), &expanded);
+    gcm->seal(&expanded, &context, nullptr, nullptr, 0, kZeroNonce.data(), raw(message.data()),
+              message.size(), raw(tag.data()), tag.size());
+    return tag;
+  }
+#endif
+  return portable_gmac(key, message);
+}
+
+FrameTag portable_gmac(const Key& key, ConstBytes message) {
+  std::array nonce = kZeroNonce;
+  const OSSL_PARAM settings[] = {
+      OSSL_PARAM_construct_octet_string("iv", nonce.data(), nonce.size()),
+      OSSL_PARAM_construct_end()};
+  return openssl_tag(openssl_gmac(), key, settings, message);
+}
+
+}  // namespace sluice::link

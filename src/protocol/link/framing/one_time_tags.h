@@ -1,0 +1,24 @@
+// Two ways to tag a message under a key that is used once. Each has two implementations, which give
+// the same tags; see journal/link-mac.md.
+#pragma once
+
+#include <array>
+
+#include "protocol/link/framing/frame.h"
+
+namespace sluice::link {
+
+using Key = std::array<std::byte, 32>;
+using FrameTag = std::array<std::byte, kTagBytes>;
+
+// Readies the cryptographic libraries, so that the first frame does not pay for it.
+void prepare_cryptography();
+
+FrameTag poly1305(const Key& key, ConstBytes message);
+
+// AES-256-GMAC with a nonce of zeros.
+FrameTag gmac(const Key& key, ConstBytes message);
+// What gmac() falls back on where Intel's library is missing, or has no code for the processor.
+FrameTag portable_gmac(const Key& key, ConstBytes message);
+
+}  // namespace sluice::link
