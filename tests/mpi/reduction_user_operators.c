@@ -71,12 +71,36 @@ static void test_composition(int count, bool with_gaps) {
   MPI_Type_free(&fields);
 }
 
+static int shortest_piece;
+
+static void add_and_measure(void* in, void* in_out, int* count, MPI_Datatype* type) {
+  if (*count < shortest_piece) shortest_piece = *count;
+  CHECK(*type == MPI_INT);
+  for (int i = 0; i < *count; ++i) ((int*)in_out)[i] += ((const int*)in)[i];
+}
+
+/* MPI lets any vector reach an operation in pieces. MPICH's own tests expect this one whole. */
+static void test_scan_of_256_kib_is_not_split(void) {
+  enum { kCount = 65536 };
+  int *mine = numbered(kCount, 0), *sums = numbered(kCount, -1);
+  MPI_Op op;
+  MPI_Op_create(add_and_measure, 1, &op);
+  shortest_piece = kCount;
+  for (int i = 0; i < kCount; ++i) mine[i] = i + rank;
+  MPI_Scan(mine, sums, kCount, MPI_INT, op, WORLD);
+  for (int i = 0; i < kCount; ++i) CHECK(sums[i] == (rank + 1) * (2 * i + rank) / 2);
+  CHECK(shortest_piece == kCount);
+  MPI_Op_free(&op);
+  free(mine), free(sums);
+}
+
 int main(void) {
   start_test(MPI_THREAD_SINGLE);
   for (int count = 1; count < 200000; count *= 55) {
     test_composition(count, false);
     test_composition(count, true);
   }
+  test_scan_of_256_kib_is_not_split();
   MPI_Finalize();
   return 0;
 }

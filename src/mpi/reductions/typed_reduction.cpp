@@ -64,11 +64,24 @@ void TypedReduction::combine(const std::byte* left, const std::byte* right, std:
   if (kernel_) return kernel_(left, right, out, bytes);
   if (bytes == 0) return;
   // A user's function leaves its result in place of the right operand.
-  if (out == left || !type_->is_contiguous() || type_->true_lower_bound() != 0) {
+  if (!type_->is_contiguous() || type_->true_lower_bound() != 0) {
     return combine_unpacked(left, right, out, bytes);
   }
+  if (out == left) return combine_into_left(out, right, bytes);
   if (out != right) std::memcpy(out, right, bytes);
   call_user(left, out, bytes);
+}
+
+// One array in place of two, so it can be twice as long.
+void TypedReduction::combine_into_left(std::byte* left, const std::byte* right, std::size_t bytes) {
+  const std::size_t batch = std::min(whole_elements(2 * kBatchBytes), bytes);
+  const collective::Scratch in_out(pool_, batch);
+  for (std::size_t offset = 0; offset < bytes; offset += batch) {
+    const std::size_t length = std::min(batch, bytes - offset);
+    std::memcpy(in_out.data(), right + offset, length);
+    call_user(left + offset, in_out.data(), length);
+    std::memcpy(left + offset, in_out.data(), length);
+  }
 }
 
 void TypedReduction::combine_unpacked(const std::byte* left, const std::byte* right, std::byte* out,

@@ -25,6 +25,7 @@ class TypedReduction final : public collective::Reduction {
                std::size_t bytes) override;
 
  private:
+  void combine_into_left(std::byte* left, const std::byte* right, std::size_t bytes);
   void combine_unpacked(const std::byte* left, const std::byte* right, std::byte* out,
                         std::size_t bytes);
   void call_user(const std::byte* in, std::byte* in_out, std::size_t bytes) const;
