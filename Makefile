@@ -1,5 +1,8 @@
-# The front door. CMake does the building; see CMakePresets.json.
-.PHONY: all packages test clean
+# The front door. CMake does the building: see CMakePresets.json. Each target first installs the
+# Debian packages that it lacks: see tools/packages.txt.
+
+checks = test-release test-asan test-tsan lint
+.PHONY: all packages demo deb clean test $(checks) sim fuzz soak audit test-1000-nodes bench
 
 all: packages
 	@cmake --preset release > /dev/null
@@ -8,9 +11,21 @@ all: packages
 packages:
 	@tools/install-packages build
 
+demo: packages
+	@cmake --preset release > /dev/null
+	@cmake --build --preset release --target sluice rtm
+	@examples/demo
+
+deb: all
+	@tools/install-packages deb
+	cpack --config build/CPackConfig.cmake
+
+clean:
+	rm -rf build build-*
+
+# ---- What every commit must pass. See tests/README.md.
+
 # One after the other, so that no compiler competes with a test that has time limits.
-checks = test-release test-asan test-tsan lint
-.PHONY: $(checks)
 test:
 	@for check in $(checks); do $(MAKE) --no-print-directory $$check || exit; done
 
@@ -25,44 +40,13 @@ lint:
 	@cmake --preset release > /dev/null
 	tools/lint
 
-.PHONY: test-1000-nodes soak
-unittest = PYTHONPATH=../support python3 -m unittest
-test-1000-nodes: all
-	cd tests/e2e && $(unittest) test_timesteps.Scale.test_1000_nodes
+# ---- Longer runs
 
-soak: all
-	cd tests/fault && TEST_COMPUTE_SECONDS=180 \
-	  $(unittest) soak test_processes.OnlyDelay.test_rank_computes
-
-.PHONY: deb
-deb: all
-	@tools/install-packages deb
-	cpack --config build/CPackConfig.cmake
-
-.PHONY: audit
-audit: all
-	@tools/install-packages test
-	tests/audit/audit.py
-
-.PHONY: demo
-demo: packages
-	@cmake --preset release > /dev/null
-	@cmake --build --preset release --target sluice rtm
-	@examples/demo
-
-# For example: make bench BENCH_OPTIONS='--quick main-16-tcp'
-.PHONY: bench
-bench: all
-	@tools/install-packages bench
-	bench/driver/compare.py $(BENCH_OPTIONS)
-
-.PHONY: sim
 SIM_SEEDS ?= 1000000
 SIM_JOBS ?= $(shell nproc)
 sim: all
 	nice build/tests/simulator --seeds $(SIM_SEEDS) --jobs $(SIM_JOBS) --marks
 
-.PHONY: fuzz
 FUZZ_INPUTS ?= 10000000
 fuzz:
 	@tools/install-packages build fuzz
@@ -70,5 +54,19 @@ fuzz:
 	@cmake --build --preset fuzz
 	tools/run-fuzzers $(FUZZ_INPUTS)
 
-clean:
-	rm -rf build build-*
+unittest = PYTHONPATH=../support python3 -m unittest
+soak: all
+	cd tests/fault && TEST_COMPUTE_SECONDS=180 \
+	  $(unittest) soak test_processes.OnlyDelay.test_rank_computes
+
+test-1000-nodes: all
+	cd tests/e2e && $(unittest) test_timesteps.Scale.test_1000_nodes
+
+audit: all
+	@tools/install-packages test
+	tests/audit/audit.py
+
+# For example: make bench BENCH_OPTIONS='--quick main-16-tcp'
+bench: all
+	@tools/install-packages bench
+	bench/driver/compare.py $(BENCH_OPTIONS)

@@ -12,6 +12,8 @@ else()
   set(mpi_library mpich)
 endif()
 
+set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR})
+
 add_library(bench_common STATIC common/payload.cpp)
 target_include_directories(bench_common PUBLIC .)
 target_compile_definitions(bench_common PUBLIC OMPI_SKIP_MPICXX MPICH_SKIP_MPICXX)
@@ -24,5 +26,10 @@ foreach(program main_job micro)
   target_link_libraries(${program}_objects PUBLIC bench_common)
   add_executable(${program})
   target_link_libraries(${program} PRIVATE ${program}_objects)
-  set_target_properties(${program} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR})
 endforeach()
+
+# This one is no MPI program: it measures a layer of Sluice by itself.
+if(TARGET sluice_agent)
+  add_executable(link_speed link_speed/main.cpp)
+  target_link_libraries(link_speed PRIVATE sluice_agent)
+endif()

@@ -21,7 +21,7 @@ algorithms on the wire. OpenSSL's first use takes 1 ms, so it is done at start-u
 
 ## The whole link
 
-`build/tests/link_speed 65536 16` and `link_speed 8 1`, alternating with variants and with a bare TCP
+`build/bench/link_speed 65536 16` and `link_speed 8 1`, alternating with variants and with a bare TCP
 loop, five runs each. The machine was busy with other work (load 10 to 16 on 32 cores), and runs differ
 by up to 2x.
 

@@ -1,3 +1,7 @@
+# README.md says what each folder tests.
+include(support/job_tests.cmake)
+set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/tests)
+
 add_subdirectory(launch)
 add_subdirectory(mpi)
 add_subdirectory(unit)
@@ -14,7 +18,6 @@ add_subdirectory(programs)
 if(SLUICE_SANITIZE MATCHES fuzzer)
   add_subdirectory(fuzz)
 endif()
-add_subdirectory(speed)
 add_subdirectory(e2e)
 add_subdirectory(status)
 add_subdirectory(fault)

@@ -1,11 +1,7 @@
-include(../support/job_tests.cmake)
-
 foreach(program flood full_pool held_calls incast large progress reverse_tags staggered stalled timesteps)
   sluice_test_program(e2e_${program} programs/${program}.cpp)
 endforeach()
 
-# ctest runs a test that asks for more processors than it has all alone.
-set(whole_machine 1024)
 sluice_job_tests(overflow Incast ${whole_machine})
 sluice_job_tests(overflow FullPool 4)
 sluice_job_tests(held_calls HeldCalls 4)

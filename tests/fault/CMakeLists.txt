@@ -1,5 +1,3 @@
-include(../support/job_tests.cmake)
-
 sluice_test_program(recording_client client/main.cpp client/record.cpp client/recorded_mpi.cpp)
 target_link_libraries(recording_client PRIVATE CLI11::CLI11)
 

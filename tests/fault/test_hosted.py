@@ -3,11 +3,10 @@
 import functools
 import os
 import subprocess
-from pathlib import Path
 from signal import SIGKILL, SIGSTOP, SIGUSR1
 
 import processes
-from job_test import BUILD
+from job_test import BUILD, HYDRA
 from recorded_job import (CLIENT, FLOOD, MACHINES, ONLY_DELAY_S, POOL, RANKS, SEND_LIMIT, FaultTest,
                           RecordedJob, machine_named, stop_for, strike)
 
@@ -16,7 +15,7 @@ RANK, COLLECTOR, MACHINE, ROOT = 7, 12, 5, 0
 
 class HostedJob(RecordedJob):
     def start(self, machines=range(MACHINES)):
-        command = ["mpiexec.hydra", "-disable-auto-cleanup", "-launcher", "fork", "-iface", "lo",
+        command = [*HYDRA, "-disable-auto-cleanup",
                    "-hosts", ",".join(f"host{machine}" for machine in machines), "-n", RANKS,
                    BUILD / "tests" / CLIENT, self.folder, *FLOOD]
         with open(self.folder / "machine-0.log", "w") as log:
@@ -32,8 +31,7 @@ class HostedJob(RecordedJob):
         """Machine m's agent was started by rank m."""
         pids = [pid for pid in processes.descendants(os.getpid())
                 if processes.status(pid).get("Name") == "sluice-agent"]
-        return {int(Path(f"/proc/{pid}/environ").read_text().split("\0PMI_RANK=")[1].split("\0")[0]):
-                pid for pid in pids}
+        return {int(processes.environment(pid)["PMI_RANK"]): pid for pid in pids}
 
     def agent_pid(self, machine):
         return self.agents[machine]

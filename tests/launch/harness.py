@@ -3,20 +3,18 @@
 import atexit
 import functools
 import os
-import random
 import shutil
 import signal
-import socket
 import subprocess
 import tempfile
-import time
 import unittest
 import uuid
 from pathlib import Path
 
+import processes
+from job_test import SANITIZERS, SLUICE, free_port, scratch_folder
+
 HERE = Path(__file__).resolve().parent
-BUILD = Path(os.environ.get("BUILD_DIRECTORY", HERE.parents[1] / "build")).resolve()
-SLUICE = BUILD / "bin" / "sluice"
 SECRET = "open-sesame-7f3a"
 FATAL = "sluice: job-fatal error: "
 PATIENCE = 60  # seconds; only a hang takes this long
@@ -28,29 +26,13 @@ def subject():
     directory = tempfile.mkdtemp()
     atexit.register(shutil.rmtree, directory)
     program = f"{directory}/subject"
-    flags = [f"-fsanitize={names}"] if (names := os.environ.get("SANITIZERS")) else []
+    flags = [f"-fsanitize={SANITIZERS}"] if SANITIZERS else []
     subprocess.run(["mpicc.mpich", *flags, HERE / "subject.c", "-o", program], check=True)
     return program
 
 
 def wait_until(condition, what):
-    deadline = time.monotonic() + PATIENCE
-    while not (result := condition()):
-        assert time.monotonic() < deadline, f"gave up waiting for {what}"
-        time.sleep(0.02)
-    return result
-
-
-def free_port():
-    """Below the ephemeral range, so that no outgoing connection takes it meanwhile."""
-    while True:
-        port = random.SystemRandom().randrange(20000, 30000)
-        with socket.socket() as probe:
-            try:
-                probe.bind(("", port))
-                return port
-            except OSError:
-                continue
+    return processes.wait_until(condition, PATIENCE, what, every=0.02)
 
 
 def sums(ranks):
@@ -94,18 +76,13 @@ class Run:
 
 class LaunchTest(unittest.TestCase):
     def setUp(self):
-        self.directory = Path(tempfile.mkdtemp())
-        self.addCleanup(shutil.rmtree, self.directory)
+        self.directory = scratch_folder(self.addCleanup)
         self.tag = uuid.uuid4().hex
         self.runs = []
 
     def tearDown(self):
         left = self.processes()
-        for pid in left:
-            try:
-                os.kill(pid, signal.SIGKILL)
-            except ProcessLookupError:
-                pass
+        processes.send_signal(left, signal.SIGKILL)
         for run in self.runs:
             run.process.wait()
         self.assertEqual(left, {}, "processes were left behind")

@@ -6,7 +6,9 @@ import signal
 import time
 from pathlib import Path
 
-from harness import BUILD, FATAL, subject, wait_until
+import processes
+from harness import FATAL, subject, wait_until
+from job_test import BUILD
 
 LIBRARY = {"LD_LIBRARY_PATH": str(BUILD / "lib")}
 
@@ -22,12 +24,8 @@ class Hosted:
 
     def agents(self):
         """{the world rank that started it: pid}"""
-        found = {}
-        for pid, name in self.processes().items():
-            if name == "sluice-agent":
-                variables = Path(f"/proc/{pid}/environ").read_text().split("\0")
-                found[next(int(v[9:]) for v in variables if v.startswith("PMI_RANK="))] = pid
-        return found
+        return {int(processes.environment(pid)["PMI_RANK"]): pid
+                for pid, name in self.processes().items() if name == "sluice-agent"}
 
     def assert_one_line(self, run, *words):
         """The launcher adds lines of its own."""

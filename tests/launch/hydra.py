@@ -3,6 +3,7 @@
 import itertools
 
 from harness import LaunchTest
+from job_test import HYDRA
 
 
 class HydraTest(LaunchTest):
@@ -15,5 +16,4 @@ class HydraTest(LaunchTest):
         """mpiexec goes round its list of hosts, and cannot be given one twice."""
         turn = next(hosts[:n] for n in range(1, len(hosts) + 1) if (hosts[:n] * 99).startswith(hosts))
         runs = ",".join(f"{host}:{len(list(ranks))}" for host, ranks in itertools.groupby(turn))
-        return self.start_command("mpiexec.hydra", "-launcher", "fork", "-iface", "lo",
-                                  "-hosts", runs, "-n", len(hosts), *command, env=env)
+        return self.start_command(*HYDRA, "-hosts", runs, "-n", len(hosts), *command, env=env)

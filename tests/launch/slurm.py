@@ -1,18 +1,13 @@
 """A real Slurm cluster of three nodes, in a network namespace that has loopback only."""
 
 import os
-import shutil
 import socket
 import subprocess
-import sys
-import tempfile
 import unittest
-from pathlib import Path
 
-from harness import HERE, LaunchTest, wait_until
-
-sys.path += [str(HERE.parent / "fault"), str(HERE.parent / "support")]
-import network  # noqa: E402
+import network
+from harness import LaunchTest, wait_until
+from job_test import scratch_folder
 
 NODES = {"a": "node08", "b": "node09", "c": "node10"}
 
@@ -53,8 +48,7 @@ class SlurmTest(LaunchTest):
         network.isolate()
         # With no address but 127.0.0.1, the C library tells Slurm that there is no IPv4.
         network.run("ip", "address", "add", "127.0.0.2/8", "dev", "lo")
-        home = Path(tempfile.mkdtemp())
-        cls.addClassCleanup(shutil.rmtree, home)
+        home = scratch_folder(cls.addClassCleanup)
         home.chmod(0o755)
         (home / "slurm.conf").write_text(
             CONFIGURATION.format(home=home, host=socket.gethostname().split(".")[0]))

@@ -3,7 +3,8 @@
 import json
 import os
 
-from harness import BUILD, SECRET, SLUICE, LaunchTest, subject
+from harness import SECRET, LaunchTest, subject
+from job_test import BUILD, SLUICE
 
 
 class BadInput(LaunchTest):

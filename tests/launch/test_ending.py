@@ -4,7 +4,8 @@ import os
 import signal
 import time
 
-from harness import FATAL, SLUICE, LaunchTest, subject, wait_until
+from harness import FATAL, LaunchTest, subject, wait_until
+from job_test import SLUICE
 
 
 class ExitCodes(LaunchTest):

@@ -9,7 +9,8 @@ from pathlib import Path
 
 import hosted
 import hydra
-from harness import BUILD, subject, wait_until
+from harness import subject, wait_until
+from job_test import BUILD
 
 
 class Hydra(hosted.Running, hydra.HydraTest):

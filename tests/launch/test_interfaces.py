@@ -1,12 +1,9 @@
 """Machines with two networks: namespaces that reach each other on eth0, and on ib0."""
 
-import sys
-
 import hosted
-from harness import HERE, LaunchTest, subject
-
-sys.path += [str(HERE.parent / "fault"), str(HERE.parent / "support")]
-import network  # noqa: E402
+import network
+from harness import LaunchTest, subject
+from job_test import HYDRA
 
 MACHINES = range(3)
 MESSAGES = 50 * 8000  # the bytes that `subject overflow` sends from each rank to rank 0
@@ -38,8 +35,8 @@ class Interfaces(LaunchTest):
     def hydra(self, **variables):
         enter = " ".join(f"{m}) exec {' '.join(self.network.on(m))} {subject()} overflow;;"
                          for m in MACHINES)
-        return self.start_command("mpiexec.hydra", "-launcher", "fork", "-iface", "lo", "-hosts",
-                                  "a,b,c", "-n", 3, "sh", "-c", f"case $PMI_RANK in {enter} esac",
+        return self.start_command(*HYDRA, "-hosts", "a,b,c", "-n", 3,
+                                  "sh", "-c", f"case $PMI_RANK in {enter} esac",
                                   env={**hosted.LIBRARY, **variables})
 
     def assert_carried_by(self, used, unused, *runs):

@@ -9,7 +9,8 @@ import subprocess
 import threading
 import time
 
-from harness import SECRET, LaunchTest, free_port, subject, wait_until
+from harness import SECRET, LaunchTest, subject, wait_until
+from job_test import free_port
 
 
 def connect(port):

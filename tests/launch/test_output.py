@@ -6,7 +6,8 @@ import signal
 import subprocess
 import time
 
-from harness import FATAL, SLUICE, LaunchTest, subject, wait_until
+from harness import FATAL, LaunchTest, subject, wait_until
+from job_test import SLUICE
 
 
 class Output(LaunchTest):

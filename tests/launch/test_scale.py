@@ -1,6 +1,7 @@
 """Large jobs start and end under the usual limit on open files."""
 
-from harness import SLUICE, LaunchTest, subject
+from harness import LaunchTest, subject
+from job_test import SLUICE
 
 
 class Scale(LaunchTest):

@@ -2,7 +2,8 @@
 
 import hosted
 import slurm
-from harness import BUILD, SECRET, SLUICE, subject, sums
+from harness import SECRET, subject, sums
+from job_test import BUILD, SLUICE
 
 
 class Slurm(hosted.Running, slurm.SlurmTest):

@@ -3,7 +3,8 @@
 import os
 import signal
 
-from harness import BUILD, LaunchTest, subject
+from harness import LaunchTest, subject
+from job_test import BUILD
 
 SYSTEM = ("--library", "system")
 

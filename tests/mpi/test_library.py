@@ -1,14 +1,13 @@
 """The library as a whole: its binary interface, its wrappers, its list, and how jobs end."""
+
 import os
 import re
 import shutil
 import subprocess
-import tempfile
 import unittest
-from pathlib import Path
 
-BUILD = Path(os.environ["BUILD_FOLDER"])
-SOURCE = Path(__file__).resolve().parents[2]
+from job_test import BUILD, SLUICE, SOURCE, scratch_folder
+
 HEADERS = SOURCE / "include/sluice_mpi"
 LIBRARY = BUILD / "lib/libmpich.so.12"
 
@@ -21,7 +20,7 @@ def run(*command, check=True, **options):
 
 
 def sluice_run(ranks, *command, **options):
-    return run(BUILD / "bin/sluice", "run", "-n", str(ranks), *command, **options)
+    return run(SLUICE, "run", "-n", str(ranks), *command, **options)
 
 
 def functions_in(header):
@@ -35,9 +34,7 @@ def exports(library):
 
 class InFolder(unittest.TestCase):
     def setUp(self):
-        folder = tempfile.TemporaryDirectory()
-        self.addCleanup(folder.cleanup)
-        self.folder = Path(folder.name).resolve()
+        self.folder = scratch_folder(self.addCleanup)
 
 
 class Interface(InFolder):
@@ -173,7 +170,3 @@ class Endings(unittest.TestCase):
         result = self.end("returned")
         self.assertEqual(result.stdout.count("every call failed"), 3, result.stderr)
         self.assertRegex(result.stderr, r"\Asluice: job-fatal error: rank 0 [^\n]*SIGKILL[^\n]*\n\Z")
-
-
-if __name__ == "__main__":
-    unittest.main()

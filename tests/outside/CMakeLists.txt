@@ -1,5 +1,4 @@
 # Programs that others wrote, as Debian built them against MPICH.
-include(../support/job_tests.cmake)
 sluice_job_tests(debian NetPipe 2)
 sluice_job_tests(debian ScaLapack 4)
 sluice_job_tests(debian Blacs 4)

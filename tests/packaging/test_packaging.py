@@ -2,14 +2,13 @@
 
 import os
 import re
-import shutil
 import subprocess
-import tempfile
 import unittest
 from pathlib import Path
 
+from job_test import BUILD, HYDRA, scratch_folder
+
 HERE = Path(__file__).resolve().parent
-BUILD = Path(os.environ.get("BUILD_DIRECTORY", HERE.parents[1] / "build")).resolve()
 HELLO = HERE / "project" / "hello.c"
 
 
@@ -24,8 +23,7 @@ def run(*command, **variables):
 class Scratch(unittest.TestCase):
     @classmethod
     def setUpClass(cls):
-        cls.directory = Path(tempfile.mkdtemp()).resolve()
-        cls.addClassCleanup(shutil.rmtree, cls.directory)
+        cls.directory = scratch_folder(cls.addClassCleanup)
 
     def assert_runs_mpichs_programs(self, prefix):
         program = self.directory / "for_mpich"
@@ -34,8 +32,7 @@ class Scratch(unittest.TestCase):
         library = run(prefix / "bin/sluice", "--libdir").strip()
         self.assertEqual(library, f"{prefix}/lib/sluice/lib")
         self.assertIn("4 ranks on Sluice",
-                      run("mpiexec.hydra", "-launcher", "fork", "-iface", "lo", "-hosts", "a,b",
-                          "-n", 4, program, LD_LIBRARY_PATH=library))
+                      run(*HYDRA, "-hosts", "a,b", "-n", 4, program, LD_LIBRARY_PATH=library))
 
 
 class Installed(Scratch):

@@ -4,24 +4,19 @@ import json
 import os
 import re
 import subprocess
-import tempfile
 import unittest
-from pathlib import Path
 
-BUILD = Path(os.environ["BUILD_FOLDER"])
+from job_test import BUILD, SLUICE, scratch_folder
 
 
-class JobTest(unittest.TestCase):
+class ProgramTest(unittest.TestCase):
     def setUp(self):
-        folder = tempfile.TemporaryDirectory()
-        self.addCleanup(folder.cleanup)
-        self.folder = Path(folder.name)
+        self.folder = scratch_folder(self.addCleanup)
 
     def start(self, options, command, **environment):
         program, *arguments = command.split()
         return subprocess.run(
-            [BUILD / "bin/sluice", "run", "--report", "report.json", *options.split(),
-             BUILD / program, *arguments],
+            [SLUICE, "run", "--report", "report.json", *options.split(), BUILD / program, *arguments],
             cwd=self.folder, env=os.environ | environment, capture_output=True, text=True,
             timeout=300)
 
@@ -36,7 +31,7 @@ class JobTest(unittest.TestCase):
         return json.loads(output.splitlines()[-1]) | {"recoveries": recoveries}
 
 
-class Imaging(JobTest):
+class Imaging(ProgramTest):
     def migrate(self, options):
         output, recoveries = self.run_job(options, "examples/rtm --shots 3 --late-ms 50")
         digest = re.search(r"image digest (\w+)", output)[1]
@@ -52,7 +47,7 @@ class Imaging(JobTest):
                 self.assertEqual(image, reference)
 
 
-class MainJob(JobTest):
+class MainJob(ProgramTest):
     JOB = "bench/main_job --steps 6 --warmup 1 --burst 16 --late-every 2 --late-ms 30"
 
     def test_the_digest_depends_on_the_data_alone(self):
@@ -83,12 +78,8 @@ class MainJob(JobTest):
                 self.assertIn("WRONG ANSWER", job.stderr)
 
 
-class Micro(JobTest):
+class Micro(ProgramTest):
     def test_every_benchmark_gets_right_answers(self):
         names = "pingpong stream small-collectives large-collectives idle"
         figures = self.figures("-n 6 --local-nodes 2", f"bench/micro --seconds 0.02 {names}")
         self.assertGreater(figures["allgather_1m_ms"], 0)
-
-
-if __name__ == "__main__":
-    unittest.main()

@@ -1,20 +1,20 @@
 """The full-scale series, on local nodes, and the options that it gives the main job."""
 
 import json
-import os
 import subprocess
 import sys
 import tempfile
 import unittest
 from pathlib import Path
 
-SCALE = Path(__file__).resolve().parents[2] / "bench/scale"
-BUILD = Path(os.environ["BUILD_FOLDER"])
+from job_test import BUILD, SLUICE, SOURCE
+
+SCALE = SOURCE / "bench/scale"
 MACHINES = 3
 
 
 def main_job(*options):
-    output = subprocess.check_output([BUILD / "bin/sluice", "run", "-n", "6", "--local-nodes", "3",
+    output = subprocess.check_output([SLUICE, "run", "-n", "6", "--local-nodes", "3",
                                       BUILD / "bench/main_job", *options], text=True, timeout=100)
     return json.loads(output.splitlines()[-1])
 
@@ -40,7 +40,3 @@ class Series(unittest.TestCase):
 
     def test_a_time_limit_ends_the_job_cleanly(self):
         self.assertLess(main_job("--steps", "10000000", "--seconds", "0.1")["steps"], 10_000_000)
-
-
-if __name__ == "__main__":
-    unittest.main()

@@ -4,7 +4,6 @@ add_library(simulator_objects OBJECT ${sources})
 target_include_directories(simulator_objects PRIVATE .)
 target_link_libraries(simulator_objects PUBLIC sluice_protocol CLI11::CLI11)
 
-set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/tests)
 add_executable(simulator)
 target_link_libraries(simulator PRIVATE simulator_objects)
 

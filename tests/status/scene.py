@@ -4,7 +4,6 @@ import json
 import os
 import re
 import signal
-import socket
 import subprocess
 from pathlib import Path
 
@@ -17,14 +16,6 @@ PATIENCE = 90  # seconds; only a hang takes this long
 def sluice(*arguments, **how):
     return subprocess.run([SLUICE, *map(str, arguments)], capture_output=True, text=True,
                           timeout=PATIENCE, **how)
-
-
-def free_port():
-    """Below the ephemeral range, so that no outgoing connection takes it meanwhile."""
-    for port in range(12000 + os.getpid() % 1000 * 8, 20016):
-        with socket.socket() as probe:
-            if probe.connect_ex(("127.0.0.1", port)) != 0:
-                return port
 
 
 def status_sockets(pids):

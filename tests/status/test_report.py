@@ -9,7 +9,8 @@ import unittest
 import urllib.request
 
 import processes
-from scene import PATIENCE, SceneTest, free_port, sluice
+from job_test import free_port
+from scene import PATIENCE, SceneTest, sluice
 
 FLOOD_BYTES = 100 * 8000
 

@@ -8,8 +8,8 @@ import unittest
 from pathlib import Path
 
 import processes
-from job_test import SLUICE
-from scene import PATIENCE, SceneTest, counts, free_port, sluice
+from job_test import SLUICE, free_port
+from scene import PATIENCE, SceneTest, counts, sluice
 
 WAITING = "waiting in MPI_Recv to receive from rank 0"
 AT_LIMIT = "at the send limit, waiting in MPI_Send to send to rank 0"

@@ -2,8 +2,10 @@
 
 import json
 import os
+import random
 import shutil
 import signal
+import socket
 import subprocess
 import tempfile
 import unittest
@@ -11,10 +13,36 @@ from pathlib import Path
 
 import processes
 
-BUILD = Path(os.environ.get("TEST_BUILD_DIR", Path(__file__).parents[2] / "build")).resolve()
+SOURCE = Path(__file__).resolve().parents[2]
+BUILD = Path(os.environ.get("TEST_BUILD_DIR", SOURCE / "build")).resolve()
 SLUICE = BUILD / "bin" / "sluice"
-SANITIZED = bool(os.environ.get("TEST_SANITIZERS"))
+SANITIZERS = os.environ.get("TEST_SANITIZERS", "")
+SANITIZED = bool(SANITIZERS)
 KIB, MIB = 1 << 10, 1 << 20
+# MPICH's mpiexec, with every name in its -hosts standing for this host.
+HYDRA = ("mpiexec.hydra", "-launcher", "fork", "-iface", "lo")
+
+
+def scratch_folder(add_cleanup):
+    """A fresh folder. Give it a test's addCleanup, or a class's addClassCleanup."""
+    folder = Path(tempfile.mkdtemp(prefix="sluice-test-")).resolve()
+    if os.environ.get("TEST_KEEP_FILES"):
+        print(f"files are kept in {folder}")
+    else:
+        add_cleanup(shutil.rmtree, folder)
+    return folder
+
+
+def free_port():
+    """Below the ephemeral range, so that no outgoing connection takes it meanwhile."""
+    while True:
+        port = random.SystemRandom().randrange(20000, 30000)
+        with socket.socket() as probe:
+            try:
+                probe.bind(("", port))
+                return port
+            except OSError:
+                continue
 
 
 def sluice_run(program, *arguments, **options):
@@ -34,11 +62,7 @@ def overflows(report):
 class JobTest(unittest.TestCase):
     def setUp(self):
         processes.adopt_orphans()
-        self.scratch = Path(tempfile.mkdtemp(prefix="sluice-test-"))
-        if os.environ.get("TEST_KEEP_FILES"):
-            print(f"files are kept in {self.scratch}")
-        else:
-            self.addCleanup(shutil.rmtree, self.scratch)
+        self.scratch = scratch_folder(self.addCleanup)
         self.addCleanup(processes.kill_descendants)
 
     def run_job(self, program, *arguments, ranks, nodes=1, pool=64 * MIB, send_limit=16 * MIB,

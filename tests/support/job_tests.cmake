@@ -1,12 +1,24 @@
 include_guard()
 find_package(Python3 REQUIRED COMPONENTS Interpreter)
 
+# ctest runs a test that asks for more processors than it has all alone.
+set(whole_machine 1024)
+
 # sluice_test_program(NAME SOURCE...) builds a plain MPI program as build/tests/NAME.
 function(sluice_test_program name)
   add_executable(${name} ${ARGN})
   target_include_directories(${name} PRIVATE ${PROJECT_SOURCE_DIR}/tests)
   target_link_libraries(${name} PRIVATE mpich)
-  set_target_properties(${name} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/tests)
+endfunction()
+
+# sluice_python_test(NAME WHAT [PROPERTY VALUE]...) registers a module, class or method of this
+# folder's Python, such as test_library.Endings, as one test.
+function(sluice_python_test name what)
+  set(environment PYTHONPATH=${PROJECT_SOURCE_DIR}/tests/support
+                  TEST_BUILD_DIR=${CMAKE_BINARY_DIR} TEST_SANITIZERS=${SLUICE_SANITIZE})
+  add_test(NAME ${name} COMMAND Python3::Interpreter -B -m unittest ${what}
+           WORKING_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR})
+  set_tests_properties(${name} PROPERTIES ENVIRONMENT "${environment}" ${ARGN})
 endfunction()
 
 # sluice_job_tests(MODULE CLASS PROCESSORS [EXCEPT_METHOD...]) registers each test method of a
@@ -14,8 +26,6 @@ endfunction()
 function(sluice_job_tests module class processors)
   set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS test_${module}.py)
   cmake_path(GET CMAKE_CURRENT_SOURCE_DIR FILENAME folder)
-  set(environment PYTHONPATH=${PROJECT_SOURCE_DIR}/tests/support
-                  TEST_BUILD_DIR=${CMAKE_BINARY_DIR} TEST_SANITIZERS=${SLUICE_SANITIZE})
   file(STRINGS test_${module}.py lines REGEX "^class |^    def test_")
   foreach(line IN LISTS lines)
     if(line MATCHES "^class ([A-Za-z]+)")
@@ -23,11 +33,9 @@ function(sluice_job_tests module class processors)
     elseif(current_class STREQUAL class AND line MATCHES "def test_([a-z0-9_]+)")
       set(method ${CMAKE_MATCH_1})
       if(NOT method IN_LIST ARGN)
-        set(name ${folder}.${module}.${class}.${method})
-        add_test(NAME ${name} WORKING_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR}
-                 COMMAND Python3::Interpreter -m unittest test_${module}.${class}.test_${method})
-        set_tests_properties(${name} PROPERTIES PROCESSORS ${processors} TIMEOUT 300
-                             ENVIRONMENT "${environment}" SKIP_REGULAR_EXPRESSION "OK \\(skipped")
+        sluice_python_test(${folder}.${module}.${class}.${method}
+                           test_${module}.${class}.test_${method} PROCESSORS ${processors}
+                           TIMEOUT 300 SKIP_REGULAR_EXPRESSION "OK \\(skipped")
       endif()
     endif()
   endforeach()

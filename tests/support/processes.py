@@ -26,6 +26,11 @@ def status(pid):
     return {name: value.strip() for name, _, value in (line.partition(":") for line in lines)}
 
 
+def environment(pid):
+    variables = Path(f"/proc/{pid}/environ").read_text().split("\0")
+    return {name: value for name, _, value in (variable.partition("=") for variable in variables)}
+
+
 def is_alive(pid):
     return status(pid).get("State", "Z")[0] not in "ZX"
 
@@ -73,9 +78,11 @@ def cpu_seconds(pid):
     return time.clock_gettime(process_cpu_clock)
 
 
-def wait_until(condition, seconds, what):
+def wait_until(condition, seconds, what, every=0.05):
+    """Returns the condition's first true value."""
     deadline = time.monotonic() + seconds
-    while not condition():
+    while not (result := condition()):
         if time.monotonic() > deadline:
             raise AssertionError(f"waited {seconds:.0f} s in vain for {what}")
-        time.sleep(0.05)
+        time.sleep(every)
+    return result

@@ -4,7 +4,6 @@ file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cpp)
 add_executable(unit_tests ${sources})
 target_link_libraries(unit_tests PRIVATE sluice_agent sluice_protocol sluice_os sluice_launch sluice_mpi
                       GTest::gtest_main)
-set_target_properties(unit_tests PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/tests)
 
 if(SLUICE_SANITIZE MATCHES thread)
   # The others have one thread, and would take minutes.
