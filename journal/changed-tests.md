@@ -52,4 +52,4 @@ A third reader checked two more.
 | | Change | Verdict |
 |---|---|---|
 | 22 | UBSan's check of dynamic types was turned off, after a test that uses up every descriptor failed it (2c748a9) | **A false report, but too loose; restored.** `strace` shows the check's own `pipe2` failing with `EMFILE`. It is fatal again everywhere but in the two tests that do this. |
-| 23 | The new test of 18 keeps its survivors silent, after a form with their output in files failed (01dab15) | **Sound, but it avoids a gap that is probably ours; open.** In jobs of shell scripts the survivor lived in 3 of 3 runs when the dead rank's PMI socket was held open, and in 0 of 3 otherwise. The agent holds only its output. Try holding that socket too, and bring the first form back. |
+| 23 | The new test of 18 keeps its survivors silent, after a form with their output in files failed (01dab15) | **Sound, but it avoided a gap that was ours; closed.** In jobs of shell scripts the survivor lived in 3 of 3 runs when the dead rank's PMI socket was held open, and in 0 of 3 otherwise. With Sluice the cause was [another descriptor](other-launchers.md#wrong-guesses), which the agent now holds. The first form is back, beside the silent one. |

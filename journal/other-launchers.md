@@ -24,3 +24,6 @@ is the ranks' parent: it hands them memory by inheritance, sees their exits, and
 - That PMI_process_mapping can be trusted. With `--distribution=arbitrary`, Slurm 22.05 claimed seven nodes
   for seven ranks on one. The job ran right, with seven agents. Now the ranks tell each other where they
   are if the mapping's count of nodes is not Slurm's own.
+- That the PMI socket is what wakes Hydra when a rank dies whose output goes to files. It is in a job of shell
+  scripts, but `strace` shows Hydra closing that socket at our `finalize`. It woke for its output pipe: it
+  leaves each rank a spare copy, which a redirection does not touch. The agent now holds those copies too.

@@ -64,6 +64,8 @@ Client::Client()
   fcntl(socket_, F_SETFD, FD_CLOEXEC);
 }
 
+pid_t Client::process() const { return os::peer_of(socket_).pid; }
+
 std::string Client::ask(const std::string& request, Duration patience) {
   const std::string command = request.substr(0, request.find(' '));
   const Time deadline = os::now() + patience;

@@ -1,6 +1,8 @@
 // PMI-1, which MPICH's mpiexec and `srun --mpi=pmi2` both serve: a line each way for each request.
 #pragma once
 
+#include <sys/types.h>
+
 #include <optional>
 #include <string>
 
@@ -23,6 +25,7 @@ class Client {
   Client();  // as the environment says
 
   int socket() const { return socket_; }
+  pid_t process() const;  // the launcher's, on this host; 0 if it is hidden from us
   int rank() const { return rank_; }
   int size() const { return size_; }
 

@@ -1,6 +1,5 @@
 #include "rank/other_launchers.h"
 
-#include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/socket.h>
 
@@ -14,6 +13,7 @@
 #include "pmi/meeting.h"
 #include "pmi/placement.h"
 #include "rank/agent_starter.h"
+#include "rank/output_streams.h"
 
 namespace sluice {
 namespace {
@@ -65,12 +65,6 @@ os::FileDescriptor call_agent(pmi::Client& launcher, const JobShape& shape, Node
   return socket;
 }
 
-std::vector<int> open_output_streams() {
-  std::vector<int> streams{STDOUT_FILENO, STDERR_FILENO};
-  std::erase_if(streams, [](int fd) { return fcntl(fd, F_GETFD) != 0; });
-  return streams;
-}
-
 Admission meet_agent(pmi::Client& launcher) {
   launcher.init();
   const std::string mapping = pmi::find_mapping(launcher);
@@ -83,7 +77,7 @@ Admission meet_agent(pmi::Client& launcher) {
   os::FileDescriptor socket = id == shape.first_rank(node) ? start_agent(launcher.socket(), mapping)
                                                            : call_agent(launcher, shape, node);
   send(socket.get(), &id, sizeof id, MSG_NOSIGNAL);
-  os::send_descriptors(socket.get(), open_output_streams());
+  os::send_descriptors(socket.get(), output_streams(launcher.process()));
 
   std::vector<os::FileDescriptor> given;
   if (os::wait_for_input(socket.get(), deadline)) given = os::receive_descriptors(socket.get());
@@ -97,7 +91,7 @@ Admission meet_agent(pmi::Client& launcher) {
           .agent_bell = std::move(given[1]),
           .agent_line = AgentLine(std::move(socket), agent),
           .world_order = std::move(placement.ids),
-          .launcher = os::peer_of(launcher.socket()).pid};
+          .launcher = launcher.process()};
 }
 
 }  // namespace

@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import signal
 import time
 from pathlib import Path
@@ -118,6 +119,25 @@ class Running(Hosted):
         self.assert_fatal(run, "rank 1 ended")
         for rank in (0, 2, 3):
             self.assertTrue((self.directory / f"survived.{rank}").exists(), rank)
+
+    def test_survivors_whose_output_goes_to_files_get_their_grace_on_every_host(self):
+        for name, redirection in (("out", ""), ("both", "2>&1")):
+            with self.subTest(name):
+                folder = self.directory / name
+                folder.mkdir()
+                script = f"exec {subject()} survive {folder} > {folder}/log.$PMI_RANK {redirection}"
+                run = self.launch("abab", *self.SPARE_SURVIVORS, "sh", "-c", script, env=LIBRARY)
+
+                def logs():
+                    return "".join(log.read_text() for log in sorted(folder.glob("log.*")))
+
+                wait_until(lambda: logs().count("ready ") == 4, "the ranks")
+                time.sleep(0.5)  # mpiexec looks for dead ranks just after it has answered one
+                os.kill(int(re.search(r"ready 1 (\d+)", logs())[1]), signal.SIGKILL)
+                self.assertGreater(run.code, 0)
+                self.assertEqual((run.err + logs()).count(FATAL + "rank 1 ended"), 1)
+                self.assertEqual(sorted(path.suffix for path in folder.glob("survived.*")),
+                                 [".0", ".2", ".3"])
 
     def test_the_only_agent_dies(self):
         run = self.job("aaa", "survive", self.directory)
