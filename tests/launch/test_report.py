@@ -1,4 +1,4 @@
-"""--report"""
+"""The file that --report writes."""
 
 import json
 import os

@@ -1,3 +1,5 @@
+"""The deadlock notice comes when a job can never move again, and at no other time."""
+
 import signal
 import time
 

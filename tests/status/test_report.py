@@ -1,3 +1,5 @@
+"""What a report advises, the page that `sluice report` draws, and --metrics."""
+
 import json
 import re
 import shutil

@@ -1,3 +1,5 @@
+"""`sluice status` says who waits for whom, also while machines are silent."""
+
 import json
 import os
 import signal

@@ -15,8 +15,6 @@ namespace sluice::testing {
 
 class RecordStream : public LinkListener {
  public:
-  static constexpr std::size_t kSmallestRecord = 8;
-
   void send(LinkSet& links, NodeId peer, std::size_t bytes) {
     const Head head{static_cast<std::uint32_t>(bytes), sent[peer]++};
     const Bytes record = links.append(peer, bytes);
