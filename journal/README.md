@@ -1,0 +1,53 @@
+# The journal
+
+One file for each design decision: the problem, what was tried and its figures, what was chosen, and
+what went wrong. An entry tells of its own day, so its constants may have changed since. [The
+documents](../README.md#documents) say how things are now, and [the glossary](../docs/glossary.md) explains the words.
+The *starting design* is the sketch on paper from which the project began.
+
+| The protocol | |
+|---|---|
+| [admission-in-the-rank](admission-in-the-rank.md) | why the rank, not the agent, puts a message in the pool |
+| [slots-and-rings](slots-and-rings.md) | the pool's allocator, and the size of the inboxes |
+| [matching-by-tag](matching-by-tag.md) | long queues index themselves |
+| [cancel-of-copies](cancel-of-copies.md) | cancelling a send that has been copied, or is in its receiver's pool |
+| [credit-end-to-end](credit-end-to-end.md) | why nothing is handed back, and how much to lend |
+| [routing-and-radix](routing-and-radix.md) | relays or direct links, the tree's radix, global or local recovery |
+| [status](status.md) | seeing into a job with silent machines, and proving a deadlock |
+
+| Links | |
+|---|---|
+| [link-redial](link-redial.md) | when to dial again, and how delay is told from death |
+| [link-mac](link-mac.md) | what authenticates a frame, and what that costs |
+| [link-tcp-settings](link-tcp-settings.md) | congestion control and the least timeout |
+
+| MPI | |
+|---|---|
+| [mpi-layer](mpi-layer.md) | errors as exceptions, handles, and the cost of a call |
+| [context-ids](context-ids.md) | agreeing on a new communicator's context among threads |
+| [datatype-maps](datatype-maps.md) | derived datatypes without a packed copy |
+| [collective-order](collective-order.md) | the same bits from every algorithm |
+| [collective-algorithms](collective-algorithms.md) | which algorithm for which size |
+
+| Launching | |
+|---|---|
+| [launcher-join](launcher-join.md) | how 1,000 machines find each other |
+| [launcher-output](launcher-output.md) | why a process of its own forwards the ranks' output |
+| [launcher-system-library](launcher-system-library.md) | running the same program on MPICH, for comparison |
+| [other-launchers](other-launchers.md) | running under srun and MPICH's mpiexec |
+
+| Speed | |
+|---|---|
+| [benchmark-workload](benchmark-workload.md) | making the main job fair to every library |
+| [baseline](baseline.md) | the commit that later figures are held against |
+| [waiting](waiting.md) | spinning, sleeping and priorities on shared cores |
+| [latency](latency.md) | the cost of one message; epoll or io_uring |
+| [large-messages](large-messages.md) | one copy or two, and streaming between machines |
+| [scale-series](scale-series.md) | what rehearsing the run on 1,000 machines found |
+
+| Testing | |
+|---|---|
+| [simulator](simulator.md) | programs that must finish, and the bugs that they found |
+| [fault-harness](fault-harness.md) | faults on real processes, and what the soak measures |
+| [shared-memory-review](shared-memory-review.md) | races that the simulator cannot see |
+| [changed-tests](changed-tests.md) | each test that was changed after it failed, and whether that was sound |
