@@ -62,10 +62,9 @@ void dispatch(const std::string& own_name, const Arguments& arguments) {
   } else if (command == "--help" || command == "-h" || command == "help") {
     fmt::print("{}", kHelp);
   } else {
-    throw launch::LaunchError(
+    launch::refuse_usage(
         (command.empty() ? "name a command" : fmt::format("unknown command '{}'", command)) +
-            "; see sluice --help",
-        launch::kExitBadUsage);
+        "; see sluice --help");
   }
 }
 

@@ -12,6 +12,8 @@
 namespace sluice::cli {
 namespace {
 
+using launch::refuse_usage;
+
 constexpr const char* kHelp = R"(Usage: mpiexec [-n RANKS] [OPTIONS] PROGRAM [ARG...]
 
   -n, -np RANKS            How many processes to start (1)
@@ -27,10 +29,6 @@ Examples:
   mpiexec -n 64 --pool 1M -genv OMP_NUM_THREADS 2 ./migrate
 )";
 
-[[noreturn]] void refuse(const std::string& line) {
-  throw launch::LaunchError(line, launch::kExitBadUsage);
-}
-
 class Translator {
  public:
   explicit Translator(const std::vector<std::string>& arguments)
@@ -44,7 +42,8 @@ class Translator {
       translate_flag();
     }
     if (std::ranges::count(words_, ":") > 0) {
-      refuse("several programs in one job (':') are not supported; start them from one script");
+      refuse_usage(
+          "several programs in one job (':') are not supported; start them from one script");
     }
     result_.insert(result_.end(), words_.begin(), words_.end());
     return result_;
@@ -57,7 +56,7 @@ class Translator {
   }
 
   std::string take() {
-    if (words_.empty()) refuse(fmt::format("{} needs a value; see mpiexec --help", flag_));
+    if (words_.empty()) refuse_usage(fmt::format("{} needs a value; see mpiexec --help", flag_));
     std::string word = std::move(words_.front());
     words_.pop_front();
     return word;
@@ -74,16 +73,17 @@ class Translator {
     } else if (is({"wdir", "wd"})) {
       const std::string directory = take();
       if (chdir(directory.c_str()) != 0) {
-        refuse(fmt::format("cannot enter {} {}: {}", flag_, directory, std::strerror(errno)));
+        refuse_usage(fmt::format("cannot enter {} {}: {}", flag_, directory, std::strerror(errno)));
       }
     } else if (is({"host", "hosts", "H", "f", "hostfile", "machinefile"})) {
       const std::string hosts = take();
       if (hosts.substr(0, hosts.find(':')) == "localhost" && hosts.find(',') == hosts.npos) return;
-      refuse(
+      refuse_usage(
           "mpiexec does not log into machines; start it on each one with --nodes, --node-id "
           "and --join");
     } else if (is({"bind-to"})) {
-      if (take() != "none") refuse("ranks are not bound to cores; drop --bind-to, or use taskset");
+      if (take() != "none")
+        refuse_usage("ranks are not bound to cores; drop --bind-to, or use taskset");
     } else if (!is({"genvall", "envall", "oversubscribe", "allow-run-as-root"})) {
       result_.push_back(flag_);
       const bool value_follows = flag_.starts_with("--") && flag_.find('=') == std::string::npos;

@@ -7,6 +7,7 @@
 
 #include "cli/secret.h"
 #include "cli/slurm.h"
+#include "cli/subcommand.h"
 #include "launch/option_values.h"
 
 namespace sluice::cli {
@@ -29,8 +30,6 @@ Examples:
 
 Every option but -n, --env and those that place machines is also a variable, as in SLUICE_POOL.)";
 
-[[noreturn]] void refuse(const std::string& line) { throw LaunchError(line, kExitBadUsage); }
-
 // An option's text, if it was given, and ways to read it that say what is wrong with it.
 struct Value {
   std::string name;
@@ -39,7 +38,7 @@ struct Value {
   explicit operator bool() const { return text.has_value(); }
 
   [[noreturn]] void refuse_as(const std::string& expected) const {
-    refuse(fmt::format("{} must be {}, not '{}'", name, expected, *text));
+    refuse_usage(fmt::format("{} must be {}, not '{}'", name, expected, *text));
   }
 
   std::int32_t number(std::int32_t least, std::int32_t most) const {
@@ -125,19 +124,21 @@ void declare(CLI::App& app, Values& values) {
 
 JobShape read_shape(const Values& values) {
   if (!values.ranks)
-    refuse("say how many processes to start with -n, as in: sluice run -n 4 ./app");
+    refuse_usage("say how many processes to start with -n, as in: sluice run -n 4 ./app");
   const bool joins = values.nodes || values.node_id || values.join;
   if (joins && values.local_nodes) {
-    refuse("--local-nodes plays all machines here; drop it, or drop --nodes, --node-id and --join");
+    refuse_usage(
+        "--local-nodes plays all machines here; drop it, or drop --nodes, --node-id and --join");
   }
   if (joins && !(values.nodes && values.node_id && values.join)) {
-    refuse("--nodes, --node-id and --join go together; give all three, or use --local-nodes");
+    refuse_usage("--nodes, --node-id and --join go together; give all three, or use --local-nodes");
   }
   const Value& nodes = joins ? values.nodes : values.local_nodes;
   const JobShape shape{values.ranks.number(1, kMostRanks), nodes ? nodes.number(1, kMostRanks) : 1};
   if (shape.nodes > shape.ranks) {
-    refuse(fmt::format("{} {} is more machines than the {} ranks can fill; lower it, or raise -n",
-                       nodes.name, shape.nodes, shape.ranks));
+    refuse_usage(
+        fmt::format("{} {} is more machines than the {} ranks can fill; lower it, or raise -n",
+                    nodes.name, shape.nodes, shape.ranks));
   }
   return shape;
 }
@@ -146,8 +147,8 @@ JobSettings read_settings(const Values& values) {
   JobSettings job{.shape = read_shape(values)};
   if (values.pool) job.pool_bytes = values.pool.size();
   if (job.pool_bytes < kSmallestPool) {
-    refuse(fmt::format("--pool {} is too small to work; give at least {}", *values.pool.text,
-                       format_size(kSmallestPool)));
+    refuse_usage(fmt::format("--pool {} is too small to work; give at least {}", *values.pool.text,
+                             format_size(kSmallestPool)));
   }
   if (values.send_limit) job.send_limit_bytes = values.send_limit.size();
   if (values.recovery) job.recovery = values.recovery.choice<RecoveryScope>(kRecoveryNames);
@@ -169,7 +170,8 @@ JoinOptions read_join(const Values& values, const JobShape& shape, std::string s
   if (values.join_timeout) join.timeout = values.join_timeout.duration();
   join.secret = values.secret_file ? read_secret_file(*values.secret_file.text) : std::move(secret);
   if (join.secret.empty()) {
-    refuse("--join needs a secret; set SLUICE_SECRET or give --secret-file, the same everywhere");
+    refuse_usage(
+        "--join needs a secret; set SLUICE_SECRET or give --secret-file, the same everywhere");
   }
   return join;
 }
@@ -190,7 +192,8 @@ RunOptions read_options(const Values& values, std::vector<std::string> command,
                      .environment = values.environment,
                      .report_path = values.report.text.value_or(""),
                      .local_nodes = static_cast<bool>(values.local_nodes)};
-  if (options.command.empty()) refuse("name the program to run, as in: sluice run -n 4 ./app");
+  if (options.command.empty())
+    refuse_usage("name the program to run, as in: sluice run -n 4 ./app");
   for (const std::string& assignment : options.environment) {
     const std::size_t equals = assignment.find('=');
     if (equals == 0 || equals == std::string::npos)
@@ -214,7 +217,8 @@ std::size_t count_option_words(const CLI::App& app, const std::vector<std::strin
     if (word == "--") break;
     const std::string name = word.substr(0, word.starts_with("--") ? word.find('=') : 2);
     const CLI::Option* option = app.get_option_no_throw(name);
-    if (option == nullptr) refuse(fmt::format("unknown option {}; see sluice run --help", name));
+    if (option == nullptr)
+      refuse_usage(fmt::format("unknown option {}; see sluice run --help", name));
     if (name == word && option != app.get_help_ptr()) ++count;
   }
   return std::min(count, arguments.size());
@@ -228,14 +232,7 @@ std::optional<RunOptions> parse_run_command(std::vector<std::string> arguments) 
   Values values;
   declare(app, values);
   const auto program = arguments.begin() + count_option_words(app, arguments);
-  try {
-    app.parse(std::vector(std::make_reverse_iterator(program), arguments.rend()));
-  } catch (const CLI::CallForHelp&) {
-    fmt::print("{}", app.help());
-    return std::nullopt;
-  } catch (const CLI::ParseError& error) {
-    refuse(fmt::format("{}; see sluice run --help", error.what()));
-  }
+  if (!parse_arguments(app, {arguments.begin(), program})) return std::nullopt;
   const std::string secret = take_secret_from_environment();
   const bool is_placed = values.nodes || values.node_id || values.join || values.local_nodes;
   if (const auto place = is_placed ? std::nullopt : place_in_slurm_step()) {

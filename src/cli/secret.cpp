@@ -26,15 +26,12 @@ std::string read_secret_file(const std::string& path) {
   std::string secret(kLongestSecret, '\0');
   file.read(secret.data(), kLongestSecret);
   if (!file.is_open() || file.bad()) {
-    throw launch::LaunchError(
-        fmt::format("cannot read --secret-file {}: {}", path, strerror(errno)),
-        launch::kExitBadUsage);
+    launch::refuse_usage(fmt::format("cannot read --secret-file {}: {}", path, strerror(errno)));
   }
   secret.resize(file.gcount());
   while (secret.ends_with('\n') || secret.ends_with('\r')) secret.pop_back();
   if (secret.empty()) {
-    throw launch::LaunchError(fmt::format("--secret-file {} is empty; put a secret in it", path),
-                              launch::kExitBadUsage);
+    launch::refuse_usage(fmt::format("--secret-file {} is empty; put a secret in it", path));
   }
   return secret;
 }

@@ -64,10 +64,9 @@ std::optional<SlurmPlace> place_in_slurm_step() {
   const char* const list = std::getenv("SLURM_STEP_NODELIST");
   if (!is_in_step() || nodes == 1 || !list) return std::nullopt;
   if (number_in("SLURM_STEP_NUM_TASKS") != nodes) {
-    throw launch::LaunchError(
+    launch::refuse_usage(
         "each node needs one `sluice run`; give srun --ntasks-per-node=1, or give --local-nodes 1 "
-        "for separate jobs",
-        launch::kExitBadUsage);
+        "for separate jobs");
   }
   return SlurmPlace{std::to_string(nodes), std::to_string(number_in("SLURM_NODEID").value_or(-1)),
                     fmt::format("{}:{}", address_of(first_host_in(list)), join_port())};

@@ -9,6 +9,7 @@
 #include "launch/status/local_socket.h"
 #include "launch/status/wording.h"
 #include "os/clock.h"
+#include "os/local_socket.h"
 
 namespace sluice::cli {
 namespace {
@@ -103,10 +104,11 @@ std::optional<Json> ask_local_job(const std::string& job_id, StatusDetail detail
   // Machine 0 first, which knows the most; then ever more of the others.
   for (std::size_t next = 0, batch = 1; os::now() < give_up; batch *= 4) {
     for (; next < std::min(nodes.size(), batch); ++next) {
-      os::FileDescriptor socket = connect_locally(job_id, nodes[next]);
+      os::FileDescriptor socket = call_for_status(job_id, nodes[next]);
       if (!socket) continue;
       if (first_agent.empty()) {
-        first_agent = fmt::format("machine {} (pid {})", nodes[next], *own_peer(socket.get()));
+        first_agent =
+            fmt::format("machine {} (pid {})", nodes[next], os::peer_of(socket.get()).pid);
       }
       inquiry.call(std::move(socket), kLocalKey);
     }

@@ -32,14 +32,12 @@ Fetch find_job(const StatusOptions& options) {
   if (options.join.empty()) return std::bind_front(ask_local_job, choose_local_job(options.job));
   const std::optional<HostAndPort> address = parse_host_and_port(options.join);
   if (!address) {
-    throw LaunchError(fmt::format("--join must be HOST:PORT, not '{}'", options.join),
-                      kExitBadUsage);
+    refuse_usage(fmt::format("--join must be HOST:PORT, not '{}'", options.join));
   }
   const std::string secret = options.secret_file.empty() ? take_secret_from_environment()
                                                          : read_secret_file(options.secret_file);
   if (secret.empty()) {
-    throw LaunchError("--join needs the job's secret; set SLUICE_SECRET or give --secret-file",
-                      kExitBadUsage);
+    refuse_usage("--join needs the job's secret; set SLUICE_SECRET or give --secret-file");
   }
   return std::bind_front(ask_remote_job, *address, secret);
 }

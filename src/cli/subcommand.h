@@ -1,4 +1,4 @@
-// What the small commands share in reading their arguments.
+// What the commands share in reading their arguments.
 #pragma once
 
 #include <fmt/format.h>
@@ -18,8 +18,7 @@ inline bool parse_arguments(CLI::App& app, const std::vector<std::string>& argum
     fmt::print("{}", app.help());
     return false;
   } catch (const CLI::ParseError& error) {
-    throw launch::LaunchError(fmt::format("{}; see {} --help", error.what(), app.get_name()),
-                              launch::kExitBadUsage);
+    launch::refuse_usage(fmt::format("{}; see {} --help", error.what(), app.get_name()));
   }
 }
 

@@ -21,6 +21,10 @@ struct LaunchError : std::runtime_error {
   int exit_code;
 };
 
+[[noreturn]] inline void refuse_usage(const std::string& line) {
+  throw LaunchError(line, kExitBadUsage);
+}
+
 enum class Library : std::uint8_t {
   kSluice,
   kSystem,  // the MPICH that the program was built with

@@ -1,8 +1,6 @@
 #include "os/local_socket.h"
 
 #include <poll.h>
-#include <sys/socket.h>
-#include <sys/un.h>
 
 #include <algorithm>
 #include <cstring>
@@ -15,16 +13,6 @@ namespace sluice::os {
 namespace {
 
 constexpr std::size_t kMostDescriptors = 4;
-
-struct AbstractAddress {
-  explicit AbstractAddress(const std::string& name)
-      : length(offsetof(sockaddr_un, sun_path) + 1 +
-               name.copy(&local.sun_path[1], sizeof local.sun_path - 1)) {}
-  const sockaddr* any() const { return reinterpret_cast<const sockaddr*>(&local); }
-
-  sockaddr_un local{.sun_family = AF_UNIX};
-  socklen_t length;
-};
 
 // One byte, with room for descriptors beside it.
 struct Parcel {
@@ -41,6 +29,10 @@ FileDescriptor open_socket(int flags) {
 }
 
 }  // namespace
+
+AbstractAddress::AbstractAddress(const std::string& name)
+    : length(offsetof(sockaddr_un, sun_path) + 1 +
+             name.copy(&local.sun_path[1], sizeof local.sun_path - 1)) {}
 
 bool wait_for_input(int fd, Time deadline) {
   constexpr std::int64_t kLongestWait = 60'000;

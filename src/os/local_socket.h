@@ -1,6 +1,9 @@
 // Sockets between one user's processes on one machine. Their names are in no file system.
 #pragma once
 
+#include <sys/socket.h>
+#include <sys/un.h>
+
 #include <span>
 #include <string>
 #include <vector>
@@ -9,6 +12,14 @@
 #include "os/file_descriptor.h"
 
 namespace sluice::os {
+
+struct AbstractAddress {
+  explicit AbstractAddress(const std::string& name);
+  const sockaddr* any() const { return reinterpret_cast<const sockaddr*>(&local); }
+
+  sockaddr_un local{.sun_family = AF_UNIX};
+  socklen_t length;
+};
 
 // False if the deadline came first. A hang-up counts as input.
 bool wait_for_input(int fd, Time deadline);
@@ -25,7 +36,7 @@ struct Peer {
 Peer peer_of(int socket);
 bool shares_our_pids(pid_t process);
 
-bool send_descriptors(int socket, std::span<const int> descriptors);
-std::vector<FileDescriptor> receive_descriptors(int socket);  // none after a hang-up
+bool send_descriptors(int socket, std::span<const int> descriptors);  // or sets errno
+std::vector<FileDescriptor> receive_descriptors(int socket);          // none after a hang-up
 
 }  // namespace sluice::os

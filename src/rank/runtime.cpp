@@ -46,7 +46,6 @@ RankId Runtime::rank() const { return parts_->attachment.rank(); }
 const JobShape& Runtime::shape() const { return parts_->attachment.facts().job.shape; }
 std::span<const RankId> Runtime::world_order() const { return parts_->attachment.world_order(); }
 int Runtime::world_rank() const { return parts_->attachment.world_rank(); }
-bool Runtime::cores_are_shared() const { return parts_->attachment.facts().cores_are_shared; }
 bool Runtime::has_failed() const { return parts_->engine.has_failed(); }
 
 std::string Runtime::failure() const { return parts_->attachment.segment().failure_cause(); }

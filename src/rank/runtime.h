@@ -34,8 +34,6 @@ class Runtime {
   // Another launcher's ranks need not be in the order of the RankIds. Empty if they are.
   std::span<const RankId> world_order() const;
   int world_rank() const;
-  // Whether the job has more processes than cores on this host. Machines may differ in this.
-  bool cores_are_shared() const;
 
   // After a job-fatal error the runtime never touches a request or a buffer again, so pending ones
   // may be destroyed, outside a Call too. The launcher prints the cause; ranks need not.

@@ -4,6 +4,7 @@
 
 #include "launch/net/sockets.h"
 #include "launch/process/file_limit.h"
+#include "os/local_socket.h"
 
 namespace sluice::launch {
 namespace {
@@ -34,7 +35,7 @@ void Door::accept_callers() {
       if (errno == EMFILE || errno == ENFILE) drop_oldest_stranger();
       return;
     }
-    if (address.any.sa_family == AF_UNIX && !own_peer(socket.get())) continue;
+    if (address.any.sa_family == AF_UNIX && !os::peer_of(socket.get()).is_own_user) continue;
     while (strangers_.size() >= still_expected_ + room_for_strangers_) drop_oldest_stranger();
     admit(std::move(socket), address);
   }

@@ -55,11 +55,9 @@ os::SocketAddress interface_address(const std::string& name, sa_family_t family)
     if (each.name == name) return each.address;
     names.insert(each.name);
   }
-  throw LaunchError(
-      fmt::format(
-          "{} has no interface {} that is up and has an address; give --interface one of {}",
-          own_host_name(), name, fmt::join(names, ", ")),
-      kExitBadUsage);
+  refuse_usage(fmt::format(
+      "{} has no interface {} that is up and has an address; give --interface one of {}",
+      own_host_name(), name, fmt::join(names, ", ")));
 }
 
 std::vector<std::string> outward_hosts() {

@@ -120,11 +120,4 @@ os::SocketAddress local_address(int socket) {
   return address;
 }
 
-std::optional<pid_t> own_peer(int socket) {
-  ucred peer{};
-  socklen_t length = sizeof peer;
-  if (getsockopt(socket, SOL_SOCKET, SO_PEERCRED, &peer, &length) < 0) return std::nullopt;
-  return peer.uid == geteuid() ? std::optional(peer.pid) : std::nullopt;
-}
-
 }  // namespace sluice::launch

@@ -2,7 +2,6 @@
 #pragma once
 
 #include <cstdint>
-#include <optional>
 #include <string>
 
 #include "os/file_descriptor.h"
@@ -26,8 +25,5 @@ bool is_loopback(const os::SocketAddress& address);
 os::FileDescriptor listen_on(const os::SocketAddress& address);
 os::FileDescriptor start_connecting(const os::SocketAddress& address);
 os::SocketAddress local_address(int socket);
-
-// The process at the other end of a Unix socket, if it is this user's.
-std::optional<pid_t> own_peer(int socket);
 
 }  // namespace sluice::launch

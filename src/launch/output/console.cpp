@@ -32,7 +32,8 @@ bool output_and_error_are_one_file() {
 
 Console::Console() : error_sink_(sinks_[output_and_error_are_one_file() ? 0 : 1]) {
   int ends[2];
-  os::checked(socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, ends), "making a socket");
+  os::checked(socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_NONBLOCK | SOCK_CLOEXEC, 0, ends),
+              "making a socket");
   intake_ = os::FileDescriptor(ends[0]);
   os::FileDescriptor far_end(ends[1]);
   forwarder_ = os::checked(fork(), "making a process");

@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 #include <sys/epoll.h>
 #include <sys/prctl.h>
-#include <sys/socket.h>
 #include <sys/wait.h>
 
 #include <csignal>
@@ -12,22 +11,12 @@
 
 #include "launch/process/file_limit.h"
 #include "os/event_loop.h"
+#include "os/local_socket.h"
 
 namespace sluice::launch {
 namespace {
 
 constexpr std::size_t kSpareDescriptors = 16;
-
-// One byte, with the reading ends of a rank's output and error attached.
-struct PipesMessage {
-  using Pipes = std::array<int, 2>;
-
-  char byte = 0;
-  iovec data{&byte, 1};
-  alignas(cmsghdr) char control[CMSG_SPACE(sizeof(Pipes))] = {};
-  msghdr header{
-      .msg_iov = &data, .msg_iovlen = 1, .msg_control = control, .msg_controllen = sizeof control};
-};
 
 class Forwarder {
  public:
@@ -65,19 +54,15 @@ class Forwarder {
   bool is_full() const { return streams_.size() + kSpareDescriptors > file_limit_; }
 
   void take_pipes() {
-    while (!is_full()) {
-      PipesMessage message;
-      const ssize_t received = recvmsg(intake_.get(), &message.header, MSG_DONTWAIT);
-      if (received < 0) return;
-      if (received == 0) {
+    while (!is_full() && os::wait_for_input(intake_.get(), Time{})) {
+      std::vector<os::FileDescriptor> pipes = os::receive_descriptors(intake_.get());
+      if (pipes.empty()) {
         loop_.remove(intake_.get());
         intake_ = {};
         return;
       }
-      PipesMessage::Pipes pipes;
-      std::memcpy(&pipes, CMSG_DATA(CMSG_FIRSTHDR(&message.header)), sizeof pipes);
-      add_stream(pipes[0], STDOUT_FILENO);
-      add_stream(pipes[1], STDERR_FILENO);
+      add_stream(pipes.at(0).release(), STDOUT_FILENO);
+      add_stream(pipes.at(1).release(), STDERR_FILENO);
     }
   }
 
@@ -136,16 +121,10 @@ void forward_output(os::FileDescriptor intake, LineSink& output, LineSink& error
 }
 
 bool send_to_forwarder(int intake, const RankStreams& streams) {
-  const PipesMessage::Pipes pipes{streams.output.reader.get(), streams.error.reader.get()};
-  PipesMessage message;
-  cmsghdr* attachment = CMSG_FIRSTHDR(&message.header);
-  attachment->cmsg_level = SOL_SOCKET;
-  attachment->cmsg_type = SCM_RIGHTS;
-  attachment->cmsg_len = CMSG_LEN(sizeof pipes);
-  std::memcpy(CMSG_DATA(attachment), &pipes, sizeof pipes);
-  const ssize_t sent = sendmsg(intake, &message.header, MSG_DONTWAIT | MSG_NOSIGNAL);
-  if (sent < 0 && (errno == EAGAIN || errno == ETOOMANYREFS)) return false;
-  return os::checked(sent, "reaching the output process") > 0;
+  const std::array pipes{streams.output.reader.get(), streams.error.reader.get()};
+  if (os::send_descriptors(intake, pipes)) return true;
+  if (errno == EAGAIN || errno == ETOOMANYREFS) return false;
+  throw std::system_error(errno, std::generic_category(), "reaching the output process");
 }
 
 }  // namespace sluice::launch

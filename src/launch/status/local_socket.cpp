@@ -1,30 +1,21 @@
 #include "launch/status/local_socket.h"
 
 #include <fmt/format.h>
-#include <sys/socket.h>
-#include <sys/un.h>
 
 #include <fstream>
 #include <set>
 #include <sstream>
 
-#include "launch/net/sockets.h"
+#include "os/local_socket.h"
 
 namespace sluice::launch {
 namespace {
 
 std::string prefix() { return fmt::format("sluice/{}/", geteuid()); }
 
-struct Address {
-  Address(const std::string& job_id, NodeId node) {
-    const std::string name = fmt::format("{}{}/{}", prefix(), job_id, node);
-    length += 1 + name.copy(local.sun_path + 1, sizeof local.sun_path - 1);
-  }
-  const sockaddr* any() const { return reinterpret_cast<const sockaddr*>(&local); }
-
-  sockaddr_un local{.sun_family = AF_UNIX};
-  socklen_t length = offsetof(sockaddr_un, sun_path);
-};
+os::AbstractAddress address_of(const std::string& job_id, NodeId node) {
+  return os::AbstractAddress(fmt::format("{}{}/{}", prefix(), job_id, node));
+}
 
 os::FileDescriptor open_socket() {
   return os::FileDescriptor(socket(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
@@ -37,8 +28,8 @@ std::string job_id_of(const JobKey& key) {
   return fmt::format("{:02x}", fmt::join(std::span(hash).first(4), ""));
 }
 
-os::FileDescriptor listen_locally(const std::string& job_id, NodeId self) {
-  const Address address(job_id, self);
+os::FileDescriptor listen_for_status(const std::string& job_id, NodeId self) {
+  const os::AbstractAddress address = address_of(job_id, self);
   os::FileDescriptor fd = open_socket();
   if (bind(fd.get(), address.any(), address.length) < 0 || listen(fd.get(), SOMAXCONN) < 0) {
     return {};
@@ -46,11 +37,11 @@ os::FileDescriptor listen_locally(const std::string& job_id, NodeId self) {
   return fd;
 }
 
-os::FileDescriptor connect_locally(const std::string& job_id, NodeId node) {
-  const Address address(job_id, node);
+os::FileDescriptor call_for_status(const std::string& job_id, NodeId node) {
+  const os::AbstractAddress address = address_of(job_id, node);
   os::FileDescriptor fd = open_socket();
-  if (connect(fd.get(), address.any(), address.length) < 0 || !own_peer(fd.get())) return {};
-  return fd;
+  if (connect(fd.get(), address.any(), address.length) < 0) return {};
+  return os::peer_of(fd.get()).is_own_user ? std::move(fd) : os::FileDescriptor();
 }
 
 std::map<std::string, std::vector<NodeId>> find_local_jobs() {
@@ -68,7 +59,7 @@ std::map<std::string, std::vector<NodeId>> find_local_jobs() {
   // Anybody can take such a name.
   std::map<std::string, std::vector<NodeId>> jobs;
   for (const auto& job : found) {
-    const auto is_ours = [&](NodeId node) { return bool(connect_locally(job.first, node)); };
+    const auto is_ours = [&](NodeId node) { return bool(call_for_status(job.first, node)); };
     if (std::ranges::any_of(job.second, is_ours)) {
       jobs[job.first].assign(job.second.begin(), job.second.end());
     }

@@ -17,8 +17,8 @@ inline constexpr Key kLocalKey{};
 std::string job_id_of(const JobKey& key);
 
 // These give no descriptor if they fail.
-os::FileDescriptor listen_locally(const std::string& job_id, NodeId self);
-os::FileDescriptor connect_locally(const std::string& job_id, NodeId node);
+os::FileDescriptor listen_for_status(const std::string& job_id, NodeId self);
+os::FileDescriptor call_for_status(const std::string& job_id, NodeId node);
 
 // The machines of each of this user's jobs that seem to be here, in order.
 std::map<std::string, std::vector<NodeId>> find_local_jobs();

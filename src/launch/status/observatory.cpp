@@ -14,7 +14,7 @@ Observatory::Observatory(const RunOptions& options, Speaker say, const Place& pl
                          Machine& machine, os::EventLoop& loop)
     : options_(options), say_(std::move(say)), place_(place), machine_(machine), began_(os::now()) {
   // Another user can take the name first, which must not stop the job.
-  if (os::FileDescriptor listener = listen_locally(place_.job_id, place_.self)) {
+  if (os::FileDescriptor listener = listen_for_status(place_.job_id, place_.self)) {
     const auto on_message = [this](Door::Caller caller, const Message& request) {
       on_request(*local_door_, caller, request);
     };
