@@ -1,4 +1,4 @@
-file(GLOB sources CONFIGURE_DEPENDS *.cpp)
+file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cpp)
 add_executable(sluice ${sources})
 target_link_libraries(sluice PRIVATE sluice_launch CLI11::CLI11)
 

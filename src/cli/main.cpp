@@ -3,10 +3,10 @@
 
 #include <filesystem>
 
-#include "cli/mpiexec_command.h"
-#include "cli/report_command.h"
-#include "cli/run_command.h"
-#include "cli/status_command.h"
+#include "cli/report/report_command.h"
+#include "cli/run/mpiexec_command.h"
+#include "cli/run/run_command.h"
+#include "cli/status/status_command.h"
 #include "launch/hosted/hosted_agent.h"
 #include "launch/option_values.h"
 #include "launch/process/program.h"

@@ -6,9 +6,9 @@
 
 #include "launch/join/join_guest.h"
 #include "launch/join/join_host.h"
-#include "launch/local_nodes.h"
+#include "launch/local_nodes/local_nodes.h"
 #include "launch/net/sockets.h"
-#include "launch/node_supervisor.h"
+#include "launch/node/node_supervisor.h"
 #include "launch/process/file_limit.h"
 
 namespace sluice::launch {

@@ -2,8 +2,8 @@
 
 #include <fmt/format.h>
 
-#include "mpi/objects/communicator.h"
-#include "mpi/objects/error_codes.h"
+#include "mpi/objects/communicator/communicator.h"
+#include "mpi/objects/error/error_codes.h"
 
 namespace sluice::mpi {
 

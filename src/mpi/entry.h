@@ -10,7 +10,7 @@
 
 #include <type_traits>
 
-#include "mpi/objects/error.h"
+#include "mpi/objects/error/error.h"
 #include "mpi/objects/process.h"
 
 // Defines PMPI_name, and MPI_name as its alias, which a profiling tool may interpose.

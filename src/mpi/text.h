@@ -4,7 +4,7 @@
 #include <string>
 #include <string_view>
 
-#include "mpi/objects/error.h"
+#include "mpi/objects/error/error.h"
 
 namespace sluice::mpi {
 

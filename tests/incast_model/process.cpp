@@ -5,7 +5,7 @@
 namespace sluice::model {
 namespace {
 
-constexpr std::size_t kRingBytes = 512 * kKiB;  // as in shm/packet_ring.h
+constexpr std::size_t kRingBytes = 512 * kKiB;  // what a real inbox holds before its rank is woken
 
 // Contents do not matter here: tests/sim checks them.
 Buffer any_data(std::size_t bytes) {

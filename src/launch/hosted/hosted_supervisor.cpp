@@ -3,7 +3,7 @@
 #include <cstdio>
 
 #include "launch/launch.h"
-#include "launch/status/local_socket.h"
+#include "launch/status/status_socket.h"
 #include "os/clock.h"
 
 namespace sluice::launch {

@@ -87,7 +87,7 @@ os::SocketAddress Applicant::listening_address(std::uint16_t port) const {
   return with_port(stays_here ? join_address : any_interface(join_address), port);
 }
 
-AgentSetup Applicant::take_place_in(const Roster& roster) {
+AgentSetup Applicant::take_place_in(const JoinRoster& roster) {
   AgentSetup setup{.job = options.job,
                    .self = application.node,
                    .key = derive_key(key, {"job key", roster.salt}),

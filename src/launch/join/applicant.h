@@ -17,7 +17,7 @@ struct Applicant {
   // Where this machine should listen for a given port.
   os::SocketAddress listening_address(std::uint16_t port) const;
   // Ends the join on this side. Call it once.
-  AgentSetup take_place_in(const Roster& roster);
+  AgentSetup take_place_in(const JoinRoster& roster);
 
   const RunOptions& options;
   os::SocketAddress join_address;

@@ -90,7 +90,7 @@ class Guest {
     if (answer.contains(kRefusalKey)) {
       refusal_ = answer.at(kRefusalKey).get<std::string>();
     } else {
-      roster_ = answer.at(kRosterKey).get<Roster>();
+      roster_ = answer.at(kRosterKey).get<JoinRoster>();
     }
   }
 
@@ -122,7 +122,7 @@ class Guest {
   bool reached_ = false;
   std::string trouble_ = "no answer";
   std::optional<std::string> refusal_;
-  std::optional<Roster> roster_;
+  std::optional<JoinRoster> roster_;
 };
 
 }  // namespace

@@ -74,7 +74,7 @@ AgentSetup JoinHost::gather() {
     }
     loop_.run_once(deadline());
   }
-  const Roster roster = make_roster();
+  const JoinRoster roster = make_roster();
   answer_everyone({{kRosterKey, roster}});
   return own_.take_place_in(roster);
 }
@@ -150,10 +150,10 @@ void JoinHost::answer_everyone(const Message& message) {
   while (door_.callers_inside() > 0 && os::now() < limit) loop_.run_once(limit);
 }
 
-Roster JoinHost::make_roster() const {
+JoinRoster JoinHost::make_roster() const {
   std::map<std::string, std::int32_t> nodes_by_boot;
   for (const auto& [node, seat] : seats_) ++nodes_by_boot[seat.application.boot_id];
-  Roster roster{.salt = random_bytes(32)};
+  JoinRoster roster{.salt = random_bytes(32)};
   for (const auto& [node, seat] : seats_) {
     roster.host_names.push_back(seat.application.host_name);
     const std::string& chosen = seat.application.link_host;

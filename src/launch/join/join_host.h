@@ -39,7 +39,7 @@ class JoinHost {
   std::optional<std::string> reason_to_refuse(const Application& application);
   void answer(Door::Caller caller, const Message& message);
   void answer_everyone(const Message& message);
-  Roster make_roster() const;
+  JoinRoster make_roster() const;
   Time deadline() const;
   std::string failure_line() const;
 

@@ -1,4 +1,4 @@
-// A join is one message each way: a machine's Application, and machine 0's Roster or refusal.
+// A join is one message each way: a machine's Application, and machine 0's JoinRoster or refusal.
 #pragma once
 
 #include <map>
@@ -23,14 +23,14 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Application, terms, node, attempt, host_name,
                                    link_port)
 
 // Columns by machine, which keeps it small: everyone gets all of it.
-struct Roster {
+struct JoinRoster {
   std::string salt;  // fresh for each job
   std::vector<std::string> host_names;
   std::vector<std::string> hosts;  // as machine 0 sees them, in numbers
   std::vector<std::uint16_t> link_ports;
   std::vector<std::int32_t> nodes_on_host;
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Roster, salt, host_names, hosts, link_ports, nodes_on_host)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(JoinRoster, salt, host_names, hosts, link_ports, nodes_on_host)
 
 // Machine 0's answer has one of these keys.
 inline constexpr const char* kRosterKey = "roster";

@@ -3,8 +3,8 @@
 #include <fmt/format.h>
 
 #include "launch/status/job_status.h"
-#include "launch/status/local_socket.h"
 #include "launch/status/rank_groups.h"
+#include "launch/status/status_socket.h"
 #include "os/clock.h"
 #include "protocol/status/standstill.h"
 

@@ -1,7 +1,7 @@
 // The ways in which a collective's arguments describe memory.
 #pragma once
 
-#include "mpi/objects/datatype.h"
+#include "mpi/objects/datatype/datatype.h"
 #include "protocol/collective/memory/blocks.h"
 
 namespace sluice::mpi {

@@ -1,6 +1,6 @@
 #include "mpi/collectives/collective_call.h"
 
-#include "mpi/objects/operation.h"
+#include "mpi/objects/request/request_task.h"
 
 namespace sluice::mpi {
 namespace {
@@ -25,7 +25,7 @@ void report(collective::Mismatch mismatch) {
   }
 }
 
-class PendingCollective final : public Operation {
+class PendingCollective final : public RequestTask {
  public:
   PendingCollective(Endpoint& endpoint, Communicator& communicator,
                     std::unique_ptr<Collective> what)
@@ -88,7 +88,7 @@ void run_to_end(const char* name, Communicator& communicator, Collective& what) 
 MPI_Request run_as_request(const char* name, Communicator& communicator,
                            std::unique_ptr<Collective> what) {
   Call call(name);
-  return start_operation(
+  return start_request_task(
       call, communicator,
       std::make_unique<PendingCollective>(call.endpoint(), communicator, std::move(what)));
 }

@@ -3,7 +3,7 @@
 #pragma once
 
 #include "mpi/entry.h"
-#include "mpi/objects/communicator.h"
+#include "mpi/objects/communicator/communicator.h"
 #include "protocol/collective/collectives.h"
 
 namespace sluice::mpi {

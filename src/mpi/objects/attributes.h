@@ -1,9 +1,9 @@
-// What a program hangs on a communicator or a datatype: a name, and values under keys.
+// What a program hangs on a communicator or a datatype: values under keys.
 #pragma once
 
 #include <list>
+#include <mutex>
 #include <optional>
-#include <string>
 #include <vector>
 
 #include "mpi/objects/object.h"
@@ -62,24 +62,6 @@ class Attributes {
 
   mutable std::mutex mutex_;
   std::list<Attribute> attributes_;  // get() hands out addresses
-};
-
-// A member that one thread may set while others read it.
-template <class T>
-class Guarded {
- public:
-  T get() const {
-    const std::lock_guard lock(mutex_);
-    return value_;
-  }
-  void set(T value) {
-    const std::lock_guard lock(mutex_);
-    std::swap(value_, value);
-  }
-
- private:
-  mutable std::mutex mutex_;
-  T value_;
 };
 
 }  // namespace sluice::mpi

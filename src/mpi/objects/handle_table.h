@@ -6,7 +6,7 @@
 #include <cstdint>
 #include <mutex>
 
-#include "mpi/objects/error.h"
+#include "mpi/objects/error/error.h"
 
 namespace sluice::mpi {
 

@@ -3,7 +3,7 @@
 
 #include <atomic>
 
-#include "mpi/objects/error.h"
+#include "mpi/objects/error/error.h"
 #include "rank/runtime.h"
 
 namespace sluice::mpi {

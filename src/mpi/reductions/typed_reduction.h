@@ -3,7 +3,7 @@
 
 #include <optional>
 
-#include "mpi/objects/datatype.h"
+#include "mpi/objects/datatype/datatype.h"
 #include "mpi/reductions/kernels.h"
 #include "mpi/reductions/user_operator.h"
 #include "protocol/collective/memory/block_pool.h"

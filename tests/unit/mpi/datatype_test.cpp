@@ -4,7 +4,7 @@
 #include <numeric>
 #include <random>
 
-#include "mpi/objects/type_builder.h"
+#include "mpi/objects/datatype/type_builder.h"
 
 namespace sluice::mpi {
 namespace {

@@ -1,10 +1,10 @@
-#include "mpi/objects/group.h"
+#include "mpi/objects/communicator/group.h"
 
 #include <gtest/gtest.h>
 
 #include <algorithm>
 
-#include "mpi/objects/balanced_factors.h"
+#include "mpi/communicators/balanced_factors.h"
 
 namespace sluice::mpi {
 namespace {

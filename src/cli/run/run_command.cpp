@@ -1,0 +1,256 @@
+#include "cli/run/run_command.h"
+
+#include <fmt/format.h>
+
+#include <CLI/CLI.hpp>
+#include <charconv>
+
+#include "cli/run/slurm.h"
+#include "cli/secret.h"
+#include "cli/subcommand.h"
+#include "launch/option_values.h"
+
+namespace sluice::cli {
+namespace {
+
+using namespace launch;
+
+constexpr std::int32_t kMostRanks = 1 << 20;
+
+constexpr const char* kFooter = R"(
+Options end at PROGRAM. The secret comes from SLUICE_SECRET or --secret-file.
+
+Examples:
+  sluice run -n 64 ./migrate                           one machine
+  sluice run -n 4096 --local-nodes 512 ./migrate       512 machines, played by this one
+  sluice run -n 64 --pool 1M --report run.json ./migrate
+  sluice run -n 4096 --nodes 512 --node-id $I --join head:7000 --secret-file ~/.job ./migrate
+                                                       the same line on each of 512 machines
+  sluice run -n 4096 --interface ib0 ./migrate         in a Slurm batch script: on all its nodes
+
+Every option but -n, --env and those that place machines is also a variable, as in SLUICE_POOL.)";
+
+// An option's text, if it was given, and ways to read it that say what is wrong with it.
+struct Value {
+  std::string name;
+  std::optional<std::string> text;
+
+  explicit operator bool() const { return text.has_value(); }
+
+  [[noreturn]] void refuse_as(const std::string& expected) const {
+    refuse_usage(fmt::format("{} must be {}, not '{}'", name, expected, *text));
+  }
+
+  std::int32_t number(std::int32_t least, std::int32_t most) const {
+    std::int32_t value = 0;
+    const char* const end = text->data() + text->size();
+    const auto [rest, error] = std::from_chars(text->data(), end, value);
+    if (error == std::errc{} && rest == end && value >= least && value <= most) return value;
+    refuse_as(fmt::format("a number from {} to {}", least, most));
+  }
+
+  std::uint64_t size() const {
+    if (const auto bytes = parse_size(*text)) return *bytes;
+    refuse_as("a size such as 256K, 64M or 1G");
+  }
+
+  Duration duration() const {
+    if (const auto time = parse_duration(*text)) return *time;
+    refuse_as("a time such as 10, 2.5s or 500ms");
+  }
+
+  template <class Enumeration>
+  Enumeration choice(std::span<const std::string_view> names) const {
+    const auto found = std::ranges::find(names, *text);
+    if (found == names.end()) refuse_as(fmt::format("one of {}", fmt::join(names, ", ")));
+    return static_cast<Enumeration>(found - names.begin());
+  }
+};
+
+struct Values {
+  Value ranks, local_nodes, pool, send_limit, recovery, report, grace, library;
+  Value nodes, node_id, join, secret_file, join_timeout, interface;
+  Value routing, tree_radix;
+  Value on_deadlock, metrics;
+  std::vector<std::string> environment;
+};
+
+// "--send-limit" is also SLUICE_SEND_LIMIT.
+std::string variable_for(const std::string& option) {
+  std::string name = "SLUICE_" + option.substr(2);
+  for (char& c : name) c = c == '-' ? '_' : static_cast<char>(std::toupper(c));
+  return name;
+}
+
+void declare(CLI::App& app, Values& values) {
+  std::string group;
+  // The job's shape is not read from the environment, where a job's ranks would inherit it.
+  const auto shape = [&](Value& value, const char* name, const char* type, const char* help) {
+    value.name = name;
+    return app.add_option(name, value.text, help)->type_name(type)->group(group)->take_last();
+  };
+  const auto setting = [&](Value& value, const char* name, const char* type, const char* help) {
+    shape(value, name, type, help)->envname(variable_for(name));
+  };
+
+  group = "Options";
+  shape(values.ranks, "-n", "RANKS", "How many processes the job has");
+  shape(values.local_nodes, "--local-nodes", "N", "Play N machines here, linked over loopback");
+  setting(values.pool, "--pool", "SIZE", "Each rank's room for unexpected messages (64M)");
+  setting(values.send_limit, "--send-limit", "SIZE", "Each rank's room for sent copies (16M)");
+  setting(values.recovery, "--recovery", "global|local", "Who pauses at an overflow (global)");
+  setting(values.report, "--report", "FILE.json", "Where machine 0 writes the job's figures");
+  setting(values.metrics, "--metrics", "[HOST:]PORT",
+          "Where machine 0 serves Prometheus's counters");
+  setting(values.on_deadlock, "--on-deadlock", "warn|abort", "What a deadlock leads to (warn)");
+  setting(values.grace, "--grace", "SECONDS", "How long survivors outlive a fatal error (10)");
+  setting(values.library, "--library", "sluice|system", "Run on Sluice, or on the system's MPICH");
+  app.add_option("--env", values.environment, "Set a variable for the ranks; may be repeated")
+      ->type_name("NAME=VALUE")
+      ->allow_extra_args(false);
+
+  group = "On several machines";
+  shape(values.nodes, "--nodes", "N", "How many machines the job has");
+  shape(values.node_id, "--node-id", "I", "Which of them this is, from 0");
+  shape(values.join, "--join", "HOST:PORT", "Machine 0. Links use the next free ports above PORT");
+  setting(values.secret_file, "--secret-file", "FILE", "Holds the secret that all machines share");
+  setting(values.join_timeout, "--join-timeout", "SECONDS", "How long to wait for the rest (60)");
+  setting(values.interface, "--interface", "NAME", "For the links (the one that reaches HOST)");
+
+  group = "Advanced";
+  setting(values.routing, "--routing", "auto|direct|relayed", "How data crosses machines (auto)");
+  setting(values.tree_radix, "--tree-radix", "N", "Children of a machine in the tree (16)");
+}
+
+JobShape read_shape(const Values& values) {
+  if (!values.ranks)
+    refuse_usage("say how many processes to start with -n, as in: sluice run -n 4 ./app");
+  const bool joins = values.nodes || values.node_id || values.join;
+  if (joins && values.local_nodes) {
+    refuse_usage(
+        "--local-nodes plays all machines here; drop it, or drop --nodes, --node-id and --join");
+  }
+  if (joins && !(values.nodes && values.node_id && values.join)) {
+    refuse_usage("--nodes, --node-id and --join go together; give all three, or use --local-nodes");
+  }
+  const Value& nodes = joins ? values.nodes : values.local_nodes;
+  const JobShape shape{values.ranks.number(1, kMostRanks), nodes ? nodes.number(1, kMostRanks) : 1};
+  if (shape.nodes > shape.ranks) {
+    refuse_usage(
+        fmt::format("{} {} is more machines than the {} ranks can fill; lower it, or raise -n",
+                    nodes.name, shape.nodes, shape.ranks));
+  }
+  return shape;
+}
+
+JobSettings read_settings(const Values& values) {
+  JobSettings job{.shape = read_shape(values)};
+  if (values.pool) job.pool_bytes = values.pool.size();
+  if (job.pool_bytes < kSmallestPool) {
+    refuse_usage(fmt::format("--pool {} is too small to work; give at least {}", *values.pool.text,
+                             format_size(kSmallestPool)));
+  }
+  if (values.send_limit) job.send_limit_bytes = values.send_limit.size();
+  if (values.recovery) job.recovery = values.recovery.choice<RecoveryScope>(kRecoveryNames);
+  if (values.routing) job.routing = values.routing.choice<Routing>(kRoutingNames);
+  if (values.tree_radix) job.tree_radix = values.tree_radix.number(2, 1024);
+  return job;
+}
+
+JoinOptions read_join(const Values& values, const JobShape& shape, std::string secret) {
+  const std::string& address = *values.join.text;
+  const std::size_t colon = address.rfind(':');
+  if (colon == std::string::npos || colon == 0) values.join.refuse_as("HOST:PORT");
+  JoinOptions join{.host = address.substr(0, colon)};
+  if (join.host.starts_with('[') && join.host.ends_with(']')) {
+    join.host = join.host.substr(1, join.host.size() - 2);
+  }
+  join.port = Value{"the port of --join", address.substr(colon + 1)}.number(1, 65534);
+  join.self = values.node_id.number(0, shape.nodes - 1);
+  if (values.join_timeout) join.timeout = values.join_timeout.duration();
+  join.secret = values.secret_file ? read_secret_file(*values.secret_file.text) : std::move(secret);
+  if (join.secret.empty()) {
+    refuse_usage(
+        "--join needs a secret; set SLUICE_SECRET or give --secret-file, the same everywhere");
+  }
+  return join;
+}
+// A port alone stays on this host, since anyone who reaches it may read it.
+HostAndPort read_metrics_address(const Value& value) {
+  const std::size_t colon = value.text->rfind(':');
+  const char* const host = colon == std::string::npos ? "127.0.0.1:"
+                           : colon == 0               ? "127.0.0.1"
+                                                      : "";
+  if (const auto address = parse_host_and_port(host + *value.text)) return *address;
+  value.refuse_as("PORT or HOST:PORT");
+}
+
+RunOptions read_options(const Values& values, std::vector<std::string> command,
+                        std::string secret) {
+  RunOptions options{.job = read_settings(values),
+                     .command = std::move(command),
+                     .environment = values.environment,
+                     .report_path = values.report.text.value_or(""),
+                     .local_nodes = static_cast<bool>(values.local_nodes)};
+  if (options.command.empty())
+    refuse_usage("name the program to run, as in: sluice run -n 4 ./app");
+  for (const std::string& assignment : options.environment) {
+    const std::size_t equals = assignment.find('=');
+    if (equals == 0 || equals == std::string::npos)
+      Value{"--env", assignment}.refuse_as("NAME=VALUE");
+  }
+  if (values.metrics) options.metrics = read_metrics_address(values.metrics);
+  if (values.on_deadlock)
+    options.on_deadlock = values.on_deadlock.choice<OnDeadlock>(kOnDeadlockNames);
+  options.interface = values.interface.text.value_or("");
+  if (values.grace) options.grace = values.grace.duration();
+  if (values.library) options.library = values.library.choice<Library>(kLibraryNames);
+  if (values.join) options.join = read_join(values, options.job.shape, std::move(secret));
+  return options;
+}
+
+// Where PROGRAM is. Every option but --help takes one value, attached to it or after it.
+std::size_t count_option_words(const CLI::App& app, const std::vector<std::string>& arguments) {
+  std::size_t count = 0;
+  while (count < arguments.size() && arguments[count].starts_with('-')) {
+    const std::string& word = arguments[count++];
+    if (word == "--") break;
+    const std::string name = word.substr(0, word.starts_with("--") ? word.find('=') : 2);
+    const CLI::Option* option = app.get_option_no_throw(name);
+    if (option == nullptr)
+      refuse_usage(fmt::format("unknown option {}; see sluice run --help", name));
+    if (name == word && option != app.get_help_ptr()) ++count;
+  }
+  return std::min(count, arguments.size());
+}
+
+}  // namespace
+
+std::optional<RunOptions> parse_run_command(std::vector<std::string> arguments) {
+  CLI::App app("Runs an MPI program: sluice run -n RANKS [OPTIONS] PROGRAM [ARG...]", "sluice run");
+  app.footer(kFooter);
+  Values values;
+  declare(app, values);
+  const auto program = arguments.begin() + count_option_words(app, arguments);
+  if (!parse_arguments(app, {arguments.begin(), program})) return std::nullopt;
+  const std::string secret = take_secret_from_environment();
+  const bool is_placed = values.nodes || values.node_id || values.join || values.local_nodes;
+  if (const auto place = is_placed ? std::nullopt : place_in_slurm_step()) {
+    values.nodes.text = place->nodes;
+    values.node_id.text = place->node_id;
+    values.join.text = place->join;
+  }
+  RunOptions options = read_options(values, {program, arguments.end()}, secret);
+  if (!is_placed) spread_over_slurm_allocation(options.job.shape.ranks, arguments, secret);
+  return options;
+}
+
+RunOptions options_from_environment(const JobShape& shape) {
+  RunOptions options = parse_run_command({"-n", "1", "--local-nodes", "1", "unused"}).value();
+  options.job.shape = shape;
+  options.local_nodes = false;
+  options.library = Library::kSluice;
+  return options;
+}
+
+}  // namespace sluice::cli

@@ -1,0 +1,102 @@
+#include "cli/run/slurm.h"
+
+#include <fmt/format.h>
+#include <unistd.h>
+
+#include <cstring>
+#include <filesystem>
+#include <memory>
+
+#include "launch/net/secure_connection.h"
+#include "launch/run_options.h"
+#include "os/argument_list.h"
+#include "pmi/client.h"
+
+namespace sluice::cli {
+namespace {
+
+using pmi::number_in;
+
+// salloc's shell may be a step too, with a number beyond those of real steps.
+bool is_in_step() { return number_in("SLURM_STEP_ID") && number_in("SLURM_STEP_NUM_TASKS"); }
+
+// Slurm's name for a node need not be a host name.
+std::string address_of(const std::string& node) {
+  constexpr std::string_view kField = " NodeAddr=";
+  setenv("SLUICE_SLURM_NODE", node.c_str(), 1);  // so that the shell never parses it
+  const std::unique_ptr<FILE, int (*)(FILE*)> answer(
+      popen("scontrol --oneliner show node \"$SLUICE_SLURM_NODE\" 2> /dev/null", "re"), pclose);
+  unsetenv("SLUICE_SLURM_NODE");
+  std::string line(64 * kKiB, '\0');
+  line.resize(answer ? std::fread(line.data(), 1, line.size(), answer.get()) : 0);
+  const std::size_t found = line.find(kField);
+  if (found == std::string::npos) return node;
+  const std::size_t start = found + kField.size();
+  return line.substr(start, line.find_first_of(" \n", start) - start);
+}
+
+// Below the ephemeral range, and apart from the ports of steps and jobs with numbers near ours.
+unsigned join_port() {
+  constexpr unsigned kLowest = 20'000;
+  constexpr unsigned kChoices = 12'000;
+  const std::uint64_t job = number_in("SLURM_JOB_ID").value_or(0);
+  const std::uint64_t step = number_in("SLURM_STEP_ID").value_or(0);
+  return kLowest + (job * 1'009 + step * 67) % kChoices;
+}
+
+}  // namespace
+
+std::string first_host_in(std::string_view list) {
+  std::string host;
+  for (std::size_t at = 0; at < list.size() && list[at] != ','; ++at) {
+    if (list[at] != '[') {
+      host += list[at];
+      continue;
+    }
+    host += list.substr(at + 1, list.find_first_of("-,]", at) - at - 1);
+    at = std::min(list.find(']', at), list.size());
+  }
+  return host;
+}
+
+std::optional<SlurmPlace> place_in_slurm_step() {
+  const int nodes = number_in("SLURM_STEP_NUM_NODES").value_or(1);
+  const char* const list = std::getenv("SLURM_STEP_NODELIST");
+  if (!is_in_step() || nodes == 1 || !list) return std::nullopt;
+  if (number_in("SLURM_STEP_NUM_TASKS") != nodes) {
+    launch::refuse_usage(
+        "each node needs one `sluice run`; give srun --ntasks-per-node=1, or give --local-nodes 1 "
+        "for separate jobs");
+  }
+  return SlurmPlace{std::to_string(nodes), std::to_string(number_in("SLURM_NODEID").value_or(-1)),
+                    fmt::format("{}:{}", address_of(first_host_in(list)), join_port())};
+}
+
+void spread_over_slurm_allocation(int ranks, const std::vector<std::string>& arguments,
+                                  const std::string& secret) {
+  const int nodes = std::min(ranks, number_in("SLURM_JOB_NUM_NODES").value_or(1));
+  if (is_in_step() || nodes == 1) return;
+  std::vector<std::string> command{"srun",
+                                   fmt::format("--nodes={}", nodes),
+                                   fmt::format("--ntasks={}", nodes),
+                                   "--ntasks-per-node=1",
+                                   "--whole",
+                                   "--mpi=none",
+
+                                   "--export=ALL",
+                                   "--input=0",
+                                   "--kill-on-bad-exit=0",
+                                   std::filesystem::read_symlink("/proc/self/exe"),
+                                   "run"};
+  command.insert(command.end(), arguments.begin(), arguments.end());
+  setenv("SLUICE_SECRET", (secret.empty() ? launch::random_text() : secret).c_str(), 1);
+  // These were meant for one rank, and this task holds them all.
+  unsetenv("SRUN_CPUS_PER_TASK");
+  unsetenv("SLURM_CPU_BIND");
+  execvp("srun", os::pointers_to(command).data());
+  throw launch::LaunchError(fmt::format(
+      "cannot run srun to reach the allocation's {} nodes: {}; give --local-nodes 1 to stay here",
+      nodes, std::strerror(errno)));
+}
+
+}  // namespace sluice::cli

@@ -1,0 +1,101 @@
+#include "cli/status/status_command.h"
+
+#include <sodium.h>
+
+#include <thread>
+
+#include "cli/secret.h"
+#include "cli/status/status_client.h"
+#include "cli/subcommand.h"
+#include "cli/summary.h"
+#include "launch/option_values.h"
+
+namespace sluice::cli {
+namespace {
+
+using namespace launch;
+
+constexpr auto kRefreshInterval = std::chrono::seconds(2);
+constexpr const char* kClearScreen = "\033[H\033[2J";
+
+struct StatusOptions {
+  std::string job;
+  std::string join;
+  std::string secret_file;
+  bool watch = false;
+  bool json = false;
+};
+
+using Fetch = std::function<std::optional<Json>(StatusDetail)>;
+
+Fetch find_job(const StatusOptions& options) {
+  if (options.join.empty()) return std::bind_front(ask_local_job, choose_local_job(options.job));
+  const std::optional<HostAndPort> address = parse_host_and_port(options.join);
+  if (!address) {
+    refuse_usage(fmt::format("--join must be HOST:PORT, not '{}'", options.join));
+  }
+  const std::string secret = options.secret_file.empty() ? take_secret_from_environment()
+                                                         : read_secret_file(options.secret_file);
+  if (secret.empty()) {
+    refuse_usage("--join needs the job's secret; set SLUICE_SECRET or give --secret-file");
+  }
+  return std::bind_front(ask_remote_job, *address, secret);
+}
+
+void print(const Json& status, const StatusOptions& options) {
+  if (options.json) {
+    fmt::print("{}\n", status.dump(options.watch ? -1 : 2));
+  } else if (options.watch && isatty(STDOUT_FILENO) != 0) {
+    fmt::print("{}{}", kClearScreen, describe_status(status));
+  } else {
+    fmt::print("{}{}", describe_status(status), options.watch ? "\n" : "");
+  }
+  std::fflush(stdout);
+}
+
+// A watch outlasts a machine's silence, and ends with the job.
+void keep_watching(const Fetch& fetch, StatusDetail detail, const StatusOptions& options) {
+  while (true) {
+    std::this_thread::sleep_for(kRefreshInterval);
+    try {
+      const std::optional<Json> status = fetch(detail);
+      if (!status) return fmt::print(stderr, "sluice: the job has ended\n");
+      print(*status, options);
+    } catch (const LaunchError& error) {
+      fmt::print(stderr, "sluice: {}\n", error.what());
+    }
+  }
+}
+
+}  // namespace
+
+void show_status(const std::vector<std::string>& arguments) {
+  StatusOptions options;
+  CLI::App app("Shows what a running job's ranks are doing, and waiting for", "sluice status");
+  CLI::Option* job = app.add_option("JOB", options.job, "Which job, if you have several here");
+  app.add_flag("--watch", options.watch, "Refresh every 2 s, until the job ends");
+  app.add_flag("--json", options.json, "The report's fields so far, and the state now");
+  app.add_option("--join", options.join, "Ask a job elsewhere, at the address that it was given")
+      ->type_name("HOST:PORT")
+      ->excludes(job);
+  app.add_option("--secret-file", options.secret_file, "That job's secret; or set SLUICE_SECRET")
+      ->type_name("FILE")
+      ->envname("SLUICE_SECRET_FILE");
+  if (!parse_arguments(app, arguments)) return;
+  if (sodium_init() < 0) throw LaunchError("libsodium cannot start");
+
+  const Fetch fetch = find_job(options);
+  const StatusDetail detail = options.json ? StatusDetail::kFull : StatusDetail::kBrief;
+  const std::optional<Json> status = fetch(detail);
+  if (!status) {
+    throw LaunchError(options.join.empty()
+                          ? "the job has just ended"
+                          : fmt::format("no job answers at {}; give --join the address that "
+                                        "sluice run was given",
+                                        options.join));
+  }
+  print(*status, options);
+  if (options.watch) keep_watching(fetch, detail, options);
+}
+
+}  // namespace sluice::cli

@@ -1,0 +1,177 @@
+#include "launch/local_nodes/local_nodes.h"
+
+#include <fmt/format.h>
+#include <sys/prctl.h>
+
+#include <csignal>
+
+#include "launch/local_nodes/local_board.h"
+#include "launch/net/sockets.h"
+#include "launch/node/node_supervisor.h"
+#include "os/clock.h"
+
+namespace sluice::launch {
+namespace {
+
+// An agent that is still there this long after its ranks were due to be killed is stuck or stopped.
+constexpr Duration kAgentEndLimit = kFarewellLimit + std::chrono::seconds(1);
+
+Ending serve_as_agent(const Launch& launch, LocalBoard& board, NodeId self,
+                      os::FileDescriptor listener) {
+  const JobSettings& job = launch.options.job;
+  os::EventLoop loop;
+  const auto on_verdict = [&](const Verdict& verdict) {
+    if (board.launcher_is_alive()) {
+      board.post_verdict(verdict);
+    } else if (self == 0) {
+      launch.console.say_job_failed(verdict.cause);
+    }
+  };
+  NodeSupervisor supervisor(launch,
+                            {.job = job,
+                             .self = self,
+                             .key = board.key(),
+                             .listener = std::move(listener),
+                             .addresses = {board.addresses().begin(), board.addresses().end()},
+                             .host_names = std::vector(job.shape.nodes, own_host_name()),
+                             .nodes_on_host = job.shape.nodes,
+                             .grace = launch.options.grace,
+                             .is_supervised = job.shape.nodes > 1},
+                            loop, on_verdict);
+  board.watch_alarm(loop, [&](const Verdict& why) { supervisor.fail(why.cause, why.exit_code); });
+  if (std::optional<Observatory>& observatory = supervisor.observatory();
+      observatory && self == 0 && !launch.options.report_path.empty()) {
+    observatory->leave_figures_in(board.last_figures());
+  }
+  return supervisor.run();
+}
+
+[[noreturn]] void become_agent(const Launch& launch, LocalBoard& board, NodeId self,
+                               os::FileDescriptor listener) {
+  prctl(PR_SET_NAME, "sluice-agent");
+  Ending ending{kExitFailure};
+  try {
+    if (!board.wait_for_start()) _exit(kExitFailure);
+    ending = serve_as_agent(launch, board, self, std::move(listener));
+    board.mark_ended(self);
+  } catch (const std::exception& error) {
+    board.post_verdict({self, kExitFailure, fmt::format("machine {}: {}", self, error.what())});
+  }
+  launch.console.finish(ending.interrupted);
+  _exit(ending.exit_code);
+}
+
+class LocalLauncher {
+ public:
+  explicit LocalLauncher(const Launch& launch)
+      : launch_(launch), board_(launch.options.job.shape.nodes) {}
+
+  Ending run() {
+    start_agents();
+    os::EventLoop loop;
+    const SignalWatch signals(
+        loop, {[this](int signal) { on_interrupt(signal); },
+               [this](pid_t child, int status) { on_child_exited(child, status); }});
+    board_.watch_verdicts(loop, [this](const Verdict& verdict) { on_verdict(verdict); });
+    while (is_waiting() && os::now() < kill_at_) loop.run_once(kill_at_);
+    loop.run_once(Time{});  // a verdict posted just before the last exit
+    descendants_.kill_all();
+    return conclude();
+  }
+
+ private:
+  // Each listener is closed here once its agent has it, so we need only a few descriptors.
+  void start_agents() {
+    const NodeId nodes = launch_.options.job.shape.nodes;
+    for (NodeId node = 0; node < nodes; ++node) {
+      os::FileDescriptor listener;
+      if (nodes > 1) {
+        listener = listen_on(loopback_address());
+        board_.addresses()[node] = local_address(listener.get());
+      }
+      const pid_t agent = os::checked(fork(), "starting an agent");
+      if (agent == 0) become_agent(launch_, board_, node, std::move(listener));
+      agents_[agent] = node;
+    }
+    board_.start();
+  }
+
+  // A dead agent's ranks become our children, and get their grace like any others.
+  bool is_waiting() const { return !agents_.empty() || (alarm_ && descendants_.any_left()); }
+
+  void on_child_exited(pid_t child, int wait_status) {
+    if (const auto agent = agents_.extract(child)) {
+      if (!board_.has_ended(agent.mapped())) {
+        raise_alarm(fmt::format("the agent of machine {} {}", agent.mapped(),
+                                os::describe_exit(wait_status)));
+      } else if (exit_code_ == 0) {
+        exit_code_ = os::exit_code_of(wait_status);
+      }
+    } else if (child == launch_.console.forwarder()) {
+      raise_alarm(forwarder_death_cause(wait_status));
+    }
+  }
+
+  // The agents would notice a dead one only by its silence, ten seconds later.
+  void raise_alarm(const std::string& cause) {
+    if (alarm_) return;
+    alarm_ = Verdict{.exit_code = kExitFailure, .cause = cause};
+    board_.raise_alarm(*alarm_);
+    end_within(launch_.options.grace);
+  }
+
+  void on_verdict(const Verdict& verdict) {
+    if (verdict_) return;
+    verdict_ = verdict;
+    launch_.console.say_job_failed(verdict.cause);
+    end_within(launch_.options.grace);
+  }
+
+  void on_interrupt(int signal) {
+    if (interrupted_by_ != 0) return;
+    interrupted_by_ = signal;
+    for (const auto& [agent, node] : agents_) kill(agent, signal);
+    end_within(kInterruptGrace);
+  }
+
+  void end_within(Duration grace) {
+    kill_at_ = std::min(kill_at_, os::now() + grace + kAgentEndLimit);
+  }
+
+  Ending conclude() {
+    // If no agent was left to turn our reason into a verdict, we give it ourselves.
+    if (alarm_) on_verdict(*alarm_);
+    if (interrupted_by_ != 0) {
+      on_verdict(
+          {0, os::exit_code_for_signal(interrupted_by_), interruption_cause(interrupted_by_)});
+    }
+    const int exit_code = verdict_ ? shell_exit_code(verdict_->exit_code) : exit_code_;
+    if (!launch_.options.report_path.empty() && !board_.has_ended(0)) {
+      write_final_report(
+          launch_, {.job = launch_.options.job,
+                    .host_names = std::vector(launch_.options.job.shape.nodes, own_host_name()),
+                    .elapsed = os::now() - began_,
+                    .exit_code = exit_code,
+                    .verdict = verdict_,
+                    .measurements = board_.last_figures().load()});
+    }
+    return {exit_code, interrupted_by_ != 0};
+  }
+
+  const Launch& launch_;
+  const Time began_ = os::now();
+  Descendants descendants_;
+  LocalBoard board_;
+  std::unordered_map<pid_t, NodeId> agents_;
+  std::optional<Verdict> alarm_;    // what we told the agents
+  std::optional<Verdict> verdict_;  // what we told the user
+  int exit_code_ = 0;
+  int interrupted_by_ = 0;
+  Time kill_at_ = kNever;
+};
+
+}  // namespace
+
+Ending run_local_nodes(const Launch& launch) { return LocalLauncher(launch).run(); }
+
+}  // namespace sluice::launch

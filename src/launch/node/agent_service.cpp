@@ -1,0 +1,37 @@
+#include "launch/node/node_service.h"
+#include "os/clock.h"
+
+namespace sluice::launch {
+namespace {
+
+class AgentService : public NodeService {
+ public:
+  AgentService(AgentSetup setup, os::EventLoop& loop) : agent_(std::move(setup), loop) {}
+
+  RankInheritance prepare(RankId rank) override {
+    return {.environment = agent_.environment(rank), .descriptors = agent_.inherited_descriptors()};
+  }
+  void on_rank_exited(RankId rank, int wait_status) override {
+    agent_.on_rank_exited(rank, wait_status);
+  }
+  void fail(const std::string& what, int exit_code) override {
+    agent_.machine().fail(what, exit_code, os::now());
+  }
+  void turn(Time deadline) override { agent_.turn(deadline); }
+
+  const std::optional<Verdict>& verdict() override { return agent_.machine().verdict(); }
+  bool claim_announcement() override { return agent_.claim_announcement(); }
+  std::optional<int> exit_code() override { return agent_.machine().exit_code(); }
+  Machine* machine() override { return &agent_.machine(); }
+
+ private:
+  Agent agent_;
+};
+
+}  // namespace
+
+std::unique_ptr<NodeService> make_agent_service(AgentSetup setup, os::EventLoop& loop) {
+  return std::make_unique<AgentService>(std::move(setup), loop);
+}
+
+}  // namespace sluice::launch

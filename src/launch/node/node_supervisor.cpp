@@ -1,0 +1,164 @@
+#include "launch/node/node_supervisor.h"
+
+#include <fmt/format.h>
+
+#include <csignal>
+
+#include "launch/status/status_socket.h"
+#include "os/clock.h"
+#include "protocol/liveness.h"
+
+namespace sluice::launch {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Time kAtOnce{};
+constexpr Duration kSpawnSlice = 5ms;  // between two turns of the service
+constexpr Duration kSpawnRetry = 10ms;
+
+std::unique_ptr<NodeService> make_service(Library library, AgentSetup setup, os::EventLoop& loop) {
+  return library == Library::kSystem ? make_pmi_service(std::move(setup), loop)
+                                     : make_agent_service(std::move(setup), loop);
+}
+
+}  // namespace
+
+NodeSupervisor::NodeSupervisor(const Launch& launch, AgentSetup setup, os::EventLoop& loop,
+                               VerdictHandler on_verdict)
+    : launch_(launch),
+      self_(setup.self),
+      place_{job_id_of(setup.key), self_, setup.host_names},
+      on_verdict_(std::move(on_verdict)),
+      began_(os::now()),
+      service_(make_service(launch.options.library, std::move(setup), loop)),
+      signals_(loop, {[this](int signal) { on_interrupt(signal); },
+                      [this](pid_t child, int status) { on_child_exited(child, status); },
+                      [this](pid_t child, bool stopped) {
+                        on_child_stopped_or_continued(child, stopped);
+                      }}),
+      next_rank_(launch.options.job.shape.first_rank(self_)),
+      end_rank_(launch.options.job.shape.first_rank(self_ + 1)) {
+  if (Machine* machine = service_->machine()) {
+    observatory_.emplace(launch.options, std::bind_front(&Console::say, &launch.console), place_,
+                         *machine, loop);
+  }
+}
+
+Ending NodeSupervisor::run() {
+  do {
+    const Time next_start = start_ranks();
+    service_->turn(std::min({next_start, check_stopped_at_, kill_at_, leave_at_}));
+    if (check_stopped_at_ != kNever && os::now() >= check_stopped_at_) {
+      check_stopped_ranks();
+      service_->turn(kAtOnce);
+    }
+    if (observatory_) observatory_->turn();
+    notice_verdict();
+  } while (!is_over());
+  const int exit_code = conclude();
+  descendants_.kill_all();
+  return {exit_code, interrupted_by_ != 0};
+}
+
+void NodeSupervisor::fail(const std::string& what, int exit_code) {
+  if (!service_->verdict()) service_->fail(what, exit_code);
+}
+
+// Returns when to call it again.
+Time NodeSupervisor::start_ranks() {
+  if (next_rank_ == end_rank_ || failed_) return kNever;
+  try {
+    const Time slice_end = os::now() + kSpawnSlice;
+    do {
+      if (!start_next_rank()) return os::now() + kSpawnRetry;
+    } while (next_rank_ < end_rank_ && os::now() < slice_end);
+  } catch (const std::system_error& error) {
+    fail(fmt::format("rank {} could not be started ({})", next_rank_, error.what()),
+         kExitNoProgram);
+  }
+  return kAtOnce;
+}
+
+bool NodeSupervisor::start_next_rank() {
+  const RankStreams streams;
+  if (!launch_.console.adopt(streams)) return false;
+  const pid_t child =
+      spawn_rank(launch_.program, next_rank_, streams, service_->prepare(next_rank_));
+  running_[child] = next_rank_++;
+  return true;
+}
+
+void NodeSupervisor::on_child_exited(pid_t child, int wait_status) {
+  if (const auto rank = running_.extract(child)) {
+    stopped_.erase(rank.mapped());
+    service_->on_rank_exited(rank.mapped(), wait_status);
+  } else if (child == launch_.console.forwarder()) {
+    fail(forwarder_death_cause(wait_status), kExitFailure);
+  }
+}
+
+// Before MPI_Init and after MPI_Finalize a rank has no heartbeat, so only its parent can tell.
+void NodeSupervisor::on_child_stopped_or_continued(pid_t child, bool is_stopped) {
+  const auto rank = running_.find(child);
+  if (rank == running_.end()) return;
+  stopped_.erase(rank->second);
+  if (!is_stopped) return;
+  const Time limit = stopped_[rank->second] = os::now() + kSilenceLimit;
+  check_stopped_at_ = std::min(check_stopped_at_, limit);
+}
+
+void NodeSupervisor::check_stopped_ranks() {
+  const Time now = os::now();
+  signals_.poll();  // we may have been paused ourselves while a rank was continued
+  check_stopped_at_ = kNever;
+  for (const auto& [rank, limit] : stopped_) {
+    if (limit > now) {
+      check_stopped_at_ = std::min(check_stopped_at_, limit);
+    } else {
+      fail(fmt::format("rank {} has been stopped for more than 10 s", rank), kExitFailure);
+    }
+  }
+}
+
+void NodeSupervisor::on_interrupt(int signal) {
+  if (interrupted_by_ != 0) return;
+  interrupted_by_ = signal;
+  fail(interruption_cause(signal), os::exit_code_for_signal(signal));
+  for (const auto& [child, rank] : running_) kill(child, signal);
+  kill_at_ = std::min(kill_at_, os::now() + kInterruptGrace);
+}
+
+void NodeSupervisor::notice_verdict() {
+  if (failed_ || !service_->verdict()) return;
+  failed_ = true;
+  kill_at_ = std::min(kill_at_, os::now() + launch_.options.grace);
+  if (service_->claim_announcement()) on_verdict_(*service_->verdict());
+}
+
+bool NodeSupervisor::is_over() {
+  if (kill_at_ != kNever && os::now() >= kill_at_) {
+    for (const auto& [child, rank] : running_) kill(child, SIGKILL);
+    kill_at_ = kNever;
+    leave_at_ = std::min(leave_at_, os::now() + kFarewellLimit);
+  }
+  if (leave_at_ != kNever && os::now() >= leave_at_) return true;
+  return running_.empty() && service_->exit_code().has_value();
+}
+
+int NodeSupervisor::conclude() {
+  const int exit_code =
+      shell_exit_code(service_->verdict() ? service_->verdict()->exit_code
+                                          : service_->exit_code().value_or(kExitFailure));
+  if (self_ != 0 || launch_.options.report_path.empty()) return exit_code;
+  Report report{.job = launch_.options.job,
+                .host_names = place_.host_names,
+                .elapsed = os::now() - began_,
+                .exit_code = exit_code,
+                .verdict = service_->verdict()};
+  if (observatory_) report.measurements = observatory_->measurements();
+  const bool written = write_final_report(launch_, report);
+  return written || exit_code != 0 ? exit_code : kExitFailure;
+}
+
+}  // namespace sluice::launch

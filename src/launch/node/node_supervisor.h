@@ -1,0 +1,64 @@
+// Runs one machine of a job: starts its ranks, keeps their service turning, and ends them.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <unordered_map>
+
+#include "launch/launch.h"
+#include "launch/node/node_service.h"
+#include "launch/process/descendants.h"
+#include "launch/process/signals.h"
+#include "launch/status/observatory.h"
+
+namespace sluice::launch {
+
+class NodeSupervisor {
+ public:
+  using VerdictHandler = std::function<void(const Verdict&)>;
+
+  NodeSupervisor(const Launch& launch, AgentSetup setup, os::EventLoop& loop,
+                 VerdictHandler on_verdict);
+
+  // Returns when no process of this machine is left, and machine 0 has written the report.
+  Ending run();
+
+  // For handlers on the loop.
+  void fail(const std::string& what, int exit_code);
+  // None unless the ranks run on Sluice.
+  std::optional<Observatory>& observatory() { return observatory_; }
+
+ private:
+  Time start_ranks();
+  bool start_next_rank();
+  void on_child_exited(pid_t child, int wait_status);
+  void on_child_stopped_or_continued(pid_t child, bool is_stopped);
+  void check_stopped_ranks();
+  void on_interrupt(int signal);
+  void notice_verdict();
+  bool is_over();
+  int conclude();
+
+  const Launch& launch_;
+  const NodeId self_;
+  const Observatory::Place place_;
+  const VerdictHandler on_verdict_;
+  const Time began_;
+  Descendants descendants_;
+  const std::unique_ptr<NodeService> service_;
+  std::optional<Observatory> observatory_;
+  SignalWatch signals_;
+
+  RankId next_rank_;
+  const RankId end_rank_;
+  std::unordered_map<pid_t, RankId> running_;
+  std::map<RankId, Time> stopped_;  // until when that is only delay
+  Time check_stopped_at_ = kNever;
+
+  bool failed_ = false;
+  int interrupted_by_ = 0;
+  Time kill_at_ = kNever;
+  Time leave_at_ = kNever;
+};
+
+}  // namespace sluice::launch

@@ -1,0 +1,70 @@
+#include "launch/status/status_socket.h"
+
+#include <fmt/format.h>
+
+#include <fstream>
+#include <set>
+#include <sstream>
+
+#include "os/local_socket.h"
+
+namespace sluice::launch {
+namespace {
+
+std::string prefix() { return fmt::format("sluice/{}/", geteuid()); }
+
+os::AbstractAddress address_of(const std::string& job_id, NodeId node) {
+  return os::AbstractAddress(fmt::format("{}{}/{}", prefix(), job_id, node));
+}
+
+os::FileDescriptor open_socket() {
+  return os::FileDescriptor(socket(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+}
+
+}  // namespace
+
+std::string job_id_of(const JobKey& key) {
+  const Key hash = derive_key(key, {"job id"});
+  return fmt::format("{:02x}", fmt::join(std::span(hash).first(4), ""));
+}
+
+os::FileDescriptor listen_for_status(const std::string& job_id, NodeId self) {
+  const os::AbstractAddress address = address_of(job_id, self);
+  os::FileDescriptor fd = open_socket();
+  if (bind(fd.get(), address.any(), address.length) < 0 || listen(fd.get(), SOMAXCONN) < 0) {
+    return {};
+  }
+  return fd;
+}
+
+os::FileDescriptor call_for_status(const std::string& job_id, NodeId node) {
+  const os::AbstractAddress address = address_of(job_id, node);
+  os::FileDescriptor fd = open_socket();
+  if (connect(fd.get(), address.any(), address.length) < 0) return {};
+  return os::peer_of(fd.get()).is_own_user ? std::move(fd) : os::FileDescriptor();
+}
+
+std::map<std::string, std::vector<NodeId>> find_local_jobs() {
+  const std::string mark = " @" + prefix();
+  std::map<std::string, std::set<NodeId>> found;  // an accepted socket repeats its listener's name
+  std::ifstream table("/proc/net/unix");
+  for (std::string line; std::getline(table, line);) {
+    const std::size_t at = line.find(mark);
+    if (at == std::string::npos) continue;
+    std::istringstream name(line.substr(at + mark.size()));
+    std::string job_id;
+    NodeId node = 0;
+    if (std::getline(name, job_id, '/') >> node) found[job_id].insert(node);
+  }
+  // Anybody can take such a name.
+  std::map<std::string, std::vector<NodeId>> jobs;
+  for (const auto& job : found) {
+    const auto is_ours = [&](NodeId node) { return bool(call_for_status(job.first, node)); };
+    if (std::ranges::any_of(job.second, is_ours)) {
+      jobs[job.first].assign(job.second.begin(), job.second.end());
+    }
+  }
+  return jobs;
+}
+
+}  // namespace sluice::launch

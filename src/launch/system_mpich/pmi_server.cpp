@@ -1,0 +1,141 @@
+#include "launch/system_mpich/pmi_server.h"
+
+#include <fmt/format.h>
+#include <sys/epoll.h>
+#include <sys/socket.h>
+
+#include <sstream>
+
+namespace sluice::launch {
+namespace {
+
+constexpr std::size_t kLongestRequest = 4 * kKiB;
+
+KeyValues parse_words(const std::string& line) {
+  KeyValues words;
+  std::istringstream stream(line);
+  for (std::string word; stream >> word;) {
+    const std::size_t equals = word.find('=');
+    if (equals != std::string::npos) words[word.substr(0, equals)] = word.substr(equals + 1);
+  }
+  return words;
+}
+
+}  // namespace
+
+std::string pmi_process_mapping(const JobShape& shape) {
+  // Each block is (first machine, machines, ranks on each).
+  const std::int32_t block = shape.ranks / shape.nodes;
+  const std::int32_t larger = shape.ranks % shape.nodes;
+  return fmt::format("(vector,{}({},{},{}))",
+                     larger > 0 ? fmt::format("(0,{},{}),", larger, block + 1) : "", larger,
+                     shape.nodes - larger, block);
+}
+
+PmiServer::PmiServer(os::EventLoop& loop, const JobShape& shape, NodeId self, std::string job_name,
+                     Handlers handlers)
+    : loop_(loop),
+      shape_(shape),
+      self_(self),
+      job_name_(std::move(job_name)),
+      handlers_(std::move(handlers)),
+      store_{{"PMI_process_mapping", pmi_process_mapping(shape)}} {}
+
+PmiServer::~PmiServer() {
+  for (auto& [rank, client] : clients_) close(client);
+}
+
+RankInheritance PmiServer::connect(RankId rank) {
+  int ends[2];
+  os::checked(socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, ends), "making a socket");
+  clients_[rank].socket = os::FileDescriptor(ends[0]);
+  loop_.add(ends[0], EPOLLIN, [this, rank](std::uint32_t) { read_requests(rank); });
+  return {.environment = {fmt::format("PMI_FD={}", ends[1]), fmt::format("PMI_RANK={}", rank),
+                          fmt::format("PMI_SIZE={}", shape_.ranks),
+                          fmt::format("MPI_LOCALRANKID={}", rank - shape_.first_rank(self_)),
+                          fmt::format("MPI_LOCALNRANKS={}", shape_.ranks_on(self_))},
+          .handed_over = os::FileDescriptor(ends[1])};
+}
+
+PmiServer::Stage PmiServer::disconnect(RankId rank) {
+  Client& client = clients_.at(rank);
+  if (client.socket) read_requests(rank);
+  close(client);
+  return client.stage;
+}
+
+void PmiServer::end_barrier(const KeyValues& new_entries) {
+  for (const auto& [key, value] : new_entries) store_[key] = value;
+  for (const RankId rank : std::exchange(in_barrier_, {})) reply(rank, "cmd=barrier_out");
+}
+
+void PmiServer::read_requests(RankId rank) {
+  Client& client = clients_.at(rank);
+  char chunk[kLongestRequest];
+  const ssize_t count = recv(client.socket.get(), chunk, sizeof chunk, MSG_DONTWAIT);
+  if (count < 0 && errno == EAGAIN) return;
+  if (count <= 0) return close(client);
+  client.unfinished.append(chunk, count);
+  for (std::size_t end; (end = client.unfinished.find('\n')) != std::string::npos;) {
+    KeyValues request = parse_words(client.unfinished.substr(0, end));
+    client.unfinished.erase(0, end + 1);
+    serve(rank, std::move(request));
+  }
+  if (client.unfinished.size() > kLongestRequest) {
+    close(client);
+    handlers_.on_failure(fmt::format("rank {} sent a PMI request that is too long", rank),
+                         kExitFailure);
+  }
+}
+
+void PmiServer::serve(RankId rank, KeyValues request) {
+  const std::string command = request["cmd"];
+  if (command == "init") {
+    clients_.at(rank).stage = Stage::kInitialized;
+    reply(rank, fmt::format("cmd=response_to_init pmi_version=1 pmi_subversion=1 rc={}",
+                            request["pmi_version"] == "1" ? 0 : -1));
+  } else if (command == "get_maxes") {
+    reply(rank, "cmd=maxes kvsname_max=256 keylen_max=64 vallen_max=1024");
+  } else if (command == "get_appnum") {
+    reply(rank, "cmd=appnum appnum=0");
+  } else if (command == "get_universe_size") {
+    reply(rank, fmt::format("cmd=universe_size size={}", shape_.ranks));
+  } else if (command == "get_my_kvsname") {
+    reply(rank, "cmd=my_kvsname kvsname=" + job_name_);
+  } else if (command == "put") {
+    store_[request["key"]] = unshared_[request["key"]] = request["value"];
+    reply(rank, "cmd=put_result rc=0 msg=success");
+  } else if (command == "get") {
+    const auto entry = store_.find(request["key"]);
+    reply(rank, entry == store_.end() ? "cmd=get_result rc=-1 msg=no_such_key value=unknown"
+                                      : "cmd=get_result rc=0 msg=success value=" + entry->second);
+  } else if (command == "barrier_in") {
+    in_barrier_.push_back(rank);
+    if (std::ssize(in_barrier_) == shape_.ranks_on(self_)) {
+      handlers_.on_barrier(std::exchange(unshared_, {}));
+    }
+  } else if (command == "finalize") {
+    clients_.at(rank).stage = Stage::kFinalized;
+    reply(rank, "cmd=finalize_ack");
+  } else if (command == "abort") {
+    clients_.at(rank).stage = Stage::kAborted;
+    handlers_.on_abort(rank, std::atoi(request["exitcode"].c_str()));
+  } else {
+    handlers_.on_failure(
+        fmt::format("rank {} made the PMI request '{}', which is not served", rank, command),
+        kExitFailure);
+  }
+}
+
+// A rank waits for each reply before it asks again, so there is always room.
+void PmiServer::reply(RankId rank, const std::string& line) {
+  const std::string text = line + "\n";
+  send(clients_.at(rank).socket.get(), text.data(), text.size(), MSG_DONTWAIT | MSG_NOSIGNAL);
+}
+
+void PmiServer::close(Client& client) {
+  if (client.socket) loop_.remove(client.socket.get());
+  client.socket = {};
+}
+
+}  // namespace sluice::launch

@@ -1,0 +1,165 @@
+// `--library system`: the ranks move their own data. We only help them find each other, and end the
+// job if one fails. Machine 0 decides when a barrier, or the job, is over.
+#include <fmt/format.h>
+
+#include "launch/launch.h"
+#include "launch/node/node_service.h"
+#include "launch/system_mpich/pmi_server.h"
+#include "launch/system_mpich/star.h"
+#include "os/clock.h"
+
+namespace sluice::launch {
+namespace {
+
+// Each message is an object with one of these keys, both up to machine 0 and down from it.
+constexpr const char* kBarrier = "barrier";  // with the entries put since the last one
+constexpr const char* kAbsent = "absent";    // a rank that exited without MPI_Init; only up
+constexpr const char* kFinished = "finished";
+constexpr const char* kFailed = "failed";
+
+constexpr int kLeastErrorCode = 1 << 16;
+constexpr Duration kWaitForFirstCause = std::chrono::seconds(2);
+
+std::string job_name(const JobKey& key) {
+  const Key digest = derive_key(key, {"job name"});
+  return fmt::format("sluice_{:02x}", fmt::join(std::span(digest).first(8), ""));
+}
+
+class PmiService : public NodeService {
+ public:
+  PmiService(AgentSetup setup, os::EventLoop& loop)
+      : loop_(loop),
+        shape_(setup.job.shape),
+        self_(setup.self),
+        host_names_(setup.host_names),
+        server_(loop, shape_, self_, job_name(setup.key),
+                {[this](const KeyValues& entries) {
+                   star_.report({{kBarrier, entries}});
+                 },
+                 [this](const std::string& what, int code) { fail(what, code); },
+                 [this](RankId rank, int code) { on_abort(rank, code); }}),
+        star_(setup, loop,
+              {[this](const Message& message) { on_report(message); },
+               [this](const Message& message) { on_announcement(message); },
+               [this](NodeId node, const std::string& how) {
+                 fail(fmt::format("machine {} ({}) {}", node, host_names_[node], how),
+                      kExitFailure);
+               }}) {}
+
+  RankInheritance prepare(RankId rank) override { return server_.connect(rank); }
+
+  void on_rank_exited(RankId rank, int wait_status) override {
+    const PmiServer::Stage stage = server_.disconnect(rank);
+    if (stage == PmiServer::Stage::kAborted) return;
+    if (wait_status != 0) {
+      fail(fmt::format("rank {} {}", rank, os::describe_exit(wait_status)),
+           os::exit_code_of(wait_status));
+    } else if (stage == PmiServer::Stage::kInitialized) {
+      fail(fmt::format("rank {} exited without MPI_Finalize", rank), kExitFailure);
+    } else if (stage == PmiServer::Stage::kNew && !absent_) {
+      absent_ = rank;
+      star_.report({{kAbsent, rank}});
+    }
+    if (++ranks_exited_ == shape_.ranks_on(self_)) star_.report({{kFinished, true}});
+  }
+
+  void fail(const std::string& what, int exit_code) override {
+    if (exit_code_) return;
+    const std::string cause =
+        fmt::format("{}; seen by machine {} ({}) at {:.1f} s into the job", what, self_,
+                    host_names_[self_], in_seconds(os::now() - began_));
+    const Message failure{{kFailed, {self_, exit_code, cause}}};
+    end_with(failure);
+    star_.report(failure);
+  }
+
+  void turn(Time deadline) override {
+    loop_.run_once(std::min({deadline, star_.deadline(), blame_at_}));
+    star_.advance(os::now());
+    if (os::now() >= blame_at_) {
+      blame_at_ = kNever;
+      fail(suspect_, kExitFailure);
+    }
+    if (absent_ && (server_.is_barrier_begun() || nodes_in_barrier_ > 0)) {
+      fail(fmt::format("rank {} exited without MPI_Init", *absent_), kExitFailure);
+    }
+  }
+
+  const std::optional<Verdict>& verdict() override { return verdict_; }
+  std::optional<int> exit_code() override {
+    return star_.is_alone() || os::now() >= leave_at_ ? exit_code_ : std::nullopt;
+  }
+
+ private:
+  // MPICH's error handler aborts with an error code, far above any exit code. The error is often
+  // that another rank has died, so news of that gets a moment to arrive first.
+  void on_abort(RankId rank, int code) {
+    if (code < kLeastErrorCode) {
+      fail(fmt::format("rank {} aborted with code {}", rank, code),
+           code != 0 ? code : kExitFailure);
+    } else if (suspect_.empty()) {
+      suspect_ = fmt::format("rank {} aborted with the MPI error {}", rank, code);
+      blame_at_ = os::now() + kWaitForFirstCause;
+    }
+  }
+
+  void on_report(const Message& message) {
+    if (message.contains(kFailed)) {
+      star_.announce_last(message);
+    } else if (message.contains(kAbsent)) {
+      absent_ = message.at(kAbsent).get<RankId>();
+    } else if (message.contains(kFinished)) {
+      if (++nodes_finished_ == shape_.nodes) star_.announce_last(message);
+    } else {
+      gathered_.update(message.at(kBarrier));
+      if (++nodes_in_barrier_ < shape_.nodes) return;
+      nodes_in_barrier_ = 0;
+      star_.announce({{kBarrier, std::exchange(gathered_, Message::object())}});
+    }
+  }
+
+  void on_announcement(const Message& message) {
+    if (message.contains(kBarrier)) return server_.end_barrier(message.at(kBarrier));
+    end_with(message);
+    star_.leave();
+  }
+
+  void end_with(const Message& message) {
+    if (exit_code_) return;
+    if (message.contains(kFailed)) {
+      const Message& failure = message.at(kFailed);
+      verdict_ = Verdict{failure.at(0), failure.at(1), failure.at(2)};
+    }
+    exit_code_ = verdict_ ? verdict_->exit_code : 0;
+    leave_at_ = os::now() + kFarewellLimit;
+  }
+
+  os::EventLoop& loop_;
+  const JobShape shape_;
+  const NodeId self_;
+  const std::vector<std::string> host_names_;
+  const Time began_ = os::now();
+  PmiServer server_;
+  Star star_;
+
+  std::int32_t ranks_exited_ = 0;
+  std::optional<RankId> absent_;
+  std::string suspect_;
+  Time blame_at_ = kNever;
+  std::optional<Verdict> verdict_;
+  std::optional<int> exit_code_;
+  Time leave_at_ = kNever;
+
+  // At machine 0.
+  Message gathered_ = Message::object();
+  std::int32_t nodes_in_barrier_ = 0;
+  std::int32_t nodes_finished_ = 0;
+};
+
+}  // namespace
+
+std::unique_ptr<NodeService> make_pmi_service(AgentSetup setup, os::EventLoop& loop) {
+  return std::make_unique<PmiService>(std::move(setup), loop);
+}
+
+}  // namespace sluice::launch

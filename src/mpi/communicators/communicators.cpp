@@ -1,0 +1,200 @@
+// Making, freeing and asking about communicators.
+#include "mpi/communicators/communicators.h"
+
+#include "mpi/entry.h"
+#include "mpi/objects/info.h"
+#include "mpi/objects/request/transfer.h"
+#include "mpi/text.h"
+
+namespace sluice::mpi {
+namespace {
+
+Ref<Communicator> child_of(const Communicator& parent, Ref<Group> group, ContextId context) {
+  const RankId self = runtime().rank();
+  if (!group->contains(self)) return {};
+  return Communicator::create(std::move(group), self, context, parent.error_handler.get());
+}
+
+// Calls make(name, parent) for the new communicator.
+template <class Make>
+int create_communicator(const char* function, MPI_Comm comm, MPI_Comm* result, const Make& make) {
+  return enter(function, comm, [&](const char* name) {
+    const Ref<Communicator> parent = Communicator::from(comm);
+    required(result, "new communicator") = MPI_COMM_NULL;
+    *result = give_or_null(make(name, *parent));
+  });
+}
+
+Ref<Communicator> duplicate(const char* name, const Communicator& original) {
+  Ref<Communicator> copy = derive_communicator(name, original, original.group());
+  copy->grid = original.grid;
+  original.attributes.copy_to(original.handle(), copy->attributes);
+  return copy;
+}
+
+Ref<Communicator> split(const char* name, const Communicator& parent, int color, int key) {
+  if (color < 0 && color != MPI_UNDEFINED) fail(MPI_ERR_ARG, "color {} is negative", color);
+  struct Choice {
+    int color;
+    int key;
+  };
+  const Choice own{color, key};
+  std::vector<Choice> choices(parent.size());
+  pass_on(PMPI_Allgather(&own, 1, MPI_2INT, choices.data(), 1, MPI_2INT, parent.handle()));
+
+  std::vector<RankId> members;
+  for (int rank = 0; rank < parent.size(); ++rank) {
+    if (color != MPI_UNDEFINED && choices[rank].color == color) members.push_back(rank);
+  }
+  std::ranges::stable_sort(members, {}, [&](int rank) { return choices[rank].key; });
+  for (RankId& member : members) member = parent.group().world_rank(member);
+  return derive_communicator(name, parent, Group::of(members));
+}
+
+// The machine is the only level of the hardware that Sluice knows.
+int color_for(int split_type, MPI_Info info) {
+  Info::check(info);
+  const int machine = runtime().shape().node_of(runtime().rank());
+  switch (split_type) {
+    case MPI_COMM_TYPE_SHARED:
+      return machine;
+    case MPI_COMM_TYPE_HW_GUIDED:
+      if (info == MPI_INFO_NULL) return MPI_UNDEFINED;
+      return Info::from(info).get("mpi_hw_resource_type") == "mpi_shared_memory" ? machine
+                                                                                 : MPI_UNDEFINED;
+    case MPI_COMM_TYPE_HW_UNGUIDED:
+    case MPI_UNDEFINED:
+      return MPI_UNDEFINED;
+    default:
+      fail(MPI_ERR_ARG, "{} is not a type of split", split_type);
+  }
+}
+
+Group& subgroup_of(const Communicator& parent, MPI_Group handle) {
+  Group& group = Group::from(handle);
+  for (int rank = 0; rank < group.size(); ++rank) {
+    if (!parent.group().contains(group.world_rank(rank))) {
+      fail(MPI_ERR_GROUP, "rank {} of the group is not in the communicator", rank);
+    }
+  }
+  return group;
+}
+
+}  // namespace
+
+Ref<Communicator> derive_communicator(const char* name, const Communicator& parent,
+                                      Ref<Group> group) {
+  return child_of(parent, std::move(group), agree_on_context(name, parent));
+}
+
+SLUICE_MPI(Comm_dup)(MPI_Comm comm, MPI_Comm* result) {
+  return create_communicator(__func__, comm, result, duplicate);
+}
+
+SLUICE_MPI(Comm_dup_with_info)(MPI_Comm comm, MPI_Info info, MPI_Comm* result) {
+  return create_communicator(__func__, comm, result, [&](const char* name, Communicator& parent) {
+    Info::check(info);
+    return duplicate(name, parent);
+  });
+}
+
+SLUICE_MPI(Comm_split)(MPI_Comm comm, int color, int key, MPI_Comm* result) {
+  return create_communicator(__func__, comm, result, [&](const char* name, Communicator& parent) {
+    return split(name, parent, color, key);
+  });
+}
+
+SLUICE_MPI(Comm_split_type)(MPI_Comm comm, int type, int key, MPI_Info info, MPI_Comm* result) {
+  return create_communicator(__func__, comm, result, [&](const char* name, Communicator& parent) {
+    return split(name, parent, color_for(type, info), key);
+  });
+}
+
+SLUICE_MPI(Comm_create)(MPI_Comm comm, MPI_Group group, MPI_Comm* result) {
+  return create_communicator(__func__, comm, result, [&](const char* name, Communicator& parent) {
+    return derive_communicator(name, parent, subgroup_of(parent, group));
+  });
+}
+
+SLUICE_MPI(Comm_create_group)(MPI_Comm comm, MPI_Group handle, int tag, MPI_Comm* result) {
+  return create_communicator(__func__, comm, result, [&](const char* name, Communicator& parent) {
+    const Ref<Group> group = subgroup_of(parent, handle);
+    checked_tag(tag);
+    check_job();
+    if (!group->contains(runtime().rank())) return Ref<Communicator>();
+    return child_of(parent, group, agree_on_context(name, parent, *group, tag));
+  });
+}
+
+SLUICE_MPI(Comm_free)(MPI_Comm* handle) {
+  const MPI_Comm comm = handle ? *handle : MPI_COMM_WORLD;
+  return enter(__func__, comm, [&] {
+    Communicator& communicator = Communicator::from(required(handle, "communicator"));
+    if (communicator.is_predefined())
+      fail(MPI_ERR_COMM, "a predefined communicator cannot be freed");
+    communicator.attributes.clear(comm);
+    communicator.take_from_program(*handle, MPI_ERR_COMM);
+  });
+}
+
+SLUICE_MPI(Comm_size)(MPI_Comm comm, int* size) {
+  return enter(__func__, comm, [&] { required(size, "size") = Communicator::from(comm).size(); });
+}
+
+SLUICE_MPI(Comm_rank)(MPI_Comm comm, int* rank) {
+  return enter(__func__, comm, [&] { required(rank, "rank") = Communicator::from(comm).rank(); });
+}
+
+SLUICE_MPI(Comm_group)(MPI_Comm comm, MPI_Group* group) {
+  return enter(__func__, comm, [&] {
+    required(group, "group") = Communicator::from(comm).group().give_to_program();
+  });
+}
+
+SLUICE_MPI(Comm_compare)(MPI_Comm first, MPI_Comm second, int* result) {
+  return enter(__func__, first, [&] {
+    const int groups =
+        Communicator::from(first).group().compare(Communicator::from(second).group());
+    required(result, "result") = groups == MPI_IDENT && first != second ? MPI_CONGRUENT : groups;
+  });
+}
+
+// No intercommunicator can be made, and no process is spawned.
+SLUICE_MPI(Comm_test_inter)(MPI_Comm comm, int* flag) {
+  return enter(__func__, comm, [&] {
+    Communicator::from(comm);
+    required(flag, "flag") = 0;
+  });
+}
+
+SLUICE_MPI(Comm_get_parent)(MPI_Comm* parent) {
+  return enter(__func__, [&] { required(parent, "parent") = MPI_COMM_NULL; });
+}
+
+SLUICE_MPI(Comm_set_name)(MPI_Comm comm, const char* name) {
+  return enter(__func__, comm, [&] { Communicator::from(comm).name.set(object_name_from(name)); });
+}
+
+SLUICE_MPI(Comm_get_name)(MPI_Comm comm, char* name, int* length) {
+  return enter(__func__, comm, [&] {
+    required(length, "length") =
+        copy_out(Communicator::from(comm).name.get(), name, MPI_MAX_OBJECT_NAME);
+  });
+}
+
+// Hints may be ignored, and MPI_Comm_get_info returns only those that are in use.
+SLUICE_MPI(Comm_set_info)(MPI_Comm comm, MPI_Info info) {
+  return enter(__func__, comm, [&] {
+    Communicator::from(comm);
+    Info::check(info);
+  });
+}
+
+SLUICE_MPI(Comm_get_info)(MPI_Comm comm, MPI_Info* info) {
+  return enter(__func__, comm, [&] {
+    Communicator::from(comm);
+    required(info, "info") = Info::create()->give_to_program();
+  });
+}
+
+}  // namespace sluice::mpi

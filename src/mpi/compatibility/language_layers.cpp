@@ -1,0 +1,61 @@
+// The private functions that MPICH's Fortran and C++ libraries expect of the C library under them.
+// They need these where the languages differ: in attribute values, and in how callbacks are called.
+#include "mpi/communicators/caching.h"
+#include "mpi/entry.h"
+#include "mpi/objects/error/error_handler.h"
+#include "mpi/reductions/user_operator.h"
+
+namespace sluice::mpi {
+
+#pragma GCC visibility push(default)
+extern "C" {
+
+int MPII_Comm_set_attr(MPI_Comm comm, int key, void* value, ValueKind kind) {
+  return set_comm_attribute(comm, key, {value, kind});
+}
+
+int MPII_Comm_get_attr(MPI_Comm comm, int key, void* value, int* flag, ValueKind wanted) {
+  return get_comm_attribute(comm, key, value, flag, wanted);
+}
+
+int MPII_Type_set_attr(MPI_Datatype type, int key, void* value, ValueKind kind) {
+  return set_type_attribute(type, key, {value, kind});
+}
+
+int MPII_Type_get_attr(MPI_Datatype type, int key, void* value, int* flag, ValueKind wanted) {
+  return get_type_attribute(type, key, value, flag, wanted);
+}
+
+// Each of these follows the call that makes its object, even one that failed and made none.
+
+void MPII_Keyval_set_proxy(int handle, CopyCaller* call_copy, DeleteCaller* call_delete) {
+  Keyval* key = Keyval::find_created(handle);
+  if (!key) return;
+  key->call_copy = call_copy;
+  key->call_delete = call_delete;
+}
+
+void MPII_Op_set_cxx(MPI_Op handle, UserFunction::CxxCaller* caller) {
+  if (UserOperator* op = UserOperator::find_created(handle)) op->function.cxx_caller = caller;
+}
+
+void MPII_Errhandler_set_cxx(MPI_Errhandler handle, ErrorHandler::CxxCaller* caller) {
+  if (ErrorHandler* handler = ErrorHandler::find_created(handle)) handler->cxx_caller = caller;
+}
+
+// Windows and generalized requests are not supported, so none exists.
+
+int MPII_Win_set_attr(MPI_Win window, int key, void* value, ValueKind /*kind*/) {
+  return PMPI_Win_set_attr(window, key, value);
+}
+
+int MPII_Win_get_attr(MPI_Win window, int key, void* value, int* flag, ValueKind /*wanted*/) {
+  return PMPI_Win_get_attr(window, key, value, flag);
+}
+
+void MPII_Grequest_set_lang_f77(MPI_Request /*request*/) {}
+
+}  // extern "C"
+#pragma GCC visibility pop
+
+}  // namespace sluice::mpi

@@ -1,0 +1,70 @@
+// Addresses, and packing by hand. Packed data is exactly the stream that a message would carry.
+#include <utility>
+
+#include "mpi/entry.h"
+#include "mpi/objects/communicator/communicator.h"
+#include "mpi/objects/datatype/datatype.h"
+
+namespace sluice::mpi {
+namespace {
+
+// The next `bytes` of the packed data. It moves the position past them.
+template <class Byte>
+std::span<Byte> advance(Byte* packed, int size, int* position, std::uint64_t bytes) {
+  const int begin = required(position, "position");
+  if (size < 0 || begin < 0) fail(MPI_ERR_ARG, "the size or the position is negative");
+  if (bytes == 0) return {};
+  if (!packed) fail(MPI_ERR_BUFFER, "the packed buffer is a null pointer");
+  if (std::cmp_greater(bytes, size - begin)) {
+    fail(MPI_ERR_TRUNCATE, "{} bytes from position {} go past the packed buffer's {}", bytes, begin,
+         size);
+  }
+  *position += static_cast<int>(bytes);
+  return {packed + begin, bytes};
+}
+
+}  // namespace
+
+SLUICE_MPI(Pack)
+(const void* data, int count, MPI_Datatype type, void* packed, int size, int* position,
+ MPI_Comm comm) {
+  return enter(__func__, comm, [&] {
+    Communicator::from(comm);
+    const Buffer buffer = Datatype::committed(type).buffer(data, count);
+    buffer.read(0, advance(static_cast<std::byte*>(packed), size, position, buffer.bytes));
+  });
+}
+
+SLUICE_MPI(Unpack)
+(const void* packed, int size, int* position, void* data, int count, MPI_Datatype type,
+ MPI_Comm comm) {
+  return enter(__func__, comm, [&] {
+    Communicator::from(comm);
+    const Buffer buffer = Datatype::committed(type).buffer(data, count);
+    buffer.write(0, advance(static_cast<const std::byte*>(packed), size, position, buffer.bytes));
+  });
+}
+
+SLUICE_MPI(Pack_size)(int count, MPI_Datatype type, MPI_Comm comm, int* size) {
+  return enter(__func__, comm, [&] {
+    Communicator::from(comm);
+    check_count(count);
+    if (__builtin_mul_overflow(count, Datatype::from(type).size(), &required(size, "size"))) {
+      *size = MPI_UNDEFINED;
+    }
+  });
+}
+
+SLUICE_MPI(Get_address)(const void* location, MPI_Aint* address) {
+  return enter_any_time(__func__, MPI_COMM_WORLD, [&] {
+    required(address, "address") = reinterpret_cast<MPI_Aint>(location);
+  });
+}
+
+SLUICE_MPI_RETURNING(MPI_Aint, Aint_add)(MPI_Aint base, MPI_Aint distance) {
+  return base + distance;
+}
+
+SLUICE_MPI_RETURNING(MPI_Aint, Aint_diff)(MPI_Aint to, MPI_Aint from) { return to - from; }
+
+}  // namespace sluice::mpi

@@ -1,0 +1,138 @@
+// Starting and ending, and what a process can ask about its surroundings.
+#include <fmt/format.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <cstdio>
+#include <cstdlib>
+#include <ctime>
+#include <thread>
+
+#include "mpi/entry.h"
+#include "mpi/objects/communicator/communicator.h"
+#include "mpi/objects/datatype/datatype.h"
+#include "mpi/objects/info.h"
+#include "mpi/text.h"
+#include "os/clock.h"
+
+namespace sluice::mpi {
+namespace {
+
+std::thread::id main_thread;
+
+void initialize(int thread_level) {
+  if (this_process.stage != Stage::kNotStarted) fail(MPI_ERR_OTHER, "MPI can start only once");
+  this_process.runtime = new Runtime;
+  this_process.thread_level = std::clamp(thread_level, MPI_THREAD_SINGLE, MPI_THREAD_MULTIPLE);
+  if (this_process.thread_level == MPI_THREAD_MULTIPLE) runtime().expect_calls_from_any_thread();
+  main_thread = std::this_thread::get_id();
+  Datatype::create_predefined_types();
+  const std::span<const RankId> order = runtime().world_order();
+  Communicator::create_world(runtime().rank(), order.empty()
+                                                   ? Group::create(0, 1, runtime().shape().ranks)
+                                                   : Group::of(order));
+  this_process.stage = Stage::kRunning;
+  check_job();
+}
+
+}  // namespace
+
+SLUICE_MPI(Init)(int* /*argc*/, char*** /*argv*/) {
+  return enter_any_time(__func__, MPI_COMM_WORLD, [] { initialize(MPI_THREAD_SINGLE); });
+}
+
+SLUICE_MPI(Init_thread)(int* /*argc*/, char*** /*argv*/, int required, int* provided) {
+  return enter_any_time(__func__, MPI_COMM_WORLD, [&] {
+    initialize(required);
+    if (provided) *provided = this_process.thread_level;
+  });
+}
+
+// If the job has failed, the process stays in the running stage, so that later calls say why.
+SLUICE_MPI(Finalize)() {
+  return enter(__func__, [] {
+    for (const MPI_Comm comm : {MPI_COMM_SELF, MPI_COMM_WORLD}) {
+      Communicator::from(comm).attributes.clear(comm);
+    }
+    if (!runtime().finalize()) fail_job();
+    this_process.stage = Stage::kFinalized;
+    delete std::exchange(this_process.runtime, nullptr);
+  });
+}
+
+SLUICE_MPI(Abort)(MPI_Comm /*comm*/, int code) {
+  const int exit_code = (code & 0xff) != 0 ? code & 0xff : EXIT_FAILURE;
+  if (is_running()) runtime().abort(exit_code, fmt::format("called MPI_Abort with code {}", code));
+  std::fflush(nullptr);
+  std::_Exit(exit_code);
+}
+
+SLUICE_MPI(Initialized)(int* flag) {
+  return enter_any_time(__func__, MPI_COMM_WORLD,
+                        [&] { required(flag, "flag") = this_process.stage != Stage::kNotStarted; });
+}
+
+SLUICE_MPI(Finalized)(int* flag) {
+  return enter_any_time(__func__, MPI_COMM_WORLD,
+                        [&] { required(flag, "flag") = this_process.stage == Stage::kFinalized; });
+}
+
+SLUICE_MPI(Query_thread)(int* provided) {
+  return enter(__func__, [&] { required(provided, "provided") = this_process.thread_level; });
+}
+
+SLUICE_MPI(Is_thread_main)(int* flag) {
+  return enter(__func__,
+               [&] { required(flag, "flag") = std::this_thread::get_id() == main_thread; });
+}
+
+SLUICE_MPI(Get_version)(int* version, int* subversion) {
+  return enter_any_time(__func__, MPI_COMM_WORLD, [&] {
+    required(version, "version") = MPI_VERSION;
+    required(subversion, "subversion") = MPI_SUBVERSION;
+  });
+}
+
+SLUICE_MPI(Get_library_version)(char* version, int* length) {
+  return enter_any_time(__func__, MPI_COMM_WORLD, [&] {
+    required(length, "length") = copy_out("Sluice " SLUICE_LIBRARY_VERSION " (MPICH ABI)", version,
+                                          MPI_MAX_LIBRARY_VERSION_STRING);
+  });
+}
+
+SLUICE_MPI(Get_processor_name)(char* name, int* length) {
+  return enter(__func__, [&] {
+    std::array<char, 256> host{};
+    if (gethostname(host.data(), host.size() - 1) != 0) fail(MPI_ERR_OTHER, "the host has no name");
+    required(length, "length") = copy_out(host.data(), name, MPI_MAX_PROCESSOR_NAME);
+  });
+}
+
+SLUICE_MPI_RETURNING(double, Wtime)() { return in_seconds(os::now().time_since_epoch()); }
+
+SLUICE_MPI_RETURNING(double, Wtick)() {
+  timespec resolution{};
+  clock_getres(CLOCK_MONOTONIC, &resolution);
+  return static_cast<double>(resolution.tv_sec) + 1e-9 * static_cast<double>(resolution.tv_nsec);
+}
+
+SLUICE_MPI(Alloc_mem)(MPI_Aint size, MPI_Info info, void* address) {
+  return enter(__func__, [&] {
+    Info::check(info);
+    void*& memory = required(static_cast<void**>(address), "address");
+    if (size < 0) fail(MPI_ERR_ARG, "size {} is negative", size);
+    constexpr std::size_t kCacheLine = 64;
+    if (posix_memalign(&memory, kCacheLine, size) != 0) {
+      fail(MPI_ERR_NO_MEM, "cannot allocate {} bytes", size);
+    }
+  });
+}
+
+SLUICE_MPI(Free_mem)(void* memory) {
+  return enter(__func__, [&] { std::free(memory); });
+}
+
+// The standard defines this to do nothing: it is there for profiling tools to intercept.
+SLUICE_MPI(Pcontrol)(int /*level*/, ...) { return MPI_SUCCESS; }
+
+}  // namespace sluice::mpi

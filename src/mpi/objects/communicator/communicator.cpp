@@ -1,0 +1,21 @@
+#include "mpi/objects/communicator/communicator.h"
+
+#include "mpi/objects/communicator/context_ids.h"
+
+namespace sluice::mpi {
+
+Communicator::Communicator(Ref<Group> group, RankId self, ContextId context,
+                           Ref<ErrorHandler> handler)
+    : group_(std::move(group)), rank_(group_->rank_of(self)), context_(context) {
+  error_handler.set(std::move(handler));
+}
+
+void Communicator::create_world(RankId self, Ref<Group> everyone) {
+  ErrorHandler& fatal = ErrorHandler::from(MPI_ERRORS_ARE_FATAL);
+  world_ = &create_predefined(MPI_COMM_WORLD, std::move(everyone), self, kWorldContext, fatal);
+  self_ = &create_predefined(MPI_COMM_SELF, Group::create(self, 1, 1), self, kSelfContext, fatal);
+  world_->name.set("MPI_COMM_WORLD");
+  self_->name.set("MPI_COMM_SELF");
+}
+
+}  // namespace sluice::mpi

@@ -1,0 +1,69 @@
+// A group with a context of its own.
+#pragma once
+
+#include "mpi/collectives/collective_state.h"
+#include "mpi/objects/attributes.h"
+#include "mpi/objects/communicator/group.h"
+#include "mpi/objects/error/error_handler.h"
+#include "mpi/objects/guarded.h"
+#include "protocol/channel/envelope.h"
+
+namespace sluice::mpi {
+
+// Ranks are in row-major order.
+struct CartesianGrid {
+  struct Dimension {
+    int size;
+    bool periodic;
+  };
+  std::vector<Dimension> dimensions;
+};
+
+class Communicator : public Object<Communicator, MPI_COMM_NULL> {
+ public:
+  Communicator(Ref<Group> group, RankId self, ContextId context, Ref<ErrorHandler> handler);
+
+  // Makes MPI_COMM_WORLD and MPI_COMM_SELF.
+  static void create_world(RankId self, Ref<Group> everyone);
+
+  static Communicator* find(MPI_Comm handle) {
+    if (handle == MPI_COMM_WORLD) return world_;
+    return handle == MPI_COMM_SELF ? self_ : find_created(handle);
+  }
+  static Communicator& from(MPI_Comm handle) {
+    Communicator* found = find(handle);
+    if (!found) fail(MPI_ERR_COMM, "{:#x} is not a communicator", static_cast<unsigned>(handle));
+    return *found;
+  }
+
+  Group& group() const { return *group_; }
+  int rank() const { return rank_; }
+  int size() const { return group_->size(); }
+  ContextId context() const { return context_; }
+  // Collectives never use negative tags there, which leaves those for making communicators.
+  ContextId collective_context() const { return context_ + 1; }
+
+  // Checks a rank that the program gave.
+  RankId checked_world_rank(int rank, int error_class = MPI_ERR_RANK) const {
+    if (!group_->has_rank(rank)) {
+      fail(error_class, "rank {} is not in a communicator of size {}", rank, size());
+    }
+    return group_->world_rank(rank);
+  }
+
+  Guarded<Ref<ErrorHandler>> error_handler;
+  Guarded<std::string> name;
+  Attributes attributes;
+  CollectiveState collectives;
+  std::optional<CartesianGrid> grid;  // set before the program has the handle
+
+ private:
+  static inline constinit Communicator* world_ = nullptr;
+  static inline constinit Communicator* self_ = nullptr;
+
+  Ref<Group> group_;
+  int rank_;
+  ContextId context_;
+};
+
+}  // namespace sluice::mpi

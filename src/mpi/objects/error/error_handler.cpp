@@ -1,0 +1,56 @@
+#include "mpi/objects/error/error_handler.h"
+
+#include <fmt/format.h>
+
+#include <cstdio>
+#include <cstdlib>
+
+#include "mpi/objects/error/error_codes.h"
+#include "mpi/objects/process.h"
+
+namespace sluice::mpi {
+namespace {
+
+// Exit handlers are skipped: they might call MPI, and come back here.
+[[noreturn]] void end_process(int code) {
+  if (code == kJobFailedCode || !is_running()) {
+    std::fflush(nullptr);
+    // The launcher prints a job's failure, once.
+    if (code != kJobFailedCode) std::fprintf(stderr, "sluice: %s\n", text_of(code).c_str());
+    std::_Exit(EXIT_FAILURE);
+  }
+  std::fprintf(stderr, "sluice: rank %d: %s\n", runtime().world_rank(), text_of(code).c_str());
+  const int error_class = class_of(code).value_or(MPI_ERR_UNKNOWN);
+  runtime().abort(EXIT_FAILURE, fmt::format("stopped on {}", name_of_class(error_class)));
+}
+
+}  // namespace
+
+ErrorHandler& ErrorHandler::from(MPI_Errhandler handle) {
+  static const std::array predefined = {&create_predefined(MPI_ERRORS_ARE_FATAL, nullptr),
+                                        &create_predefined(MPI_ERRORS_ABORT, nullptr),
+                                        &create_predefined(MPI_ERRORS_RETURN, nullptr),
+                                        &create_predefined(kErrorsThrowExceptions, nullptr)};
+  for (ErrorHandler* handler : predefined) {
+    if (handler->handle() == handle) return *handler;
+  }
+  ErrorHandler* handler = find_created(handle);
+  if (!handler) fail(MPI_ERR_ARG, "{:#x} is not an error handler", static_cast<unsigned>(handle));
+  return *handler;
+}
+
+int ErrorHandler::invoke(MPI_Comm comm, int code) const {
+  int shown_code = code;
+  if (cxx_caller) {
+    cxx_caller(0, &comm, &shown_code, function_);
+    return MPI_SUCCESS;  // or the bindings would call the handler again
+  }
+  if (function_) {
+    function_(&comm, &shown_code);
+  } else if (handle() != MPI_ERRORS_RETURN && handle() != kErrorsThrowExceptions) {
+    end_process(code);
+  }
+  return code;
+}
+
+}  // namespace sluice::mpi

@@ -1,0 +1,148 @@
+#include "mpi/objects/request/request.h"
+
+#include <deque>
+
+#include "mpi/objects/request/attached_buffer.h"
+
+namespace sluice::mpi {
+namespace {
+
+using OwnedTask = std::unique_ptr<RequestTask>;
+
+class RequestPool {
+ public:
+  Request* find(MPI_Request handle) {
+    const std::uint32_t index = index_of(MPI_REQUEST_NULL, handle);
+    return index < by_index_.size() ? by_index_[index] : nullptr;
+  }
+
+  Request& take() {
+    if (free_.empty()) return grow();
+    Request& request = *free_.back();
+    free_.pop_back();
+    return request;
+  }
+
+  void put_back(Request& request) {
+    request.work.emplace<std::monostate>();
+    request.communicator = {};
+    request.datatype = {};
+    request.is_persistent = request.is_active = request.was_seen_done = false;
+    free_.push_back(&request);
+  }
+
+  // Sweeping only when the list has doubled keeps the cost for each request constant.
+  void put_back_once_done(Request& request) {
+    abandoned_.push_back(&request);
+    if (abandoned_.size() < next_sweep_) return;
+    std::erase_if(abandoned_, [&](Request* abandoned) {
+      if (!abandoned->done()) return false;
+      put_back(*abandoned);
+      return true;
+    });
+    next_sweep_ = 2 * abandoned_.size() + 1;
+  }
+
+ private:
+  Request& grow() {
+    if (by_index_.size() == kHandleIndices) fail(MPI_ERR_NO_MEM, "too many requests are pending");
+    Request& request = storage_.emplace_back();
+    request.handle = handle_at(MPI_REQUEST_NULL, by_index_.size());
+    by_index_.push_back(&request);
+    return request;
+  }
+
+  std::deque<Request> storage_;
+  std::vector<Request*> by_index_;
+  std::vector<Request*> free_;
+  std::vector<Request*> abandoned_;
+  std::size_t next_sweep_ = 0;
+};
+
+RequestPool& pool() {
+  static auto& instance = *new RequestPool;
+  return instance;
+}
+
+void cancel_buffered(Call& call, BufferedSend& buffered) {
+  if (!buffered.sent) return;
+  // Its room in the attached buffer may be in other use by now, but the program's buffer is intact.
+  if (buffered.sent->done) buffered.sent->data = buffered.original.data;
+  buffered.cancelling = true;
+  call.endpoint().cancel(*buffered.sent);
+}
+
+}  // namespace
+
+Request& Request::create(Call& /*call*/, Communicator& communicator) {
+  Request& request = pool().take();
+  request.is_held_by_program = true;
+  request.communicator = communicator;
+  return request;
+}
+
+Request& Request::from(Call& /*call*/, MPI_Request handle) {
+  Request* request = pool().find(handle);
+  if (!request || !request->is_held_by_program) {
+    fail(MPI_ERR_REQUEST, "{:#x} is not a request", static_cast<unsigned>(handle));
+  }
+  return *request;
+}
+
+void Request::release(Call& call) {
+  const bool is_pending = is_active && !done();
+  if (const auto* task = std::get_if<OwnedTask>(&work)) {
+    if (is_pending) fail(MPI_ERR_REQUEST, "a pending collective cannot be freed");
+    call.remove(**task);
+  }
+  is_held_by_program = false;
+  if (is_pending) return pool().put_back_once_done(*this);
+  pool().put_back(*this);
+}
+
+void Request::start(Call& call) {
+  if (auto* receive = std::get_if<ReceiveRequest>(&work)) {
+    if (receive->done) *receive = {receive->pattern, receive->buffer};
+    mpi::start(call, *receive);
+  } else if (auto* send = std::get_if<SendRequest>(&work)) {
+    if (send->done) *send = {send->destination, send->context, send->tag, send->data, send->mode};
+    mpi::start(call, *send);
+  } else {
+    auto& buffered = std::get<BufferedSend>(work);
+    buffered.cancelling = false;
+    buffered.sent = attached_buffer().send(call, buffered.original);
+  }
+  is_active = true;
+  was_seen_done = false;
+}
+
+void Request::cancel(Call& call) {
+  if (std::holds_alternative<OwnedTask>(work)) {
+    fail(MPI_ERR_REQUEST, "a collective cannot be cancelled");
+  }
+  if (!is_active || was_seen_done) return;
+  if (auto* send = std::get_if<SendRequest>(&work)) return call.endpoint().cancel(*send);
+  if (auto* buffered = std::get_if<BufferedSend>(&work)) return cancel_buffered(call, *buffered);
+  if (!done()) call.endpoint().cancel(std::get<ReceiveRequest>(work));
+}
+
+void Request::report(MPI_Status* status) const {
+  if (const auto* receive = std::get_if<ReceiveRequest>(&work)) {
+    return mpi::report(*communicator, *receive, status);
+  }
+  const auto* send = std::get_if<SendRequest>(&work);
+  if (const auto* buffered = std::get_if<BufferedSend>(&work)) send = buffered->sent.get();
+  fill(status, MPI_ANY_SOURCE, MPI_ANY_TAG, 0, send && send->cancelled);
+  if (const auto* task = std::get_if<OwnedTask>(&work)) (*task)->check_result();
+}
+
+MPI_Request start_request_task(Call& call, Communicator& communicator, OwnedTask task) {
+  Request& request = Request::create(call, communicator);
+  RequestTask& started = *request.work.emplace<OwnedTask>(std::move(task));
+  request.is_active = true;
+  started.advance(call.endpoint());
+  call.add(started);
+  return request.handle;
+}
+
+}  // namespace sluice::mpi

@@ -1,0 +1,53 @@
+// What an MPI_Request stands for. The runtime's lock guards every request, and the pool of them.
+#pragma once
+
+#include <variant>
+
+#include "mpi/objects/request/request_task.h"
+#include "mpi/objects/request/transfer.h"
+
+namespace sluice::mpi {
+
+// A send through the attached buffer. It is done as soon as it has started, unless cancelled.
+struct BufferedSend {
+  SendRequest original;
+  std::shared_ptr<SendRequest> sent = nullptr;  // of the message's copy in that buffer
+  bool cancelling = false;
+};
+
+struct Request {
+  // The first is for a request that is back in the pool.
+  using Work = std::variant<std::monostate, SendRequest, ReceiveRequest, BufferedSend,
+                            std::unique_ptr<RequestTask>>;
+
+  // The Call is the proof that the lock is held.
+  static Request& create(Call& call, Communicator& communicator);
+  static Request& from(Call& call, MPI_Request handle);
+  // Frees it, or if it is pending, sees to it that it is freed some time after it is done.
+  void release(Call& call);
+
+  void start(Call& call);
+  void cancel(Call& call);
+  bool done() const {
+    if (const auto* receive = std::get_if<ReceiveRequest>(&work)) return receive->done;
+    if (const auto* send = std::get_if<SendRequest>(&work)) return send->done;
+    if (const auto* buffered = std::get_if<BufferedSend>(&work)) {
+      return !buffered->cancelling || buffered->sent->done;
+    }
+    const auto* task = std::get_if<std::unique_ptr<RequestTask>>(&work);
+    return !task || (*task)->done();
+  }
+  // Once it is done: fills the status, and then fails if the request did.
+  void report(MPI_Status* status) const;
+
+  MPI_Request handle = MPI_REQUEST_NULL;
+  bool is_held_by_program = false;
+  bool is_persistent = false;
+  bool is_active = false;      // started, and not yet completed by the program
+  bool was_seen_done = false;  // by MPI_Request_get_status, so its buffer may be in other use
+  Ref<Communicator> communicator;
+  Ref<Datatype> datatype;
+  Work work;
+};
+
+}  // namespace sluice::mpi

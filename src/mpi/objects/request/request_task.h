@@ -1,0 +1,25 @@
+// A request that is more than one message, such as a nonblocking collective.
+#pragma once
+
+#include <memory>
+
+#include "mpi/objects/communicator/communicator.h"
+#include "mpi/objects/process.h"
+
+namespace sluice::mpi {
+
+// Every member, and the destructor, runs under the runtime's lock. It should hold a Ref to each
+// datatype that it uses.
+class RequestTask : public Task {
+ public:
+  virtual bool done() const = 0;
+  // Called once it is done. It may fail(), and the call that completes the request reports that.
+  virtual void check_result() const {}
+};
+
+// Advances it once, and then with the runtime until the program completes the request, which
+// keeps the communicator alive.
+MPI_Request start_request_task(Call& call, Communicator& communicator,
+                               std::unique_ptr<RequestTask> task);
+
+}  // namespace sluice::mpi

@@ -1,0 +1,147 @@
+// Blocking sends and receives. Their requests live on the stack, and nothing is allocated. They
+// hold references only because another thread may free the communicator or the datatype.
+#include "mpi/entry.h"
+#include "mpi/objects/request/attached_buffer.h"
+#include "mpi/objects/request/transfer.h"
+
+namespace sluice::mpi {
+namespace {
+
+int send_and_wait(const char* function, const void* data, int count, MPI_Datatype datatype,
+                  int destination, int tag, MPI_Comm comm, SendMode mode) {
+  return enter(function, comm, [&](const char* name) {
+    const Communicator& communicator = Communicator::from(comm);
+    const Ref<Datatype> type = Datatype::committed(datatype);
+    SendRequest send = send_of(communicator, destination, tag, type->buffer(data, count), mode);
+    Call call(name);
+    start(call, send);
+    if (!send.done) call.wait([&] { return send.done; });
+  });
+}
+
+void receive_and_wait(Call& call, ReceiveRequest& receive) {
+  start(call, receive);
+  if (!receive.done) call.wait([&] { return receive.done; });
+}
+
+// Running out of memory ends the process, since a send on the stack cannot be unwound.
+std::unique_ptr<std::byte[]> allocate_beside_a_pending_send(std::size_t bytes) noexcept {
+  return std::make_unique_for_overwrite<std::byte[]>(bytes);
+}
+
+// For a receive into memory that a pending send is still reading.
+void receive_through_a_copy(Call& call, ReceiveRequest& receive, const SendRequest& send) {
+  const Buffer target = receive.buffer;
+  const auto copy = allocate_beside_a_pending_send(target.bytes);
+  receive.buffer = {copy.get(), target.bytes};
+  start(call, receive);
+  call.wait([&] { return send.done && receive.done; });
+  target.write(0, {copy.get(), std::min(receive.matched.bytes, target.bytes)});
+}
+
+}  // namespace
+
+SLUICE_MPI(Send)
+(const void* data, int count, MPI_Datatype type, int destination, int tag, MPI_Comm comm) {
+  return send_and_wait(__func__, data, count, type, destination, tag, comm, SendMode::kBlocking);
+}
+
+SLUICE_MPI(Rsend)
+(const void* data, int count, MPI_Datatype type, int destination, int tag, MPI_Comm comm) {
+  return send_and_wait(__func__, data, count, type, destination, tag, comm, SendMode::kBlocking);
+}
+
+SLUICE_MPI(Ssend)
+(const void* data, int count, MPI_Datatype type, int destination, int tag, MPI_Comm comm) {
+  return send_and_wait(__func__, data, count, type, destination, tag, comm, SendMode::kSynchronous);
+}
+
+SLUICE_MPI(Bsend)
+(const void* data, int count, MPI_Datatype datatype, int destination, int tag, MPI_Comm comm) {
+  return enter(__func__, comm, [&](const char* name) {
+    const Communicator& communicator = Communicator::from(comm);
+    const Ref<Datatype> type = Datatype::committed(datatype);
+    const SendRequest send =
+        send_of(communicator, destination, tag, type->buffer(data, count), SendMode::kNonblocking);
+    Call call(name);
+    attached_buffer().send(call, send);
+  });
+}
+
+SLUICE_MPI(Recv)
+(void* buffer, int count, MPI_Datatype datatype, int source, int tag, MPI_Comm comm,
+ MPI_Status* status) {
+  return enter(__func__, comm, [&](const char* name) {
+    const Ref<Communicator> communicator = Communicator::from(comm);
+    const Ref<Datatype> type = Datatype::committed(datatype);
+    ReceiveRequest receive{pattern_of(*communicator, source, tag), type->buffer(buffer, count)};
+    Call call(name);
+    receive_and_wait(call, receive);
+    report(*communicator, receive, status);
+  });
+}
+
+SLUICE_MPI(Sendrecv)
+(const void* data, int send_count, MPI_Datatype send_datatype, int destination, int send_tag,
+ void* buffer, int receive_count, MPI_Datatype receive_datatype, int source, int receive_tag,
+ MPI_Comm comm, MPI_Status* status) {
+  return enter(__func__, comm, [&](const char* name) {
+    const Ref<Communicator> communicator = Communicator::from(comm);
+    const Ref<Datatype> send_type = Datatype::committed(send_datatype);
+    const Ref<Datatype> receive_type = Datatype::committed(receive_datatype);
+    SendRequest send = send_of(*communicator, destination, send_tag,
+                               send_type->buffer(data, send_count), SendMode::kBlocking);
+    ReceiveRequest receive{pattern_of(*communicator, source, receive_tag),
+                           receive_type->buffer(buffer, receive_count)};
+    Call call(name);
+    start(call, receive);
+    start(call, send);
+    call.wait([&] { return send.done && receive.done; });
+    report(*communicator, receive, status);
+  });
+}
+
+SLUICE_MPI(Sendrecv_replace)
+(void* buffer, int count, MPI_Datatype datatype, int destination, int send_tag, int source,
+ int receive_tag, MPI_Comm comm, MPI_Status* status) {
+  return enter(__func__, comm, [&](const char* name) {
+    const Ref<Communicator> communicator = Communicator::from(comm);
+    const Ref<Datatype> type = Datatype::committed(datatype);
+    const Buffer data = type->buffer(buffer, count);
+    SendRequest send = send_of(*communicator, destination, send_tag, data, SendMode::kBlocking);
+    ReceiveRequest receive{pattern_of(*communicator, source, receive_tag), data};
+    Call call(name);
+    start(call, send);
+    const auto is_sent = [&] { return send.done; };
+    if (source == MPI_PROC_NULL) call.wait(is_sent);
+    if (send.done || call.test(is_sent)) {
+      receive_and_wait(call, receive);
+    } else {
+      receive_through_a_copy(call, receive, send);
+    }
+    report(*communicator, receive, status);
+  });
+}
+
+SLUICE_MPI(Buffer_attach)(void* buffer, int size) {
+  return enter(__func__, [&](const char* name) {
+    if (size < 0) fail(MPI_ERR_ARG, "size {} is negative", size);
+    if (!buffer && size > 0) fail(MPI_ERR_BUFFER, "the buffer is a null pointer");
+    Call call(name);
+    attached_buffer().attach(call,
+                             {static_cast<std::byte*>(buffer), static_cast<std::size_t>(size)});
+  });
+}
+
+SLUICE_MPI(Buffer_detach)(void* address, int* size) {
+  return enter(__func__, [&](const char* name) {
+    void*& buffer = required(static_cast<void**>(address), "address");
+    required(size, "size");
+    Call call(name);
+    const Bytes memory = attached_buffer().detach(call);
+    buffer = memory.data();
+    *size = static_cast<int>(memory.size());
+  });
+}
+
+}  // namespace sluice::mpi

@@ -1,0 +1,238 @@
+// The MPI_Wait and MPI_Test families.
+#include <fmt/format.h>
+
+#include "mpi/entry.h"
+#include "mpi/objects/error/error_codes.h"
+#include "mpi/objects/request/request.h"
+
+namespace sluice::mpi {
+namespace {
+
+// The communicator whose handler hears of an error. Completing a request may drop the last other
+// reference to it.
+struct Blame {
+  MPI_Comm comm = MPI_COMM_WORLD;
+  Ref<Communicator> kept;
+};
+
+// The requests that one call was given, under the runtime's lock.
+class RequestList {
+ public:
+  RequestList(const char* name, std::span<MPI_Request> handles, Patience patience, Blame& blame)
+      : call_(name, Call::CheckLater()), handles_(handles), patience_(patience), blame_(blame) {
+    for (int index = size() - 1; index >= 0; --index) {
+      const Request* request = active(index);
+      if (!request) continue;
+      first_active_ = index;
+      blame_.comm = request->communicator->handle();
+    }
+    call_.check_job();
+  }
+
+  int size() const { return static_cast<int>(handles_.size()); }
+  bool has_active() const { return first_active_.has_value(); }
+
+  Request* active(int index) {
+    if (handles_[index] == MPI_REQUEST_NULL) return nullptr;
+    Request& request = Request::from(call_, handles_[index]);
+    return request.is_active ? &request : nullptr;
+  }
+
+  bool is_ready(int index) {
+    const Request* request = active(index);
+    return request && request->done();
+  }
+
+  // Each request is found done only once, so the whole wait is linear.
+  bool until_all_done() {
+    int index = 0;
+    const auto all_done = [&] {
+      for (; index < size(); ++index) {
+        const Request* request = active(index);
+        if (request && !request->done()) return false;
+      }
+      return true;
+    };
+    if (patience_ == Patience::kTest) return until(all_done);
+    if (!all_done()) call_.wait(all_done, [&] { return pending_receives_from(index); });
+    return true;
+  }
+
+  // The first that is done. Some request must be active.
+  std::optional<int> until_any_done() {
+    int index = 0;
+    const bool found = until([&] {
+      for (index = *first_active_; index < size(); ++index) {
+        if (is_ready(index)) return true;
+      }
+      return false;
+    });
+    return found ? std::optional(index) : std::nullopt;
+  }
+
+  // Reports on a request that is done, and frees it or makes it inactive. Fails if it did.
+  void complete(int index, MPI_Status* status) {
+    Request* request = active(index);
+    if (!request) return fill_empty(status);
+    try {
+      request->report(status);
+    } catch (const Error&) {
+      if (!blame_.kept) blame_ = {request->communicator->handle(), *request->communicator};
+      retire(index, *request);
+      throw;
+    }
+    retire(index, *request);
+  }
+
+  // The same for one of several, whose error goes into its status until fail_if_any_did().
+  void complete_among(int index, MPI_Status* statuses, int position) {
+    MPI_Status* status = is_wanted(statuses) ? &statuses[position] : MPI_STATUS_IGNORE;
+    int code = MPI_SUCCESS;
+    try {
+      complete(index, status);
+    } catch (const Error& error) {
+      code = make_error_code(error.error_class, error.what());
+      if (first_error_.empty()) first_error_ = fmt::format("request {}: {}", index, text_of(code));
+    }
+    if (is_wanted(status)) status->MPI_ERROR = code;
+  }
+
+  void fail_if_any_did() const {
+    if (!first_error_.empty()) fail(MPI_ERR_IN_STATUS, "{}", first_error_);
+  }
+
+ private:
+  template <class Done>
+  bool until(const Done& done) {
+    return done() || call_.until(patience_, done);
+  }
+
+  // Among the next few only, which keeps the wait linear.
+  int pending_receives_from(int first) {
+    constexpr int kLookAhead = 64;
+    int count = 0;
+    for (int index = first; index < std::min(size(), first + kLookAhead); ++index) {
+      const Request* request = active(index);
+      count += request && std::holds_alternative<ReceiveRequest>(request->work) && !request->done();
+    }
+    return count;
+  }
+
+  void retire(int index, Request& request) {
+    request.is_active = false;
+    if (request.is_persistent) return;
+    request.release(call_);
+    handles_[index] = MPI_REQUEST_NULL;
+  }
+
+  Call call_;
+  std::span<MPI_Request> handles_;
+  Patience patience_;
+  Blame& blame_;
+  std::optional<int> first_active_;
+  std::string first_error_;
+};
+
+template <class Body>
+int with_requests(const char* function, Patience patience, int count, MPI_Request* handles,
+                  const Body& body) {
+  Blame blame;
+  return enter(function, blame.comm, [&](const char* name) {
+    check_count(count);
+    RequestList requests(name, required_array(handles, count, "request"), patience, blame);
+    body(requests);
+  });
+}
+
+int complete_any(const char* function, Patience patience, int count, MPI_Request* handles,
+                 int* index, int* flag, MPI_Status* status) {
+  return with_requests(function, patience, count, handles, [&](RequestList& requests) {
+    required(index, "index") = MPI_UNDEFINED;
+    required(flag, "flag") = !requests.has_active();
+    if (*flag) return fill_empty(status);
+    const std::optional<int> done = requests.until_any_done();
+    if (!done) return;
+    *flag = 1;
+    *index = *done;
+    requests.complete(*done, status);
+  });
+}
+
+int complete_all(const char* function, Patience patience, int count, MPI_Request* handles,
+                 int* flag, MPI_Status* statuses) {
+  return with_requests(function, patience, count, handles, [&](RequestList& requests) {
+    required(flag, "flag") = 0;
+    if (!requests.until_all_done()) return;
+    *flag = 1;
+    for (int index = 0; index < count; ++index) requests.complete_among(index, statuses, index);
+    requests.fail_if_any_did();
+  });
+}
+
+int complete_some(const char* function, Patience patience, int count, MPI_Request* handles,
+                  int* completed, int* indices, MPI_Status* statuses) {
+  return with_requests(function, patience, count, handles, [&](RequestList& requests) {
+    required(completed, "count") = requests.has_active() ? 0 : MPI_UNDEFINED;
+    if (!requests.has_active()) return;
+    required(indices, "indices");
+    for (int index = requests.until_any_done().value_or(count); index < count; ++index) {
+      if (!requests.is_ready(index)) continue;
+      indices[*completed] = index;
+      requests.complete_among(index, statuses, (*completed)++);
+    }
+    requests.fail_if_any_did();
+  });
+}
+
+}  // namespace
+
+SLUICE_MPI(Wait)(MPI_Request* handle, MPI_Status* status) {
+  int index = 0;
+  int flag = 0;
+  return complete_any(__func__, Patience::kWait, 1, handle, &index, &flag, status);
+}
+
+SLUICE_MPI(Test)(MPI_Request* handle, int* flag, MPI_Status* status) {
+  int index = 0;
+  return complete_any(__func__, Patience::kTest, 1, handle, &index, flag, status);
+}
+
+SLUICE_MPI(Waitany)(int count, MPI_Request handles[], int* index, MPI_Status* status) {
+  int flag = 0;
+  return complete_any(__func__, Patience::kWait, count, handles, index, &flag, status);
+}
+
+SLUICE_MPI(Testany)(int count, MPI_Request handles[], int* index, int* flag, MPI_Status* status) {
+  return complete_any(__func__, Patience::kTest, count, handles, index, flag, status);
+}
+
+SLUICE_MPI(Waitall)(int count, MPI_Request handles[], MPI_Status statuses[]) {
+  int flag = 0;
+  return complete_all(__func__, Patience::kWait, count, handles, &flag, statuses);
+}
+
+SLUICE_MPI(Testall)(int count, MPI_Request handles[], int* flag, MPI_Status statuses[]) {
+  return complete_all(__func__, Patience::kTest, count, handles, flag, statuses);
+}
+
+SLUICE_MPI(Waitsome)
+(int count, MPI_Request handles[], int* completed, int indices[], MPI_Status statuses[]) {
+  return complete_some(__func__, Patience::kWait, count, handles, completed, indices, statuses);
+}
+
+SLUICE_MPI(Testsome)
+(int count, MPI_Request handles[], int* completed, int indices[], MPI_Status statuses[]) {
+  return complete_some(__func__, Patience::kTest, count, handles, completed, indices, statuses);
+}
+
+SLUICE_MPI(Request_get_status)(MPI_Request handle, int* flag, MPI_Status* status) {
+  return with_requests(__func__, Patience::kTest, 1, &handle, [&](RequestList& requests) {
+    required(flag, "flag") = requests.until_all_done();
+    if (!requests.has_active()) return fill_empty(status);
+    if (!*flag) return;
+    requests.active(0)->was_seen_done = true;
+    requests.active(0)->report(status);
+  });
+}
+
+}  // namespace sluice::mpi

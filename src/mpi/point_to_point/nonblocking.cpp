@@ -1,0 +1,171 @@
+// Making and starting the requests of nonblocking and persistent sends and receives.
+#include "mpi/entry.h"
+#include "mpi/objects/request/request.h"
+
+namespace sluice::mpi {
+namespace {
+
+enum class Use : std::uint8_t { kOnce, kPersistent };
+
+// describe() builds the work straight in the request, since copying it there showed in profiles.
+template <class Describe>
+void create_request(const char* name, Communicator& communicator, Datatype& type, Use use,
+                    MPI_Request* handle, const Describe& describe) {
+  struct InPlace {
+    operator std::invoke_result_t<Describe>() const { return describe(); }  // NOLINT
+    const Describe& describe;
+  };
+  required(handle, "request") = MPI_REQUEST_NULL;
+  Call call(name);
+  Request& request = Request::create(call, communicator);
+  request.datatype = type;
+  request.is_persistent = use == Use::kPersistent;
+  try {
+    request.work.emplace<std::invoke_result_t<Describe>>(InPlace{describe});
+    if (use == Use::kOnce) request.start(call);
+  } catch (const Error&) {
+    request.release(call);
+    throw;
+  }
+  *handle = request.handle;
+}
+
+template <class Work>
+int create_send(const char* function, const void* data, int count, MPI_Datatype datatype,
+                int destination, int tag, MPI_Comm comm, MPI_Request* handle, Use use,
+                SendMode mode = SendMode::kNonblocking) {
+  return enter(function, comm, [&](const char* name) {
+    Communicator& communicator = Communicator::from(comm);
+    Datatype& type = Datatype::committed(datatype);
+    create_request(name, communicator, type, use, handle, [&] {
+      return Work{send_of(communicator, destination, tag, type.buffer(data, count), mode)};
+    });
+  });
+}
+
+int create_receive(const char* function, void* buffer, int count, MPI_Datatype datatype, int source,
+                   int tag, MPI_Comm comm, MPI_Request* handle, Use use) {
+  return enter(function, comm, [&](const char* name) {
+    Communicator& communicator = Communicator::from(comm);
+    Datatype& type = Datatype::committed(datatype);
+    create_request(name, communicator, type, use, handle, [&] {
+      return ReceiveRequest{pattern_of(communicator, source, tag), type.buffer(buffer, count)};
+    });
+  });
+}
+
+// Calls act(call, request) for each handle. Errors go to that request's communicator.
+template <class Act>
+int act_on_requests(const char* function, MPI_Request* handles, int count, const Act& act) {
+  MPI_Comm comm = MPI_COMM_WORLD;
+  return enter(function, comm, [&](const char* name) {
+    check_count(count);
+    Call call(name, Call::CheckLater());
+    for (const MPI_Request handle : required_array(handles, count, "request")) {
+      Request& request = Request::from(call, handle);
+      comm = request.communicator->handle();
+      call.check_job();
+      act(call, request);
+    }
+    call.check_job();
+  });
+}
+
+void start_persistent(Call& call, Request& request) {
+  if (!request.is_persistent) fail(MPI_ERR_REQUEST, "the request is not persistent");
+  if (request.is_active) fail(MPI_ERR_REQUEST, "the request is active already");
+  request.start(call);
+}
+
+}  // namespace
+
+SLUICE_MPI(Isend)
+(const void* data, int count, MPI_Datatype type, int destination, int tag, MPI_Comm comm,
+ MPI_Request* request) {
+  return create_send<SendRequest>(__func__, data, count, type, destination, tag, comm, request,
+                                  Use::kOnce);
+}
+
+SLUICE_MPI(Irsend)
+(const void* data, int count, MPI_Datatype type, int destination, int tag, MPI_Comm comm,
+ MPI_Request* request) {
+  return create_send<SendRequest>(__func__, data, count, type, destination, tag, comm, request,
+                                  Use::kOnce);
+}
+
+SLUICE_MPI(Issend)
+(const void* data, int count, MPI_Datatype type, int destination, int tag, MPI_Comm comm,
+ MPI_Request* request) {
+  return create_send<SendRequest>(__func__, data, count, type, destination, tag, comm, request,
+                                  Use::kOnce, SendMode::kSynchronous);
+}
+
+SLUICE_MPI(Ibsend)
+(const void* data, int count, MPI_Datatype type, int destination, int tag, MPI_Comm comm,
+ MPI_Request* request) {
+  return create_send<BufferedSend>(__func__, data, count, type, destination, tag, comm, request,
+                                   Use::kOnce);
+}
+
+SLUICE_MPI(Send_init)
+(const void* data, int count, MPI_Datatype type, int destination, int tag, MPI_Comm comm,
+ MPI_Request* request) {
+  return create_send<SendRequest>(__func__, data, count, type, destination, tag, comm, request,
+                                  Use::kPersistent);
+}
+
+SLUICE_MPI(Rsend_init)
+(const void* data, int count, MPI_Datatype type, int destination, int tag, MPI_Comm comm,
+ MPI_Request* request) {
+  return create_send<SendRequest>(__func__, data, count, type, destination, tag, comm, request,
+                                  Use::kPersistent);
+}
+
+SLUICE_MPI(Ssend_init)
+(const void* data, int count, MPI_Datatype type, int destination, int tag, MPI_Comm comm,
+ MPI_Request* request) {
+  return create_send<SendRequest>(__func__, data, count, type, destination, tag, comm, request,
+                                  Use::kPersistent, SendMode::kSynchronous);
+}
+
+SLUICE_MPI(Bsend_init)
+(const void* data, int count, MPI_Datatype type, int destination, int tag, MPI_Comm comm,
+ MPI_Request* request) {
+  return create_send<BufferedSend>(__func__, data, count, type, destination, tag, comm, request,
+                                   Use::kPersistent);
+}
+
+SLUICE_MPI(Irecv)
+(void* buffer, int count, MPI_Datatype type, int source, int tag, MPI_Comm comm,
+ MPI_Request* request) {
+  return create_receive(__func__, buffer, count, type, source, tag, comm, request, Use::kOnce);
+}
+
+SLUICE_MPI(Recv_init)
+(void* buffer, int count, MPI_Datatype type, int source, int tag, MPI_Comm comm,
+ MPI_Request* request) {
+  return create_receive(__func__, buffer, count, type, source, tag, comm, request,
+                        Use::kPersistent);
+}
+
+SLUICE_MPI(Start)(MPI_Request* handle) {
+  return act_on_requests(__func__, handle, 1, start_persistent);
+}
+
+SLUICE_MPI(Startall)(int count, MPI_Request handles[]) {
+  return act_on_requests(__func__, handles, count, start_persistent);
+}
+
+SLUICE_MPI(Cancel)(MPI_Request* handle) {
+  return act_on_requests(__func__, handle, 1,
+                         [](Call& call, Request& request) { request.cancel(call); });
+}
+
+SLUICE_MPI(Request_free)(MPI_Request* handle) {
+  return act_on_requests(__func__, handle, 1, [&](Call& call, Request& request) {
+    request.release(call);
+    *handle = MPI_REQUEST_NULL;
+  });
+}
+
+}  // namespace sluice::mpi

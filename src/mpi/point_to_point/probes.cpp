@@ -1,0 +1,146 @@
+// Looking at a message before receiving it.
+#include "mpi/entry.h"
+#include "mpi/objects/request/request.h"
+
+namespace sluice::mpi {
+namespace {
+
+// What an MPI_Message stands for.
+struct Message : Object<Message, MPI_MESSAGE_NULL> {
+  Message(Communicator& owner, const ClaimedMessage& message)
+      : communicator(owner), claimed(message) {}
+
+  Ref<Communicator> communicator;
+  ClaimedMessage claimed;
+};
+
+void describe(const Communicator& comm, const Envelope& envelope, MPI_Status* status) {
+  fill(status, source_of(comm, envelope), envelope.tag, envelope.bytes);
+}
+
+int probe(const char* function, Patience patience, int source, int tag, MPI_Comm comm, int* flag,
+          MPI_Status* status) {
+  return enter(function, comm, [&](const char* name) {
+    const Ref<Communicator> communicator = Communicator::from(comm);
+    const Pattern pattern = pattern_of(*communicator, source, tag);
+    required(flag, "flag") = 0;
+    Call call(name);
+    std::optional<Envelope> envelope;
+    if (source == MPI_PROC_NULL) envelope = kFromNobody;
+    *flag = call.until(patience, [&] {
+      if (!envelope) envelope = call.endpoint().probe(pattern);
+      return envelope.has_value();
+    });
+    if (*flag) describe(*communicator, *envelope, status);
+  });
+}
+
+int claim(const char* function, Patience patience, int source, int tag, MPI_Comm comm, int* flag,
+          MPI_Message* handle, MPI_Status* status) {
+  return enter(function, comm, [&](const char* name) {
+    const Ref<Communicator> communicator = Communicator::from(comm);
+    const Pattern pattern = pattern_of(*communicator, source, tag);
+    required(flag, "flag") = 0;
+    required(handle, "message") = MPI_MESSAGE_NULL;
+    Call call(name);
+    if (source == MPI_PROC_NULL) {
+      *flag = 1;
+      *handle = MPI_MESSAGE_NO_PROC;
+      return describe(*communicator, kFromNobody, status);
+    }
+    std::optional<ClaimedMessage> claimed;
+    *flag = call.until(patience, [&] {
+      if (!claimed) claimed = call.endpoint().claim(pattern);
+      return claimed.has_value();
+    });
+    if (!*flag) return;
+    *handle = Message::create(*communicator, *claimed)->give_to_program();
+    describe(*communicator, claimed->envelope, status);
+  });
+}
+
+// The receive of a message that a matched probe returned.
+class MatchedReceive {
+ public:
+  // Errors from here on are for `comm`.
+  MatchedReceive(MPI_Message* handle, MPI_Comm& comm) : handle_(required(handle, "message")) {
+    if (handle_ == MPI_MESSAGE_NO_PROC) return;
+    Message* message = Message::find_created(handle_);
+    if (!message) fail(MPI_ERR_REQUEST, "{:#x} is not a message", static_cast<unsigned>(handle_));
+    message_ = *message;
+    comm = message->communicator->handle();
+  }
+
+  Communicator& communicator() const {
+    return message_ ? *message_->communicator : Communicator::from(MPI_COMM_WORLD);
+  }
+
+  void start(Call& call, ReceiveRequest& receive, const Buffer& buffer) {
+    const Envelope& envelope = message_ ? message_->claimed.envelope : kFromNobody;
+    receive = {{envelope.source, envelope.context, envelope.tag}, buffer};
+    if (!message_) {
+      handle_ = MPI_MESSAGE_NULL;
+      return mpi::start(call, receive);
+    }
+    message_->take_from_program(handle_, MPI_ERR_REQUEST);
+    call.endpoint().start(receive, message_->claimed);
+  }
+
+ private:
+  MPI_Message& handle_;
+  Ref<Message> message_;
+};
+
+}  // namespace
+
+SLUICE_MPI(Probe)(int source, int tag, MPI_Comm comm, MPI_Status* status) {
+  int flag = 0;
+  return probe(__func__, Patience::kWait, source, tag, comm, &flag, status);
+}
+
+SLUICE_MPI(Iprobe)(int source, int tag, MPI_Comm comm, int* flag, MPI_Status* status) {
+  return probe(__func__, Patience::kTest, source, tag, comm, flag, status);
+}
+
+SLUICE_MPI(Mprobe)(int source, int tag, MPI_Comm comm, MPI_Message* message, MPI_Status* status) {
+  int flag = 0;
+  return claim(__func__, Patience::kWait, source, tag, comm, &flag, message, status);
+}
+
+SLUICE_MPI(Improbe)
+(int source, int tag, MPI_Comm comm, int* flag, MPI_Message* message, MPI_Status* status) {
+  return claim(__func__, Patience::kTest, source, tag, comm, flag, message, status);
+}
+
+SLUICE_MPI(Mrecv)
+(void* address, int count, MPI_Datatype datatype, MPI_Message* message, MPI_Status* status) {
+  MPI_Comm comm = MPI_COMM_WORLD;
+  return enter(__func__, comm, [&](const char* name) {
+    MatchedReceive matched(message, comm);
+    const Ref<Datatype> type = Datatype::committed(datatype);
+    ReceiveRequest receive;
+    Call call(name);
+    matched.start(call, receive, type->buffer(address, count));
+    call.wait([&] { return receive.done; });
+    report(matched.communicator(), receive, status);
+  });
+}
+
+SLUICE_MPI(Imrecv)
+(void* address, int count, MPI_Datatype datatype, MPI_Message* message, MPI_Request* handle) {
+  MPI_Comm comm = MPI_COMM_WORLD;
+  return enter(__func__, comm, [&](const char* name) {
+    MatchedReceive matched(message, comm);
+    Datatype& type = Datatype::committed(datatype);
+    const Buffer buffer = type.buffer(address, count);
+    required(handle, "request") = MPI_REQUEST_NULL;
+    Call call(name);
+    Request& request = Request::create(call, matched.communicator());
+    request.datatype = type;
+    matched.start(call, request.work.emplace<ReceiveRequest>(), buffer);
+    request.is_active = true;
+    *handle = request.handle;
+  });
+}
+
+}  // namespace sluice::mpi

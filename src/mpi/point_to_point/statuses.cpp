@@ -1,0 +1,87 @@
+// What a status says about its message.
+#include <cstring>
+#include <limits>
+
+#include "mpi/entry.h"
+#include "mpi/objects/datatype/datatype.h"
+#include "mpi/objects/request/status.h"
+
+namespace sluice::mpi {
+namespace {
+
+template <class Status>
+Status& real(Status* status) {
+  if (!is_wanted(status)) fail(MPI_ERR_ARG, "the status is null or MPI_STATUS_IGNORE");
+  return *status;
+}
+
+template <class Count>
+Count count_or_undefined(std::optional<std::uint64_t> count) {
+  const bool fits = count && *count <= std::uint64_t{std::numeric_limits<Count>::max()};
+  return fits ? static_cast<Count>(*count) : MPI_UNDEFINED;
+}
+
+template <class Count>
+int get_elements(const char* function, const MPI_Status* status, MPI_Datatype type, Count* count) {
+  return enter(function, [&] {
+    required(count, "count") =
+        count_or_undefined<Count>(Datatype::from(type).basic_values_in(bytes_in(real(status))));
+  });
+}
+
+int set_elements(const char* function, MPI_Status* status, MPI_Datatype type, MPI_Count count) {
+  return enter(function, [&] {
+    check_count(count);
+    set_outcome(real(status), Datatype::from(type).bytes_of_basic_values(count),
+                was_cancelled(real(status)));
+  });
+}
+
+}  // namespace
+
+SLUICE_MPI(Get_count)(const MPI_Status* status, MPI_Datatype type, int* count) {
+  return enter(__func__, [&] {
+    const std::uint64_t bytes = bytes_in(real(status));
+    const std::uint64_t size = Datatype::from(type).size();
+    std::optional<std::uint64_t> items;
+    if (bytes == 0) items = 0;
+    if (size != 0 && bytes % size == 0) items = bytes / size;
+    required(count, "count") = count_or_undefined<int>(items);
+  });
+}
+
+SLUICE_MPI(Get_elements)(const MPI_Status* status, MPI_Datatype type, int* count) {
+  return get_elements(__func__, status, type, count);
+}
+
+SLUICE_MPI(Get_elements_x)(const MPI_Status* status, MPI_Datatype type, MPI_Count* count) {
+  return get_elements(__func__, status, type, count);
+}
+
+SLUICE_MPI(Status_set_elements)(MPI_Status* status, MPI_Datatype type, int count) {
+  return set_elements(__func__, status, type, count);
+}
+
+SLUICE_MPI(Status_set_elements_x)(MPI_Status* status, MPI_Datatype type, MPI_Count count) {
+  return set_elements(__func__, status, type, count);
+}
+
+SLUICE_MPI(Test_cancelled)(const MPI_Status* status, int* flag) {
+  return enter(__func__, [&] { required(flag, "flag") = was_cancelled(real(status)); });
+}
+
+SLUICE_MPI(Status_set_cancelled)(MPI_Status* status, int flag) {
+  return enter(__func__, [&] { set_outcome(real(status), bytes_in(real(status)), flag != 0); });
+}
+
+SLUICE_MPI(Status_c2f)(const MPI_Status* status, MPI_Fint* array) {
+  return enter(__func__,
+               [&] { std::memcpy(&required(array, "array"), &real(status), sizeof *status); });
+}
+
+SLUICE_MPI(Status_f2c)(const MPI_Fint* array, MPI_Status* status) {
+  return enter(__func__,
+               [&] { std::memcpy(&real(status), &required(array, "array"), sizeof *status); });
+}
+
+}  // namespace sluice::mpi
