@@ -15,6 +15,17 @@ is the ranks' parent: it hands them memory by inheritance, sees their exits, and
   survivors get their errors.
 - **One announcer.** All machines share a standard error. Machine 0 speaks, or machine 1 for it.
 
+## A process that stops while the job starts
+The others' `MPI_Init` is a pending call, so it is owed an error within 30 s. It got one after 60 s, from the
+timeout of PMI's barrier. A shorter timeout would fail jobs whose ranks are only slow to start, and PMI has no
+way to ask after a rank. But `/proc` tells stopped from slow, so whoever waits looks at the launcher's other
+children. Unchanged counts of context switches prove that two looks saw one stop and not two short ones.
+The error now comes after 10.5 s. A watcher started as the library loads would also cover a rank that is alone
+on its host; we left it out, since every helper program that links the library would start one too.
+
+The tests for this found a hang: a rank that stopped inside `MPI_Init`, after calling its agent and before
+joining, was watched by nobody. The agent now gives the ranks that it has welcomed 10.9 s to join.
+
 ## Wrong guesses
 - That Hydra leaves a job alone once PMI is finalized. It does for `exit 3`. After a signal it killed
   everything at once, the agent too, since that was in a rank's process group: no line at all. Now the

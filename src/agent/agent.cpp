@@ -116,6 +116,14 @@ void Agent::on_rank_exited(RankId rank, int wait_status) {
 
 void Agent::on_rank_left(RankId rank) { parts_->on_rank_gone(rank, 0, "ended"); }
 
+void Agent::expect_ranks_to_have_joined() {
+  const std::optional<RankId> rank = parts_->ranks.find_unjoined();
+  if (!rank || machine().verdict()) return;
+  const int world_rank = machine().config().world_rank(*rank);
+  machine().fail(fmt::format("rank {} has been stopped for more than 10 s", world_rank), 1,
+                 os::now());
+}
+
 void Agent::fail_ranks(const std::string& cause) {
   parts_->segment.declare_failure(parts_->segment.agent_index(), cause);
 }

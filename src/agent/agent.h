@@ -40,6 +40,8 @@ class Agent {
   // For a rank that is not our child: it has finalized, or died in a way that only its parent
   // knows.
   void on_rank_left(RankId rank);
+  // For ranks that were all well into MPI_Init 10 s ago: one that has not joined has stopped there.
+  void expect_ranks_to_have_joined();
   void fail_ranks(const std::string& cause);
 
   // Runs the event loop once, waiting at most until the deadline, and does all that is due.

@@ -107,6 +107,15 @@ RankStatus SharedRanks::status_of(RankId rank, Time now) const {
   return status;
 }
 
+std::optional<RankId> SharedRanks::find_unjoined() const {
+  for (std::int32_t index = 0; index < segment_.rank_count(); ++index) {
+    if (segment_.board(index).phase.load() == shm::RankPhase::kStarting) {
+      return segment_.first_rank() + index;
+    }
+  }
+  return std::nullopt;
+}
+
 void SharedRanks::read_news(Machine& machine, Time now) {
   shm::MachineBoard& shared = segment_.machine();
   if (shared.has_failed() && !machine.verdict()) {  // only a rank that gave up on us does that

@@ -1,6 +1,7 @@
 // The agent's side of the shared memory: its ranks' inboxes, outboxes and boards.
 #pragma once
 
+#include <optional>
 #include <vector>
 
 #include "protocol/machine.h"
@@ -23,6 +24,8 @@ class SharedRanks final : public LocalRanks {
   Time last_heartbeat(RankId rank) const override;
   JobTotals totals() const override;
   RankStatus status_of(RankId rank, Time now) const override;
+
+  std::optional<RankId> find_unjoined() const;
 
   // Pass on to the machine what the ranks have put on their boards, and into their outboxes.
   void read_news(Machine& machine, Time now);

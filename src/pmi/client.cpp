@@ -52,7 +52,8 @@ Duration start_timeout() {
 Client::Client()
     : socket_(required_number(kSocketVariable)),
       rank_(required_number("PMI_RANK")),
-      size_(required_number("PMI_SIZE")) {
+      size_(required_number("PMI_SIZE")),
+      watch_(process()) {
   // Whatever else has the number by now belongs to the program.
   int type = 0;
   socklen_t length = sizeof type;
@@ -72,7 +73,7 @@ std::string Client::ask(const std::string& request, Duration patience) {
   std::string answer;
   bool is_open = send_line(socket_, fmt::format("cmd={}\n", request));
   while (is_open && !answer.ends_with('\n')) {
-    if (!os::wait_for_input(socket_, deadline)) {
+    if (!watch_.wait_for_input(socket_, deadline)) {
       throw std::runtime_error(
           command != "barrier_in"
               ? fmt::format("the launcher did not answer PMI's {}", command)

@@ -7,6 +7,7 @@
 #include <string>
 
 #include "base/types.h"
+#include "pmi/start_watch.h"
 
 namespace sluice::pmi {
 
@@ -28,6 +29,7 @@ class Client {
   pid_t process() const;  // the launcher's, on this host; 0 if it is hidden from us
   int rank() const { return rank_; }
   int size() const { return size_; }
+  StartWatch& watch() { return watch_; }  // which looks on while we wait for an answer
 
   void init();  // once for each socket
   // Others can get it after the next barrier. The value has no spaces, '=' or ';'.
@@ -47,6 +49,7 @@ class Client {
   int socket_;
   int rank_;
   int size_;
+  StartWatch watch_;
   std::string space_;
 };
 

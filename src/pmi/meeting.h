@@ -18,6 +18,7 @@ inline constexpr int kLentLauncherSocket = 4;
 inline std::string agent_key(NodeId node) { return "sluice-agent-" + std::to_string(node); }
 inline int barrier_count(const JobShape& shape) { return shape.nodes > 1 ? 2 : 1; }
 
+// The first rank is told the agent's pid at once.
 // On the agent's socket, a rank sends its RankId and then its output streams, and is answered with
 // the segment and the agent's bell, and then the agent's pid. It ends its side when it finalizes or
 // dies. The agent's last byte says that all is done.
@@ -27,5 +28,6 @@ inline constexpr char kFarewell = 'F';
 // higher their `turn`, the longer they leave the launcher to kill them first.
 [[noreturn]] void refuse_job(const Client& launcher, int turn, const std::string& line,
                              int exit_code = 1);
+[[noreturn]] void refuse_job(const Client& launcher, const ProcessStopped& stop);
 
 }  // namespace sluice::pmi

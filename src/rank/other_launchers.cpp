@@ -65,6 +65,16 @@ os::FileDescriptor call_agent(pmi::Client& launcher, const JobShape& shape, Node
   return socket;
 }
 
+os::FileDescriptor start_and_watch_agent(pmi::Client& launcher, const std::string& mapping,
+                                         NodeId node) {
+  os::FileDescriptor socket = start_agent(launcher.socket(), mapping);
+  pid_t agent = 0;
+  if (recv(socket.get(), &agent, sizeof agent, MSG_DONTWAIT) == sizeof agent) {
+    launcher.watch().add_agent(agent, node);
+  }
+  return socket;
+}
+
 Admission meet_agent(pmi::Client& launcher) {
   launcher.init();
   const std::string mapping = pmi::find_mapping(launcher);
@@ -74,13 +84,16 @@ Admission meet_agent(pmi::Client& launcher) {
   const NodeId node = shape.node_of(id);
   // Two barriers and the join, each of which the agent gives up on first.
   const Time deadline = os::now() + 3 * pmi::start_timeout() + std::chrono::seconds(5);
-  os::FileDescriptor socket = id == shape.first_rank(node) ? start_agent(launcher.socket(), mapping)
-                                                           : call_agent(launcher, shape, node);
+  os::FileDescriptor socket = id == shape.first_rank(node)
+                                  ? start_and_watch_agent(launcher, mapping, node)
+                                  : call_agent(launcher, shape, node);
   send(socket.get(), &id, sizeof id, MSG_NOSIGNAL);
   os::send_descriptors(socket.get(), output_streams(launcher.process()));
 
   std::vector<os::FileDescriptor> given;
-  if (os::wait_for_input(socket.get(), deadline)) given = os::receive_descriptors(socket.get());
+  if (launcher.watch().wait_for_input(socket.get(), deadline)) {
+    given = os::receive_descriptors(socket.get());
+  }
   pid_t agent = 0;
   if (given.size() != 2 || recv(socket.get(), &agent, sizeof agent, 0) != sizeof agent) {
     throw AgentLost(fmt::format("rank {} lost its agent during start-up", launcher.rank()));
@@ -108,6 +121,8 @@ std::optional<Admission> join_other_launcher() {
     // would kill the survivors before they had their errors.
     launcher.finalize();
     return admission;
+  } catch (const pmi::ProcessStopped& stop) {
+    pmi::refuse_job(launcher, stop);
   } catch (const AgentLost& error) {
     pmi::refuse_job(launcher, launcher.rank() == 0 ? 2 : 3, error.what());
   } catch (const std::exception& error) {

@@ -179,3 +179,54 @@ class Silence(Hosted):
         os.kill(agent, signal.SIGCONT)
         (self.directory / "stop").touch()
         self.assert_sums([run], 4)
+
+
+class Starting(Hosted):
+    """Processes that stop before they have a heartbeat, while others wait in MPI_Init."""
+
+    def check(self, run, cause):
+        began = time.monotonic()
+        self.assert_one_line(run, cause)
+        self.assertLess(time.monotonic() - began, 30)
+
+    def start_with_a_late_rank(self):
+        """Rank 1 waits for the file `go`. Returns rank 0's pid too, which is alone on its host."""
+        script = ("[ $PMI_RANK = 0 ] && echo $$; while [ $PMI_RANK = 1 -a ! -e go ]; "
+                  f"do sleep 0.05; done; exec {subject()} sum")
+        run = self.launch("ab", "sh", "-c", script, env={**LIBRARY, "SLUICE_GRACE": "1"})
+        wait_until(lambda: run.lines() and self.agents(), "rank 0 to start its agent")
+        time.sleep(0.5)
+        return run, int(run.lines()[0])
+
+    def test_first_rank_stops_before_its_program(self):
+        script = f"[ $PMI_RANK = 1 ] && kill -STOP $$; exec {subject()} sum"
+        self.check(self.launch("ababab", "sh", "-c", script, env=LIBRARY), "rank 1 has been stopped")
+
+    def test_program_stops_under_a_wrapper(self):
+        script = f"[ $PMI_RANK = 3 ] && export STOP_BEFORE_INIT=1; {subject()} sum; exit $?"
+        self.check(self.launch("abab", "sh", "-c", script, env=LIBRARY), "rank 3 has been stopped")
+
+    def test_rank_stops_inside_init(self):
+        run, rank = self.start_with_a_late_rank()
+        os.kill(rank, signal.SIGSTOP)
+        (self.directory / "go").touch()
+        self.check(run, "rank 0 has been stopped")
+
+    def test_agent_stops_while_it_waits(self):
+        run, _ = self.start_with_a_late_rank()
+        os.kill(self.agents()[0], signal.SIGSTOP)
+        self.check(run, "the agent of machine 0 has been stopped")
+
+    def test_two_short_pauses_and_a_stopped_helper_are_only_delay(self):
+        """Rank 1 is late by 20 s in all."""
+        script = ("if [ $PMI_RANK = 1 ]; then sleep 600 & kill -STOP $!; echo $$; "
+                  f"while [ ! -e go ]; do :; done; kill -KILL $!; fi; exec {subject()} sum")
+        run = self.launch("aa", "sh", "-c", script, env=LIBRARY)
+        late = int(wait_until(run.lines, "the late rank")[0])
+        for _ in range(2):
+            os.kill(late, signal.SIGSTOP)
+            time.sleep(9.5)
+            os.kill(late, signal.SIGCONT)
+            time.sleep(0.1)
+        (self.directory / "go").touch()
+        self.assert_sums([run], 2)

@@ -91,6 +91,7 @@ static void be_stubborn(void) {
 }
 
 int main(int argc, char** argv) {
+  if (getenv("STOP_BEFORE_INIT")) raise(SIGSTOP);
   if (strcmp(argv[1], "last-words") == 0) puts("before");
   MPI_Init(&argc, &argv);
   MPI_Comm_rank(MPI_COMM_WORLD, &rank);

@@ -2,6 +2,7 @@
 
 #include <sodium.h>
 #include <sys/prctl.h>
+#include <sys/socket.h>
 
 #include <csignal>
 
@@ -23,7 +24,10 @@ void become_agent() {
   sigset_t all;
   sigfillset(&all);
   sigprocmask(SIG_SETMASK, &all, nullptr);
-  if (os::checked(fork(), "starting the agent") != 0) _exit(0);
+  if (const pid_t agent = os::checked(fork(), "starting the agent"); agent != 0) {
+    send(pmi::kFirstRankSocket, &agent, sizeof agent, MSG_NOSIGNAL);
+    _exit(0);
+  }
   prctl(PR_SET_NAME, "sluice-agent");
   raise_file_limit();
   if (sodium_init() < 0) throw LaunchError("libsodium cannot start");
@@ -91,6 +95,8 @@ void run_hosted_agent(const OptionReader& read_options) {
   try {
     become_agent();
     machine.emplace(launcher, read_options).start();
+  } catch (const pmi::ProcessStopped& stop) {
+    pmi::refuse_job(launcher, stop);
   } catch (const std::exception& error) {
     const auto* refusal = dynamic_cast<const LaunchError*>(&error);
     pmi::refuse_job(launcher, launcher.rank() == 0 ? 0 : 1, error.what(),

@@ -5,6 +5,7 @@
 #include "launch/launch.h"
 #include "launch/status/status_socket.h"
 #include "os/clock.h"
+#include "protocol/liveness.h"
 
 namespace sluice::launch {
 namespace {
@@ -38,8 +39,13 @@ HostedSupervisor::HostedSupervisor(const RunOptions& options, AgentSetup setup, 
 void HostedSupervisor::run() {
   ranks_.welcome(agent_.inherited_descriptors(), loop_,
                  [this](RankId rank) { agent_.on_rank_left(rank); });
+  Time joined_by = os::now() + kSilenceLimit;  // a rank's heartbeat counts only once it has joined
   do {
-    agent_.turn(std::min(kill_at_, leave_at_));
+    agent_.turn(std::min({joined_by, kill_at_, leave_at_}));
+    if (joined_by != kNever && os::now() >= joined_by) {
+      agent_.expect_ranks_to_have_joined();
+      joined_by = kNever;
+    }
     observatory_.turn();
     notice_verdict();
   } while (!is_over());

@@ -1,0 +1,134 @@
+#include "pmi/start_watch.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <filesystem>
+#include <fstream>
+#include <iterator>
+#include <optional>
+#include <vector>
+
+#include "os/clock.h"
+#include "os/local_socket.h"
+#include "protocol/liveness.h"
+
+namespace sluice::pmi {
+namespace {
+
+using namespace std::chrono_literals;
+
+// Two looks prove that a stop has lasted at least so long, so this needs no slack.
+constexpr Duration kStopLimit = 10s;
+// Every waiting rank looks at every other, so a crowded host looks less often.
+constexpr Duration kIntervalForEachRank = 5ms;
+constexpr Duration kLongestInterval = 4s;
+
+std::ifstream file_of(pid_t process, const char* name) {
+  return std::ifstream(fmt::format("/proc/{}/{}", process, name));
+}
+
+std::vector<pid_t> children_of(pid_t process) {
+  std::vector<pid_t> children;
+  std::error_code error;
+  for (std::filesystem::directory_iterator thread(fmt::format("/proc/{}/task", process), error),
+       end;
+       !error && thread != end; thread.increment(error)) {
+    std::ifstream list(thread->path() / "children");
+    children.insert(children.end(), std::istream_iterator<pid_t>(list), {});
+  }
+  return children;
+}
+
+bool is_mpi_program(pid_t process) {
+  std::ifstream maps = file_of(process, "maps");
+  for (std::string line; std::getline(maps, line);) {
+    if (line.find("/libmpi") != std::string::npos) return true;
+  }
+  return false;
+}
+
+// Nothing unless a signal has stopped it. A debugger's stop has another letter.
+std::optional<std::string> switches_if_stopped(pid_t process) {
+  std::ifstream status = file_of(process, "status");
+  std::optional<std::string> switches;
+  for (std::string line; std::getline(status, line);) {
+    if (line.starts_with("State:\tT")) switches.emplace();
+    if (switches && line.find("ctxt_switches:") != std::string::npos) *switches += line;
+  }
+  return switches;
+}
+
+// A wrapper's other children, and those of an MPI program, may stop as they like.
+std::vector<pid_t> stopped_programs_under(pid_t wrapper) {
+  std::vector<pid_t> found;
+  for (const pid_t child : children_of(wrapper)) {
+    if (switches_if_stopped(child) && is_mpi_program(child)) found.push_back(child);
+    std::ranges::copy(stopped_programs_under(child), std::back_inserter(found));
+  }
+  if (!found.empty() && is_mpi_program(wrapper)) found.clear();
+  return found;
+}
+
+}  // namespace
+
+void StartWatch::add_agent(pid_t agent, NodeId node) {
+  agent_ = agent;
+  node_ = node;
+}
+
+bool StartWatch::wait_for_input(int fd, Time deadline) {
+  for (Duration interval = kHeartbeatInterval;; interval = look()) {
+    if (os::wait_for_input(fd, std::min(deadline, os::now() + interval))) return true;
+    if (os::now() >= deadline) return false;
+  }
+}
+
+Duration StartWatch::look() {
+  const std::vector<pid_t> tasks = children_of(launcher_);
+  std::vector<pid_t> watched = tasks;
+  for (const pid_t task : tasks) {
+    std::ranges::copy(stopped_programs_under(task), std::back_inserter(watched));
+  }
+  if (agent_ != 0) watched.push_back(agent_);
+
+  const Time began = os::now();
+  std::map<pid_t, Stop> stops;
+  for (const pid_t process : watched) {
+    const std::optional<std::string> switches = switches_if_stopped(process);
+    if (!switches) continue;
+    const auto earlier = stops_.find(process);
+    const bool has_lasted = earlier != stops_.end() && earlier->second.switches == *switches;
+    const Stop& stop = stops[process] = {*switches, has_lasted ? earlier->second.since : os::now()};
+    if (began - stop.since <= kStopLimit) continue;
+    if (const std::string who = name_of(process); !who.empty()) blame(who);
+  }
+  stops_ = std::move(stops);
+  return std::clamp<Duration>(std::ssize(tasks) * kIntervalForEachRank, kHeartbeatInterval,
+                              kLongestInterval);
+}
+
+std::string StartWatch::name_of(pid_t process) const {
+  if (process == agent_) return fmt::format("the agent of machine {}", node_);
+  constexpr std::string_view kRank = "PMI_RANK=";
+  std::ifstream environment = file_of(process, "environ");
+  for (std::string entry; std::getline(environment, entry, '\0');) {
+    if (entry.starts_with(kRank)) return "rank " + entry.substr(kRank.size());
+  }
+  return "";
+}
+
+void StartWatch::blame(const std::string& who) const {
+  bool is_first = true;
+  try {
+    // Only one process can have the name, and it keeps it until it ends.
+    static const os::FileDescriptor kClaim =
+        os::listen_locally(fmt::format("sluice-stop-seen-{}", launcher_));
+  } catch (const std::system_error&) {
+    is_first = false;
+  }
+  throw ProcessStopped(who + " has been stopped for more than 10 s while the job was starting",
+                       is_first);
+}
+
+}  // namespace sluice::pmi

@@ -1,0 +1,48 @@
+// A process has no heartbeat until MPI_Init is nearly over, and another launcher does not mind if
+// it stops. So those who wait for it on its host look at its state in /proc. One that is only slow
+// is left alone.
+#pragma once
+
+#include <sys/types.h>
+
+#include <map>
+#include <stdexcept>
+#include <string>
+
+#include "base/types.h"
+
+namespace sluice::pmi {
+
+struct ProcessStopped : std::runtime_error {
+  ProcessStopped(const std::string& line, bool is_first)
+      : runtime_error(line), is_first_to_see(is_first) {}
+  bool is_first_to_see;  // of those on this host
+};
+
+class StartWatch {
+ public:
+  // The launcher's process on this host, whose children are the ranks. 0 if it is hidden from us.
+  explicit StartWatch(pid_t launcher) : launcher_(launcher) {}
+
+  void add_agent(pid_t agent, NodeId node);
+
+  // As os::wait_for_input, but throws ProcessStopped.
+  bool wait_for_input(int fd, Time deadline);
+
+ private:
+  struct Stop {
+    std::string switches;  // its counts of context switches, which move if it runs in between
+    Time since;
+  };
+
+  Duration look();  // returns when to look again
+  [[noreturn]] void blame(const std::string& who) const;
+  std::string name_of(pid_t process) const;  // empty if it is no part of the job
+
+  pid_t launcher_;
+  pid_t agent_ = 0;
+  NodeId node_ = 0;
+  std::map<pid_t, Stop> stops_;
+};
+
+}  // namespace sluice::pmi
