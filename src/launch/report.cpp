@@ -104,13 +104,6 @@ Json describe(const JobTotals& totals, const Report& report) {
           {"heaviest_senders", describe(totals.senders, report)}};
 }
 
-// A device or a pipe, such as /dev/stdout, is written to and never replaced.
-bool is_special(const std::string& path) {
-  std::error_code ignored;
-  return path.starts_with("/dev/fd/") || path.starts_with("/dev/std") ||
-         fs::is_other(path, ignored);
-}
-
 void write_to(const fs::path& file, int flags, std::string_view text) {
   const os::FileDescriptor fd(
       os::checked(open(file.c_str(), O_WRONLY | O_CLOEXEC | flags, 0666), "open"));
@@ -174,9 +167,15 @@ std::string report_json(const Report& report) {
   return report_fields(report).dump(2, ' ', false, Json::error_handler_t::replace) + "\n";
 }
 
+bool is_stream(const std::string& path) {
+  std::error_code ignored;
+  return path.starts_with("/dev/fd/") || path.starts_with("/dev/std") ||
+         fs::is_other(path, ignored);
+}
+
 void check_report_path(const std::string& path) try {
   if (fs::is_directory(path)) throw std::system_error(EISDIR, std::generic_category());
-  if (is_special(path)) {
+  if (is_stream(path)) {
     os::checked(access(path.c_str(), W_OK), "access");
   } else {
     Draft(path).write("");
@@ -186,7 +185,7 @@ void check_report_path(const std::string& path) try {
 }
 
 void write_report(const std::string& path, const Report& report) try {
-  if (is_special(path)) return write_to(path, O_APPEND, report_json(report));
+  if (is_stream(path)) return write_to(path, O_APPEND, report_json(report));
   const Draft draft(path);
   draft.write(report_json(report));
   draft.publish();

@@ -42,6 +42,9 @@ double milliseconds(Duration duration);
 Json report_fields(const Report& report);
 std::string report_json(const Report& report);
 
+// A device or a pipe, such as /dev/stdout, is written to and never replaced.
+bool is_stream(const std::string& path);
+
 // Both throw LaunchError. A reader of the file sees the old report or the new one, never a part.
 void check_report_path(const std::string& path);
 void write_report(const std::string& path, const Report& report);

@@ -170,6 +170,13 @@ class Silence(Hosted):
     def test_other_agent_stops(self):
         self.check(("agent", 2), signal.SIGSTOP, FATAL + "machine 2 ")
 
+    def test_the_report_gives_the_cause_though_the_first_agent_has_died(self):
+        run = self.job("abab", "until", "never", SLUICE_REPORT="report.json")
+        run.wait_ready(4)
+        os.kill(self.agents()[0], signal.SIGKILL)
+        self.assert_fatal(run, FATAL + "machine 0 ")
+        self.assertIn("machine 0 ", self.report()["fatal_error"])
+
     def test_short_pause_of_an_agent_is_only_delay(self):
         run = self.job("abab", "until", "stop")
         run.wait_ready(4)

@@ -3,6 +3,7 @@
 import json
 import os
 import signal
+import socket
 
 from harness import FATAL, LaunchTest, subject
 
@@ -45,6 +46,29 @@ class Report(LaunchTest):
         os.kill(run.wait_ready(2)[0][1], signal.SIGKILL)
         self.assert_fatal(run, "agent of machine 0")
         self.assertIn("agent of machine 0", self.take_report()["fatal_error"])
+
+    def start_nodes_and_kill_machine_zero(self):
+        runs = self.start_nodes(3, "-n", 3, "--report", "report", subject(), "until", "x")
+        for run in runs:
+            run.wait_ready(1)
+        os.kill(runs[0].pid, signal.SIGKILL)
+        return runs
+
+    def test_with_join_machine_one_writes_it_if_machine_zero_is_dead(self):
+        (self.directory / "report").write_text('{"fatal_error": "of an earlier job"}')
+        for run in self.start_nodes_and_kill_machine_zero()[1:]:
+            self.assert_fatal(run, f"{FATAL}machine 0 ({socket.gethostname()}) was silent")
+        report = self.take_report()
+        self.assertIn("machine 0", report["fatal_error"])
+        self.assertEqual((report["exit_code"], report["nodes"]), (1, 3))
+        self.assertNotIn("recoveries", report)
+
+    def test_machine_one_spares_a_report_from_a_machine_zero_that_is_only_cut_off(self):
+        runs = self.start_nodes_and_kill_machine_zero()
+        (self.directory / "report").write_text('{"recoveries": 7}')
+        for run in runs[1:]:
+            self.assert_fatal(run, "machine 0")
+        self.assertEqual(self.take_report(), {"recoveries": 7})
 
     def test_a_pipe_is_written_to_and_not_replaced(self):
         os.mkfifo(self.directory / "pipe")

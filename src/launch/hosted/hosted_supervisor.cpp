@@ -23,14 +23,11 @@ void say(const std::string& line) { dprintf(STDERR_FILENO, "sluice: %s\n", line.
 
 }  // namespace
 
-NodeId announcer_of(const Verdict& verdict, const JobShape& shape) {
-  return shape.nodes > 1 && verdict.cause.starts_with("machine 0 ") ? 1 : 0;
-}
-
 HostedSupervisor::HostedSupervisor(const RunOptions& options, AgentSetup setup, RankLines& ranks,
                                    os::EventLoop& loop)
     : options_(options),
       place_{job_id_of(setup.key), setup.self, setup.host_names},
+      deputy_(options, setup.self),
       ranks_(ranks),
       loop_(loop),
       agent_(for_hosting(std::move(setup)), loop),
@@ -62,6 +59,7 @@ void HostedSupervisor::notice_verdict() {
   failed_ = true;
   kill_at_ = os::now() + options_.grace;
   if (const auto trouble = write_report()) say(*trouble);
+  // All machines share one standard error, so only one speaks.
   if (announcer_of(*verdict, options_.job.shape) != place_.self) {
     stay_until_ = os::now() + kAnnouncersHeadStart;
   } else if (agent_.claim_announcement()) {
@@ -82,10 +80,11 @@ bool HostedSupervisor::is_over() {
 }
 
 std::optional<std::string> HostedSupervisor::write_report() try {
-  if (place_.self != 0 || options_.report_path.empty()) return std::nullopt;
+  const bool is_ours = place_.self == 0 || deputy_.must_write(agent_.machine().verdict());
+  if (!is_ours || options_.report_path.empty()) return std::nullopt;
   Report report = observatory_.report_so_far();
   report.exit_code = report.verdict ? report.verdict->exit_code : 0;
-  report.measurements = observatory_.measurements();
+  if (place_.self == 0) report.measurements = observatory_.measurements();
   launch::write_report(options_.report_path, report);
   return std::nullopt;
 } catch (const LaunchError& error) {

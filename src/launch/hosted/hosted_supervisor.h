@@ -6,13 +6,10 @@
 
 #include "agent/agent.h"
 #include "launch/hosted/rank_lines.h"
+#include "launch/report_deputy.h"
 #include "launch/status/observatory.h"
 
 namespace sluice::launch {
-
-// All machines share one standard error, so only one announces a failure: machine 0, or machine 1
-// if machine 0 is what failed.
-NodeId announcer_of(const Verdict& verdict, const JobShape& shape);
 
 class HostedSupervisor {
  public:
@@ -29,6 +26,7 @@ class HostedSupervisor {
 
   const RunOptions& options_;
   const Observatory::Place place_;
+  const ReportDeputy deputy_;
   RankLines& ranks_;
   os::EventLoop& loop_;
   Agent agent_;

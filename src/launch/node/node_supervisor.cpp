@@ -29,6 +29,7 @@ NodeSupervisor::NodeSupervisor(const Launch& launch, AgentSetup setup, os::Event
     : launch_(launch),
       self_(setup.self),
       place_{job_id_of(setup.key), self_, setup.host_names},
+      deputy_(launch.options, self_),
       on_verdict_(std::move(on_verdict)),
       began_(os::now()),
       service_(make_service(launch.options.library, std::move(setup), loop)),
@@ -150,13 +151,14 @@ int NodeSupervisor::conclude() {
   const int exit_code =
       shell_exit_code(service_->verdict() ? service_->verdict()->exit_code
                                           : service_->exit_code().value_or(kExitFailure));
-  if (self_ != 0 || launch_.options.report_path.empty()) return exit_code;
+  const bool is_ours = self_ == 0 || deputy_.must_write(service_->verdict());
+  if (!is_ours || launch_.options.report_path.empty()) return exit_code;
   Report report{.job = launch_.options.job,
                 .host_names = place_.host_names,
                 .elapsed = os::now() - began_,
                 .exit_code = exit_code,
                 .verdict = service_->verdict()};
-  if (observatory_) report.measurements = observatory_->measurements();
+  if (observatory_ && self_ == 0) report.measurements = observatory_->measurements();
   const bool written = write_final_report(launch_, report);
   return written || exit_code != 0 ? exit_code : kExitFailure;
 }

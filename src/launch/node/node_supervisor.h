@@ -9,6 +9,7 @@
 #include "launch/node/node_service.h"
 #include "launch/process/descendants.h"
 #include "launch/process/signals.h"
+#include "launch/report_deputy.h"
 #include "launch/status/observatory.h"
 
 namespace sluice::launch {
@@ -42,6 +43,7 @@ class NodeSupervisor {
   const Launch& launch_;
   const NodeId self_;
   const Observatory::Place place_;
+  const ReportDeputy deputy_;
   const VerdictHandler on_verdict_;
   const Time began_;
   Descendants descendants_;
