@@ -3,7 +3,7 @@
 #pragma once
 
 #include "launch/report.h"
-#include "shm/segment.h"
+#include "shm/published.h"
 
 namespace sluice::launch {
 
