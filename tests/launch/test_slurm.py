@@ -1,9 +1,13 @@
 """Jobs that srun starts, and `sluice run` inside an allocation."""
 
+import json
+import os
+import re
+
 import hosted
 import slurm
-from harness import SECRET, subject, sums
-from job_test import BUILD, SLUICE
+from harness import PATIENCE, SECRET, subject, sums, wait_until
+from job_test import BUILD, SLUICE, SOURCE
 
 
 class Slurm(hosted.Running, slurm.SlurmTest):
@@ -56,3 +60,35 @@ class Slurm(hosted.Running, slurm.SlurmTest):
                                                 "-o", "output", "--wrap", script))
         self.assertEqual(sorted((self.directory / "output").read_text().splitlines()), sums(12))
         self.assertEqual(self.report()["nodes"], 3)
+
+    def submit_the_operating_guides_script(self):
+        """At a size that fits. Returns when `sluice status`, as the script prints it, has answered."""
+        guide = (SOURCE / "docs/operating.md").read_text()
+        script = re.search(r"## A Slurm script\s+```sh\n(.*?)```", guide, re.DOTALL)[1]
+        (self.directory / "script").write_text(script.replace("=512", "=3").replace("4096", "24"))
+        program = self.directory / "migrate"
+        program.write_text(f"#!/bin/sh\nexec {subject()} until stop\n")
+        program.chmod(0o755)
+        env = {"HOME": str(self.directory), "PATH": f"{SLUICE.parent}:{os.environ['PATH']}"}
+        run = self.start_command("sbatch", "--quiet", "--wait", "-o", "output", "script", env=env)
+        output = self.directory / "output"
+        output.touch()
+        wait_until(lambda: output.read_text().count("ready ") == 24 or run.process.poll(), "ranks")
+        self.assertEqual(output.read_text().count("ready "), 24, output.read_text())
+        status = self.start_command("sh", "-c", output.read_text().splitlines()[0], env=env)
+        self.assert_succeeds(status)
+        self.assertIn("24 ranks on 3 machines", status.out)
+        return run
+
+    def test_the_operating_guides_script(self):
+        run = self.submit_the_operating_guides_script()
+        (self.directory / "stop").touch()
+        self.assert_succeeds(run)
+        self.assertEqual(json.loads((self.directory / "run.json").read_text())["ranks"], 24)
+        self.assertEqual(list(self.directory.glob(".sluice-*")), [])
+
+    def test_the_operating_guides_script_leaves_no_secret_when_cancelled(self):
+        run = self.submit_the_operating_guides_script()
+        self.cancel_jobs()
+        run.process.wait(PATIENCE)
+        self.assertEqual(list(self.directory.glob(".sluice-*")), [])
