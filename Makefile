@@ -31,6 +31,7 @@ test:
 
 test-release test-asan test-tsan: test-%:
 	@tools/install-packages build test deb
+	@tools/unpack-promtool
 	@cmake --preset $* > /dev/null
 	@cmake --build --preset $*
 	ctest --preset $* -j $(shell nproc)

@@ -7,14 +7,14 @@ import signal
 import socket
 import subprocess
 import time
-import unittest
 import urllib.request
 
 import processes
-from job_test import free_port
+from job_test import SOURCE, free_port
 from scene import PATIENCE, SceneTest, sluice
 
 FLOOD_BYTES = 100 * 8000
+PROMTOOL = shutil.which("promtool") or SOURCE / "build/tools/promtool"  # by tools/unpack-promtool
 
 
 class Report(SceneTest):
@@ -90,8 +90,6 @@ class Report(SceneTest):
 
 
 class Metrics(SceneTest):
-    # Not installed with the rest, since Debian's package also starts a server.
-    @unittest.skipUnless(shutil.which("promtool"), "needs tools/install-packages metrics-test")
     def test_promtool_accepts_the_whole_jobs_counters(self):
         port = free_port()
         self.flag("flood")
@@ -108,7 +106,7 @@ class Metrics(SceneTest):
         # Only ranks on other machines than 0 have that much copied.
         processes.wait_until(lambda: re.search(r"\nsluice_send_copy_peak_bytes \d{6}", scrape()),
                              PATIENCE, "the senders' counters")
-        check = subprocess.run(["promtool", "check", "metrics"], input=scrape(), text=True,
+        check = subprocess.run([PROMTOOL, "check", "metrics"], input=scrape(), text=True,
                                capture_output=True)
         self.assertEqual(check.returncode, 0, check.stderr)
         self.assert_one_line_error(sluice("run", "-n", 1, "--metrics", port, "true"), "--metrics")
