@@ -10,3 +10,6 @@ sluice_job_tests(network Fatal 1)
 sluice_job_tests(network OnlyDelay 1)
 sluice_job_tests(strangers OnTheNetwork 2)
 sluice_job_tests(strangers OnThisMachine 1)
+if(NOT SLUICE_SANITIZE)  # a sanitizer must be the first library loaded
+  sluice_job_tests(clock WallClock 1)
+endif()
