@@ -25,3 +25,13 @@ counter in `Runtime::Call` have 45%, shared by four calls. That is where to look
   `MPI_FLOAT_INT` and the other pairs. They now have both top bits.
 - The first library exported no function at all: a definition inside a namespace did not get the
   visibility of its declaration in mpi.h. A test now compares the exports with MPICH's.
+## The temporary of MPI_Sendrecv_replace
+
+P5 allows a call only a small constant, and this one takes as much as its message. We looked for a bounded
+way and there is none. Let the peer call `MPI_Ssend`, overwrite its buffer, and then call `MPI_Recv`. That
+program relies on no buffering, so by P2 it must finish. Between the peer's two calls both messages exist,
+and the program has lent us room for one. `tests/mpi/blocking.c` has this case.
+
+When both halves are matched, as in a halo exchange, pieces could be swapped through a small window. But a
+peer that is late cannot be told from the one above, so the call would have to wait for a while and then
+allocate after all: slower, and no bound. We kept the temporary, and the README lists it as a limit.

@@ -44,6 +44,23 @@ static void replacing_at_the_ends_of_a_line(void) {
   }
 }
 
+/* Rank 1 has overwritten its own message before it asks for rank 0's, so rank 0 must hold both. */
+static void replacing_with_a_peer_that_sends_first(void) {
+  for (int i = 0; i < LENGTH(kCounts) && rank < 2; ++i) {
+    const int count = kCounts[i];
+    int* values = numbered(count, rank);
+    if (rank == 0) {
+      MPI_Sendrecv_replace(values, count, MPI_INT, 1, 0, 1, 0, WORLD, MPI_STATUS_IGNORE);
+    } else {
+      MPI_Ssend(values, count, MPI_INT, 0, 0, WORLD);
+      memset(values, 0, count * sizeof(int));
+      MPI_Recv(values, count, MPI_INT, 0, 0, WORLD, MPI_STATUS_IGNORE);
+    }
+    CHECK(is_numbered(values, count, 1 - rank));
+    free(values);
+  }
+}
+
 static void the_null_process_answers_at_once(void) {
   int value = 7, flag = 0;
   MPI_Status status;
@@ -138,6 +155,7 @@ int main(void) {
   RUN(every_size_goes_round_a_ring);
   RUN(exchanges_with_neighbours_and_with_self);
   RUN(replacing_at_the_ends_of_a_line);
+  RUN(replacing_with_a_peer_that_sends_first);
   RUN(the_null_process_answers_at_once);
   RUN(buffered_sends_do_not_wait);
   RUN(the_attached_buffer_is_used_again);
