@@ -10,23 +10,26 @@ import sys
 import tempfile
 from pathlib import Path
 
+import chance
 import doctor
 import network
 import results
 import verdict
 from scenarios import SCENARIOS
 
-DOCTORED = {"uneven-machines": doctor.OF_FINISHED_JOB, "kill-rank": doctor.OF_FAILED_JOB}
+
+def find(name):
+    return SCENARIOS.get(name) or chance.draw(int(name.removeprefix("seed-")))
 
 
 def play(name, folder):
     """Records are kept only if there is something to see in them."""
     try:
-        outcome = SCENARIOS[name].play(folder).outcome()
+        outcome = find(name).play(folder).outcome()
     except TimeoutError as error:
         outcome = verdict.outcome_of_hang(str(error))
-    if name in DOCTORED and not outcome["complaints"]:
-        accepted = doctor.forgeries_accepted(folder, DOCTORED[name])
+    if name in doctor.FORGERIES and not outcome["complaints"]:
+        accepted = doctor.forgeries_accepted(folder, doctor.FORGERIES[name])
         outcome["checked"].add("checker")
         outcome["complaints"] += [("checker", f"it accepted {forgery}") for forgery in accepted]
     if not outcome["complaints"]:
@@ -54,6 +57,9 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("patterns", nargs="*", default=["*"], help="of scenarios, such as 'kill-*'")
     parser.add_argument(
+        "--seeds", type=int, nargs=2, metavar=("FIRST", "END"), help="play random scenarios instead"
+    )
+    parser.add_argument(
         "--jobs", type=int, default=max(1, os.cpu_count() // 4), help="scenarios at a time"
     )
     arguments = parser.parse_args()
@@ -62,9 +68,11 @@ def main():
         for name in SCENARIOS
         if any(fnmatch.fnmatch(name, each) for each in arguments.patterns)
     ]
+    if arguments.seeds:
+        names = [f"seed-{seed}" for seed in range(*arguments.seeds)]
     if not names:
         sys.exit("the scenarios are: " + " ".join(SCENARIOS))
-    if any(SCENARIOS[name].networked for name in names) and not network.is_possible():
+    if any(find(name).networked for name in names) and not network.is_possible():
         sys.exit("these scenarios need network namespaces and nftables, so run as root")
     sys.exit(not audit(names, arguments.jobs))
 

@@ -1,6 +1,9 @@
 """Spoils true records in one way at a time. The checker must name the promise broken."""
 
+import functools
 import json
+import operator
+import re
 import shutil
 import tempfile
 from pathlib import Path
@@ -60,11 +63,68 @@ def swap_arrivals(same_tag):
 
 
 def set_field(name, field, value):
+    return edit_json(name, lambda content: content.update({field: value}))
+
+
+def edit_json(name, edit):
     def doctor(folder):
         path = folder / f"machine-0/{name}.json"
-        path.write_text(json.dumps(json.loads(path.read_text()) | {field: value}))
+        content = json.loads(path.read_text())
+        edit(content)
+        path.write_text(json.dumps(content))
 
     return doctor
+
+
+def add_to(name, *keys, amount):
+    def edit(content):
+        functools.reduce(operator.getitem, keys[:-1], content)[keys[-1]] += amount
+
+    return edit_json(name, edit)
+
+
+def edit_output(edit):
+    def doctor(folder):
+        path = folder / "machine-0/output"
+        path.write_text(edit(path.read_text()))
+
+    return doctor
+
+
+def append(*texts):
+    """Adds lines to the last step of the first record, in which @ stands for that rank."""
+
+    def edit(lines):
+        rank = next(line[1] for line in lines if line[0] == "rank")
+        lines += [text.replace("@", rank).split() for text in texts]
+        return True
+
+    return edit_lines(edit)
+
+
+def pass_pending_receive(lines):
+    """A cancelled receive becomes one that fitted what a later receive had already got."""
+    latest = {}
+    for line in lines:
+        if line[0] == "receive":
+            latest[line[1]] = int(line[2])
+        elif line[0] == "cancelled" and int(line[2]) < latest.get(line[1], -1):
+            line[3:5] = "-1", "-1"
+            return True
+    return False
+
+
+def swell_tableau(samples):
+    samples[-1]["sends"] = {pid: count + 10 for pid, count in samples[-1]["sends"].items()}
+
+
+def starve_tableau(samples):
+    samples[-1]["sends"] = dict.fromkeys(samples[-1]["sends"], 25)
+
+
+def name_nobody(samples):
+    for sample in samples:
+        sample["status"]["silent_machines"] = []
 
 
 def flip_bit(word):
@@ -100,6 +160,7 @@ OF_FINISHED_JOB = {
         set_field("report", "recovery_ms", {"p50": 0, "p99": 0, "max": 0}),
     ),
     "an underestimate": ("report", at_line("rank", lambda line: [line, ["stalled", "100"]])),
+    "no report": ("report", lambda folder: (folder / "machine-0/report.json").unlink()),
     "an orphan": ("ending", set_field("ending", "left_behind", ["audit_client"])),
 }
 
@@ -112,6 +173,68 @@ OF_FAILED_JOB = {
     "a wrong last message": ("once", set_word("receive", 9, flip_bit, which=-1)),
     "a last message twice": ("once", at_line("receive", lambda line: [line, line], which=-1)),
     "exit code 0": ("ending", set_field("ending", "code", 0)),
+    "a launcher that lingers": ("ending", add_to("ending", "at", amount=60)),
+    "the wrong rank blamed": (
+        "ending",
+        edit_output(lambda text: re.sub(r"rank \d+", "rank 99", text)),
+    ),
+    "an overfull pool in a failed job": ("memory", set_field("report", "pool_peak_bytes", 1 << 30)),
+    "a message skipped just before the end": (
+        "order",
+        append("send last @ 0 0 8 a", "send last @ 0 1 8 b", "receive last 0 -1 -1 @ 0 1 8 b 0"),
+    ),
+}
+
+OF_THREADS = {
+    "a lost empty message": (
+        "once",
+        at_line("step 3", lambda line: [line, "send jumble1 0 0 -1 0 0".split()]),
+    ),
+    "a message for both threads": (
+        "once",
+        at_line("receive shared/1", lambda line: [line, ["receive", "shared/2", *line[2:]]]),
+    ),
+    "a cancelled send that arrives": (
+        "once",
+        at_line("send jumble1", lambda line: [line, ["withdrawn", *line[1:]]]),
+    ),
+    "a send that vanishes in its cancel": ("once", at_line("withdrawn", lambda line: [])),
+    "a cancelled receive that was written to": ("once", set_word("cancelled", 5, lambda _: 1)),
+    "an altered block of a collective": ("once", set_word("block", 6, flip_bit)),
+    "a pending receive passed over": ("order", edit_lines(pass_pending_receive)),
+    "swapped operands": (
+        "bits",
+        set_word("differences", 4, lambda word: f"{int(word, 16) ^ 1 << 63:x}"),
+    ),
+    "an error in one thread": ("progress", append("later 0 MPI_Recv 1 some error")),
+}
+
+OF_TABLEAU = {
+    "a pool that holds more than it says": ("memory", edit_json("samples", swell_tableau)),
+    "sends that block too soon": ("progress", edit_json("samples", starve_tableau)),
+    "one message miscounted": ("report", add_to("report", "messages_delivered", amount=1)),
+    "a wrong state": ("status", add_to("samples", 0, "status", "groups", 0, "state", amount="0")),
+    "a wrong metric": (
+        "status",
+        add_to("samples", 0, "metrics", "sluice_recoveries_total", amount=-1),
+    ),
+    "a split line": ("ending", edit_output(lambda text: text.replace("aa", "a\na", 1))),
+}
+
+OF_PAUSE = {
+    "a silent machine overlooked": ("status", edit_json("samples", name_nobody)),
+    "a counter that runs backwards": (
+        "status",
+        add_to("samples", 0, "status", "recoveries", amount=10_000),
+    ),
+}
+
+FORGERIES = {
+    "uneven-machines": OF_FINISHED_JOB,
+    "kill-rank": OF_FAILED_JOB,
+    "threads": OF_THREADS,
+    "status-tableau": OF_TABLEAU,
+    "status-paused-machine": OF_PAUSE,
 }
 
 

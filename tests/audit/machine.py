@@ -24,6 +24,7 @@ class Job:
     options: tuple = ()
     overflows: bool = True
     aim: str = "load"  # where faults strike: "start", "load" or "end"
+    launcher: str = "sluice"  # or one of hosted.py's
 
 
 def all_processes():
@@ -48,11 +49,7 @@ class Machine:
     def __init__(
         self, build, folder, job, *, number=0, join=None, prefix=(), secret=None, stranger=False
     ):
-        self.folder, self.number, self.faults = Path(folder), number, []
-        self.folder.mkdir(parents=True)
-        self.write(
-            "launch", id=number, job=dataclasses.asdict(job), stranger=stranger, began=time.time()
-        )
+        self.prepare(folder, job, number, stranger)
         place = ["--nodes", job.machines, "--node-id", number, "--join", join]
         command = [
             *prefix,
@@ -83,6 +80,13 @@ class Machine:
                 env=os.environ | ({"SLUICE_SECRET": secret} if secret else {}),
                 start_new_session=True,
             )
+
+    def prepare(self, folder, job, number, stranger=False):
+        self.folder, self.number, self.faults = Path(folder), number, []
+        self.folder.mkdir(parents=True)
+        self.write(
+            "launch", id=number, job=dataclasses.asdict(job), stranger=stranger, began=time.time()
+        )
 
     def write(self, name, **fields):
         (self.folder / f"{name}.json").write_text(json.dumps(fields))
@@ -139,7 +143,8 @@ class Machine:
         send_signal(pids, signal.SIGSTOP)
         time.sleep(seconds)
         send_signal(pids, signal.SIGCONT)
-        self.note(kind=f"pause of {target}", at=began, seconds=time.time() - began)
+        who = f"pid {pids[0]}" if target == "rank" else f"machine {self.number}"
+        self.note(kind=f"pause of {target}", at=began, seconds=time.time() - began, who=who)
 
     def finish(self, deadline):
         """Waits for the launcher and all that it started, and ends what is left at the deadline."""

@@ -17,6 +17,15 @@ table bridge audit {
 }
 """
 
+RESETS = """
+table ip resets {
+  chain arriving {
+    type filter hook input priority 0;
+    ip protocol tcp numgen random mod %d == 0 reject with tcp reset
+  }
+}
+"""
+
 
 def is_possible():
     return (
@@ -76,8 +85,17 @@ class Network:
 
     def spoil(self, rule, seconds):
         self.switch.nft(f"add rule bridge audit spoil {rule}")
+        if seconds:
+            time.sleep(seconds)
+            self.switch.nft("flush chain bridge audit spoil")
+
+    def reset_connections(self, seconds, one_in):
+        """Every host answers some of its packets with a reset."""
+        for host in self.hosts[:-1]:
+            host.nft(RESETS % one_in)
         time.sleep(seconds)
-        self.switch.nft("flush chain bridge audit spoil")
+        for host in self.hosts[:-1]:
+            host.nft("delete table ip resets")
 
     def close(self):
         for namespace in (self.switch, *self.hosts):

@@ -22,6 +22,7 @@ def run(arguments):
     job = Job(
         ranks=arguments.machines * arguments.ranks_each,
         machines=arguments.machines,
+        program=arguments.program,
         seconds=arguments.seconds,
         pool=1024 * KIB,
         options=("--join-timeout", 5 if arguments.again else JOIN_SECONDS, "--grace", 5),
@@ -90,6 +91,7 @@ def main():
     command.add_argument("--machine-id", type=int, required=True)
     command.add_argument("--join", required=True, metavar="HOST:PORT")
     command.add_argument("--ranks-each", type=int, default=4)
+    command.add_argument("--program", choices=verdict.LOADS, default="load")
     command.add_argument("--seconds", type=float, default=40)
     command.add_argument("--again", action="store_true", help="a restart, which must be refused")
     command.add_argument(

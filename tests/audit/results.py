@@ -12,6 +12,7 @@ CHECKS = {
     "memory": "P5 bounded memory",
     "delay": "P6 up to 9.5 s is only delay",
     "fatal": "P6 all survivors fail within 30 s",
+    "status": "status, metrics and advice are true",
     "ending": "exit code, one line, nothing left",
     "strangers": "P7 strangers stay out",
     "input": "bad arguments are errors",
@@ -51,6 +52,7 @@ def table(outcomes):
     )
     rows.append(
         f"\n{total['messages']:,} messages, {total['probes']:,} probes, "
+        f"{total['cancels']:,} cancels, {total['blocks']:,} blocks of collectives, "
         f"{total['reductions']:,} reductions, {total['recoveries']:,} recoveries. "
         f"The slowest survivor was told after {most['told']:.1f} s."
     )

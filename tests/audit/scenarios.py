@@ -1,132 +1,41 @@
 """What is done to which job. `verdict` tells from the faults alone what must come of it."""
 
-import concurrent.futures
-import dataclasses
 import signal
-import time
 
 from machine import KIB, Job
-from stage import Stage
+from observer import METRICS, watching
+from scripts import (
+    CORRUPT,
+    DROP_LONG_PACKETS,
+    LONG,
+    LOSE,
+    SHORT,
+    Scenario,
+    UNTIL_STOPPED,
+    await_deadlock,
+    cut,
+    flap,
+    follow_advice,
+    impersonate_dead_machine,
+    kill,
+    kill_behind_cut,
+    kill_during_pause,
+    pause,
+    pause_everything,
+    quirk,
+    replay_into_next_job,
+    replay_while_links_reconnect,
+    reset,
+    restart,
+    spoil,
+    strangers_first,
+    study_tableau,
+    under_load,
+    while_finalizing,
+    while_starting,
+)
 
-SHORT = 9.5
-LONG = 11.5
 MIB = 1024 * KIB
-UNTIL_STOPPED = Job(seconds=90)
-STARTING = Job(quirk="late-init", aim="start", seconds=0)
-ENDING = Job(quirk="late-finalize", aim="end", seconds=0)
-# Bytes 200 to 203 behind the start of the TCP header. A veth pair does not verify checksums.
-CORRUPT = "ip protocol tcp ip length > 300 numgen random mod 100 == 0 @th,1600,32 set 0x5a5a5a5a"
-LOSE = "numgen random mod 100 < 2 drop"
-
-
-@dataclasses.dataclass
-class Scenario:
-    job: Job
-    script: callable = Stage.start
-    networked: bool = False
-    evidence: str = ""  # a count in the report which shows that the script had an effect
-
-    def play(self, folder):
-        stage = Stage(folder, self.job, self.networked)
-        try:
-            self.script(stage)
-        finally:
-            stage.finish()
-        verdict = stage.judge()
-        if self.evidence:
-            verdict.expect(
-                "strangers", verdict.report.get(self.evidence), f"no {self.evidence} reported"
-            )
-        return verdict
-
-
-def under_load(*actions, job=UNTIL_STOPPED, evidence=""):
-    def script(stage):
-        stage.start_load()
-        for action in actions:
-            action(stage)
-            time.sleep(0.5)
-        stage.stop_load()
-
-    return Scenario(job, script, networked=True, evidence=evidence)
-
-
-def while_starting(action):
-    def script(stage):
-        stage.start()
-        stage.wait_for("", stage.job.ranks)
-        time.sleep(0.5)
-        action(stage)
-
-    return Scenario(STARTING, script, networked=True)
-
-
-def while_finalizing(action):
-    def script(stage):
-        stage.start()
-        stage.wait_for("finalizing", stage.job.ranks - stage.job.machines)
-        action(stage)
-
-    return Scenario(ENDING, script, networked=True)
-
-
-def kill(machine, target, number=signal.SIGKILL):
-    return lambda stage: stage.machines[machine].kill(target, number)
-
-
-def pause(machine, target, seconds):
-    return lambda stage: stage.machines[machine].pause(target, seconds)
-
-
-def cut(*sides, **how):
-    return lambda stage: stage.cut(*sides, **how)
-
-
-def restart(machine):
-    return lambda stage: stage.start_stranger(machine, knows_secret=True)
-
-
-def kill_behind_cut(stage):
-    """Nobody can be told of the death until the cut has healed."""
-    stage.network.cut([3], [0, 1, 2], SHORT, both_ways=True)
-    stage.machines[3].kill("rank")
-
-
-def pause_everything(stage):
-    with concurrent.futures.ThreadPoolExecutor() as pool:
-        list(pool.map(lambda machine: machine.pause("machine", SHORT), stage.machines.values()))
-
-
-def kill_during_pause(stage):
-    with concurrent.futures.ThreadPoolExecutor() as pool:
-        pool.submit(stage.machines[0].pause, "machine", SHORT)
-        time.sleep(SHORT - 1)
-        stage.machines[2].kill("machine")
-
-
-def flap(stage):
-    for number in range(12):
-        stage.cut([number % 4], seconds=0.4 + number % 3 * 0.4, both_ways=number % 2)
-
-
-def strangers_first(stage):
-    stage.start(0, 1, 2)
-    stage.start_stranger(3, knows_secret=False)
-    time.sleep(1)
-    stage.pester(1)
-    stage.start(3)
-    stage.wait_for("step 12 ", stage.job.ranks)
-    stage.start_stranger(1, knows_secret=False)
-    stage.start_stranger(2, knows_secret=True)
-    stage.pester(3)
-    stage.ask_status()
-    stage.stop_load()
-
-
-def quirk(name):
-    return Scenario(Job(quirk=name), networked=True)
-
-
 ALONE = Job(ranks=6, machines=1, seconds=90)
 GRID = Job(ranks=36, machines=36, seconds=90)
 
@@ -144,8 +53,9 @@ ONLY_DELAY = {
     "short-cut-finalizing": while_finalizing(cut([0], seconds=SHORT)),
     "short-pause-everything": under_load(pause_everything),
     "short-pause-one-machine-job": under_load(pause(0, "agent", SHORT), job=ALONE),
+    "short-black-hole": under_load(spoil(DROP_LONG_PACKETS, SHORT)),
     "flapping": under_load(flap),
-    "lossy": under_load(lambda stage: stage.spoil(LOSE, 5)),
+    "lossy": under_load(spoil(LOSE, 5)),
     **{name: quirk(name) for name in ("compute", "slow-operation", "signals", "late-exit")},
 }
 
@@ -166,6 +76,7 @@ FATAL = {
     "long-cut": under_load(cut([2], seconds=LONG)),
     "long-cut-one-way": under_load(cut([0], seconds=LONG, both_ways=False)),
     "long-cut-one-pair": under_load(cut([1], [2], seconds=LONG)),
+    "black-hole": under_load(spoil(DROP_LONG_PACKETS)),
     "split-in-halves": under_load(cut([0, 1])),
     "kill-rank-starting": while_starting(kill(1, "rank")),
     "stop-rank-starting": while_starting(kill(1, "rank", signal.SIGSTOP)),
@@ -181,7 +92,15 @@ STRANGERS = {
     "strangers": Scenario(
         UNTIL_STOPPED, strangers_first, networked=True, evidence="strangers_dropped"
     ),
-    "corruption": under_load(lambda stage: stage.spoil(CORRUPT, 4), evidence="corrupt_frames"),
+    "corruption": under_load(spoil(CORRUPT, 4), evidence="corrupt_frames"),
+    **{
+        name: Scenario(UNTIL_STOPPED, script, networked=True)
+        for name, script in (
+            ("replay-while-links-reconnect", replay_while_links_reconnect),
+            ("replay-as-dead-machine", impersonate_dead_machine),
+            ("replay-into-next-job", replay_into_next_job),
+        )
+    },
 }
 
 # The same sums, and the same order, wherever the ranks are and however small the pool is.
@@ -210,8 +129,65 @@ CORNERS = {
     "flood": Scenario(
         Job(ranks=4, machines=2, program="flood", pool=64 * MIB, send_limit=16 * MIB)
     ),
+    "many-patterns": Scenario(Job(ranks=4, program="many-patterns")),
+    "stopped-receiver": Scenario(
+        Job(ranks=4, machines=2, program="stopped-receiver", send_limit=16 * MIB)
+    ),
     "churn": Scenario(Job(ranks=4, machines=2, program="churn")),
     "bad-arguments": Scenario(Job(ranks=4, machines=2, program="bad-arguments")),
 }
 
-SCENARIOS = ONLY_DELAY | FATAL | STRANGERS | PLACEMENTS | CORNERS
+JUMBLE = Job(program="jumble", seconds=90)
+THREADS = Job(program="threads", ranks=8, seconds=90)
+TINY = {"pool": 16 * KIB, "send_limit": 16 * KIB}
+
+# Uneven traffic, derived datatypes, cancelled sends, more collectives, and threads.
+JUMBLES = {
+    "jumble": Scenario(Job(program="jumble", ranks=13, machines=5)),
+    "jumble-one-machine": Scenario(Job(program="jumble", ranks=7, machines=1, **TINY)),
+    "jumble-relayed": Scenario(
+        Job(program="jumble", ranks=19, machines=9, options=("--routing", "relayed"))
+    ),
+    "jumble-short-cut": under_load(cut([1], seconds=SHORT), job=JUMBLE),
+    "jumble-resets": under_load(reset(3), job=JUMBLE, evidence="reconnects"),
+    "jumble-kill-rank": under_load(kill(2, "rank"), job=JUMBLE),
+    "jumble-long-cut": under_load(cut([3], seconds=LONG), job=JUMBLE),
+    "threads": Scenario(Job(program="threads", ranks=7, machines=3, **TINY)),
+    "threads-short-pause-rank": under_load(pause(1, "rank", SHORT), job=THREADS),
+    "threads-kill-rank": under_load(kill(0, "rank"), job=THREADS),
+    "threads-kill-agent": under_load(kill(1, "agent"), job=THREADS),
+}
+
+HYDRA = Job(program="jumble", ranks=10, seconds=90, launcher="hydra")
+SRUN = Job(program="jumble", ranks=10, seconds=90, launcher="srun")
+SALLOC = Job(seconds=90, launcher="salloc")
+
+HOSTED = {
+    "hydra-short-cut": under_load(cut([0], seconds=SHORT), job=HYDRA),
+    "hydra-kill-rank": under_load(kill(2, "rank"), job=HYDRA),
+    "hydra-kill-root-agent": under_load(kill(0, "agent"), job=HYDRA),
+    "hydra-split": under_load(cut([0, 2]), job=HYDRA),
+    "srun-short-pause-agent": under_load(pause(1, "agent", SHORT), job=SRUN),
+    "srun-kill-rank": under_load(kill(0, "rank"), job=SRUN),
+    "srun-stop-agent": under_load(kill(3, "agent", signal.SIGSTOP), job=SRUN),
+    "srun-kill-machine": under_load(kill(2, "machine"), job=SRUN),
+    "salloc-short-cut": under_load(cut([2], seconds=SHORT), job=SALLOC),
+    "salloc-kill-rank": under_load(kill(1, "rank"), job=SALLOC),
+}
+
+WATCHED = Job(seconds=90, options=METRICS)
+TABLEAU = Job(ranks=8, program="tableau", send_limit=128 * KIB, options=METRICS)
+
+OBSERVED = {
+    "status-tableau": Scenario(TABLEAU, study_tableau, networked=True),
+    "advice": Scenario(Job(ranks=8, program="tableau", send_limit=16 * MIB), follow_advice),
+    "deadlock": Scenario(
+        Job(program="deadlock", send_limit=128 * KIB, options=("--on-deadlock", "abort")),
+        await_deadlock,
+        networked=True,
+    ),
+    "status-paused-rank": under_load(watching(pause(2, "rank", SHORT)), job=WATCHED),
+    "status-paused-machine": under_load(watching(pause(3, "machine", SHORT)), job=WATCHED),
+}
+
+SCENARIOS = STRANGERS | ONLY_DELAY | FATAL | HOSTED | OBSERVED | JUMBLES | PLACEMENTS | CORNERS

@@ -8,6 +8,7 @@ import sys
 import time
 from pathlib import Path
 
+import observer
 from machine import Machine
 from network import Network
 from summary import summarize_machine
@@ -48,14 +49,20 @@ class Stage:
             self.launch(number, host, f"stranger-{len(self.strangers)}", job, secret, True)
         )
 
-    def wait_for(self, text, ranks):
+    @staticmethod
+    def wait_until(condition, complaint):
         deadline = time.time() + PATIENCE_SECONDS
-        while (
-            sum(len(machine.ranks_that_wrote(text)) for machine in self.machines.values()) < ranks
-        ):
+        while not condition():
             if time.time() > deadline:
-                raise TimeoutError(f"fewer than {ranks} ranks ever recorded '{text}'")
+                raise TimeoutError(complaint)
             time.sleep(0.1)
+
+    def wait_for(self, text, ranks):
+        machines = self.machines.values()
+        self.wait_until(
+            lambda: sum(len(machine.ranks_that_wrote(text)) for machine in machines) >= ranks,
+            f"fewer than {ranks} ranks ever recorded '{text}'",
+        )
 
     def start_load(self):
         self.start()
@@ -63,7 +70,11 @@ class Stage:
 
     def stop_load(self):
         time.sleep(1.5)
-        (self.machines[0].folder / "stop").touch()
+        self.raise_flag("stop")
+
+    def raise_flag(self, name):
+        for machine in self.machines.values():
+            (machine.folder / name).touch()
 
     def cut(self, senders, receivers=None, seconds=None, both_ways=True):
         receivers = receivers or [number for number in self.machines if number not in senders]
@@ -73,8 +84,13 @@ class Stage:
         time.sleep(seconds or 0)
 
     def spoil(self, rule, seconds):
-        self.machines[0].note(kind="spoiled packets", at=time.time(), seconds=seconds)
+        lasting = {"seconds": seconds} if seconds else {}
+        self.machines[0].note(kind="spoiled packets", at=time.time(), **lasting)
         self.network.spoil(rule, seconds)
+
+    def reset_connections(self, seconds, one_in):
+        self.machines[0].note(kind="resets", at=time.time(), seconds=seconds)
+        self.network.reset_connections(seconds, one_in)
 
     def from_outside(self, *command, secret=""):
         command = [*self.network.hosts[-1].prefix, *map(str, command)]
@@ -94,19 +110,39 @@ class Stage:
             )
         )
 
-    def ask_status(self):
+    def ask_status(self, secret):
+        command = (BUILD / "bin/sluice", "status", "--json", "--join", JOIN)
+        return self.from_outside(*command, secret=secret)
+
+    def guess_at_status(self):
         for secret, answered in (
             (self.secret, True),
             ("a wrong guess at the secret", False),
             ("", False),
         ):
-            result = self.from_outside(
-                BUILD / "bin/sluice", "status", "--json", "--join", JOIN, secret=secret
-            )
+            result = self.ask_status(secret)
             holds = answered == (result.returncode == 0) == ("recoveries" in result.stdout)
             self.facts.append(
                 ("strangers", holds, f"status, which {answered=} should be, gave {result}")
             )
+
+    def pry_as_another_user(self):
+        """On one of the job's machines, asks for the status and tries to open the shared memory."""
+        machine, place = self.machines[1], self.network.hosts[1].prefix
+        nobody = (*place, "setpriv", "--reuid=65534", "--regid=65534", "--clear-groups")
+        with open(BUILD / "bin/sluice") as program:  # its folder may be closed to others
+            status = (f"/proc/self/fd/{program.fileno()}", "status", "--json")
+            for prefix, answered in ((place, True), (nobody, False)):
+                result = subprocess.run(
+                    [*prefix, *status], pass_fds=[program.fileno()], capture_output=True, text=True
+                )
+                holds = answered == ("recoveries" in result.stdout) and result.returncode < 126
+                self.facts.append(("strangers", holds, f"status on a machine gave {result}"))
+        for pid in machine.processes():
+            for path in Path(f"/proc/{pid}/fd").iterdir():
+                if "memfd" in os.readlink(path):
+                    opened = subprocess.run([*nobody, "head", "-c1", path], capture_output=True)
+                    self.facts.append(("strangers", opened.returncode, f"anyone can open {path}"))
 
     def finish(self):
         deadline = time.time() + PATIENCE_SECONDS
@@ -123,4 +159,7 @@ class Stage:
 
 
 def judge_folder(folder):
-    return Verdict([summarize_machine(machine) for machine in sorted(Path(folder).iterdir())])
+    launches = sorted(Path(folder).glob("*/launch.json"))
+    verdict = Verdict([summarize_machine(launch.parent) for launch in launches])
+    observer.judge(Path(folder), verdict)
+    return verdict

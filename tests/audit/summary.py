@@ -5,11 +5,13 @@ import collections
 import functools
 import json
 import math
+import operator
 import struct
 import zlib
 from pathlib import Path
 
 ANY = -1
+UNNUMBERED = -1
 PERIOD = 4
 STEPS_IN_DETAIL = 2  # a step ends in an allreduce, so no rank is more than one ahead of another
 MOST_COMPLAINTS = 5
@@ -25,16 +27,20 @@ def operand(rank, step, index):
 
 
 @functools.lru_cache(maxsize=1 << 16)
-def documented_sums(step, ranks):
+def documented_results(combine, step, ranks):
     """The bits of docs/collectives.md's tree over aligned blocks of ranks."""
     bits = []
     for index in range(PERIOD):
         level = [operand(rank, step, index) for rank in range(ranks)]
         while len(level) > 1:
             odd_one = level[-1:] if len(level) % 2 else []
-            level = [left + right for left, right in zip(level[::2], level[1::2])] + odd_one
+            level = list(map(combine, level[::2], level[1::2])) + odd_one
         bits.append(struct.unpack("<Q", struct.pack("<d", level[0]))[0])
     return bits
+
+
+def fits(wanted_source, wanted_tag, arrival):
+    return wanted_source in (ANY, arrival.source) and wanted_tag in (ANY, arrival.tag)
 
 
 class RankReader:
@@ -52,13 +58,16 @@ class RankReader:
             "error": None,
             "later": [],
             "stalled": 0,
+            "withdrawing": {},  # for each lane, the latest send that may have been cancelled
             "longest_step": 0,
             "counts": collections.Counter(),
             "balance": [0],  # for each step, hashes of messages sent less those received
             "detail": collections.deque([[]], maxlen=STEPS_IN_DETAIL),
         }
         self.arrivals = []
-        self.probed = None
+        self.arrivals_before = []  # in the step before
+        self.ended = collections.defaultdict(set)  # for each lane, the receives that have returned
+        self.probed = {}
 
     def complain(self, check, text):
         earlier = [1 for other, _ in self.summary["complaints"] if other == check]
@@ -71,6 +80,7 @@ class RankReader:
 
     def on_step(self, step, time):
         self.check_order()
+        self.arrivals_before, self.arrivals = self.arrivals, []
         summary, times = self.summary, self.summary["times"]
         summary["longest_step"] = max(
             summary["longest_step"], float(time) - times.get("step", math.inf)
@@ -90,34 +100,58 @@ class RankReader:
     def on_send(self, lane, to, tag, number, length, digest):
         self.enter(+1, lane, self.summary["rank"], to, tag, number, length, digest)
 
-    def on_probe(self, *envelope):
-        self.probed = envelope
+    def on_withdrawing(self, lane, to, *message):
+        self.summary["withdrawing"][lane] = " ".join(
+            (lane, str(self.summary["rank"]), to, *message)
+        )
+
+    def on_withdrawn(self, lane, to, *message):
+        self.summary["counts"]["cancels"] += 1
+        self.enter(-1, lane, self.summary["rank"], to, *message)
+
+    def on_block(self, lane, source, *message):
+        self.summary["counts"]["blocks"] += 1
+        self.enter(-1, lane, source, self.summary["rank"], *message)
+
+    def on_probe(self, source, tag, length, lane):
+        self.probed[lane] = (int(source), int(tag), length)
 
     def on_receive(self, lane, *fields):
         *numbers, length, digest, overrun = fields
         arrival = Arrival(lane, *map(int, numbers))
         self.arrivals.append(arrival)
+        self.ended[lane].add(arrival.posted)
         rank, counts = self.summary["rank"], self.summary["counts"]
-        self.enter(-1, lane, arrival.source, rank, arrival.tag, arrival.number, length, digest)
+        sent_on = lane.partition("/")[0]  # threads that share a lane each add a suffix
+        self.enter(-1, sent_on, arrival.source, rank, arrival.tag, arrival.number, length, digest)
         counts["messages"] += 1
         counts["bytes"] += int(length) if lane != "broadcast" and arrival.source != rank else 0
         if int(overrun):
-            self.complain("once", f"bytes behind {arrival} were overwritten")
-        if arrival.wanted_source not in (ANY, arrival.source) or arrival.wanted_tag not in (
-            ANY,
-            arrival.tag,
-        ):
+            self.complain("once", f"bytes outside {arrival} were overwritten")
+        if not fits(arrival.wanted_source, arrival.wanted_tag, arrival):
             self.complain("order", f"{arrival} does not fit its receive")
-        if self.probed:
+        if probed := self.probed.pop(lane, None):
             counts["probes"] += 1
-            if self.probed != (str(arrival.source), str(arrival.tag), length):
-                self.complain("probe", f"a probe saw {self.probed}, but then came {arrival}")
-            self.probed = None
+            if probed != (arrival.source, arrival.tag, length):
+                self.complain("probe", f"a probe saw {probed}, but then came {arrival}")
+
+    def on_cancelled(self, lane, *numbers):
+        """It was still pending, so no later receive may have got a message that fits it."""
+        posted, source, tag, overrun = map(int, numbers)
+        self.summary["counts"]["cancels"] += 1
+        self.ended[lane].add(posted)
+        if overrun:
+            self.complain("once", f"the cancelled receive {posted} on {lane} was written to")
+        for arrival in self.arrivals:
+            if arrival.lane == lane and arrival.posted > posted and fits(source, tag, arrival):
+                self.complain("order", f"{arrival} passed the pending receive {posted}")
 
     def check_order(self):
         """No receive may get a message while an earlier one that fits goes to a later receive."""
         latest = {}
         for arrival in sorted(self.arrivals, key=lambda arrival: arrival.posted):
+            if arrival.number == UNNUMBERED:
+                continue
             channel = (arrival.lane, arrival.source)
             for tag in (ANY, arrival.tag):
                 if arrival.number < latest.get((channel, tag), -1):
@@ -126,14 +160,18 @@ class RankReader:
                     )
             key = (channel, arrival.wanted_tag)
             latest[key] = max(latest.get(key, -1), arrival.number)
-        self.arrivals = []
 
-    def on_sums(self, step, ranks, strays, *bits):
+    def check_reduction(self, combine, step, ranks, strays, *words):
         self.summary["counts"]["reductions"] += 1
-        if int(strays) or [int(word, 16) for word in bits] != documented_sums(
-            int(step), int(ranks)
-        ):
-            self.complain("bits", f"the sum over {ranks} ranks is not the documented one")
+        bits = [int(word, 16) for word in words]
+        if int(strays) or bits != documented_results(combine, int(step), int(ranks)):
+            self.complain("bits", f"a reduction over {ranks} ranks is not the documented one")
+
+    def on_sums(self, *fields):
+        self.check_reduction(operator.add, *fields)
+
+    def on_differences(self, *fields):
+        self.check_reduction(operator.sub, *fields)
 
     def on_fact(self, promise, name, *numbers):
         self.summary["facts"].append((promise, name, *map(float, numbers)))
@@ -158,11 +196,25 @@ class RankReader:
             else:
                 getattr(self, "on_" + kind)(*fields)
         self.check_order()
-        return {**self.summary, "detail": list(self.summary["detail"])}
+        return self.summary | {
+            "detail": list(self.summary["detail"]),
+            "settled": self.settled_arrivals(),
+        }
+
+    def settled_arrivals(self):
+        """The last steps' arrivals that no earlier receive, whose end is unknown, stands before."""
+        first_pending = {
+            lane: min(set(range(len(ended) + 1)) - ended) for lane, ended in self.ended.items()
+        }
+        return [
+            arrival
+            for arrival in self.arrivals_before + self.arrivals
+            if arrival.posted < first_pending[arrival.lane]
+        ]
 
 
 def whole_lines(path):
-    return path.read_text(errors="replace").split("\n")[:-1]
+    return path.read_text(errors="replace").split("\n")[:-1] if path.exists() else []
 
 
 def read_json(path):
@@ -176,7 +228,8 @@ def summarize_machine(folder):
         **read_json(folder / "launch.json"),
         "ending": read_json(folder / "ending.json"),
         "faults": read_json(folder / "faults.json") or [],
-        "output": whole_lines(folder / "output")[:50],
+        "output_is_here": (folder / "output").exists(),  # other launchers have one for the job
+        "output": [line[:500] for line in whole_lines(folder / "output")[:50]],
         "report": report,
         "records": [
             RankReader(int(path.stem)).read(whole_lines(path)) for path in folder.glob("*.record")

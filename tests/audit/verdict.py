@@ -2,11 +2,17 @@
 
 import collections
 import math
+import re
+
+from summary import ANY, UNNUMBERED, Arrival
 
 ONLY_DELAY_SECONDS = 10
 FATAL_SECONDS = 11.5
 TOLD_WITHIN_SECONDS = 30
+GRACE_SECONDS = 10
 MIB = 1 << 20
+# The programs that overflow in every step, and room for their own buffers beyond the plain load's.
+LOADS = {"load": 0, "jumble": 32 * MIB, "threads": 64 * MIB}
 
 CHECK_OF_FACT = {
     "P1": "once",
@@ -70,6 +76,7 @@ class Verdict:
             self.check_survivors()
             self.check_failed_launchers()
         if "recoveries" in self.report:
+            self.check_peaks()
             self.check_report()
 
     def check_records(self):
@@ -113,6 +120,23 @@ class Verdict:
                     surplus[message] += sign
         for message, count in surplus.items():
             self.expect("once", count >= 0, f"received more often than sent: {message}")
+        self.check_nothing_skipped(+surplus)
+
+    def check_nothing_skipped(self, missing):
+        """Nor may a receive have passed over one of those that are missing."""
+        doubted = {text for record in self.records for text in record["withdrawing"].values()}
+        earliest = {}
+        for message in missing.keys() - doubted:
+            lane, *numbers = message.split()[:5]
+            source, to, tag, number = map(int, numbers)
+            for key in ((lane, source, to, tag), (lane, source, to, ANY)):
+                if number != UNNUMBERED:
+                    earliest[key] = min(number, earliest.get(key, number))
+        for record in self.records:
+            for arrival in map(Arrival._make, record["settled"]):
+                key = (arrival.lane, arrival.source, record["rank"], arrival.wanted_tag)
+                skipped = earliest.get(key, math.inf) < arrival.number
+                self.expect("order", not skipped, f"rank {record['rank']}: {arrival} came too soon")
 
     def check_strangers(self):
         for stranger in self.strangers:
@@ -123,15 +147,16 @@ class Verdict:
 
     def check_success(self):
         problems = [
-            f"rank {record['rank']} did not finish: {record['error']}"
+            f"rank {record['rank']} did not finish: {record['error'] or record['later']}"
             for record in self.records
-            if record["error"] or "finalized" not in record["times"]
+            if record["error"] or record["later"] or "finalized" not in record["times"]
         ] + [
             f"machine {machine['id']} ended with {machine['ending']}: {machine['output'][:2]}"
             for machine in self.machines
             if (machine["ending"] or {}).get("code") != 0
         ]
         self.expect("progress", not problems and self.records, "; ".join(problems[:3]))
+        self.expect("report", problems or "recoveries" in self.report, "there is no report")
         if self.faults or self.job["quirk"]:
             self.expect("delay", not problems, "; ".join(problems[:3]))
         for fault in self.faults if self.job["aim"] == "load" and not problems else ():
@@ -147,8 +172,8 @@ class Verdict:
         neighbours = math.ceil(job["ranks"] / job["machines"])
         # From docs/architecture.md: the rings that a rank maps, and scratch space for collectives.
         allowed = job["pool"] + job["send_limit"] + (neighbours + 1) * 2.1 * MIB + 8 * MIB
-        if job["program"] == "load":  # the buffers of the client itself
-            allowed += job["ranks"] * 6 * 66_000 + 2 * MIB
+        if job["program"] in LOADS:  # the buffers of the client itself
+            allowed += job["ranks"] * 6 * 66_000 + 2 * MIB + LOADS[job["program"]]
         elif job["program"] == "deep-backlog":
             allowed += job["ranks"] * 400 * 8000
         for record in self.records:
@@ -157,6 +182,10 @@ class Verdict:
                 self.expect(
                     "memory", growth <= allowed, f"rank {record['rank']} grew by {growth} bytes"
                 )
+
+    def check_peaks(self):
+        job = self.job
+        neighbours = math.ceil(job["ranks"] / job["machines"])
         # The agent's sum, with its spare link buffers and the rings of its ranks.
         allowed = (8 + 22 + 24 + 4.5 + 16 + neighbours * 4.2) * MIB
         for field, limit in (
@@ -220,22 +249,51 @@ class Verdict:
         self.figures["told"] = max(self.figures["told"], record["error"][0] - self.fatal_at)
 
     def check_failed_launchers(self):
+        is_ours = self.job["launcher"] in ("sluice", "salloc")
         for machine in self.machines:
-            if self.is_lost(machine):
+            if self.is_lost(machine) or not machine["output_is_here"]:
                 continue
             who, ending = f"machine {machine['id']}", machine["ending"] or {}
-            self.expect("ending", ending.get("code") not in (0, None), f"{who} ended with {ending}")
+            took = ending.get("at", math.inf) - self.fatal_at
+            in_time = took < TOLD_WITHIN_SECONDS + GRACE_SECONDS and ending["code"] is not None
+            self.expect("ending", in_time, f"{who} was still there {took:.0f} s after the fault")
+            # The client exits with 0 after an error, which other launchers take for success.
+            if is_ours:
+                self.expect("ending", ending.get("code") != 0, f"{who} ended with 0")
             if self.job["quirk"] == "abort":
                 self.expect("ending", ending.get("code") == 7, f"{who} lost the code of MPI_Abort")
             lines = [line for line in machine["output"] if "job-fatal error" in line]
             self.expect(
                 "ending",
-                len(lines) == 1,
+                1 <= len(lines) <= self.most_causes(),
                 f"{who} gave {len(lines)} causes: {machine['output'][:3]}",
             )
+            for line in lines:
+                self.expect("ending", self.names_the_victim(line), f"{who} blames another: {line}")
         if self.report:
             honest = self.report["exit_code"] != 0 and self.report["fatal_error"]
             self.expect("report", honest, "the report does not say that the job failed")
+
+    def most_causes(self):
+        """One for each `sluice run`. Under other launchers, machines 0 and 1 may both speak."""
+        if self.job["launcher"] in ("sluice", "salloc"):
+            return 1 if self.job["launcher"] == "sluice" else self.job["machines"]
+        return 1 if all("machines" in fault for fault in self.faults) else 2
+
+    def names_the_victim(self, line):
+        """Only a lone kill has one right answer: that rank, or that machine or one of its ranks."""
+        fault, *others = self.faults
+        if others or "machines" not in fault:
+            return True
+        homes = [machine for machine in self.machines if machine["id"] in fault["machines"]]
+        records = [record for machine in homes for record in machine["records"]]
+        hit = [record for record in records if record["pid"] in fault.get("pids", ())]
+        names = [f"rank {record['rank']}" for record in hit or records]
+        names += [] if hit else [f"machine {number}" for number in fault["machines"]]
+        cause = line.partition("; seen by")[0]
+        is_own_end = "pids" in fault and not hit and f"machine {homes[0]['id']} (" in line
+        named = set(re.findall(r"(?:rank|machine) \d+", cause)) & set(names)
+        return named or is_own_end or "rank None" in names or "interrupted" in cause
 
     def check_report(self):
         report, job = self.report, self.job
@@ -256,7 +314,7 @@ class Verdict:
         for what, holds in claims.items():
             self.expect("report", holds, f"the report is wrong about {what}")
         self.figures["recoveries"] = count
-        if not self.faults and job["program"] == "load" and not job["quirk"]:
+        if not self.faults and job["program"] in LOADS and not job["quirk"]:
             unexcused = [
                 r for r in slow if r["total_ms"] - (r.get("stall") or {}).get("ms", 0) > 100
             ]
@@ -271,9 +329,12 @@ class Verdict:
         )
         claims = {
             "bytes delivered": report["bytes_delivered"] >= self.figures["bytes"],
-            "the agents' memory": report["agent_peak_rss_bytes"] >= agent_peak - MIB,
             "the ending": report["exit_code"] == 0 and report["fatal_error"] is None,
         }
+        if job["launcher"] == "sluice":  # only then is the agent a rank's parent
+            claims["the agents' memory"] = report["agent_peak_rss_bytes"] >= agent_peak - MIB
+        if job["overflows"] and job["program"] in LOADS:
+            claims["constant rejection"] = report["messages_rejected"] >= self.steps / 2
         if job["overflows"] and job["program"] == "load":
             claims["constant overflow"] = report["overflow_episodes"] >= self.steps / 2
         if job["overflows"] and report["recovery"] == "global":

@@ -35,7 +35,7 @@ void hear_quiet_rank(Lane& lane, int way, int messages) {
     const MPI_Status status = lane.receive({.tag = way == 0 ? MPI_ANY_TAG : kFloodTag});
     if (way == 0) left -= status.MPI_TAG == kQuietTag;
     if (way == 1 && lane.test_receives()) left = 0;
-    if (way == 2) left -= lane.poll_and_receive({.tag = kQuietTag});
+    if (way == 2) left -= lane.poll_and_receive({.tag = kQuietTag}).has_value();
     sleep_for(0.00002);
   }
   record_fact("P2", "messages_that_passed_a_quiet_sender", passed, 0, kStarvedAfter);

@@ -1,8 +1,6 @@
 #include "lane.h"
 
-#include <algorithm>
 #include <cinttypes>
-#include <cstdlib>
 #include <cstring>
 
 #include "record.h"
@@ -10,201 +8,224 @@
 namespace audit {
 namespace {
 
-constexpr unsigned char kUntouched = 0xa5;
-constexpr int kGuardBytes = 64;
-
-uint64_t digest(const unsigned char* bytes, size_t length) {
-  uint64_t sum = length;
-  for (size_t at = 0; at < length; at += 8) {
-    uint64_t word = 0;
-    std::memcpy(&word, bytes + at, std::min<size_t>(8, length - at));
-    sum = (sum ^ word) * 0x9e3779b97f4a7c15;
-    sum ^= sum >> 29;
-  }
-  return sum;
-}
-
-void fill(std::vector<unsigned char>& bytes, uint64_t number, uint64_t seed) {
-  uint64_t word = number;
-  for (size_t at = 0; at < bytes.size(); at += 8) {
-    std::memcpy(&bytes[at], &word, std::min<size_t>(8, bytes.size() - at));
-    word = seed = seed * 6364136223846793005 + 1442695040888963407;
-  }
-}
-
 int bytes_in(const MPI_Status& status) {
   int bytes = 0;
   MPI_Get_count(&status, MPI_BYTE, &bytes);
   return bytes;
 }
 
-void record_result(const char* event, const char* call, int code) {
-  char text[MPI_MAX_ERROR_STRING] = "";
-  int length = 0;
-  int error_class = 0;
-  MPI_Error_class(code, &error_class);
-  MPI_Error_string(code, text, &length);
-  record("%s %.4f %s %d %s", event, now(), call, error_class == MPI_ERR_OTHER, text);
+// "NUMBER LENGTH DIGEST", where a message that is too short for its number has -1.
+std::string describe(const Bytes& payload, int length) {
+  int64_t number = -1;
+  if (payload.size() >= sizeof number) std::memcpy(&number, payload.data(), sizeof number);
+  char text[64];
+  std::snprintf(text, sizeof text, "%" PRId64 " %d %" PRIx64, number, length, digest(payload));
+  return text;
 }
 
-void record_later_calls() {
-  int word = 0;
-  int sum = 0;
-  const int next = (world.rank + 1) % world.size;
-  const MPI_Comm all = MPI_COMM_WORLD;
-  if (world.never_matched != MPI_REQUEST_NULL) {
-    record_result("later", "Wait", MPI_Wait(&world.never_matched, MPI_STATUS_IGNORE));
-  }
-  record_result("later", "Send", MPI_Send(&word, 1, MPI_INT, next, 0, all));
-  record_result("later", "Send-to-self", MPI_Send(&word, 1, MPI_INT, 0, 0, MPI_COMM_SELF));
-  record_result("later", "Send-to-null", MPI_Send(&word, 1, MPI_INT, MPI_PROC_NULL, 0, all));
-  record_result("later", "Recv", MPI_Recv(&word, 1, MPI_INT, next, 0, all, MPI_STATUS_IGNORE));
-  record_result("later", "Iprobe", MPI_Iprobe(next, 0, all, &word, MPI_STATUS_IGNORE));
-  record_result("later", "Barrier-alone", MPI_Barrier(MPI_COMM_SELF));
-  record_result("later", "Allreduce", MPI_Allreduce(&word, &sum, 1, MPI_INT, MPI_SUM, all));
-  record_result("later", "Finalize", MPI_Finalize());
+int recorded_source(Pattern pattern) {
+  return pattern.source == MPI_ANY_SOURCE ? -1 : pattern.source;
+}
+int recorded_tag(Pattern pattern) { return pattern.tag == MPI_ANY_TAG ? -1 : pattern.tag; }
+
+bool cancel(MPI_Request& request, MPI_Status& status) {
+  int cancelled = 0;
+  CHECKED(MPI_Cancel, &request);
+  CHECKED(MPI_Wait, &request, &status);
+  MPI_Test_cancelled(&status, &cancelled);
+  return cancelled;
 }
 
 }  // namespace
 
-void checked(int code, const char* call) {
-  if (code == MPI_SUCCESS) return;
-  record_result("error", call, code);
-  if (std::strcmp(call, "MPI_Finalize") != 0) record_later_calls();
-  // With status 0, so that it is left to the launcher to say that the job failed.
-  std::exit(0);
-}
-
-uint64_t scramble(uint64_t a, uint64_t b, uint64_t c) {
-  const uint64_t words[] = {a, b, c, 1};
-  return digest(reinterpret_cast<const unsigned char*>(words), sizeof words) >> 8;
-}
-
-Lane::Lane(const char* name, int largest_message)
-    : name_(name), largest_message_(largest_message), sent_to_(world.size) {
+Lane::Lane(std::string name, int largest_message)
+    : name_(std::move(name)), largest_message_(largest_message), sent_to_(world.size) {
   CHECKED(MPI_Comm_dup, MPI_COMM_WORLD, &communicator_);
 }
 
-Lane::Bytes Lane::compose(int to, int tag, int length) {
-  Bytes bytes(length);
+Lane::Lane(const Lane& shared, int thread)
+    : name_(shared.name_ + "/" + std::to_string(thread)),
+      largest_message_(shared.largest_message_),
+      communicator_(shared.communicator_) {}
+
+Lane::Transfer Lane::compose(int to, int tag, int length, uint64_t shape) {
   const uint64_t number = sent_to_[to]++;
-  fill(bytes, number, scramble(world.rank, to, number));
-  record("send %s %d %d %" PRIu64 " %d %" PRIx64, name_, to, tag, number, length,
-         digest(bytes.data(), length));
-  return bytes;
+  const Bytes payload = make_payload(length, number, scramble(world.rank, to, number));
+  Transfer transfer = {Buffer(length, shape)};
+  transfer.buffer.write(payload);
+  transfer.description = name_ + " " + std::to_string(to) + " " + std::to_string(tag) + " " +
+                         describe(payload, length);
+  record("send %s", transfer.description.c_str());
+  return transfer;
 }
 
-void Lane::send(int to, int tag, int length, Mode mode) {
-  Transfer& transfer = sends_.emplace_back(Transfer{compose(to, tag, length)});
-  void* data = transfer.bytes.data();
-  if (mode == Mode::kNonblocking) {
-    CHECKED(MPI_Isend, data, length, MPI_BYTE, to, tag, communicator_, &transfer.request);
+void Lane::send(int to, int tag, int length, Mode mode, uint64_t shape) {
+  Transfer& transfer = sends_.emplace_back(compose(to, tag, length, shape));
+  void* data = transfer.buffer.data();
+  const int count = transfer.buffer.count();
+  const MPI_Datatype type = transfer.buffer.type();
+  MPI_Request* request = &transfer.request;
+  if (mode == Mode::kBlocking) {
+    CHECKED(MPI_Send, data, count, type, to, tag, communicator_);
+  } else if (mode == Mode::kBuffered) {
+    CHECKED(MPI_Bsend, data, count, type, to, tag, communicator_);
   } else if (mode == Mode::kSynchronous) {
-    CHECKED(MPI_Issend, data, length, MPI_BYTE, to, tag, communicator_, &transfer.request);
+    CHECKED(MPI_Issend, data, count, type, to, tag, communicator_, request);
+  } else if (mode == Mode::kPersistent) {
+    CHECKED(MPI_Send_init, data, count, type, to, tag, communicator_, request);
+    CHECKED(MPI_Start, request);
   } else {
-    CHECKED(MPI_Send, data, length, MPI_BYTE, to, tag, communicator_);
+    CHECKED(MPI_Isend, data, count, type, to, tag, communicator_, request);
+  }
+  transfer.buffer.free_type();
+  if (mode == Mode::kFreed) {
+    CHECKED(MPI_Request_free, request);
+    freed_.splice(freed_.end(), sends_, std::prev(sends_.end()));
+  } else if (*request == MPI_REQUEST_NULL) {
     // A library that still reads the buffer must deliver something else.
-    explicit_bzero(data, length);
+    transfer.buffer.wipe();
     sends_.pop_back();
   }
 }
 
+bool Lane::cancel_latest_send() {
+  Transfer& transfer = sends_.back();
+  MPI_Status status;
+  record("withdrawing %s", transfer.description.c_str());
+  const bool cancelled = cancel(transfer.request, status);
+  if (cancelled) record("withdrawn %s", transfer.description.c_str());
+  transfer.buffer.wipe();
+  sends_.pop_back();
+  return cancelled;
+}
+
 void Lane::broadcast(int root, int length) {
+  const int step = current_step();
   Bytes bytes(length);
-  const int number = current_step();
   if (world.rank == root) {
-    fill(bytes, number, scramble(root, number));
-    const uint64_t sum = digest(bytes.data(), length);
+    bytes = make_payload(length, step, scramble(root, step));
+    const std::string description = describe(bytes, length);
     for (int to = 0; to < world.size; ++to) {
-      record("send broadcast %d 0 %d %d %" PRIx64, to, number, length, sum);
+      record("send broadcast %d 0 %s", to, description.c_str());
     }
   }
   CHECKED(MPI_Bcast, bytes.data(), length, MPI_BYTE, root, communicator_);
-  record("receive broadcast %d %d 0 %d 0 %d %d %" PRIx64 " 0", number, root, root, number, length,
-         digest(bytes.data(), length));
+  record("receive broadcast %d %d 0 %d 0 %s 0", step, root, root, describe(bytes, length).c_str());
 }
 
 Lane::Transfer Lane::prepare(Pattern pattern) {
-  return {Bytes(largest_message_ + kGuardBytes, kUntouched), pattern, posted_++};
+  return {Buffer(pattern.capacity.value_or(largest_message_), pattern.shape), pattern, posted_++};
 }
 
-void Lane::record_arrival(const Transfer& transfer, const MPI_Status& status) {
-  const int length = std::clamp(bytes_in(status), 0, largest_message_);
-  const unsigned char* data = transfer.bytes.data();
-  uint64_t number = 0;
-  std::memcpy(&number, data, sizeof number);
-  const long overrun =
-      kGuardBytes - std::count(data + length, data + length + kGuardBytes, kUntouched);
-  const auto [source, tag] = transfer.pattern;
-  record("receive %s %ld %d %d %d %d %" PRIu64 " %d %" PRIx64 " %ld", name_, transfer.posted,
-         source == MPI_ANY_SOURCE ? -1 : source, tag == MPI_ANY_TAG ? -1 : tag, status.MPI_SOURCE,
-         status.MPI_TAG, number, bytes_in(status), digest(data, length), overrun);
+void Lane::record_arrival(Transfer& transfer, const MPI_Status& status) {
+  long overwritten = 0;
+  const Bytes payload = transfer.buffer.read(bytes_in(status), overwritten);
+  record("receive %s %ld %d %d %d %d %s %ld", name_.c_str(), transfer.posted,
+         recorded_source(transfer.pattern), recorded_tag(transfer.pattern), status.MPI_SOURCE,
+         status.MPI_TAG, describe(payload, bytes_in(status)).c_str(), overwritten);
 }
 
 void Lane::record_probe(const MPI_Status& status) {
-  record("probe %d %d %d", status.MPI_SOURCE, status.MPI_TAG, bytes_in(status));
+  record("probe %d %d %d %s", status.MPI_SOURCE, status.MPI_TAG, bytes_in(status), name_.c_str());
 }
 
 MPI_Status Lane::receive(Pattern pattern) {
   Transfer transfer = prepare(pattern);
+  Buffer& buffer = transfer.buffer;
   MPI_Status status;
-  CHECKED(MPI_Recv, transfer.bytes.data(), largest_message_, MPI_BYTE, pattern.source, pattern.tag,
+  CHECKED(MPI_Recv, buffer.data(), buffer.count(), buffer.type(), pattern.source, pattern.tag,
           communicator_, &status);
+  buffer.free_type();
   record_arrival(transfer, status);
   return status;
 }
 
 void Lane::post(Pattern pattern) {
   Transfer& transfer = receives_.emplace_back(prepare(pattern));
-  CHECKED(MPI_Irecv, transfer.bytes.data(), largest_message_, MPI_BYTE, pattern.source, pattern.tag,
+  Buffer& buffer = transfer.buffer;
+  CHECKED(MPI_Irecv, buffer.data(), buffer.count(), buffer.type(), pattern.source, pattern.tag,
           communicator_, &transfer.request);
+  buffer.free_type();
+}
+
+std::optional<MPI_Status> Lane::cancel_receive(Transfers::iterator transfer) {
+  MPI_Status status;
+  const bool cancelled = cancel(transfer->request, status);
+  if (cancelled) {
+    long overwritten = 0;
+    transfer->buffer.read(0, overwritten);
+    record("cancelled %s %ld %d %d %ld", name_.c_str(), transfer->posted,
+           recorded_source(transfer->pattern), recorded_tag(transfer->pattern), overwritten);
+  } else {
+    record_arrival(*transfer, status);
+  }
+  receives_.erase(transfer);
+  return cancelled ? std::nullopt : std::optional(status);
 }
 
 bool Lane::post_and_cancel(Pattern pattern) {
   post(pattern);
-  Transfer& transfer = receives_.back();
-  MPI_Status status;
-  int cancelled = 0;
-  CHECKED(MPI_Cancel, &transfer.request);
-  CHECKED(MPI_Wait, &transfer.request, &status);
-  MPI_Test_cancelled(&status, &cancelled);
-  if (!cancelled) record_arrival(transfer, status);
-  receives_.pop_back();
-  return !cancelled;
+  return cancel_receive(std::prev(receives_.end())).has_value();
+}
+
+std::optional<MPI_Status> Lane::cancel_earliest_receive() {
+  return cancel_receive(receives_.begin());
 }
 
 // The arrival is recorded under the probe's pattern, which holds the probe to MPI's order too.
-void Lane::receive_probed(Pattern pattern, const MPI_Status& probed) {
+MPI_Status Lane::receive_probed(Pattern pattern, const MPI_Status& probed) {
   record_probe(probed);
   Transfer transfer = prepare(pattern);
+  Buffer& buffer = transfer.buffer;
   MPI_Status status;
-  CHECKED(MPI_Recv, transfer.bytes.data(), largest_message_, MPI_BYTE, probed.MPI_SOURCE,
-          probed.MPI_TAG, communicator_, &status);
+  CHECKED(MPI_Recv, buffer.data(), buffer.count(), buffer.type(), probed.MPI_SOURCE, probed.MPI_TAG,
+          communicator_, &status);
+  buffer.free_type();
   record_arrival(transfer, status);
+  return status;
 }
 
-void Lane::probe_and_receive(Pattern pattern) {
+MPI_Status Lane::probe_and_receive(Pattern pattern) {
   MPI_Status status;
   CHECKED(MPI_Probe, pattern.source, pattern.tag, communicator_, &status);
-  receive_probed(pattern, status);
+  return receive_probed(pattern, status);
 }
 
-bool Lane::poll_and_receive(Pattern pattern) {
+std::optional<MPI_Status> Lane::poll_and_receive(Pattern pattern) {
   MPI_Status status;
   int found = 0;
   CHECKED(MPI_Iprobe, pattern.source, pattern.tag, communicator_, &found, &status);
-  if (found) receive_probed(pattern, status);
-  return found;
+  if (!found) return std::nullopt;
+  return receive_probed(pattern, status);
 }
 
-void Lane::match_and_receive(Pattern pattern) {
+MPI_Status Lane::match_and_receive(Pattern pattern) {
   MPI_Status status;
   MPI_Message message;
   CHECKED(MPI_Mprobe, pattern.source, pattern.tag, communicator_, &message, &status);
   record_probe(status);
   Transfer transfer = prepare(pattern);
-  CHECKED(MPI_Mrecv, transfer.bytes.data(), largest_message_, MPI_BYTE, &message, &status);
+  Buffer& buffer = transfer.buffer;
+  CHECKED(MPI_Mrecv, buffer.data(), buffer.count(), buffer.type(), &message, &status);
+  buffer.free_type();
   record_arrival(transfer, status);
+  return status;
+}
+
+std::optional<MPI_Status> Lane::poll_and_match(Pattern pattern) {
+  MPI_Status status;
+  MPI_Message message;
+  int found = 0;
+  CHECKED(MPI_Improbe, pattern.source, pattern.tag, communicator_, &found, &message, &status);
+  if (!found) return std::nullopt;
+  record_probe(status);
+  Transfer transfer = prepare(pattern);
+  Buffer& buffer = transfer.buffer;
+  CHECKED(MPI_Imrecv, buffer.data(), buffer.count(), buffer.type(), &message, &transfer.request);
+  buffer.free_type();
+  CHECKED(MPI_Wait, &transfer.request, &status);
+  record_arrival(transfer, status);
+  return status;
 }
 
 bool Lane::test_receives() {
@@ -218,6 +239,21 @@ bool Lane::test_receives() {
   return receives_.empty();
 }
 
+// The latest receive is offered first, since one that passes an earlier receive says the most.
+MPI_Status Lane::wait_for_any_receive() {
+  std::vector<MPI_Request> requests;
+  for (auto each = receives_.rbegin(); each != receives_.rend(); ++each) {
+    requests.push_back(each->request);
+  }
+  MPI_Status status;
+  int index = 0;
+  CHECKED(MPI_Waitany, requests.size(), requests.data(), &index, &status);
+  const auto transfer = std::prev(receives_.end(), index + 1);
+  record_arrival(*transfer, status);
+  receives_.erase(transfer);
+  return status;
+}
+
 void Lane::wait_for_all() {
   for (; !receives_.empty(); receives_.pop_front()) {
     MPI_Status status;
@@ -227,7 +263,8 @@ void Lane::wait_for_all() {
   for (; !sends_.empty(); sends_.pop_front()) {
     Transfer& transfer = sends_.front();
     CHECKED(MPI_Wait, &transfer.request, MPI_STATUS_IGNORE);
-    explicit_bzero(transfer.bytes.data(), transfer.bytes.size());
+    if (transfer.request != MPI_REQUEST_NULL) CHECKED(MPI_Request_free, &transfer.request);
+    transfer.buffer.wipe();
   }
 }
 

@@ -2,81 +2,80 @@
 // to its receiver on its lane, and the rest of its bytes are unlike any other message's.
 #pragma once
 
-#include <mpi.h>
-
-#include <cstdint>
 #include <list>
-#include <vector>
+#include <optional>
+#include <string>
+
+#include "buffer.h"
+#include "world.h"
 
 namespace audit {
 
-constexpr int kKiB = 1024;
-constexpr int kMiB = 1024 * kKiB;
-constexpr int kSmallestMessage = 8;
-
-struct World {
-  int rank = -1;
-  int size = 0;
-  MPI_Request never_matched = MPI_REQUEST_NULL;  // so that a failure always finds a pending call
-};
-inline World world;
-
-// After an error, records it and what later calls return, and exits.
-void checked(int code, const char* call);
-#define CHECKED(function, ...) ::audit::checked(function(__VA_ARGS__), #function)
-
-uint64_t scramble(uint64_t a, uint64_t b = 0, uint64_t c = 0);
+constexpr int kSmallestMessage = 8;  // that has room for its number
 
 struct Pattern {
   int source = MPI_ANY_SOURCE;
   int tag = MPI_ANY_TAG;
+  std::optional<int> capacity = {};  // if not the lane's
+  uint64_t shape = 0;                // see Buffer
 };
 
-enum class Mode { kBlocking, kNonblocking, kSynchronous };
+enum class Mode { kBlocking, kNonblocking, kSynchronous, kBuffered, kPersistent, kFreed };
 
-// A communicator of the whole world. Making one is collective.
+// A communicator of the whole world, for one thread. Making one is collective.
 class Lane {
  public:
-  Lane(const char* name, int largest_message);
+  Lane(std::string name, int largest_message);
+  // Another thread's use of the same communicator, in which its receives have their own order.
+  Lane(const Lane& shared, int thread);
   Lane(const Lane&) = delete;
 
-  void send(int to, int tag, int bytes, Mode mode = Mode::kBlocking);
+  void send(int to, int tag, int bytes, Mode mode = Mode::kBlocking, uint64_t shape = 0);
+  bool cancel_latest_send();  // true if it will not be delivered
   void broadcast(int root, int bytes);
 
   MPI_Status receive(Pattern pattern);
   void post(Pattern pattern);
   bool post_and_cancel(Pattern pattern);  // true if a message came all the same
-  void probe_and_receive(Pattern pattern);
-  bool poll_and_receive(Pattern pattern);
-  void match_and_receive(Pattern pattern);
+  MPI_Status probe_and_receive(Pattern pattern);
+  std::optional<MPI_Status> poll_and_receive(Pattern pattern);
+  MPI_Status match_and_receive(Pattern pattern);
+  std::optional<MPI_Status> poll_and_match(Pattern pattern);
 
   bool test_receives();  // true once none is pending
+  bool has_receives() const { return !receives_.empty(); }
+  MPI_Status wait_for_any_receive();
+  std::optional<MPI_Status> cancel_earliest_receive();  // the message that came all the same
   void wait_for_all();
+  void forget_freed_sends() { freed_.clear(); }  // once they are known to have been received
 
   MPI_Comm communicator() const { return communicator_; }
 
  private:
-  using Bytes = std::vector<unsigned char>;
   struct Transfer {
-    Bytes bytes;
-    Pattern pattern;
+    Buffer buffer;
+    Pattern pattern = {};
     long posted = 0;
+    std::string description = {};  // of a send, as it was recorded
     MPI_Request request = MPI_REQUEST_NULL;
   };
+  using Transfers = std::list<Transfer>;
 
-  Bytes compose(int to, int tag, int bytes);
+  Transfer compose(int to, int tag, int bytes, uint64_t shape);
   Transfer prepare(Pattern pattern);
-  void record_arrival(const Transfer& transfer, const MPI_Status& status);
+  void record_arrival(Transfer& transfer, const MPI_Status& status);
   void record_probe(const MPI_Status& status);
-  void receive_probed(Pattern pattern, const MPI_Status& probed);
+  MPI_Status receive_probed(Pattern pattern, const MPI_Status& probed);
+  std::optional<MPI_Status> cancel_receive(Transfers::iterator transfer);
 
-  const char* name_;
+  std::string name_;
   int largest_message_;
   MPI_Comm communicator_ = MPI_COMM_NULL;
   std::vector<uint64_t> sent_to_;
   long posted_ = 0;
-  std::list<Transfer> sends_;
-  std::list<Transfer> receives_;
+  Transfers sends_;
+  Transfers freed_;
+  Transfers receives_;
 };
 
 }  // namespace audit

@@ -5,14 +5,12 @@
 #include <unistd.h>
 
 #include <algorithm>
-#include <bit>
-#include <cinttypes>
-#include <cmath>
 #include <cstdlib>
 
 #include "lane.h"
 #include "programs.h"
 #include "record.h"
+#include "sums.h"
 
 namespace audit {
 namespace {
@@ -64,12 +62,12 @@ void collect_by_polling(Lane& lane) {
   for (int left = world.size * kBurst; left > 0;) {
     const int before = left;
     for (int source = 0; source < world.size; ++source) {
-      left -= lane.poll_and_receive({source, kTags - 1 - source % 2});
+      left -= lane.poll_and_receive({source, kTags - 1 - source % 2}).has_value();
     }
-    left -= lane.poll_and_receive({.tag = 2});
+    left -= lane.poll_and_receive({.tag = 2}).has_value();
     // The earliest messages are wanted last, so the pool stays full of them.
-    if (left <= world.size * kRounds * 2) left -= lane.poll_and_receive({.tag = 1});
-    if (left <= world.size * kRounds) left -= lane.poll_and_receive({});
+    if (left <= world.size * kRounds * 2) left -= lane.poll_and_receive({.tag = 1}).has_value();
+    if (left <= world.size * kRounds) left -= lane.poll_and_receive({}).has_value();
     if (left == before) sleep_for(0.0001);
   }
 }
@@ -91,57 +89,6 @@ void collect(Lane& lane, Collecting way) {
     }
     if (way == kCancelling && !lane.post_and_cancel({.tag = i % kTags})) lane.receive({});
     ++i;
-  }
-}
-
-// The checker has the same formula. Magnitudes differ so much that each order gives another sum.
-constexpr int kPeriod = 4;
-double operand(int rank, int step, int index) {
-  const int64_t mixed = (rank * 7919LL + step * 104729LL + index * 1299709LL + 1) % 1000003;
-  return std::ldexp((mixed * mixed % 1000003 - 500001) / 7.0, mixed % 23);
-}
-
-void record_sums(int step, int operands, const std::vector<double>& sums, int length) {
-  const auto bits = [&](int i) { return std::bit_cast<uint64_t>(sums[i]); };
-  int strays = 0;
-  for (int i = 0; i < length; ++i) strays += bits(i) != bits(i % kPeriod);
-  record("sums %d %d %d %" PRIx64 " %" PRIx64 " %" PRIx64 " %" PRIx64, step, operands, strays,
-         bits(0), bits(1), bits(2), bits(3));
-}
-
-std::vector<double> operands(MPI_Comm group, int step, int length) {
-  int rank = 0;
-  MPI_Comm_rank(group, &rank);
-  std::vector<double> values(length);
-  for (int i = 0; i < length; ++i) {
-    values[i] = i < kPeriod ? operand(rank, step, i) : values[i - kPeriod];
-  }
-  return values;
-}
-
-void reduce(MPI_Comm group, int step) {
-  int rank = 0;
-  int size = 0;
-  MPI_Comm_rank(group, &rank);
-  MPI_Comm_size(group, &size);
-  const int block = kPeriod * (step % 7 < 4 ? 1 : 1 + (step % 7 == 6 ? 9000 : 300) / size);
-  const int length = block * size;
-  const std::vector<double> mine = operands(group, step, length);
-  std::vector<double> sums(length);
-  const int kind = step / 2 % 4;
-  if (kind == 0) {
-    CHECKED(MPI_Allreduce, mine.data(), sums.data(), length, MPI_DOUBLE, MPI_SUM, group);
-    record_sums(step, size, sums, length);
-  } else if (kind == 1) {
-    const int root = scramble(step) % size;
-    CHECKED(MPI_Reduce, mine.data(), sums.data(), length, MPI_DOUBLE, MPI_SUM, root, group);
-    if (rank == root) record_sums(step, size, sums, length);
-  } else if (kind == 2) {
-    CHECKED(MPI_Scan, mine.data(), sums.data(), length, MPI_DOUBLE, MPI_SUM, group);
-    record_sums(step, rank + 1, sums, length);
-  } else {
-    CHECKED(MPI_Reduce_scatter_block, mine.data(), sums.data(), block, MPI_DOUBLE, MPI_SUM, group);
-    record_sums(step, size, sums, block);
   }
 }
 
@@ -210,7 +157,7 @@ void show_quirk(const std::string& quirk) {
 
 }  // namespace
 
-void run_load(double seconds, const std::string& quirk) {
+void run_load(double seconds, const std::string& quirk, const Sideline& sideline) {
   Lane halos("halo", kLargestHalo);
   Lane bursts("burst", kLargestInBurst);
   MPI_Comm shuffled;
@@ -222,9 +169,11 @@ void run_load(double seconds, const std::string& quirk) {
     if (step == kQuirkStep) show_quirk(quirk);
     const int collector = scramble(step) % world.size;
     exchange_halos(halos, step);
+    if (sideline) sideline(step);
     burst_and_reduce(bursts, step, collector);
     reduce(step % 2 ? shuffled : MPI_COMM_WORLD, step);
     bursts.broadcast(collector, step % 6 ? 1000 : kLargestHalo);
+    await_helpers();
     stop = world.rank == 0 && step > kQuirkStep && (now() > end || flag_is_up("stop"));
     CHECKED(MPI_Allreduce, MPI_IN_PLACE, &stop, 1, MPI_INT, MPI_MAX, MPI_COMM_WORLD);
   }

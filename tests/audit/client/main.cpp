@@ -17,8 +17,14 @@ void dawdle_if(bool wanted) {
   if (wanted && raise_flag("dawdling")) sleep_for(13);
 }
 
-void start() {
-  CHECKED(MPI_Init, nullptr, nullptr);
+void start(bool threaded) {
+  int level = MPI_THREAD_SINGLE;
+  if (threaded) {
+    CHECKED(MPI_Init_thread, nullptr, nullptr, MPI_THREAD_MULTIPLE, &level);
+    record_fact("input", "thread_level", level, MPI_THREAD_MULTIPLE, MPI_THREAD_MULTIPLE);
+  } else {
+    CHECKED(MPI_Init, nullptr, nullptr);
+  }
   MPI_Comm_set_errhandler(MPI_COMM_WORLD, MPI_ERRORS_RETURN);
   MPI_Comm_set_errhandler(MPI_COMM_SELF, MPI_ERRORS_RETURN);
   MPI_Comm_rank(MPI_COMM_WORLD, &world.rank);
@@ -34,8 +40,7 @@ void start() {
 void finish(const std::string& quirk) {
   record_step(current_step() + 1);
   record_memory("last");
-  CHECKED(MPI_Cancel, &world.never_matched);
-  CHECKED(MPI_Wait, &world.never_matched, MPI_STATUS_IGNORE);
+  cancel_never_matched();
   dawdle_if(quirk == "late-finalize");
   record("finalizing %.4f", now());
   CHECKED(MPI_Finalize);
@@ -54,10 +59,16 @@ int main(int argc, char** argv) {
                                                      {"buffering", run_buffering},
                                                      {"flood", run_flood},
                                                      {"churn", run_churn},
-                                                     {"bad-arguments", run_bad_arguments}};
+                                                     {"bad-arguments", run_bad_arguments},
+                                                     {"many-patterns", run_many_patterns},
+                                                     {"stopped-receiver", run_stopped_receiver},
+                                                     {"tableau", run_tableau},
+                                                     {"deadlock", run_deadlock}};
+  const std::map<std::string, Sideline (*)()> loads = {
+      {"load", [] { return Sideline(); }}, {"jumble", make_jumble}, {"threads", make_threads}};
   const std::string program = argc > 2 ? argv[2] : "";
   const std::string quirk = argc > 4 ? argv[4] : "";
-  if (!(program == "load" && argc > 3) && !corners.contains(program)) {
+  if (!(loads.contains(program) && argc > 3) && !corners.contains(program)) {
     std::fputs("usage: audit_client FOLDER PROGRAM [SECONDS [QUIRK]]\n", stderr);
     return 2;
   }
@@ -65,9 +76,9 @@ int main(int argc, char** argv) {
   // An error in MPI_Init cannot be returned, so this is all that shows of it.
   std::atexit([] { record("exit %.4f", now()); });
   dawdle_if(quirk == "late-init");
-  start();
-  if (program == "load") {
-    run_load(std::atof(argv[3]), quirk);
+  start(program == "threads");
+  if (loads.contains(program)) {
+    run_load(std::atof(argv[3]), quirk, loads.at(program)());
   } else {
     corners.at(program)();
   }

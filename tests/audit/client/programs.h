@@ -1,12 +1,18 @@
 #pragma once
 
+#include <functional>
 #include <string>
 
 namespace audit {
 
+// More work for each step of the load. Helpers that it starts run beside the rest of that step.
+using Sideline = std::function<void(int step)>;
+Sideline make_jumble();
+Sideline make_threads();
+
 // Time steps like the main job's, until `seconds` have passed or the flag "stop" is up. One rank
 // shows the `quirk`, if it is one of those in load.cpp, in its twentieth step.
-void run_load(double seconds, const std::string& quirk);
+void run_load(double seconds, const std::string& quirk, const Sideline& sideline);
 
 // In corners.cpp. These use flags, so their ranks must share a host.
 void run_starvation();
@@ -16,5 +22,13 @@ void run_buffering();
 void run_flood();
 void run_churn();
 void run_bad_arguments();
+
+// In backlogs.cpp, likewise.
+void run_many_patterns();
+void run_stopped_receiver();
+
+// In poses.cpp. These stand still in a known state, which the job must then describe.
+void run_tableau();
+void run_deadlock();
 
 }  // namespace audit

@@ -23,7 +23,7 @@ std::string record_folder;
 void open_record(const std::string& folder) {
   record_folder = folder;
   const std::string path = folder + "/" + std::to_string(getpid()) + ".record";
-  record_file = open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0644);
+  record_file = open(path.c_str(), O_WRONLY | O_APPEND | O_CREAT | O_EXCL | O_CLOEXEC, 0644);
   if (record_file < 0) {
     std::perror(path.c_str());
     std::exit(2);

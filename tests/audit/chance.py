@@ -1,0 +1,67 @@
+"""Scenarios drawn from a seed, for the combinations that nobody thought of."""
+
+import random
+import signal
+
+import scripts
+from machine import KIB, Job
+
+LAUNCHERS = ("sluice",) * 4 + ("hydra", "srun")
+
+
+def draw_job(dice):
+    machines = dice.choice((2, 3, 4, 5, 7, 9))
+    options = (
+        *("--routing", dice.choice(("direct", "relayed"))),
+        *("--tree-radix", dice.choice((2, 3, 16))),
+        *("--recovery", dice.choice(("global", "global", "local"))),
+    )
+    return Job(
+        ranks=max(5, machines + dice.randrange(9)),
+        machines=machines,
+        program=dice.choice(("jumble", "threads")),
+        seconds=120,
+        pool=dice.choice((16 * KIB, 17_000, 66 * KIB, 100_000, 160 * KIB)),
+        send_limit=dice.choice((16 * KIB, 66 * KIB, 300_000, 16_384 * KIB)),
+        options=options,
+        launcher=dice.choice(LAUNCHERS),
+    )
+
+
+def draw_silence(dice, job, seconds):
+    victim = dice.randrange(job.machines)
+    if dice.randrange(2):
+        return scripts.pause(victim, dice.choice(("rank", "agent", "machine")), seconds)
+    side = dice.sample(range(job.machines), dice.randint(1, job.machines - 1))
+    return scripts.cut(side, seconds=seconds, both_ways=dice.randrange(2))
+
+
+def draw_delay(dice, job):
+    if dice.randrange(3):
+        return draw_silence(dice, job, dice.choice((0.05, 0.3, 1.1, 3, scripts.SHORT)))
+    return dice.choice(
+        (
+            scripts.reset(2, one_in=dice.choice((1, 10, 200))),
+            scripts.spoil(scripts.LOSE, 2),
+            scripts.spoil(scripts.CORRUPT, 2),
+        )
+    )
+
+
+def draw_death(dice, job):
+    victim = dice.randrange(job.machines)
+    return dice.choice(
+        (
+            draw_silence(dice, job, scripts.LONG),
+            scripts.kill(victim, dice.choice(("rank", "agent", "machine"))),
+            scripts.kill(victim, "rank", dice.choice((signal.SIGKILL, signal.SIGSTOP))),
+        )
+    )
+
+
+def draw(seed):
+    dice = random.Random(seed)
+    job = draw_job(dice)
+    actions = [draw_delay(dice, job) for _ in range(dice.randint(1, 3))]
+    actions += [draw_death(dice, job)] * dice.randrange(2)
+    return scripts.under_load(*actions, job=job)
