@@ -1,7 +1,7 @@
 // A status or a report, in a few lines. These throw Json::exception if a field is wrong.
 #pragma once
 
-#include "launch/report.h"
+#include "launch/report/report.h"
 
 namespace sluice::cli {
 

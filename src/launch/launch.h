@@ -2,7 +2,7 @@
 #pragma once
 
 #include "launch/output/console.h"
-#include "launch/report.h"
+#include "launch/report/report.h"
 #include "os/exit_status.h"
 
 namespace sluice::launch {

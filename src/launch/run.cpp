@@ -10,6 +10,7 @@
 #include "launch/net/sockets.h"
 #include "launch/node/node_supervisor.h"
 #include "launch/process/file_limit.h"
+#include "os/host_name.h"
 
 namespace sluice::launch {
 namespace {
@@ -56,7 +57,7 @@ void prepare_process() {
 AgentSetup only_machine(const RunOptions& options) {
   AgentSetup setup{.job = options.job,
                    .addresses = {loopback_address()},
-                   .host_names = {own_host_name()},
+                   .host_names = {os::host_name()},
                    .grace = options.grace};
   randombytes_buf(setup.key.data(), setup.key.size());
   return setup;

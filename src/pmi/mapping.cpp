@@ -1,10 +1,10 @@
 #include "pmi/mapping.h"
 
 #include <fmt/format.h>
-#include <unistd.h>
 
 #include <map>
 
+#include "os/host_name.h"
 #include "pmi/placement.h"
 
 namespace sluice::pmi {
@@ -29,9 +29,7 @@ std::optional<std::string> launchers_mapping(Client& launcher) {
 
 std::string own_place() {
   if (is_srun()) return std::to_string(number_in("SLURM_NODEID").value_or(0));
-  std::array<char, 256> host{};
-  gethostname(host.data(), host.size() - 1);
-  return host.data();
+  return os::host_name();
 }
 
 std::string gather_mapping(Client& launcher) {

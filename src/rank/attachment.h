@@ -1,7 +1,7 @@
 // A process's place in its machine's shared memory, and its way to the agent.
 #pragma once
 
-#include "rank/other_launchers.h"
+#include "rank/hosted/other_launchers.h"
 #include "shm/segment.h"
 
 namespace sluice {

@@ -1,7 +1,7 @@
 // A report as one web page, which needs no other file, no network and no script.
 #pragma once
 
-#include "launch/report.h"
+#include "launch/report/report.h"
 
 namespace sluice::cli {
 

@@ -1,7 +1,7 @@
 // Fetches a job's status. Everything here throws LaunchError with a line for the user.
 #pragma once
 
-#include "launch/report.h"
+#include "launch/report/report.h"
 #include "launch/run_options.h"
 #include "launch/status/status_request.h"
 

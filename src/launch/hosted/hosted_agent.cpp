@@ -11,7 +11,7 @@
 #include "launch/join/join_guest.h"
 #include "launch/join/join_host.h"
 #include "launch/process/file_limit.h"
-#include "launch/report.h"
+#include "launch/report/report.h"
 #include "launch/run.h"
 #include "pmi/meeting.h"
 #include "pmi/placement.h"

@@ -6,7 +6,7 @@
 
 #include "agent/agent.h"
 #include "launch/hosted/rank_lines.h"
-#include "launch/report_deputy.h"
+#include "launch/report/report_deputy.h"
 #include "launch/status/observatory.h"
 
 namespace sluice::launch {

@@ -8,6 +8,7 @@
 #include "launch/net/interfaces.h"
 #include "launch/net/secure_connection.h"
 #include "launch/net/sockets.h"
+#include "os/host_name.h"
 
 namespace sluice::launch {
 namespace {
@@ -30,7 +31,7 @@ std::vector<std::string> hosts_to_offer(pmi::Client& launcher, const RunOptions&
   for (NodeId node = 1; node < options.job.shape.nodes; ++node) {
     if (launcher.get(host_key(node)) == network) continue;
     std::vector<std::string> hosts = outward_hosts();
-    if (hosts.empty()) throw LaunchError(own_host_name() + " has no network address but loopback");
+    if (hosts.empty()) throw LaunchError(os::host_name() + " has no network address but loopback");
     hosts.resize(std::min(hosts.size(), kMostHosts));
     return hosts;
   }

@@ -14,6 +14,7 @@
 #include "launch/net/sockets.h"
 #include "launch/run_options.h"
 #include "os/clock.h"
+#include "os/host_name.h"
 #include "os/local_socket.h"
 #include "pmi/meeting.h"
 
@@ -31,7 +32,7 @@ void RankLines::gather(Duration patience) {
   while (std::ssize(lines_) < count_) {
     if (os::now() >= deadline || !os::wait_for_input(listener_.get(), deadline)) {
       throw LaunchError(fmt::format("only {} of the {} ranks on {} reached their agent within {}",
-                                    lines_.size(), count_, own_host_name(),
+                                    lines_.size(), count_, os::host_name(),
                                     format_duration(patience)));
     }
     admit(os::FileDescriptor(accept4(listener_.get(), nullptr, nullptr, SOCK_CLOEXEC)), deadline);

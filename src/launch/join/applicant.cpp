@@ -6,6 +6,7 @@
 #include "launch/net/interfaces.h"
 #include "launch/net/sockets.h"
 #include "launch/option_values.h"
+#include "os/host_name.h"
 
 namespace sluice::launch {
 namespace {
@@ -73,7 +74,7 @@ Applicant::Applicant(const RunOptions& options)
       application{.terms = terms_of(options),
                   .node = options.join->self,
                   .attempt = random_bytes(16),
-                  .host_name = own_host_name(),
+                  .host_name = os::host_name(),
                   .boot_id = boot_id(),
                   .link_host = link_address ? host_of(*link_address) : "",
                   .link_port = port_of(local_address(link_listener.get()))} {}

@@ -9,6 +9,7 @@
 #include "launch/net/sockets.h"
 #include "launch/option_values.h"
 #include "os/clock.h"
+#include "os/host_name.h"
 
 namespace sluice::launch {
 namespace {
@@ -106,7 +107,7 @@ class Guest {
       return fmt::format(
           "{} could not reach machine 0 at {} within {} ({}); set SLUICE_INTERFACE to an "
           "interface on which it can",
-          own_host_name(), where_, timeout, trouble_);
+          os::host_name(), where_, timeout, trouble_);
     }
     return fmt::format(
         "the join timed out after {}: machine 0 is missing at {} ({}); start it there with "

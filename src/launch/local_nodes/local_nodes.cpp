@@ -9,6 +9,7 @@
 #include "launch/net/sockets.h"
 #include "launch/node/node_supervisor.h"
 #include "os/clock.h"
+#include "os/host_name.h"
 
 namespace sluice::launch {
 namespace {
@@ -33,7 +34,7 @@ Ending serve_as_agent(const Launch& launch, LocalBoard& board, NodeId self,
                              .key = board.key(),
                              .listener = std::move(listener),
                              .addresses = {board.addresses().begin(), board.addresses().end()},
-                             .host_names = std::vector(job.shape.nodes, own_host_name()),
+                             .host_names = std::vector(job.shape.nodes, os::host_name()),
                              .nodes_on_host = job.shape.nodes,
                              .grace = launch.options.grace,
                              .is_supervised = job.shape.nodes > 1},
@@ -149,7 +150,7 @@ class LocalLauncher {
     if (!launch_.options.report_path.empty() && !board_.has_ended(0)) {
       write_final_report(
           launch_, {.job = launch_.options.job,
-                    .host_names = std::vector(launch_.options.job.shape.nodes, own_host_name()),
+                    .host_names = std::vector(launch_.options.job.shape.nodes, os::host_name()),
                     .elapsed = os::now() - began_,
                     .exit_code = exit_code,
                     .verdict = verdict_,

@@ -11,6 +11,7 @@
 
 #include "launch/net/sockets.h"
 #include "launch/run_options.h"
+#include "os/host_name.h"
 
 namespace sluice::launch {
 namespace {
@@ -42,7 +43,7 @@ std::vector<Interface> usable_interfaces(sa_family_t family) {
 }
 
 std::string host_of_own_name() try {
-  return host_of(resolve(own_host_name(), 0));
+  return host_of(resolve(os::host_name(), 0));
 } catch (const LaunchError&) {
   return "";
 }
@@ -57,7 +58,7 @@ os::SocketAddress interface_address(const std::string& name, sa_family_t family)
   }
   refuse_usage(fmt::format(
       "{} has no interface {} that is up and has an address; give --interface one of {}",
-      own_host_name(), name, fmt::join(names, ", ")));
+      os::host_name(), name, fmt::join(names, ", ")));
 }
 
 std::vector<std::string> outward_hosts() {

@@ -9,6 +9,7 @@
 #include <memory>
 
 #include "launch/run_options.h"
+#include "os/host_name.h"
 
 namespace sluice::launch {
 namespace {
@@ -29,16 +30,10 @@ os::FileDescriptor open_socket(const os::SocketAddress& address) {
 
 }  // namespace
 
-std::string own_host_name() {
-  char name[256] = {};
-  gethostname(name, sizeof name - 1);
-  return name;
-}
-
 std::string boot_id() {
   std::string id;
   std::ifstream("/proc/sys/kernel/random/boot_id") >> id;
-  return id.empty() ? own_host_name() : id;
+  return id.empty() ? os::host_name() : id;
 }
 
 os::SocketAddress loopback_address() {

@@ -9,7 +9,6 @@
 
 namespace sluice::launch {
 
-std::string own_host_name();
 std::string boot_id();  // the same for all who share this kernel
 
 os::SocketAddress loopback_address();  // with port 0

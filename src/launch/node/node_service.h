@@ -6,7 +6,7 @@
 
 #include "agent/agent.h"
 #include "launch/process/rank_spawner.h"
-#include "launch/report.h"
+#include "launch/report/report.h"
 
 namespace sluice::launch {
 

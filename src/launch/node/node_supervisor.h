@@ -9,7 +9,7 @@
 #include "launch/node/node_service.h"
 #include "launch/process/descendants.h"
 #include "launch/process/signals.h"
-#include "launch/report_deputy.h"
+#include "launch/report/report_deputy.h"
 #include "launch/status/observatory.h"
 
 namespace sluice::launch {

@@ -1,7 +1,7 @@
 // A survey's picture, as `sluice status --json` gives it and as the deadlock notice tells it.
 #pragma once
 
-#include "launch/report.h"
+#include "launch/report/report.h"
 #include "protocol/status/job_picture.h"
 
 namespace sluice::launch {

@@ -2,7 +2,7 @@
 // them, should it die before it has written the report.
 #pragma once
 
-#include "launch/report.h"
+#include "launch/report/report.h"
 #include "shm/published.h"
 
 namespace sluice::launch {

@@ -4,7 +4,7 @@
 #include <functional>
 #include <map>
 
-#include "launch/report.h"
+#include "launch/report/report.h"
 #include "launch/run_options.h"
 #include "os/event_loop.h"
 

@@ -1,7 +1,7 @@
 // Folds thousands of ranks into a few groups of the same state, and names the odd ones out.
 #pragma once
 
-#include "launch/report.h"
+#include "launch/report/report.h"
 #include "protocol/status/job_picture.h"
 
 namespace sluice::launch {

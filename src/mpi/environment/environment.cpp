@@ -14,6 +14,7 @@
 #include "mpi/objects/info.h"
 #include "mpi/text.h"
 #include "os/clock.h"
+#include "os/host_name.h"
 
 namespace sluice::mpi {
 namespace {
@@ -102,9 +103,7 @@ SLUICE_MPI(Get_library_version)(char* version, int* length) {
 
 SLUICE_MPI(Get_processor_name)(char* name, int* length) {
   return enter(__func__, [&] {
-    std::array<char, 256> host{};
-    if (gethostname(host.data(), host.size() - 1) != 0) fail(MPI_ERR_OTHER, "the host has no name");
-    required(length, "length") = copy_out(host.data(), name, MPI_MAX_PROCESSOR_NAME);
+    required(length, "length") = copy_out(os::host_name(), name, MPI_MAX_PROCESSOR_NAME);
   });
 }
 

@@ -1,4 +1,4 @@
-#include "launch/report.h"
+#include "launch/report/report.h"
 
 #include <gtest/gtest.h>
 

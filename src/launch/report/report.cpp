@@ -1,4 +1,4 @@
-#include "launch/report.h"
+#include "launch/report/report.h"
 
 #include <fcntl.h>
 #include <fmt/format.h>

@@ -1,4 +1,4 @@
-#include "rank/other_launchers.h"
+#include "rank/hosted/other_launchers.h"
 
 #include <fmt/format.h>
 #include <sys/socket.h>
@@ -12,7 +12,7 @@
 #include "pmi/mapping.h"
 #include "pmi/meeting.h"
 #include "pmi/placement.h"
-#include "rank/agent_starter.h"
+#include "rank/hosted/agent_starter.h"
 #include "rank/output_streams.h"
 
 namespace sluice {

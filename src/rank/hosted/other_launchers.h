@@ -4,7 +4,7 @@
 #include <optional>
 #include <vector>
 
-#include "rank/agent_line.h"
+#include "rank/hosted/agent_line.h"
 
 namespace sluice {
 

@@ -1,4 +1,4 @@
-#include "rank/agent_line.h"
+#include "rank/hosted/agent_line.h"
 
 #include <poll.h>
 #include <sys/socket.h>

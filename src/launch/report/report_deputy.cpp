@@ -1,6 +1,6 @@
-#include "launch/report_deputy.h"
+#include "launch/report/report_deputy.h"
 
-#include "launch/report.h"
+#include "launch/report/report.h"
 
 namespace sluice::launch {
 

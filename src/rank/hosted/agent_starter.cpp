@@ -1,4 +1,4 @@
-#include "rank/agent_starter.h"
+#include "rank/hosted/agent_starter.h"
 
 #include <dlfcn.h>
 #include <fcntl.h>
