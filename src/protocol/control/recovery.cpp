@@ -93,6 +93,7 @@ void Recovery::stop(Time now) {
   stall_ = {};
   reported_balance_.reset();
   child_balances_.assign(tree_.child_count(), std::nullopt);
+  child_stopped_by_.assign(tree_.child_count(), kNever);
   tell_children(RecordKind::kStop);
   traffic_.set_stopped(true);
 }
@@ -104,6 +105,7 @@ void Recovery::on_drained(NodeId child, const DrainedBody& report, Time now) {
     SLUICE_MARK("recovery: a child counted packets from a machine that resumed before it");
     return;
   }
+  child_stopped_by_[index] = std::min(child_stopped_by_[index], now - plausible(report.spent));
   if (!std::exchange(child_balances_[index], report.balance)) {
     --children_awaited_;
     note({Stall::Kind::kLink, child, now - stopped_at_ - plausible(report.spent)});
@@ -140,10 +142,17 @@ void Recovery::on_resumed(NodeId child, const ResumedBody& report, Time now) {
                       std::exchange(child_balances_[index], std::nullopt),
                   "resume confirmed out of turn");
   --children_awaited_;
-  all_resumed_by_ = std::max(all_resumed_by_, now - plausible(report.age));
+  all_resumed_by_ = std::max(all_resumed_by_, sent_by(index, report, now) - plausible(report.age));
   note_lead(lead_of(report), static_cast<RankId>(report.first_rank));
   note({report.stall.kind, report.stall.node, plausible(report.stall.length)});
   note({Stall::Kind::kLink, child, now - resumed_at_ - plausible(report.spent)});
+}
+
+// A confirmation travels with the burst that follows a resume, and may be slow. The child's drain
+// report had the network to itself, and says when it stopped; so the faster way up is what counts.
+Time Recovery::sent_by(std::size_t child, const ResumedBody& report, Time now) const {
+  return std::min(
+      now, child_stopped_by_[child] + plausible(report.standstill) + plausible(report.spent));
 }
 
 // The child stopped after this machine did, and resumed after it did. Each fact bounds how early

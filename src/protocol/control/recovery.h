@@ -37,6 +37,8 @@ class Recovery {
   Time deadline() const { return just_resumed_ ? resumed_at_ : tick_; }
 
   bool is_idle() const { return phase_ == Phase::kRunning && !alert_due_; }
+  // From an overflow here, or the stop, until the resume.
+  bool wants_quiet() const { return phase_ == Phase::kStopped || !overflows_.empty(); }
   const RecoveryLog& log() const { return log_; }
   RecoveryProgress progress(Time now) const;
 
@@ -71,6 +73,7 @@ class Recovery {
   void report_drain(Time now);
   void resume(Time now);
   void on_resumed(NodeId child, const ResumedBody& report, Time now);
+  Time sent_by(std::size_t child, const ResumedBody& report, Time now) const;
   Duration lead_of(const ResumedBody& report) const;
   void finish(Time now);
   void tell_children(RecordKind kind);
@@ -91,6 +94,7 @@ class Recovery {
   bool alert_sent_ = false;
 
   std::vector<std::optional<std::uint64_t>> child_balances_;
+  std::vector<Time> child_stopped_by_;
   std::optional<std::uint64_t> reported_balance_;
   std::size_t children_awaited_ = 0;
   Time stopped_at_{};

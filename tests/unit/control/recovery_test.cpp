@@ -102,5 +102,11 @@ TEST_F(RecoveryTime, StalledResumeCountsOnce) {
   expect_reported_closely();
 }
 
+TEST_F(RecoveryTime, StalledConfirmationDoesNotCount) {
+  run_until([&] { return root.resumed_at.has_value(); });
+  cut_for_9_s(child);
+  expect_reported_closely();
+}
+
 }  // namespace
 }  // namespace sluice::testing
