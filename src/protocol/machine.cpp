@@ -178,6 +178,8 @@ void Machine::advance(Time now) {
   if (!parts.lifecycle.has_ended()) {
     parts.recovery.advance(now);
     parts.inflows.advance(now);
+    // Credit given now would be spent ahead of the stop, or ahead of the resume, and delay them.
+    if (!parts.recovery.wants_quiet()) parts.inflows.give_credit();
     parts.outflows.advance();
     parts.observe(now);
   }

@@ -117,6 +117,9 @@ void Inflows::account_loan(Flow& flow) {
 void Inflows::advance(Time now) {
   allowance_.advance(now);
   if (!parked_.empty()) deliver_parked();
+}
+
+void Inflows::give_credit() {
   announce_closed_ranks();
   do {
     lend();

@@ -18,6 +18,7 @@ class Inflows {
   void on_data(NodeId origin, NodeId via, const DataBody& body, ConstBytes payload);
   void on_want(NodeId origin, NodeId via, const WantBody& want);
   void advance(Time now);
+  void give_credit();
 
   std::uint64_t packets_received() const { return packets_received_; }
 
