@@ -48,11 +48,13 @@ bool SharedRanks::wake_receivers() {
   return true;
 }
 
-bool SharedRanks::pools_have_room() const {
+PoolPressure SharedRanks::pool_pressure() const {
+  PoolPressure highest = PoolPressure::kLow;
   for (std::int32_t index = 0; index < segment_.rank_count(); ++index) {
-    if (segment_.board(index).pool_is_tight.load(std::memory_order_relaxed)) return false;
+    highest =
+        std::max(highest, segment_.board(index).pool_pressure.load(std::memory_order_relaxed));
   }
-  return true;
+  return highest;
 }
 
 void SharedRanks::set_stopped(bool stopped) {

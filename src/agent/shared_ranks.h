@@ -15,7 +15,7 @@ class SharedRanks final : public LocalRanks {
 
   bool deliver(const PacketHeader& header, ConstBytes payload) override;
   std::uint64_t closed_mask() const override { return closed_mask_; }
-  bool pools_have_room() const override;
+  PoolPressure pool_pressure() const override;
   void set_stopped(bool stopped) override;
   void on_recovered(RankId rank) override;
   void on_job_started() override;

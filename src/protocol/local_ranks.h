@@ -5,6 +5,7 @@
 #include "protocol/control/job_totals.h"
 #include "protocol/control/verdict.h"
 #include "protocol/link/link_set.h"
+#include "protocol/pool_pressure.h"
 #include "protocol/status/rank_status.h"
 
 namespace sluice {
@@ -19,8 +20,8 @@ class LocalRanks {
   virtual bool deliver(const PacketHeader& header, ConstBytes payload) = 0;
   // Bit (i % 64) is set if this machine's i-th rank is closed.
   virtual std::uint64_t closed_mask() const = 0;
-  // A hint that no rank here is about to overflow. It may be stale.
-  virtual bool pools_have_room() const = 0;
+  // The highest of any rank here. It is a hint, and may be stale.
+  virtual PoolPressure pool_pressure() const = 0;
 
   // While stopped, no rank sends anything, even within the machine.
   virtual void set_stopped(bool stopped) = 0;

@@ -125,12 +125,12 @@ bool Engine::progress(FunctionRef<bool()> has_enough) {
 
 // A program that is in a call is probably about to free slots.
 void Engine::publish_pressure() {
-  const auto publish = [](std::atomic<bool>& hint, bool value) {
+  const auto publish = [](auto& hint, auto value) {
     if (hint.load(std::memory_order_relaxed) != value) hint.store(value, std::memory_order_relaxed);
   };
-  const bool is_tight = endpoint_.is_pool_tight();
-  publish(board_.pool_is_tight, is_tight);
-  publish(board_.nears_overflow, is_tight && in_background_);
+  const PoolPressure pressure = endpoint_.pressure(in_background_);
+  publish(board_.pool_pressure, pressure);
+  publish(board_.nears_overflow, pressure != PoolPressure::kLow && in_background_);
 }
 
 bool Engine::read_inbox(FunctionRef<bool()> has_enough) {

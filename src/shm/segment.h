@@ -9,6 +9,7 @@
 #include "protocol/channel/rank_counters.h"
 #include "protocol/control/verdict.h"
 #include "protocol/job_settings.h"
+#include "protocol/pool_pressure.h"
 #include "protocol/status/rank_status.h"
 #include "shm/packet_ring.h"
 #include "shm/published.h"
@@ -72,7 +73,7 @@ struct RankBoard {
   std::atomic<std::int32_t> packets_awaited;      // with fewer, waking them would be in vain
   std::atomic<bool> closed;
   std::atomic<bool> inbox_has_waiters;
-  std::atomic<bool> pool_is_tight;   // the agent then lends less credit
+  std::atomic<PoolPressure> pool_pressure;
   std::atomic<bool> nears_overflow;  // tight, and the program is away: the inbox takes little
   std::atomic<bool> has_tasks;  // such as a nonblocking collective, which any message may move on
   std::atomic<std::int32_t> pid;

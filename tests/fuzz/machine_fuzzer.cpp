@@ -78,7 +78,7 @@ struct Ranks : LocalRanks {
     return has_room;
   }
   std::uint64_t closed_mask() const override { return closed; }
-  bool pools_have_room() const override { return !pool_is_tight; }
+  PoolPressure pool_pressure() const override { return pressure; }
   void set_stopped(bool) override {}
   void on_recovered(RankId rank) override { SLUICE_CHECK(kShape.node_of(rank) == node); }
   void on_job_started() override {}
@@ -92,7 +92,7 @@ struct Ranks : LocalRanks {
   NodeId node = 0;
   Time now{};
   bool has_room = true;
-  bool pool_is_tight = false;
+  PoolPressure pressure = PoolPressure::kLow;
   std::uint64_t closed = 0;
 };
 
@@ -200,7 +200,7 @@ class MachineScript {
         return;
       case 6:
         ranks_.closed = byte();
-        ranks_.pool_is_tight = ranks_.closed % 4 != 0;
+        ranks_.pressure = static_cast<PoolPressure>(ranks_.closed % 3);
         return;
       default:
         ranks_.now += std::chrono::milliseconds(byte() * 16);

@@ -117,9 +117,8 @@ std::uint64_t Host::closed_mask() const {
   return mask;
 }
 
-// A sender has no pool here, and in a real job an empty one.
-bool Host::pools_have_room() const {
-  return std::ranges::none_of(processes_, &Process::collects_into_tight_pool);
+PoolPressure Host::pool_pressure() const {
+  return std::ranges::max_element(processes_, {}, &Process::pressure)->pressure();
 }
 
 void Host::on_overflow(RankId rank, Time rejected_at) {

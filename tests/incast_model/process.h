@@ -37,7 +37,10 @@ class Process final : private Port {
 
   RankId rank() const { return self_; }
   bool closed() const { return closed_; }
-  bool collects_into_tight_pool() const { return is_collector() && endpoint_.is_pool_tight(); }
+  // A sender has no pool here, and in a real job an empty one.
+  PoolPressure pressure() const {
+    return is_collector() ? endpoint_.pressure(left_to_collect_ == 0) : PoolPressure::kLow;
+  }
   RankCounters counters() const { return endpoint_.counters(); }
 
  private:

@@ -107,7 +107,9 @@ bool Endpoint::pump() {
 
 bool Endpoint::has_output() const { return !parts_->channels.with_output().empty(); }
 
-bool Endpoint::is_pool_tight() const { return parts_->receiver.is_pool_tight(); }
+PoolPressure Endpoint::pressure(bool program_is_away) const {
+  return parts_->receiver.pressure(program_is_away);
+}
 
 RankCounters Endpoint::counters() const {
   RankCounters counters = parts_->receiver.counters();

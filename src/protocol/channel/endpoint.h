@@ -9,6 +9,7 @@
 #include "protocol/channel/rank_counters.h"
 #include "protocol/channel/requests.h"
 #include "protocol/job_settings.h"
+#include "protocol/pool_pressure.h"
 
 namespace sluice {
 
@@ -50,7 +51,7 @@ class Endpoint {
   // probes. True if it did anything: a waiting caller must then look again before it sleeps.
   bool pump();
   bool has_output() const;
-  bool is_pool_tight() const;
+  PoolPressure pressure(bool program_is_away) const;
 
   RankCounters counters() const;
   // Finding the peers takes a walk over all channels.

@@ -28,8 +28,9 @@ class Allowance {
     busy_ = {};
   }
 
-  std::uint64_t standing_total(bool pools_have_room) const {
-    if (!pools_have_room || drains_in_time_ < limits_.lent_total) return limits_.standing_total;
+  std::uint64_t standing_total(PoolPressure pressure) const {
+    if (pressure != PoolPressure::kLow || drains_in_time_ < limits_.lent_total)
+      return limits_.standing_total;
     return std::clamp(drains_in_time_ - limits_.lent_total, limits_.standing_total,
                       limits_.standing_ceiling);
   }

@@ -4,6 +4,7 @@
 #include <algorithm>
 
 #include "base/types.h"
+#include "protocol/pool_pressure.h"
 
 namespace sluice {
 
@@ -17,12 +18,16 @@ struct CreditLimits {
   std::uint32_t heavy_pairs = 24;
   // A pair is heavy after this much traffic each way.
   std::uint64_t heavy_after = 64 * kKiB;
-  // Lent on request: in all, and over any one link. The total is halved while a pool is nearly
-  // full, since what is on its way at an overflow has to be drained, and is sent again.
+  // Lent on request: in all, and over any one link.
   std::uint64_t lent_total = 4 * kMiB;
   std::uint64_t lent_per_link = 512 * kKiB;
   // What a machine queues for its ranks while it waits for credit, split evenly among them.
   std::uint64_t queued_total = 8 * kMiB;
+
+  std::uint64_t lent_total_under(PoolPressure pressure) const {
+    if (pressure == PoolPressure::kLow) return lent_total;
+    return lent_total / (pressure == PoolPressure::kTight ? 2 : 8);
+  }
 
   // What is on its way when a pool overflows is sent in vain, so a small pool gets less.
   static CreditLimits for_pool(std::uint64_t pool_bytes) {

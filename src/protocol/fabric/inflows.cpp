@@ -130,7 +130,7 @@ void Inflows::give_credit() {
 bool Inflows::send_due_credit() {
   if (credit_due_.empty()) return false;
   const std::uint64_t standing =
-      standing_share(allowance_.standing_total(ranks_.pools_have_room()), config_.job.shape);
+      standing_share(allowance_.standing_total(ranks_.pool_pressure()), config_.job.shape);
   const std::uint64_t lent_before = lent_;
   while (!credit_due_.empty()) send_credit(credit_due_.pop_front(), standing);
   return lent_ < lent_before;
@@ -176,7 +176,7 @@ void Inflows::lend() {
     return lent == 0 || more == 0 || lent + more <= budget;
   };
   if (line_.empty()) return;
-  const std::uint64_t total = config_.credit.lent_total / (ranks_.pools_have_room() ? 1 : 2);
+  const std::uint64_t total = config_.credit.lent_total_under(ranks_.pool_pressure());
   for (std::size_t turns = line_.size(); turns > 0; --turns) {
     Entrance& entrance = *line_.front();
     bool served = false;

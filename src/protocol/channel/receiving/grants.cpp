@@ -33,9 +33,12 @@ bool Grants::is_scarce() const {
   return !waiting_.empty() || unreserved(headroom_) < pool_.capacity() / 8;
 }
 
-bool Grants::is_tight() const {
+PoolPressure Grants::pressure(bool program_is_away) const {
   constexpr std::uint64_t kMoreThanCanBeOnItsWay = 16 * kMiB / SlotArena::kSlotBytes;
-  return !waiting_.empty() || unreserved(headroom_) < kMoreThanCanBeOnItsWay;
+  if (!waiting_.empty()) return PoolPressure::kTight;  // too late, and resends need the credit
+  const std::uint64_t room = unreserved(headroom_);
+  if (room >= kMoreThanCanBeOnItsWay) return PoolPressure::kLow;
+  return program_is_away && room < headroom_ ? PoolPressure::kBrimming : PoolPressure::kTight;
 }
 
 void Grants::enqueue(Channel& channel) {

@@ -6,6 +6,7 @@
 
 #include "base/function_ref.h"
 #include "protocol/channel/channels.h"
+#include "protocol/pool_pressure.h"
 
 namespace sluice {
 
@@ -18,7 +19,7 @@ class Grants {
   // Whether such messages are likely to be rejected for now.
   bool is_scarce() const;
   // The network could fill the pool before the machine's lending has shrunk.
-  bool is_tight() const;
+  PoolPressure pressure(bool program_is_away) const;
 
   // The held channel's backlog has changed, or its grant has ended.
   void enqueue(Channel& channel);

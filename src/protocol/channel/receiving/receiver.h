@@ -25,7 +25,7 @@ class Receiver {
   // Sends the replies and requests that the channel has due. False if the path filled first.
   bool emit(Channel& channel);
 
-  bool is_pool_tight() const { return grants_.is_tight(); }
+  PoolPressure pressure(bool program_is_away) const { return grants_.pressure(program_is_away); }
   RankCounters counters() const;
   void describe(EndpointStatus& status, bool with_peers) const;
   std::uint64_t take_recent_pool_peak() { return matcher_.take_recent_peak_bytes(); }
