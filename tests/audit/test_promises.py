@@ -18,6 +18,7 @@ class Promises(unittest.TestCase):
             "starvation",
             "starvation-one-machine",
             "deep-backlog",
+            "many-patterns",
             "buffering",
             "flood",
             "churn",

@@ -19,6 +19,9 @@ class HeldCalls(JobTest):
     def test_matched_probes(self):
         self.run_everywhere("matched-probes")
 
+    def test_many_patterns(self):
+        self.run_everywhere("many-patterns")
+
     def test_derived_datatypes(self):
         self.run_everywhere("derived-datatypes")
 

@@ -15,6 +15,7 @@ namespace {
 using Blob = std::vector<std::byte>;
 constexpr RankId kRanks = 2;
 constexpr std::size_t kLargestEager = 400;
+constexpr SearchLimits kTinySearch{.seats = 2, .seats_per_rank = 0, .seats_per_back_row = 1};
 
 struct Packet {
   PacketHeader header;
@@ -33,7 +34,8 @@ struct Process : Port {
   Process(RankId self, std::size_t pool_slots, std::size_t copy_slots, std::uint32_t origin)
       : pool(pool_slots * SlotArena::kFootprint),
         send_area(copy_slots * SlotArena::kFootprint),
-        endpoint({self, kRanks, RecoveryScope::kGlobal, pool, send_area, kLargestEager, origin},
+        endpoint({self, kRanks, RecoveryScope::kGlobal, pool, send_area, kLargestEager, origin,
+                  kTinySearch},
                  *this) {}
 
   std::optional<Bytes> reserve(RankId destination, std::size_t bytes) override {
@@ -135,7 +137,7 @@ class EndpointScript {
       case 2:
         return endpoint.start(add_receive(process, pattern()));
       case 3:
-        endpoint.probe(pattern());
+        endpoint.probe(pattern(), process.has_neighbours ? Patience::kWait : Patience::kTest);
         return;
       case 4:
         if (const auto claim = endpoint.claim(pattern())) process.claims.push_back(*claim);

@@ -53,6 +53,13 @@ CreditLimits choose_credit(const Scenario& scenario, Random& random) {
   return credit;
 }
 
+SearchLimits choose_search_limits(Random& random) {
+  if (random.percent(50)) return {};
+  return {.seats = random.spread(1, 16),
+          .seats_per_rank = 0,
+          .seats_per_back_row = random.spread(4, 8)};
+}
+
 void choose_timing(Scenario& scenario, Random& random) {
   scenario.network = {random.spread(2us, 500us)};
   scenario.agent = {random.spread(1us, 200us)};
@@ -157,6 +164,7 @@ Scenario choose_scenario(Random& random) {
   }
   choose_timing(scenario, random);
   choose_faults(scenario, random);
+  scenario.search = choose_search_limits(random);
   return scenario;
 }
 

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "engine/timeline.h"
+#include "protocol/channel/search_limits.h"
 #include "protocol/fabric/credit_limits.h"
 #include "protocol/job_settings.h"
 
@@ -73,6 +74,7 @@ struct Scenario {
   int split_read_percent = 0;
   bool lost_acks_stall = false;  // a one-way cut soon silences the other direction too
   bool memory_is_readable = false;
+  SearchLimits search;
   std::uint32_t channel_origin = 0;
   std::uint64_t machine_origin = 0;
 

@@ -32,8 +32,6 @@ inline void check_job() {
   if (runtime().has_failed()) fail_job();
 }
 
-enum class Patience : std::uint8_t { kWait, kTest };
-
 // A Runtime::Call that throws JobFailed where the other returns false.
 class Call {
  public:

@@ -28,7 +28,7 @@ int probe(const char* function, Patience patience, int source, int tag, MPI_Comm
     std::optional<Envelope> envelope;
     if (source == MPI_PROC_NULL) envelope = kFromNobody;
     *flag = call.until(patience, [&] {
-      if (!envelope) envelope = call.endpoint().probe(pattern);
+      if (!envelope) envelope = call.endpoint().probe(pattern, patience);
       return envelope.has_value();
     });
     if (*flag) describe(*communicator, *envelope, status);
@@ -50,7 +50,7 @@ int claim(const char* function, Patience patience, int source, int tag, MPI_Comm
     }
     std::optional<ClaimedMessage> claimed;
     *flag = call.until(patience, [&] {
-      if (!claimed) claimed = call.endpoint().claim(pattern);
+      if (!claimed) claimed = call.endpoint().claim(pattern, patience);
       return claimed.has_value();
     });
     if (!*flag) return;

@@ -102,6 +102,7 @@ struct Inbound {
   std::uint64_t reserved_slots = 0;
   bool grants_envelope = false;
   Ask ask;
+  bool ask_is_for_probe = false;
   bool ask_is_void = false;  // a take has crossed it, so its reply may offer the taken message
   std::optional<Answer> answer;
   std::optional<Take> take_due;

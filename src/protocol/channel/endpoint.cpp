@@ -39,13 +39,13 @@ void Endpoint::start(ReceiveRequest& receive, const ClaimedMessage& message) {
 void Endpoint::cancel(SendRequest& send) { parts_->sender.cancel(send); }
 void Endpoint::cancel(ReceiveRequest& receive) { parts_->receiver.cancel(receive); }
 
-std::optional<Envelope> Endpoint::probe(const Pattern& pattern) {
+std::optional<Envelope> Endpoint::probe(const Pattern& pattern, Patience patience) {
   parts_->last_probed = pattern.source;
-  return parts_->receiver.probe(pattern);
+  return parts_->receiver.probe(pattern, patience);
 }
-std::optional<ClaimedMessage> Endpoint::claim(const Pattern& pattern) {
+std::optional<ClaimedMessage> Endpoint::claim(const Pattern& pattern, Patience patience) {
   parts_->last_probed = pattern.source;
-  return parts_->receiver.claim(pattern);
+  return parts_->receiver.claim(pattern, patience);
 }
 
 void Endpoint::on_packet(const PacketHeader& header, ConstBytes payload) {

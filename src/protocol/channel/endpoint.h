@@ -8,6 +8,7 @@
 #include "protocol/channel/port.h"
 #include "protocol/channel/rank_counters.h"
 #include "protocol/channel/requests.h"
+#include "protocol/channel/search_limits.h"
 #include "protocol/job_settings.h"
 #include "protocol/pool_pressure.h"
 
@@ -21,6 +22,7 @@ struct EndpointConfig {
   Bytes send_area;                        // for copies of unacknowledged ones
   std::size_t max_payload = kMaxPayload;  // the eager limit, and the size of a chunk
   std::uint32_t counter_origin = 0;       // tests start the counters near their wrap-around
+  SearchLimits search{};
 };
 
 // Calls and packets go in; call pump() after any of them. Nothing here blocks or is thread-safe.
@@ -38,9 +40,10 @@ class Endpoint {
   void cancel(ReceiveRequest& receive);
 
   // What a receive would get now. Repeated calls come to see messages that senders still hold.
-  std::optional<Envelope> probe(const Pattern& pattern);
+  // A caller that waits must repeat the call until it succeeds, but may sleep in between.
+  std::optional<Envelope> probe(const Pattern& pattern, Patience patience = Patience::kTest);
   // Like probe, but the message is set aside for the receive that is started with it.
-  std::optional<ClaimedMessage> claim(const Pattern& pattern);
+  std::optional<ClaimedMessage> claim(const Pattern& pattern, Patience patience = Patience::kTest);
   void start(ReceiveRequest& receive, const ClaimedMessage& message);
 
   // Throws ProtocolViolation.

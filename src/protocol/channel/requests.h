@@ -70,6 +70,9 @@ struct Want {
   TagKey tag_key() const { return {pattern.context, pattern.tag}; }
 };
 
+// Whether a call waits until it succeeds, or only looks.
+enum class Patience : std::uint8_t { kWait, kTest };
+
 // A message that a matched probe has set aside.
 struct ClaimedMessage {
   Envelope envelope;

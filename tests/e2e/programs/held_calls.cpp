@@ -131,6 +131,25 @@ void MatchedProbes() {
   }
 }
 
+// Far more patterns are polled in turn than a rank searches for at once, and only one has a
+// message.
+void ManyPatterns() {
+  constexpr int kPatterns = 5000, kFirstTag = 1000;
+  FullPool full(0);
+  const int sender = Size() - 1;
+  for (const int source : {MPI_ANY_SOURCE, sender}) {
+    Stream wanted(kFirstTag + kPatterns / 2);
+    if (Rank() == sender) wanted.StartSend(0, 100);
+    int found = 0;
+    for (int i = 0; Rank() == 0 && !found; ++i) {
+      MPI_Iprobe(source, kFirstTag + i % kPatterns, MPI_COMM_WORLD, &found, MPI_STATUS_IGNORE);
+    }
+    if (found) wanted.Receive(sender, 100);
+    wanted.FinishSends();
+    MPI_Barrier(MPI_COMM_WORLD);
+  }
+}
+
 MPI_Datatype EveryNth(int count, int stride) {
   MPI_Datatype type;
   MPI_Type_vector(count, 1, stride, MPI_INT, &type);
@@ -290,6 +309,7 @@ int main(int argc, char** argv) {
   const std::map<std::string, void (*)()> cases = {{"cancel-sends", CancelSends},
                                                    {"cancel-receives", CancelReceives},
                                                    {"matched-probes", MatchedProbes},
+                                                   {"many-patterns", ManyPatterns},
                                                    {"derived-datatypes", DerivedDatatypes},
                                                    {"user-reductions", UserReductions},
                                                    {"collectives", CollectivesWhileComputing},

@@ -36,7 +36,8 @@ EndpointConfig Rank::endpoint_config() {
           .pool = allocate(pool_, scenario.job.pool_bytes),
           .send_area = allocate(send_area_, scenario.job.send_limit_bytes),
           .max_payload = scenario.max_payload,
-          .counter_origin = scenario.channel_origin};
+          .counter_origin = scenario.channel_origin,
+          .search = scenario.search};
 }
 
 void Rank::when_running(Duration delay, void (Rank::*action)()) {

@@ -25,7 +25,7 @@ Receiver::Receiver(const EndpointConfig& config, Port& port, Channels& channels)
       delivery_(port, channels, counters_),
       episode_(config.recovery, port, counters_),
       grants_(matcher_.pool(), channels),
-      search_(config.ranks, channels, matcher_, delivery_, episode_, counters_) {}
+      search_(config, channels, matcher_, delivery_, episode_, counters_) {}
 
 void Receiver::start(ReceiveRequest& receive) {
   grants_.on_receive_started(receive.pattern);
@@ -60,22 +60,22 @@ void Receiver::cancel(ReceiveRequest& receive) {
   receive.cancelled = receive.done = true;
 }
 
-std::optional<Envelope> Receiver::probe(const Pattern& pattern) {
+std::optional<Envelope> Receiver::probe(const Pattern& pattern, Patience patience) {
   if (const ArrivedMessage* message = matcher_.earliest_arrival(pattern)) {
     search_.stop_probing(pattern);
     return message->envelope;
   }
-  const std::optional<Answer> answer = search_.probe(pattern);
+  const std::optional<Answer> answer = search_.probe(pattern, patience);
   return answer ? std::optional(answer->envelope) : std::nullopt;
 }
 
-std::optional<ClaimedMessage> Receiver::claim(const Pattern& pattern) {
+std::optional<ClaimedMessage> Receiver::claim(const Pattern& pattern, Patience patience) {
   if (ArrivedMessage* message = matcher_.earliest_arrival(pattern)) {
     search_.stop_probing(pattern);
     matcher_.unlink(*message);
     return ClaimedMessage{.envelope = message->envelope, .arrived = message};
   }
-  const std::optional<Answer> answer = search_.claim(pattern);
+  const std::optional<Answer> answer = search_.claim(pattern, patience);
   if (!answer) return std::nullopt;
   return ClaimedMessage{.envelope = answer->envelope, .id = answer->id};
 }

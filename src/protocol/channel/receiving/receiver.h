@@ -13,8 +13,8 @@ class Receiver {
   void start(ReceiveRequest& receive);
   void start(ReceiveRequest& receive, const ClaimedMessage& message);
   void cancel(ReceiveRequest& receive);
-  std::optional<Envelope> probe(const Pattern& pattern);
-  std::optional<ClaimedMessage> claim(const Pattern& pattern);
+  std::optional<Envelope> probe(const Pattern& pattern, Patience patience);
+  std::optional<ClaimedMessage> claim(const Pattern& pattern, Patience patience);
 
   void on_packet(Channel& channel, const PacketHeader& header, ConstBytes payload);
   void on_recovered() { episode_.on_recovered(); }

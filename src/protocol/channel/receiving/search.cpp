@@ -28,14 +28,14 @@ bool settles(const Answer& answer, const Pattern& pattern) {
 
 }  // namespace
 
-Search::Search(std::int32_t ranks, Channels& channels, Matcher& matcher, Delivery& delivery,
-               Episode& episode, RankCounters& counters)
+Search::Search(const EndpointConfig& config, Channels& channels, Matcher& matcher,
+               Delivery& delivery, Episode& episode, RankCounters& counters)
     : channels_(channels),
       matcher_(matcher),
       delivery_(delivery),
       episode_(episode),
       counters_(counters),
-      watches_(matcher, ranks) {}
+      watches_(matcher, config.search, config.ranks) {}
 
 void Search::on_want_posted(const Pattern& pattern) {
   if (episode_.held().empty() || pattern.source == kAnySource) return;  // wildcards ripen first
@@ -82,6 +82,7 @@ void Search::on_offer(Channel& channel, const PacketHeader& header, ConstBytes p
                         (!has_data || payload.size() == envelope.bytes),
                     "offer that does not answer the ask");
     in.answer = Answer{in.ask.pattern, envelope, header.id, has_data ? 0 : address_in(payload)};
+    if (in.ask_is_for_probe) answer_probe(in.ask.pattern, *in.answer);
     if (has_data && use_answer(channel, payload)) return;
   }
   if (has_data) counters_.bytes_resent += payload.size();
@@ -145,8 +146,7 @@ void Search::examine(Channel& channel) {
     Want* want = next_unanswered(channel);
     if (!want) return;
     if (!want->receive && in.answer && settles(*in.answer, want->pattern)) {
-      watches_.resolve(*want, *in.answer);
-      answered_probe_ = true;
+      answer_probe(want->pattern, *in.answer);
     } else {
       ask(channel, *want);
     }
@@ -199,11 +199,17 @@ Want* Search::next_unanswered(Channel& channel) {
   return next_unanswered(channel);
 }
 
+void Search::answer_probe(const Pattern& pattern, const Answer& answer) {
+  watches_.resolve(pattern, answer);
+  answered_probe_ = true;
+}
+
 void Search::ask(Channel& channel, const Want& want) {
   Inbound& in = channel.in;
   in.request = Inbound::Request::kAsk;
   in.request_due = true;
   in.ask_is_void = false;
+  in.ask_is_for_probe = !want.receive;
   // A receive that names its sender will almost surely take the answer, so the data comes with it.
   in.ask = {want.pattern, want.receive && want.pattern.source != kAnySource};
   channels_.note_output(channel);
@@ -217,14 +223,19 @@ void Search::take(Channel& channel, std::uint32_t id, bool had_data) {
   on_left_backlog(channel, id);
 }
 
-std::optional<Answer> Search::probe(const Pattern& pattern) {
-  if (episode_.held().empty()) return std::nullopt;
-  if (!watches_.contains(pattern)) {
-    watches_.add(pattern);
-    on_want_posted(pattern);
-  }
+bool Search::may_be_held(const Pattern& pattern) {
+  return !episode_.held().empty() &&
+         (pattern.source == kAnySource ||
+          channels_.get(pattern.source, lane_of(pattern.context)).in.held);
+}
+
+std::optional<Answer> Search::probe(const Pattern& pattern, Patience patience) {
+  if (!may_be_held(pattern)) return std::nullopt;
   const Answer* answer = watches_.answer_for(pattern);
-  if (!answer) return std::nullopt;
+  if (!answer) {
+    if (watches_.watch(pattern, patience)) on_want_posted(pattern);
+    return std::nullopt;
+  }
   Channel& channel = channels_.get(answer->envelope.source, lane_of(pattern.context));
   if (matcher_.earliest_receive(channel, answer->envelope)) {
     SLUICE_MARK("probe: the held message may go to a pending receive");
@@ -234,8 +245,8 @@ std::optional<Answer> Search::probe(const Pattern& pattern) {
   return *answer;
 }
 
-std::optional<Answer> Search::claim(const Pattern& pattern) {
-  const std::optional<Answer> answer = probe(pattern);
+std::optional<Answer> Search::claim(const Pattern& pattern, Patience patience) {
+  const std::optional<Answer> answer = probe(pattern, patience);
   if (!answer) return std::nullopt;
   Channel& channel = channels_.get(answer->envelope.source, lane_of(pattern.context));
   // A take must not cross a grant, whose reply could hold the same message. It cannot wait for asks

@@ -11,7 +11,7 @@ namespace sluice {
 
 class Search {
  public:
-  Search(std::int32_t ranks, Channels& channels, Matcher& matcher, Delivery& delivery,
+  Search(const EndpointConfig& config, Channels& channels, Matcher& matcher, Delivery& delivery,
          Episode& episode, RankCounters& counters);
 
   void on_want_posted(const Pattern& pattern);
@@ -29,8 +29,8 @@ class Search {
   bool advance(const Grants& grants);
 
   // These look at held messages only; the pool has been searched.
-  std::optional<Answer> probe(const Pattern& pattern);
-  std::optional<Answer> claim(const Pattern& pattern);
+  std::optional<Answer> probe(const Pattern& pattern, Patience patience);
+  std::optional<Answer> claim(const Pattern& pattern, Patience patience);
   void stop_probing(const Pattern& pattern) { watches_.remove(pattern); }
 
  private:
@@ -38,7 +38,9 @@ class Search {
   void examine(Channel& channel);
   bool use_answer(Channel& channel, std::optional<ConstBytes> data);
   Want* next_unanswered(Channel& channel);
+  void answer_probe(const Pattern& pattern, const Answer& answer);
   void ask(Channel& channel, const Want& want);
+  bool may_be_held(const Pattern& pattern);
   bool accept_reply(Channel& channel);
   void take(Channel& channel, std::uint32_t id, bool had_data);
 

@@ -1,39 +1,42 @@
 // The patterns that a program is probing for while channels are held. Each is searched for like a
-// receive that takes nothing, and keeps its own answer, so that polling many in turn loses none.
+// receive that takes nothing, until it has an answer. Answers have seats of their own, so that
+// polling any number of other patterns in vain loses none.
 #pragma once
 
 #include <map>
 #include <set>
 
 #include "protocol/channel/receiving/matcher.h"
+#include "protocol/channel/receiving/seats.h"
 
 namespace sluice {
 
 class Watches {
  public:
-  Watches(Matcher& matcher, std::int32_t ranks) : matcher_(matcher), limit_(256 + 2 * ranks) {}
+  Watches(Matcher& matcher, const SearchLimits& limits, std::int32_t ranks)
+      : matcher_(matcher), want_seats_(limits, ranks), answer_seats_(limits, ranks) {}
 
-  bool contains(const Pattern& pattern) const { return watches_.contains(pattern); }
-  void add(const Pattern& pattern);
+  // For a pattern that has no answer. True if it was not being searched for.
+  bool watch(const Pattern& pattern, Patience patience);
   void remove(const Pattern& pattern);
   void clear();
 
-  void resolve(Want& want, const Answer& answer);
+  // The pattern may have lost its seat since it was asked for. Its first answer stands.
+  void resolve(Pattern pattern, const Answer& answer);
   const Answer* answer_for(const Pattern& pattern) const;
   // The message has left its sender's backlog.
   void forget(RankId source, std::uint32_t id);
 
  private:
-  struct Watch {
-    Want want;
-    std::optional<Answer> answer;
-  };
+  void remove_want(Pattern pattern);
+  void remove_answer(Pattern pattern);
 
   Matcher& matcher_;
-  std::size_t limit_;
-  std::map<Pattern, Watch> watches_;
+  std::map<Pattern, Want> wants_;
+  std::map<Pattern, Answer> answers_;
   std::set<std::tuple<RankId, std::uint32_t, Pattern>> by_message_;
-  std::uint32_t eviction_state_ = 1;
+  Seats want_seats_;
+  Seats answer_seats_;
 };
 
 }  // namespace sluice
