@@ -30,3 +30,12 @@ receive would ask for it. But a wildcard receive that others keep satisfying fro
 asks. The simulator could not see it, since its programs end. The outside audit did, with an endless
 flood: 52,000 other messages passed a 64 KiB one at a 64 KiB pool. Such a message now takes its turn
 like any other, and is granted one slot for its envelope.
+
+**Senders starved again, under probes.** Grants follow a program that names its senders, and only a
+wildcard *receive* ended that. A collector that probes for any source and then names the sender it found
+looked like such a program, and one that uses matched probes gave no hint at all. Either way the same
+few senders got every grant: in the audit's flood, 132,173 messages from one, and in 15 s none from the quiet one.
+A probe that succeeds now counts. One that fails does not, since a program may poll for a stray message
+while it walks. Sixteen named receives resume the following, perhaps before there is room for a grant, so
+a wildcard also leaves one turn *owed*. The quiet sender now arrives within 2 s in that flood. It still
+queues behind a poolful, which with the default pool is a quarter of a million empty messages.

@@ -56,6 +56,7 @@ void Grants::on_receive_started(const Pattern& pattern) {
   if (lane_of(pattern.context) != Lane::kProgram) return;
   if (pattern.source == kAnySource) {
     named_in_a_row_ = 0;
+    turn_is_owed_ = !waiting_.empty();
     return;
   }
   ++named_in_a_row_;
@@ -63,17 +64,21 @@ void Grants::on_receive_started(const Pattern& pattern) {
   last_source_ = pattern.source;
 }
 
+void Grants::on_probe_succeeded(const Pattern& pattern) {
+  if (pattern.source == kAnySource) on_receive_started(pattern);
+}
+
 bool Grants::follows_program() const { return named_in_a_row_ >= kNamedReceivesToFollow; }
 
 // In turn, or else the nearest ahead of a program that walks through its senders.
 Grants::Waiting::iterator Grants::next_in_line() {
   const Turn position{Lane::kProgram, last_source_};
-  if (follows_program() && !ascending_) {
+  if (!goes_by_turn() && !ascending_) {
     const auto after = waiting_.upper_bound(position);
     return std::prev(after == waiting_.begin() ? waiting_.end() : after);
   }
   const auto next =
-      follows_program() ? waiting_.lower_bound(position) : waiting_.upper_bound(last_turn_);
+      goes_by_turn() ? waiting_.upper_bound(last_turn_) : waiting_.lower_bound(position);
   return next == waiting_.end() ? waiting_.begin() : next;
 }
 
@@ -95,7 +100,9 @@ void Grants::issue() {
                        std::min({channel.in.backlog_slots, fair_share, pool_.capacity() / 4}));
     // While other grants are bringing data in, wait until a whole share is free.
     if (room < (outstanding_ > 0 ? share : least)) return;
-    if (!follows_program()) last_turn_ = next->first;
+    if (turn_is_owed_ && follows_program()) SLUICE_MARK("grant: by turn, owed since a wildcard");
+    if (goes_by_turn()) last_turn_ = next->first;
+    turn_is_owed_ = false;
     waiting_.erase(next);
     grant(channel, {std::min(share, room), is_too_large});
   }

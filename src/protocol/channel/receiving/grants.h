@@ -23,8 +23,9 @@ class Grants {
 
   // The held channel's backlog has changed, or its grant has ended.
   void enqueue(Channel& channel);
-  // A hint of what the program will want next.
+  // Hints of what the program will want next. A matched probe counts as a receive.
   void on_receive_started(const Pattern& pattern);
+  void on_probe_succeeded(const Pattern& pattern);
   void issue();
 
   void on_granted_message(Channel& channel, std::uint64_t slots);
@@ -39,6 +40,7 @@ class Grants {
 
   std::uint64_t unreserved(std::uint64_t kept_back) const;
   bool follows_program() const;
+  bool goes_by_turn() const { return turn_is_owed_ || !follows_program(); }
   Waiting::iterator next_in_line();
   void grant(Channel& channel, const Grant& granted);
 
@@ -52,6 +54,9 @@ class Grants {
   std::uint64_t completed_ = 0;
   Waiting waiting_;
   Turn last_turn_{};
+  // The program would have taken any sender's message, so the next grant goes by turn. Without
+  // this, following a program that names the sender it has just found would starve all the others.
+  bool turn_is_owed_ = false;
 
   RankId last_source_ = 0;
   bool ascending_ = true;

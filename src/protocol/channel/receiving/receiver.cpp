@@ -63,20 +63,25 @@ void Receiver::cancel(ReceiveRequest& receive) {
 std::optional<Envelope> Receiver::probe(const Pattern& pattern, Patience patience) {
   if (const ArrivedMessage* message = matcher_.earliest_arrival(pattern)) {
     search_.stop_probing(pattern);
+    grants_.on_probe_succeeded(pattern);
     return message->envelope;
   }
   const std::optional<Answer> answer = search_.probe(pattern, patience);
-  return answer ? std::optional(answer->envelope) : std::nullopt;
+  if (!answer) return std::nullopt;
+  grants_.on_probe_succeeded(pattern);
+  return answer->envelope;
 }
 
 std::optional<ClaimedMessage> Receiver::claim(const Pattern& pattern, Patience patience) {
   if (ArrivedMessage* message = matcher_.earliest_arrival(pattern)) {
     search_.stop_probing(pattern);
+    grants_.on_receive_started(pattern);
     matcher_.unlink(*message);
     return ClaimedMessage{.envelope = message->envelope, .arrived = message};
   }
   const std::optional<Answer> answer = search_.claim(pattern, patience);
   if (!answer) return std::nullopt;
+  grants_.on_receive_started(pattern);
   return ClaimedMessage{.envelope = answer->envelope, .id = answer->id};
 }
 
