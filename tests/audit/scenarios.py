@@ -124,6 +124,8 @@ CORNERS = {
         Job(ranks=8, machines=1, program="starvation", pool=16 * KIB)
     ),
     "starvation-clogged": Scenario(Job(ranks=8, program="clogged")),
+    "starvation-probing": Scenario(Job(ranks=6, machines=3, program="probing")),
+    "starvation-matching": Scenario(Job(ranks=6, machines=3, program="matching")),
     "deep-backlog": Scenario(Job(ranks=6, machines=3, program="deep-backlog", pool=16 * KIB)),
     "buffering": Scenario(Job(ranks=20, machines=20, program="buffering", pool=128 * KIB)),
     "flood": Scenario(

@@ -3,6 +3,7 @@
 import concurrent.futures
 import contextlib
 import dataclasses
+import operator
 import signal
 import subprocess
 import sys
@@ -30,7 +31,7 @@ LOSE = "numgen random mod 100 < 2 drop"
 @dataclasses.dataclass
 class Scenario:
     job: Job
-    script: callable = Stage.start
+    script: callable = operator.methodcaller("start")
     networked: bool = False
     evidence: str = ""  # a count in the report which shows that the script had an effect
 

@@ -33,7 +33,58 @@ void fill_send_limit(Lane& lane, int messages) {
   for (int i = 0; i < messages; ++i) lane.send(0, 0, 64 * kKiB, Mode::kBlocking, i % 2 * i);
 }
 
+int probe_for_anything(Bytes& bytes, bool matching) {
+  const MPI_Comm all = MPI_COMM_WORLD;
+  MPI_Status status;
+  if (matching) {
+    MPI_Message message;
+    for (int found = 0; !found;) {
+      CHECKED(MPI_Improbe, MPI_ANY_SOURCE, MPI_ANY_TAG, all, &found, &message, &status);
+    }
+    CHECKED(MPI_Mrecv, bytes.data(), bytes.size(), MPI_BYTE, &message, &status);
+  } else {
+    CHECKED(MPI_Probe, MPI_ANY_SOURCE, MPI_ANY_TAG, all, &status);
+    CHECKED(MPI_Recv, bytes.data(), bytes.size(), MPI_BYTE, status.MPI_SOURCE, status.MPI_TAG, all,
+            &status);
+  }
+  return status.MPI_TAG;
+}
+
+// The last rank sends one message while the others flood a collector that takes whatever comes.
+// Messages are not recorded, which would slow the floods enough to leave gaps in them.
+void starve_by_probing(bool matching, int flood_length, int quiet_length) {
+  enum Tag { kFlood, kQuiet, kLast };
+  constexpr int kStarvedAfter = 50'000;
+  const MPI_Comm all = MPI_COMM_WORLD;
+  Bytes bytes(64 * kKiB);
+  record_step(1);
+  if (world.rank == 0) {
+    int passed = 0;
+    sleep_for(0.1);
+    for (; passed <= kStarvedAfter && probe_for_anything(bytes, matching) != kQuiet; ++passed) {
+      sleep_for(0.00002);
+    }
+    record_fact("P2", "messages_that_passed_a_quiet_sender", passed, 0, kStarvedAfter);
+    for (int to = 1; to < world.size; ++to) CHECKED(MPI_Send, nullptr, 0, MPI_BYTE, to, kLast, all);
+    for (int left = world.size - 1; left > 0;) left -= probe_for_anything(bytes, matching) == kLast;
+    return;
+  }
+  if (world.rank == world.size - 1) {
+    sleep_for(0.2);
+    CHECKED(MPI_Send, bytes.data(), quiet_length, MPI_BYTE, 0, kQuiet, all);
+  }
+  for (int told = world.rank == world.size - 1; !told;) {
+    CHECKED(MPI_Send, bytes.data(), flood_length, MPI_BYTE, 0, kFlood, all);
+    CHECKED(MPI_Iprobe, 0, kLast, all, &told, MPI_STATUS_IGNORE);
+  }
+  CHECKED(MPI_Recv, nullptr, 0, MPI_BYTE, 0, kLast, all, MPI_STATUS_IGNORE);
+  CHECKED(MPI_Send, nullptr, 0, MPI_BYTE, 0, kLast, all);
+}
+
 }  // namespace
+
+void run_probing_starvation() { starve_by_probing(false, kSmallestMessage, 64 * kKiB); }
+void run_matching_starvation() { starve_by_probing(true, 4000, kSmallestMessage); }
 
 void run_many_patterns() {
   constexpr int kClogging = 100;

@@ -17,9 +17,9 @@ void dawdle_if(bool wanted) {
   if (wanted && raise_flag("dawdling")) sleep_for(13);
 }
 
-void start(bool threaded) {
+void start(const std::string& program) {
   int level = MPI_THREAD_SINGLE;
-  if (threaded) {
+  if (program == "threads") {
     CHECKED(MPI_Init_thread, nullptr, nullptr, MPI_THREAD_MULTIPLE, &level);
     record_fact("input", "thread_level", level, MPI_THREAD_MULTIPLE, MPI_THREAD_MULTIPLE);
   } else {
@@ -33,6 +33,9 @@ void start(bool threaded) {
   const char* secret = std::getenv("SLUICE_SECRET");
   record_fact("P7", "rank_sees_the_secret", secret != nullptr && *secret != '\0', 0, 0);
   record_memory("first");
+  // The tableau's status would show this receive, and the other two are about ranks that only
+  // probe.
+  if (program == "tableau" || program == "probing" || program == "matching") return;
   CHECKED(MPI_Irecv, nullptr, 0, MPI_BYTE, MPI_ANY_SOURCE, 77, MPI_COMM_WORLD,
           &world.never_matched);
 }
@@ -40,7 +43,10 @@ void start(bool threaded) {
 void finish(const std::string& quirk) {
   record_step(current_step() + 1);
   record_memory("last");
-  cancel_never_matched();
+  if (world.never_matched != MPI_REQUEST_NULL) {
+    CHECKED(MPI_Cancel, &world.never_matched);
+    CHECKED(MPI_Wait, &world.never_matched, MPI_STATUS_IGNORE);
+  }
   dawdle_if(quirk == "late-finalize");
   record("finalizing %.4f", now());
   CHECKED(MPI_Finalize);
@@ -60,6 +66,8 @@ int main(int argc, char** argv) {
                                                      {"flood", run_flood},
                                                      {"churn", run_churn},
                                                      {"bad-arguments", run_bad_arguments},
+                                                     {"probing", run_probing_starvation},
+                                                     {"matching", run_matching_starvation},
                                                      {"many-patterns", run_many_patterns},
                                                      {"stopped-receiver", run_stopped_receiver},
                                                      {"tableau", run_tableau},
@@ -76,7 +84,7 @@ int main(int argc, char** argv) {
   // An error in MPI_Init cannot be returned, so this is all that shows of it.
   std::atexit([] { record("exit %.4f", now()); });
   dawdle_if(quirk == "late-init");
-  start(program == "threads");
+  start(program);
   if (loads.contains(program)) {
     run_load(std::atof(argv[3]), quirk, loads.at(program)());
   } else {

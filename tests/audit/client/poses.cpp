@@ -29,8 +29,6 @@ void print_lines() {
 // For 8 ranks. Rank 0 stays outside MPI until the flag "go" is up, and ranks 1 and 2 flood it.
 void run_tableau() {
   Lane lane("tableau", kLength);
-  // The status names the peers of all pending requests, and this one would hide the others.
-  cancel_never_matched();
   record_step(1);
   if (world.rank == 0) {
     await_flag("go", 50);

@@ -24,6 +24,8 @@ void run_churn();
 void run_bad_arguments();
 
 // In backlogs.cpp, likewise.
+void run_probing_starvation();
+void run_matching_starvation();
 void run_many_patterns();
 void run_stopped_receiver();
 

@@ -58,12 +58,6 @@ void checked(int code, const char* call) {
   std::exit(0);
 }
 
-void cancel_never_matched() {
-  if (world.never_matched == MPI_REQUEST_NULL) return;
-  CHECKED(MPI_Cancel, &world.never_matched);
-  CHECKED(MPI_Wait, &world.never_matched, MPI_STATUS_IGNORE);
-}
-
 void start_helper(std::function<void()> work) {
   ++busy_helpers;
   std::thread([work = std::move(work)] {

@@ -22,8 +22,6 @@ inline World world;
 void checked(int code, const char* call);
 #define CHECKED(function, ...) ::audit::checked(function(__VA_ARGS__), #function)
 
-void cancel_never_matched();
-
 void start_helper(std::function<void()> work);
 void await_helpers();
 
