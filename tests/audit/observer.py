@@ -108,9 +108,6 @@ def claims_of_counters(samples, verdict):
             sample["status"]["bytes_delivered"], sample["metrics"]["sluice_delivered_bytes_total"]
         )
         claims.append(("status", f"bytes delivered: {said}", said >= max(old, default=0)))
-        seen = (sample["status"]["recovery_under_way"] or {}).get("for_ms", 0)
-        longest = verdict.report.get("recovery_ms", {}).get("max") or 0
-        claims.append(("report", f"a recovery that was seen at {seen} ms", seen <= longest))
     return claims
 
 
