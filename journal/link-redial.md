@@ -79,3 +79,30 @@ short-lived probes go between them, from a budget for the whole machine. On real
 
 The simulator found two wrong guesses. Probes stopped at a peer's hello, but that hello may be its goodbye.
 And they were only for links that had had a quick handshake, but a cut can make the only handshake slow.
+
+## After a path that dropped long packets
+
+The second audit dropped packets of over 300 bytes for 5 to 9.5 s, left the network sound for up to 3 s, and then cut
+a machine off for 9.5 s. That was fatal. The third reconnect's connection was being left alone, as above, so the link waited
+for TCP's own retransmission, by then seconds away, and its silence ran on into the cut.
+
+Dialling on regardless would bring back the starved peer's failure. `TCP_RTO_MAX_MS` needs Linux 6.15 and goes no lower than
+1 s. A padded hello would test the path, but a starved peer passes that test too. None of these was built. The kernel
+already tells the two cases apart: it resends to a bad path, and not to a slow process. So the connection is now replaced if it
+is resending and has not got 1 KiB across, checked twice a second. A busy machine is dialled no more than before, and a
+lossy path keeps the part of a frame that it has carried. The first records after a reconnect are also acknowledged after 10 ms
+rather than 200, since only that stops the 15 s from running.
+
+On the fake wire, the link is back within 500 ms of the end of any such fault of up to 9.5 s. On real processes, faults of 7 and 9.5 s
+with a cut 1 s later were fatal before and are delay now, as are all twelve of the audit's pairs of length and gap. A permanent fault
+is still fatal after 16.0 s. The simulator now has the short fault and its cut, in 3% of its seeds.
+
+The checks end after 9.5 s. That bounds the redials, and leaves one connection the time that a kernel with `tcp_mtu_probing`
+takes to try shorter packets: 3.1 s, on a bare socket.
+
+**Wrong guesses.** That a job on such kernels survived a permanent fault before: it did not, and does not. The proof travels with
+the first frames and is dropped with them, so each end holds a connection that the other has not taken up. With the proof sent
+alone the job lived, but had not made ten steps after a minute, which is hardly better than an error. And in one simulated seed
+data then trickled through the fault, so that the job neither failed nor finished in time. That change was taken out.
+The first test on real processes passed on the old code: it dropped only packets of over 1,200 bytes, and cut off another
+machine than the collector's. A fault of 6 s passed too, presumably because a retransmission fell into the gap.

@@ -1,7 +1,10 @@
 #include "agent/link_socket.h"
 
 #include <fcntl.h>
-#include <netinet/tcp.h>
+#include <linux/sockios.h>
+#include <linux/tcp.h>
+#include <netinet/in.h>
+#include <sys/ioctl.h>
 #include <sys/socket.h>
 
 #include <fstream>
@@ -15,6 +18,7 @@ constexpr int kSocketBufferBytes = kMiB;  // the kernel doubles it, for its own 
 // By default one lost segment stops a link, and so a drain, for 200 ms. Since Linux 6.15.
 constexpr int kTcpRtoMinUs = 45;
 constexpr int kLeastRetransmitMicroseconds = 20'000;
+constexpr int kMoreThanAHandshakeBytes = 256;
 
 // All of them only tune: a link works without.
 void set_option(int socket, int level, int option, int value) {
@@ -58,6 +62,21 @@ os::FileDescriptor start_connecting(const os::SocketAddress& address) {
   prepare_link_socket(fd.get());
   if (connect(fd.get(), &address.any, address.length()) < 0 && errno != EINPROGRESS) return {};
   return fd;
+}
+
+Headway headway_of(int socket) {
+  tcp_info info{};
+  socklen_t length = sizeof info;
+  if (getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &length) < 0) return {};
+  if (length < offsetof(tcp_info, tcpi_bytes_acked) + sizeof info.tcpi_bytes_acked) return {};
+  return {.bytes_across = info.tcpi_bytes_acked, .is_resending = info.tcpi_retransmits > 0};
+}
+
+void discard_backlog(int socket) {
+  int backlog = 0;
+  if (ioctl(socket, SIOCOUTQ, &backlog) < 0 || backlog < kMoreThanAHandshakeBytes) return;
+  const linger none{.l_onoff = 1, .l_linger = 0};
+  setsockopt(socket, SOL_SOCKET, SO_LINGER, &none, sizeof none);
 }
 
 void discard_input(int socket) {

@@ -3,6 +3,7 @@
 
 #include "os/file_descriptor.h"
 #include "os/socket_address.h"
+#include "protocol/link/wire.h"
 
 namespace sluice {
 
@@ -12,6 +13,13 @@ void prepare_link_socket(int socket);
 
 // A non-blocking socket whose connect is under way, or none, with the reason in errno.
 os::FileDescriptor start_connecting(const os::SocketAddress& address);
+
+// None, where the kernel does not tell.
+Headway headway_of(int socket);
+
+// If more than a handshake is still on its way, makes the close a reset. Otherwise the kernel would
+// keep those bytes, and the peer its end, for as long as the path drops them.
+void discard_backlog(int socket);
 
 // Closing a socket with unread input resets it, and discards what it has yet to send.
 void discard_input(int socket);

@@ -217,7 +217,16 @@ std::size_t Network::write(ConnectionId connection, std::span<const ConstBytes> 
   return taken;
 }
 
-void Network::close(ConnectionId connection) { parts_->remove(connection); }
+Headway Network::headway(ConnectionId connection) {
+  const Parts::Socket* socket = parts_->find(connection);
+  SLUICE_CHECK(socket);
+  return headway_of(socket->fd.get());
+}
+
+void Network::close(ConnectionId connection) {
+  if (const Parts::Socket* socket = parts_->find(connection)) discard_backlog(socket->fd.get());
+  parts_->remove(connection);
+}
 
 void Network::fill_random(Bytes out) { randombytes_buf(out.data(), out.size()); }
 

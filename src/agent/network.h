@@ -22,6 +22,7 @@ class Network : public Wire {
 
   ConnectionId dial(NodeId peer) override;
   std::size_t write(ConnectionId connection, std::span<const ConstBytes> pieces) override;
+  Headway headway(ConnectionId connection) override;
   void close(ConnectionId connection) override;
   void fill_random(Bytes out) override;
 

@@ -47,6 +47,12 @@ class Fatal(NetworkTest):
         """Neither is the other's parent in the tree, and both still reach everyone else."""
         self.cut([MACHINE], FOR_GOOD_S, others=[COLLECTOR_MACHINE])
 
+    def test_long_packets_dropped_for_good(self):
+        job = self.busy_job()
+        at = time.time()
+        self.network.drop_long_packets(FOR_GOOD_S)
+        self.assert_fatal(job, at, [], machine_named(r"\d+"), range(MACHINES))
+
     def test_cut_while_nothing_is_sent(self):
         job = self.busy_job("--compute-seconds", 20)
         processes.wait_until(lambda: job.steps() == 20, 60, "a rank to start computing")
@@ -131,6 +137,22 @@ class OnlyDelay(NetworkTest):
         self.assertGreater(self.network.reset_connections(MACHINE), 0)
         time.sleep(ONLY_DELAY_S)
         self.assert_only_delay(job)
+
+    def hole_then_cut(self, seconds):
+        """The links must be back in the second between, whatever TCP's back-off has grown to."""
+        job = self.busy_job()
+        self.network.drop_long_packets(seconds)
+        time.sleep(seconds + 1)
+        self.network.cut([COLLECTOR_MACHINE], ONLY_DELAY_S)
+        time.sleep(ONLY_DELAY_S)
+        self.assertGreater(self.network.packets_hit(), 20)
+        self.assert_only_delay(job)
+
+    def test_long_packets_dropped_then_cut(self):
+        self.hole_then_cut(7)
+
+    def test_long_packets_dropped_for_longer_then_cut(self):
+        self.hole_then_cut(ONLY_DELAY_S)
 
     def cut_as_the_job_ends(self, **directions):
         """The rest are done long before, but must not leave the cut machine without an answer."""

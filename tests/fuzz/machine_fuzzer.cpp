@@ -37,6 +37,7 @@ struct Switchboard {
       return unread.size() - before;
     }
     void close(ConnectionId id) override { board.ends[id].is_open = false; }
+    Headway headway(ConnectionId) override { return {}; }
     void fill_random(Bytes out) override { std::memcpy(out.data(), &++draws, sizeof draws); }
 
     Switchboard& board;

@@ -50,6 +50,7 @@ class Host final : private LocalRanks, private Wire {
   ConnectionId dial(NodeId peer) override;
   std::size_t write(ConnectionId connection, std::span<const ConstBytes> pieces) override;
   void close(ConnectionId connection) override;
+  Headway headway(ConnectionId) override { return {}; }
   void fill_random(Bytes out) override { random_.fill(out); }
 
   void turn();

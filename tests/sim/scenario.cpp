@@ -116,6 +116,11 @@ void choose_short_outage(Scenario& scenario, Random& random) {
 // a link.
 void choose_faults(Scenario& scenario, Random& random) {
   const int weather = random.below(100);
+  if (weather < 3) {
+    const Duration length = random.percent(30) ? kLongestDelay : random.up_to(kLongestDelay);
+    scenario.faults.push_back(choose_fault(Kind::kShortBlackHole, length, random));
+    scenario.long_compute = length + 3s;  // so that the job lives to see the cut
+  }
   if (weather < 35) return;
   bool may_silence = true;
   if (weather >= 85) {
@@ -169,10 +174,11 @@ Scenario choose_scenario(Random& random) {
 }
 
 std::string describe(const Fault& fault) {
-  constexpr std::array kKinds = {"reset",         "corruption",  "stall",           "strangers",
-                                 "cut",           "one-way cut", "cut of one pair", "job pause",
-                                 "machine pause", "agent pause", "rank pause",      "rank crash",
-                                 "early exit",    "agent crash", "power loss",      "black hole"};
+  constexpr std::array kKinds = {
+      "reset",       "corruption",  "stall",           "strangers",  "short black hole",
+      "cut",         "one-way cut", "cut of one pair", "job pause",  "machine pause",
+      "agent pause", "rank pause",  "rank crash",      "early exit", "agent crash",
+      "power loss",  "black hole"};
   constexpr std::array kMilestones = {"dial",   "packet",     "alert", "stop",
                                       "resume", "finalizing", "exit"};
   return fmt::format("{} for {:.1f} ms at {} {}", kKinds[static_cast<int>(fault.kind)],

@@ -20,11 +20,12 @@ enum class Milestone : std::uint8_t { kDial, kPacket, kAlert, kStop, kResume, kF
 
 struct Fault {
   enum class Kind : std::uint8_t {
-    // These strike one connection, and are always only delay.
+    // These strike one connection or path, and are always only delay.
     kReset,
     kCorruption,
     kStall,
     kStrangers,
+    kShortBlackHole,  // as below, but it heals, and a cut of the same pair follows
     // Outages: their length decides.
     kCut,
     kOneWayCut,

@@ -83,6 +83,15 @@ class Network:
                              for source, target in pairs)
         self._nft(f"add element bridge faults cuts {{ {elements} }}")
 
+    def drop_long_packets(self, seconds):
+        """Everywhere, so that handshakes pass and data does not. The kernel times it exactly."""
+        senders = ", ".join(f"{address(machine)} timeout {seconds * 1000:.0f}ms"
+                            for machine in self.machines)
+        self._nft(f"""table bridge faults {{
+            set holes {{ type ipv4_addr; flags timeout; elements = {{ {senders} }} }}
+            chain forward {{ ip length > 300 ip saddr @holes counter name hits drop; }}
+        }}""")
+
     def _sometimes(self, per_mille, action, only=""):
         self._nft(f"add rule bridge faults forward meta l4proto tcp {only} "
                   f"numgen random mod 1000 < {per_mille} counter name hits {action}")

@@ -21,6 +21,13 @@ constexpr int kHopelessReconnects = 3;
 constexpr Duration kLastChanceOverdueAfter = 10s;
 constexpr Duration kHopelessAfter = 15s;  // with a pause before it, still within 30 s
 
+// Unless it is stuck on its first bytes: then the path is at fault, no progress is lost with it,
+// and TCP's back-off would outlast the fault by seconds. Once any short fault must be over it is
+// left alone after all, because some kernels try shorter packets after 3 to 5 s.
+constexpr Duration kStuckCheckInterval = 500ms;
+constexpr Duration kStuckChecksLast = 9500ms;
+constexpr std::size_t kProgressBytes = kKiB;
+
 }  // namespace
 
 Link::Link(Context& context, NodeId peer)
@@ -52,6 +59,10 @@ bool Link::on_hello(const Greeting& hello, Time now) {
   return true;
 }
 
+bool Link::has_working_connection(Time now) const {
+  return connection_ && now < overdue_from() && !(was_stuck_ && is_stuck());
+}
+
 bool Link::prefers(const Connection& connection) const {
   return precedence_of(connection.transcript.hello) > precedence_;
 }
@@ -68,10 +79,13 @@ void Link::adopt(Connection& connection, const Greeting& from_peer, Time now) {
   const bool dials_crossed = connection.transcript.hello.generation == generation_of(precedence_);
   precedence_ = precedence_of(connection.transcript.hello);
   silence_.restart(now);
+  was_stuck_ = false;
+  next_stuck_check_ = now + kStuckCheckInterval;
   must_speak_ = true;  // the last acknowledgement may have gone down with the old connection
 
   if (is_up()) {
     if (!dials_crossed) ++context_.counters.reconnects;
+    has_reconnected_ = true;
     count_fruitless_reconnect(now);
     return;
   }
@@ -102,6 +116,19 @@ Time Link::hopeless_due() const {
   return is_lost_ || !is_last_chance() ? kNever
                                        : std::max(first_fruitless_reconnect_ + kHopelessAfter,
                                                   last_chance_.reaches(kSilenceLimit));
+}
+
+bool Link::is_stuck() const {
+  if (!connection_ || !is_last_chance()) return false;
+  if (connection_->session->reader.unfinished_bytes() >= kProgressBytes) return false;
+  const Headway headway = context_.wire.headway(connection_->id);
+  return headway.is_resending && headway.bytes_across < kProgressBytes;
+}
+
+Time Link::stuck_check_due() const {
+  if (is_lost_ || !connection_ || !is_last_chance()) return kNever;
+  const bool is_over = next_stuck_check_ > first_fruitless_reconnect_ + kStuckChecksLast;
+  return is_over ? kNever : next_stuck_check_;
 }
 
 void Link::drop_connection(Time now) {
@@ -149,6 +176,11 @@ void Link::advance(Time now) {
                      in_seconds(silence_.length(now))),
          now);
   }
+  if (was_stuck_ || now >= stuck_check_due()) {
+    was_stuck_ = is_stuck();
+    if (was_stuck_) SLUICE_MARK("link: last chance stuck on its first bytes");
+    next_stuck_check_ = now + kStuckCheckInterval;
+  }
   if (now >= dial_due()) {
     dialer_.dial(now).link = this;
   } else if (dialer_.is_dialing() && has_working_connection(now)) {
@@ -159,7 +191,8 @@ void Link::advance(Time now) {
 }
 
 Time Link::deadline() const {
-  return is_open_ ? std::min({loss_due(), hopeless_due(), dial_due(), empty_frame_due()}) : kNever;
+  if (!is_open_) return kNever;
+  return std::min({loss_due(), hopeless_due(), stuck_check_due(), dial_due(), empty_frame_due()});
 }
 
 Time Link::loss_due() const { return is_lost_ ? kNever : silence_.reaches(silence_limit()); }
@@ -171,7 +204,7 @@ Time Link::overdue_from() const {
 Time Link::dial_due() const {
   if (is_lost_ || !silence_.is_counting()) return kNever;
   const Time allowed = dialer_.next_dial(loss_due() - kUrgentBeforeLimit);
-  return connection_ ? std::max(allowed, overdue_from()) : allowed;
+  return connection_ && !was_stuck_ ? std::max(allowed, overdue_from()) : allowed;
 }
 
 // The link stops dialling but goes on working, so that a peer that comes back is told the verdict.

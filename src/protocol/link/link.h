@@ -45,7 +45,7 @@ class Link {
   // From handshakes.
   bool recognises(const Greeting& from_peer) const;
   bool on_hello(const Greeting& hello, Time now);
-  bool has_working_connection(Time now) const { return connection_ && now < overdue_from(); }
+  bool has_working_connection(Time now) const;
   bool prefers(const Connection& connection) const;
   void adopt(Connection& connection, const Greeting& from_peer, Time now);
 
@@ -75,6 +75,8 @@ class Link {
   void count_fruitless_reconnect(Time now);
   bool is_last_chance() const;
   Time hopeless_due() const;
+  bool is_stuck() const;
+  Time stuck_check_due() const;
   void lose(std::string_view what_happened, Time now);
 
   Context& context_;
@@ -91,6 +93,8 @@ class Link {
   int fruitless_reconnects_ = 0;  // since the peer last gave what was awaited
   Time first_fruitless_reconnect_;
   Silence last_chance_;  // since the latest of them, or the one given the long wait
+  Time next_stuck_check_ = kNever;
+  bool was_stuck_ = false;  // the connection, at the last check
 
   ReplayBuffer outgoing_;
   Time last_sent_ = kNever;
@@ -99,6 +103,7 @@ class Link {
   std::uint64_t next_expected_ = 0;
   std::size_t unacknowledged_bytes_ = 0;
   Time acknowledgement_due_ = kNever;
+  bool has_reconnected_ = false;  // and no records have come since
 };
 
 }  // namespace sluice::link

@@ -9,6 +9,8 @@ using namespace std::chrono_literals;
 
 // A packet costs far more than the memory that it would free, so acknowledgements wait for a ride.
 constexpr Duration kAcknowledgeAfter = 200ms;
+// Until this one comes, the peer counts the reconnect as fruitless.
+constexpr Duration kAcknowledgeReconnectAfter = 10ms;
 constexpr std::size_t kAcknowledgeBytes = 384 * kKiB;
 constexpr Duration kKeepAliveInterval = 12s;  // some networks forget a path that is not used
 constexpr std::size_t kSignOfLifeBytes = kKiB;
@@ -49,6 +51,9 @@ bool Link::on_frame(const FrameHeader& header, ConstBytes records, Time now) {
   if (records.empty()) return true;
 
   owe_acknowledgement(frame_bytes(header), now);
+  if (std::exchange(has_reconnected_, false)) {
+    acknowledgement_due_ = std::min(acknowledgement_due_, now + kAcknowledgeReconnectAfter);
+  }
   if (comes_before(header.number, next_expected_)) {
     SLUICE_MARK("link: replayed frame skipped");
     return true;

@@ -9,6 +9,13 @@ namespace sluice {
 
 using ConnectionId = std::uint64_t;  // never used twice
 
+// What the transport knows of the bytes written to a connection. A peer that is only short of
+// processor time causes no resending, since its kernel answers for it.
+struct Headway {
+  std::uint64_t bytes_across = 0;
+  bool is_resending = false;  // the next ones have gone unanswered, and it waits ever longer
+};
+
 // Byte streams that may be reset, stall, be corrupted or come from strangers.
 // No call here calls back into the links.
 class Wire {
@@ -18,6 +25,8 @@ class Wire {
   virtual ConnectionId dial(NodeId peer) = 0;
   // Returns how much was taken. After a short write, LinkSet::on_writable follows.
   virtual std::size_t write(ConnectionId connection, std::span<const ConstBytes> pieces) = 0;
+  virtual Headway headway(ConnectionId connection) = 0;
+  // Frames that are not across yet may be dropped.
   virtual void close(ConnectionId connection) = 0;
   virtual void fill_random(Bytes out) = 0;
 };

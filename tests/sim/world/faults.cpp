@@ -23,7 +23,7 @@ void Faults::strike(const Fault& fault, NodeId node, int repeats) {
   const JobShape& shape = world_.scenario.job.shape;
   const RankId rank = shape.first_rank(node) + random_.below(shape.ranks_on(node));
   SIM_TRACE(world_.timeline, "fault near rank {} on machine {}: {}", rank, node, describe(fault));
-  if (fault.is_outage() || fault.is_fatal()) world_.recoveries.on_fault(fault.is_fatal());
+  if (fault.kind > Kind::kStrangers) world_.recoveries.on_fault(fault.is_fatal());
   switch (fault.kind) {
     case Kind::kReset:
     case Kind::kCorruption:
@@ -33,6 +33,7 @@ void Faults::strike(const Fault& fault, NodeId node, int repeats) {
     case Kind::kCut:
     case Kind::kOneWayCut:
     case Kind::kPairCut:
+    case Kind::kShortBlackHole:
     case Kind::kBlackHole:
       strike_network(fault, node);
       break;
@@ -85,8 +86,18 @@ void Faults::strike_network(const Fault& fault, NodeId node) {
   if (nodes == 1) return;
   const NodeId peer = (node + random_.between(1, nodes - 1)) % nodes;
   if (fault.kind == Kind::kBlackHole) {
-    world_.network.drop_large_packets(node, peer);
+    world_.network.drop_large_packets(node, peer, kForever);
     return world_.outcome.on_fatal_if_noticed();
+  }
+  if (fault.kind == Kind::kShortBlackHole) {
+    world_.network.drop_large_packets(node, peer, fault.length);
+    world_.timeline.after(fault.length + random_.spread(600ms, 2s), [this, node, peer] {
+      SLUICE_MARK("sim: a cut followed a black hole");
+      world_.network.cut(node, peer, kLongestDelay);
+      world_.network.cut(peer, node, kLongestDelay);
+      world_.outcome.on_delay(kLongestDelay);
+    });
+    return world_.outcome.on_delay(fault.length);
   }
   if (fault.kind == Kind::kPairCut) {
     world_.network.cut(node, peer, fault.length);

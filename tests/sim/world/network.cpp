@@ -8,6 +8,14 @@ namespace sluice::sim {
 namespace {
 
 constexpr Duration kFirstRetransmission = 200ms;
+constexpr std::size_t kLargePacket = 200;
+
+// TCP doubles its wait after each loss, so a connection stays silent long after a fault.
+Instant first_retry(Instant lost, Instant healed) {
+  Instant retry = lost;
+  for (Duration wait = kFirstRetransmission; retry < healed; wait *= 2) retry += wait;
+  return retry;
+}
 
 }  // namespace
 
@@ -19,6 +27,7 @@ class Network::Interface final : public Wire {
   std::size_t write(ConnectionId connection, std::span<const ConstBytes> pieces) override {
     return network_.write(connection, pieces);
   }
+  Headway headway(ConnectionId connection) override { return network_.headway(connection); }
   void close(ConnectionId connection) override { network_.close(connection); }
   void fill_random(Bytes out) override { network_.random_.fill(out); }
 
@@ -134,22 +143,32 @@ void Network::transmit(ConnectionId to, ByteString bytes) {
   socket.arriving.push_back({due, std::move(bytes)});
 }
 
+Headway Network::headway(ConnectionId id) {
+  SIM_EXPECT(sockets_[id].open, "a question about connection {}, which is closed", id);
+  const Socket& peer = sockets_[sockets_[id].peer];
+  const bool is_late =
+      !peer.arriving.empty() && timeline_.now() >= peer.arriving.front().due + kFirstRetransmission;
+  return {.bytes_across = peer.arrived, .is_resending = is_late};
+}
+
+bool Network::is_in_black_hole(const Socket& socket) const {
+  return black_hole_ == std::pair(socket.peer_node, socket.node) &&
+         timeline_.now() < black_hole_until_ && socket.arriving.front().bytes.size() > kLargePacket;
+}
+
 void Network::arrive(ConnectionId id) {
   Socket& socket = sockets_[id];
   const Instant now = timeline_.now();
   if (const Instant healed = cut_until(socket.peer_node, socket.node); healed > now) {
-    // TCP doubles its wait after each loss, so a connection stays silent long after a cut.
-    Instant retry = now;
-    for (Duration wait = kFirstRetransmission; retry < healed; wait *= 2) retry += wait;
+    const Instant retry = first_retry(now, healed);
     socket.stalled_until =
         std::max(socket.stalled_until, retransmits_late_[socket.peer_node] ? retry : healed);
   }
   while (!socket.arriving.empty()) {
     Segment& segment = socket.arriving.front();
-    constexpr std::size_t kLargePacket = 200;
-    if (black_hole_ == std::pair(socket.peer_node, socket.node) &&
-        segment.bytes.size() > kLargePacket)
-      return;
+    if (is_in_black_hole(socket)) {
+      return timeline_.at(first_retry(now, black_hole_until_), [this, id] { arrive(id); });
+    }
     if (const Instant due = std::max(segment.due, socket.stalled_until); due > now) {
       return timeline_.at(due, [this, id] { arrive(id); });
     }
@@ -158,6 +177,7 @@ void Network::arrive(ConnectionId id) {
       segment.bytes[random_.below(segment.bytes.size())] ^= std::byte(1 << random_.below(8));
     }
     socket.readable.insert(socket.readable.end(), segment.bytes.begin(), segment.bytes.end());
+    socket.arrived += segment.bytes.size();
     raise(id, segment.bytes.empty() ? &Socket::ended : nullptr);
     socket.arriving.pop_front();
   }
@@ -246,6 +266,11 @@ void Network::cut(const std::vector<bool>& side, bool both_ways, Duration length
       if (side[from] != side[to] && (side[from] || both_ways)) cut(from, to, length);
     }
   }
+}
+
+void Network::drop_large_packets(NodeId from, NodeId to, Duration length) {
+  black_hole_ = {from, to};
+  black_hole_until_ = timeline_.now() + length;
 }
 
 // Prefers one that is carrying something. 0 if there is none.

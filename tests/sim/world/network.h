@@ -27,7 +27,7 @@ class Network {
   // Drops packets from the machines on one side to all others, or both ways.
   void cut(const std::vector<bool>& side, bool both_ways, Duration length);
   void cut(NodeId from, NodeId to, Duration length);
-  void drop_large_packets(NodeId from, NodeId to) { black_hole_ = {from, to}; }
+  void drop_large_packets(NodeId from, NodeId to, Duration length);
   // These strike one connection, chosen at random.
   void reset_one();
   void corrupt_one();
@@ -51,6 +51,7 @@ class Network {
     std::deque<Segment> arriving;
     ByteString readable;
     std::size_t buffered = 0;  // arriving and readable
+    std::uint64_t arrived = 0;
     Instant stalled_until{};
     bool corrupt_next = false;
     bool writer_waits = false;
@@ -66,10 +67,12 @@ class Network {
   ConnectionId dial(NodeId from, NodeId to);
   void send_syn(ConnectionId id, Duration retry_after);
   std::size_t write(ConnectionId id, std::span<const ConstBytes> pieces);
+  Headway headway(ConnectionId id);
   void close(ConnectionId id);
 
   ConnectionId add_socket(NodeId node, NodeId peer_node);
   void transmit(ConnectionId to, ByteString bytes);
+  bool is_in_black_hole(const Socket& socket) const;
   void arrive(ConnectionId id);
   void raise(ConnectionId id, bool Socket::*event);
   void make_room(Socket& socket, std::size_t bytes);
@@ -86,6 +89,7 @@ class Network {
   std::deque<Socket> sockets_;  // by ConnectionId
   std::vector<Instant> cuts_;
   std::pair<NodeId, NodeId> black_hole_{-1, -1};
+  Instant black_hole_until_{};
   std::vector<bool> retransmits_late_;  // by machine
   ByteString overheard_;                // what some machine said as it dialled
   ConnectionId overheard_on_ = 0;

@@ -13,6 +13,7 @@ struct DeadWire : Wire {
   ConnectionId dial(NodeId) override { return ++dials; }
   std::size_t write(ConnectionId, std::span<const ConstBytes>) override { return 0; }
   void close(ConnectionId) override { ++closes; }
+  Headway headway(ConnectionId) override { return {}; }
   void fill_random(Bytes) override {}
   std::size_t dials = 0;
   std::size_t closes = 0;

@@ -34,6 +34,11 @@ std::size_t FakeNetwork::Host::write(ConnectionId id, std::span<const ConstBytes
   return taken;
 }
 
+Headway FakeNetwork::Host::headway(ConnectionId id) {
+  const End& end = network.ends_.at(id);
+  return {end.across, end.is_backing_off || network.now < end.resends_until};
+}
+
 void FakeNetwork::Host::close(ConnectionId id) {
   network.send_across(id, {Event::Kind::kClosed, network.now + network.delay});
   network.ends_.erase(id);
@@ -100,10 +105,24 @@ void FakeNetwork::post(ConnectionId to, Event event) {
   if (is_open(to)) ends_.at(to).events.push_back(std::move(event));
 }
 
+void FakeNetwork::hold_back_if_long(End& from, Event& event) {
+  const Host& sender = host(from.host);
+  if (now < from.resends_until) return;  // it waits behind the one that was dropped
+  if (event.bytes.size() <= 300 || from.written <= sender.spares_first_bytes) return;
+  Duration wait = std::chrono::milliseconds(200);
+  for (; event.at < sender.drops_long_writes_until; wait *= 2) {
+    from.resends_until = event.at += wait;
+    event.is_resent = true;
+  }
+}
+
 void FakeNetwork::send_across(ConnectionId from, Event event) {
   End& end = ends_.at(from);
   if (host(end.host).is_cut) end.is_backing_off = true;
-  if (!end.is_backing_off) post(from ^ 1, std::move(event));
+  if (end.is_backing_off) return;
+  hold_back_if_long(end, event);
+  if (now >= end.resends_until) end.across = end.written;
+  post(from ^ 1, std::move(event));
 }
 
 void FakeNetwork::deliver(ConnectionId id, const Event& event) {
@@ -119,6 +138,10 @@ void FakeNetwork::deliver(ConnectionId id, const Event& event) {
       ends_.erase(id);
       return links.on_closed(id, now);
     case Event::Kind::kBytes:
+      if (event.is_resent && host(1 - ends_.at(id).host).is_cut) {
+        if (is_open(id ^ 1)) ends_.at(id ^ 1).is_backing_off = true;
+        return ends_.at(id).events.clear();
+      }
       if (is_open(id ^ 1)) {
         End& writer = ends_.at(id ^ 1);
         writer.in_flight -= event.window_used;

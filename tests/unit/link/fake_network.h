@@ -21,6 +21,7 @@ class FakeNetwork {
 
     ConnectionId dial(NodeId peer) override;
     std::size_t write(ConnectionId connection, std::span<const ConstBytes> pieces) override;
+    Headway headway(ConnectionId connection) override;
     void close(ConnectionId connection) override;
     void fill_random(Bytes out) override;
 
@@ -35,6 +36,10 @@ class FakeNetwork {
     bool is_paused = false;
     bool is_cut = false;  // nothing that it sends arrives
     bool refuses = false;
+    // Until then its long writes are dropped, unless they are among the first bytes of their
+    // connection. They are sent again as TCP would, after 200 ms and then ever later.
+    Time drops_long_writes_until{};
+    std::size_t spares_first_bytes = 0;
     std::size_t dials = 0;
     std::size_t writes = 0;
   };
@@ -67,6 +72,7 @@ class FakeNetwork {
     Time at;
     Blob bytes{};
     std::size_t window_used = 0;
+    bool is_resent = false;
   };
   // Ends come in pairs, whose ids differ in the lowest bit.
   struct End {
@@ -74,12 +80,15 @@ class FakeNetwork {
     std::deque<Event> events{};
     std::size_t written = 0;
     std::size_t in_flight = 0;
+    std::size_t across = 0;
+    Time resends_until{};
     bool wants_writable = false;
     bool is_backing_off = false;  // like TCP after a cut, only worse: it never speaks again
   };
 
   Host& host(NodeId id) { return id == 0 ? *a : *b; }
   void post(ConnectionId to, Event event);
+  void hold_back_if_long(End& from, Event& event);
   void send_across(ConnectionId from, Event event);
   void deliver(ConnectionId id, const Event& event);
   void deliver_due_events();

@@ -229,5 +229,77 @@ TEST(LinkLiveness, APathThatPassesOnlySmallPacketsIsFatal) {
   }
 }
 
+// Each machine in `senders` has a long record to send over a path that drops it for so long.
+void drop_long_writes(FakeNetwork& network, std::string_view senders, Duration length) {
+  for (const char name : senders) {
+    FakeNetwork::Host& host = name == 'a' ? *network.a : *network.b;
+    host.drops_long_writes_until = network.now + length;
+    host.send(8000);
+  }
+}
+
+template <class Scenario>
+void with_every_sender(Scenario scenario) {
+  for (const LinkWatch watch : {LinkWatch::kAlways, LinkWatch::kWhileInUse}) {
+    for (const std::string_view senders : {"a", "b", "ab"}) {
+      SCOPED_TRACE(senders);
+      at_every_phase(watch, [&](FakeNetwork& network) { scenario(network, senders); });
+    }
+  }
+}
+
+TEST(LinkLiveness, ALinkIsBackHalfASecondAfterLongPacketsPassAgain) {
+  for (Duration length = 9500ms; length > 0s; length -= 230ms) {
+    with_every_sender([&](FakeNetwork& network, std::string_view senders) {
+      drop_long_writes(network, senders, length);
+      network.run(length + 500ms);
+      EXPECT_TRUE(network.a->got_all_from(*network.b) && network.b->got_all_from(*network.a))
+          << length.count();
+      network.a->send(100);
+      suffer(network, Fault::kCutBoth, 9500ms, 30s);
+      EXPECT_FALSE(network.lost_anything()) << length.count();
+    });
+  }
+}
+
+TEST(LinkLiveness, LongPacketsDroppedForGoodAreFatalAfterFewDials) {
+  with_every_sender([](FakeNetwork& network, std::string_view senders) {
+    drop_long_writes(network, senders, 1h);
+    network.run(20s);
+    for (const char name : senders) {
+      EXPECT_EQ((name == 'a' ? network.a : network.b)->records.losses.size(), 1u);
+    }
+    EXPECT_LE(network.a->dials + network.b->dials, 50u);
+  });
+}
+
+// A kernel that tries shorter packets does so only after some seconds on one connection.
+TEST(LinkLiveness, ASenderLeavesAStuckConnectionAloneForFiveSecondsBeforeItsVerdict) {
+  at_every_phase(LinkWatch::kWhileInUse, [](FakeNetwork& network) {
+    drop_long_writes(network, "a", 1h);
+    Time last_dial = network.now;
+    for (int step = 0; step < 2000 && !network.lost_anything(); ++step) {
+      const std::size_t dials = network.a->dials + network.b->dials;
+      network.run(10ms);
+      if (network.a->dials + network.b->dials != dials) last_dial = network.now;
+    }
+    EXPECT_TRUE(network.lost_anything());
+    EXPECT_GE(network.now - last_dial, 5s);
+  });
+}
+
+// On a path that loses much, a frame would never arrive if each stall made it start again.
+TEST(LinkLiveness, ALastChanceThatHasCarriedPartOfAFrameIsKept) {
+  at_every_phase(LinkWatch::kAlways, [](FakeNetwork& network) {
+    network.window = 2000;
+    network.a->spares_first_bytes = 3000;
+    drop_long_writes(network, "a", 9500ms);
+    network.run(4s);
+    const std::size_t dials = network.a->dials + network.b->dials;
+    network.run(5s);
+    EXPECT_EQ(network.a->dials + network.b->dials, dials);
+  });
+}
+
 }  // namespace
 }  // namespace sluice::testing

@@ -107,6 +107,7 @@ class ScriptedPeer : Wire, LinkListener {
     dialing.erase(id);
     SLUICE_CHECK(open.erase(id) == 1);
   }
+  Headway headway(ConnectionId) override { return {}; }
   void fill_random(Bytes out) override { std::memcpy(out.data(), &++draws_, sizeof draws_); }
 
   void on_records(NodeId, ConstBytes records, Time) override {
