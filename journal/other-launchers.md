@@ -26,6 +26,10 @@ on its host; we left it out, since every helper program that links the library w
 The tests for this found a hang: a rank that stopped inside `MPI_Init`, after calling its agent and before
 joining, was watched by nobody. The agent now gives the ranks that it has welcomed 10.9 s to join.
 
+The second audit found that a rank that *died* at that point still took 60 s. The same watch now remembers the ranks
+that it has seen, and ends the job 10 s after one is gone; the wait lets the launcher, or the rank's own last line, go first.
+Under `mpiexec -disable-auto-cleanup` the audit's kill then gave three lines, each about a rank of another host than the victim's.
+
 ## Wrong guesses
 - That Hydra leaves a job alone once PMI is finalized. It does for `exit 3`. After a signal it killed
   everything at once, the agent too, since that was in a rank's process group: no line at all. Now the

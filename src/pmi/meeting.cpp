@@ -18,8 +18,8 @@ void refuse_job(const Client& launcher, int turn, const std::string& line, int e
   _exit(exit_code);
 }
 
-void refuse_job(const Client& launcher, const ProcessStopped& stop) {
-  refuse_job(launcher, stop.is_first_to_see ? 0 : 2, stop.what());
+void refuse_job(const Client& launcher, const ProcessLost& loss) {
+  refuse_job(launcher, loss.is_first_to_see ? 0 : 2, loss.what());
 }
 
 }  // namespace sluice::pmi

@@ -28,6 +28,6 @@ inline constexpr char kFarewell = 'F';
 // higher their `turn`, the longer they leave the launcher to kill them first.
 [[noreturn]] void refuse_job(const Client& launcher, int turn, const std::string& line,
                              int exit_code = 1);
-[[noreturn]] void refuse_job(const Client& launcher, const ProcessStopped& stop);
+[[noreturn]] void refuse_job(const Client& launcher, const ProcessLost& loss);
 
 }  // namespace sluice::pmi

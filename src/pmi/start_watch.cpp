@@ -20,6 +20,8 @@ using namespace std::chrono_literals;
 
 // Two looks prove that a stop has lasted at least so long, so this needs no slack.
 constexpr Duration kStopLimit = 10s;
+// A rank that ends may have said why, or its launcher may be about to. They go first.
+constexpr Duration kEndLimit = 10s;
 // Every waiting rank looks at every other, so a crowded host looks less often.
 constexpr Duration kIntervalForEachRank = 5ms;
 constexpr Duration kLongestInterval = 4s;
@@ -57,6 +59,15 @@ std::optional<std::string> switches_if_stopped(pid_t process) {
     if (switches && line.find("ctxt_switches:") != std::string::npos) *switches += line;
   }
   return switches;
+}
+
+// Some launchers leave a child that has ended uncollected for long.
+bool is_alive(pid_t process) {
+  std::ifstream status = file_of(process, "status");
+  for (std::string line; std::getline(status, line);) {
+    if (line.starts_with("State:")) return !line.starts_with("State:\tZ");
+  }
+  return false;
 }
 
 // A wrapper's other children, and those of an MPI program, may stop as they like.
@@ -101,11 +112,32 @@ Duration StartWatch::look() {
     const bool has_lasted = earlier != stops_.end() && earlier->second.switches == *switches;
     const Stop& stop = stops[process] = {*switches, has_lasted ? earlier->second.since : os::now()};
     if (began - stop.since <= kStopLimit) continue;
-    if (const std::string who = name_of(process); !who.empty()) blame(who);
+    if (const std::string who = name_of(process); !who.empty()) {
+      blame(who + " has been stopped for more than 10 s");
+    }
   }
   stops_ = std::move(stops);
+  look_for_ended(tasks);
   return std::clamp<Duration>(std::ssize(tasks) * kIntervalForEachRank, kHeartbeatInterval,
                               kLongestInterval);
+}
+
+// By name, since the launcher may adopt a rank's own children, which may end as they like.
+void StartWatch::look_for_ended(const std::vector<pid_t>& tasks) {
+  for (const auto& [task, name] : names_) ended_since_.try_emplace(name, os::now());
+  std::map<pid_t, std::string> names;
+  for (const pid_t task : tasks) {
+    if (task == agent_ || !is_alive(task)) continue;
+    const auto known = names_.find(task);
+    const std::string name = known != names_.end() ? known->second : name_of(task);
+    if (name.empty()) continue;
+    names[task] = name;
+    ended_since_.erase(name);
+  }
+  names_ = std::move(names);
+  for (const auto& [name, since] : ended_since_) {
+    if (os::now() - since > kEndLimit) blame(name + " ended");
+  }
 }
 
 std::string StartWatch::name_of(pid_t process) const {
@@ -118,7 +150,7 @@ std::string StartWatch::name_of(pid_t process) const {
   return "";
 }
 
-void StartWatch::blame(const std::string& who) const {
+void StartWatch::blame(const std::string& what_happened) const {
   bool is_first = true;
   try {
     // Only one process can have the name, and it keeps it until it ends.
@@ -127,8 +159,7 @@ void StartWatch::blame(const std::string& who) const {
   } catch (const std::system_error&) {
     is_first = false;
   }
-  throw ProcessStopped(who + " has been stopped for more than 10 s while the job was starting",
-                       is_first);
+  throw ProcessLost(what_happened + " while the job was starting", is_first);
 }
 
 }  // namespace sluice::pmi

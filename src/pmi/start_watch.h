@@ -1,6 +1,6 @@
 // A process has no heartbeat until MPI_Init is nearly over, and another launcher does not mind if
-// it stops. So those who wait for it on its host look at its state in /proc. One that is only slow
-// is left alone.
+// it stops or ends. So those who wait for it on its host look at its state in /proc. One that is
+// only slow is left alone.
 #pragma once
 
 #include <sys/types.h>
@@ -8,13 +8,14 @@
 #include <map>
 #include <stdexcept>
 #include <string>
+#include <vector>
 
 #include "base/types.h"
 
 namespace sluice::pmi {
 
-struct ProcessStopped : std::runtime_error {
-  ProcessStopped(const std::string& line, bool is_first)
+struct ProcessLost : std::runtime_error {
+  ProcessLost(const std::string& line, bool is_first)
       : runtime_error(line), is_first_to_see(is_first) {}
   bool is_first_to_see;  // of those on this host
 };
@@ -26,7 +27,7 @@ class StartWatch {
 
   void add_agent(pid_t agent, NodeId node);
 
-  // As os::wait_for_input, but throws ProcessStopped.
+  // As os::wait_for_input, but throws ProcessLost.
   bool wait_for_input(int fd, Time deadline);
 
  private:
@@ -36,13 +37,16 @@ class StartWatch {
   };
 
   Duration look();  // returns when to look again
-  [[noreturn]] void blame(const std::string& who) const;
+  void look_for_ended(const std::vector<pid_t>& tasks);
+  [[noreturn]] void blame(const std::string& what_happened) const;
   std::string name_of(pid_t process) const;  // empty if it is no part of the job
 
   pid_t launcher_;
   pid_t agent_ = 0;
   NodeId node_ = 0;
   std::map<pid_t, Stop> stops_;
+  std::map<pid_t, std::string> names_;       // of the tasks that were alive at the last look
+  std::map<std::string, Time> ended_since_;  // by name
 };
 
 }  // namespace sluice::pmi

@@ -189,7 +189,7 @@ class Silence(Hosted):
 
 
 class Starting(Hosted):
-    """Processes that stop before they have a heartbeat, while others wait in MPI_Init."""
+    """Processes that stop or end before they have a heartbeat, while others wait in MPI_Init."""
 
     def check(self, run, cause):
         began = time.monotonic()
@@ -223,6 +223,16 @@ class Starting(Hosted):
         run, _ = self.start_with_a_late_rank()
         os.kill(self.agents()[0], signal.SIGSTOP)
         self.check(run, "the agent of machine 0 has been stopped")
+
+    def test_rank_ends_before_its_program(self):
+        """With 0, so that no launcher minds."""
+        script = ("if [ $PMI_RANK = 3 ]; then while [ ! -e go ]; do sleep 0.05; done; exit; fi; "
+                  f"exec {subject()} sum")
+        run = self.launch("abab", "sh", "-c", script, env=LIBRARY)
+        wait_until(lambda: list(self.processes().values()).count("subject") >= 3, "the other ranks")
+        time.sleep(2)
+        (self.directory / "go").touch()
+        self.check(run, "rank 3 ended while the job was starting")
 
     def test_two_short_pauses_and_a_stopped_helper_are_only_delay(self):
         """Rank 1 is late by 20 s in all."""

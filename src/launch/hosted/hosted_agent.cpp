@@ -95,8 +95,8 @@ void run_hosted_agent(const OptionReader& read_options) {
   try {
     become_agent();
     machine.emplace(launcher, read_options).start();
-  } catch (const pmi::ProcessStopped& stop) {
-    pmi::refuse_job(launcher, stop);
+  } catch (const pmi::ProcessLost& loss) {
+    pmi::refuse_job(launcher, loss);
   } catch (const std::exception& error) {
     const auto* refusal = dynamic_cast<const LaunchError*>(&error);
     pmi::refuse_job(launcher, launcher.rank() == 0 ? 0 : 1, error.what(),

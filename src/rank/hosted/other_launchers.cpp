@@ -121,8 +121,8 @@ std::optional<Admission> join_other_launcher() {
     // would kill the survivors before they had their errors.
     launcher.finalize();
     return admission;
-  } catch (const pmi::ProcessStopped& stop) {
-    pmi::refuse_job(launcher, stop);
+  } catch (const pmi::ProcessLost& loss) {
+    pmi::refuse_job(launcher, loss);
   } catch (const AgentLost& error) {
     pmi::refuse_job(launcher, launcher.rank() == 0 ? 2 : 3, error.what());
   } catch (const std::exception& error) {
