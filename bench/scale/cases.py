@@ -88,8 +88,9 @@ def ranks_for(machines):
 
 def netfloor(machines):
     """Its 3,000 pairs of idle waves, then 7 rounds of 8 bursts. What follows those is cut off."""
-    seconds = 35 + machines * 0.06
-    return Case("netfloor", machines, steps=1, step_seconds=seconds, time_limit=1.4 * seconds + 10)
+    gives_up_by_itself = 240
+    return Case("netfloor", machines, steps=1, step_seconds=60 + machines * 0.1,
+                time_limit=gives_up_by_itself)
 
 
 def curve_point(machines, lateness):
