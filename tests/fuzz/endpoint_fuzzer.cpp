@@ -15,7 +15,8 @@ namespace {
 using Blob = std::vector<std::byte>;
 constexpr RankId kRanks = 2;
 constexpr std::size_t kLargestEager = 400;
-constexpr SearchLimits kTinySearch{.seats = 2, .seats_per_rank = 0, .seats_per_back_row = 1};
+constexpr SearchLimits kTinySearch{
+    .seats = 2, .seats_per_rank = 0, .seats_per_back_row = 1, .leads = 2};
 
 struct Packet {
   PacketHeader header;

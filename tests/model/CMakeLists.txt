@@ -8,7 +8,7 @@ set(recovery recovery MACHINES=3 RADIX=1 OVERFLOWS=3 PACKETS=2)
 set(channel channel SENDERS=1 SENDS=3 RECEIVES=3 POOL=1)
 add_model_test(recovery.chain ${recovery})
 add_model_test(recovery.tree recovery MACHINES=4 RADIX=2 OVERFLOWS=2 PACKETS=2)
-add_model_test(channel.three_receives ${channel})
+add_model_test(channel.three_receives ${channel} WITHOUT_LEADS)  # with them, four times the states
 add_model_test(channel.four_sends channel SENDERS=1 SENDS=4 RECEIVES=2 POOL=1)
 add_model_test(channel.two_slots channel SENDERS=1 SENDS=3 RECEIVES=2 POOL=2)
 add_model_test(channel.two_senders channel SENDERS=2 SENDS=2 RECEIVES=1 POOL=1)

@@ -1,11 +1,11 @@
 /* Senders and one receiver with a tiny pool, after src/protocol/channel and with its names:
- * rejection, grants, and the sweep with ask, offer, none, news and take. The program is free: each
- * send has either tag, each receive has any pattern, and both come at any time. Every packet is
- * sent in a step of its own, as if the path were full or the job stopped in between. Any
- * unsolicited message may be rejected, as a trimmed one is.
+ * rejection, grants, and the sweep with ask, offer, none, news, leads and take. The program is free:
+ * each send has either tag, each receive has any pattern, and both come at any time. Every packet
+ * is sent in a step of its own, as if the path were full or the job stopped in between. Any
+ * unsolicited message may be rejected, as a trimmed one is, and any lead may find no room.
  *
  * Left out: probes, cancelling, the pull that follows a take, and messages of more than one slot.
- * Parameters: SENDERS (1 or 2), SENDS (by each), RECEIVES and POOL. */
+ * Parameters: SENDERS (1 or 2), SENDS (by each), RECEIVES and POOL. WITHOUT_LEADS saves states. */
 
 #define s    _pid  /* the sender, and its channel */
 #define ANY  2
@@ -51,15 +51,22 @@ inline deliver(from, which, to) {
 active [SENDERS] proctype Channel() {
 end:
   do
-  :: d_step { message[s].count < SENDS -> start_send(0) }
-  :: d_step { message[s].count < SENDS -> start_send(1) }
+  :: d_step { message[s].count < SENDS -> start_send(0, false) }
+  :: d_step { message[s].count < SENDS -> start_send(1, false) }
+#ifndef WITHOUT_LEADS
+  :: d_step { message[s].count < SENDS && out.answered_none -> start_send(0, true) }
+  :: d_step { message[s].count < SENDS && out.answered_none -> start_send(1, true) }
+#endif
   :: d_step { sender_has_output && len(to_receiver[s]) < 3 -> sender_emit() }
   :: d_step { len(to_sender[s]) > 0 -> sender_on_packet() }
   :: d_step { len(to_receiver[s]) > 0 -> receiver_on_packet(false) }
   :: d_step { to_receiver[s] ? [Message, _, _] && !inbound[s].held -> receiver_on_packet(true) }
+  :: d_step { to_receiver[s] ? [News, _, _] -> receiver_on_packet(true) }
   :: d_step { inbound[s].waiting && unreserved >= 1 -> grant(1) }
   :: d_step { inbound[s].waiting && unreserved >= 2 -> grant(2) }
-  :: d_step { inbound[s].to_examine -> examine() }
+  :: d_step { inbound[s].to_examine -> examine(ANY) }
+  :: d_step { inbound[s].to_examine && has_lead(0) -> examine(0) }
+  :: d_step { inbound[s].to_examine && has_lead(1) -> examine(1) }
   :: d_step { receiver_has_output && len(to_sender[s]) < 3 -> receiver_emit() }
   od
 }

@@ -14,6 +14,7 @@ typedef Inbound {
   byte named_done, wildcard_done;
   byte restart_at = NONE;
   byte nothing_fits;  /* a bit for each tag, and one for ANY */
+  byte leads;         /* a bit for each tag */
   bit held, reject_due, request_due, with_data, waiting, to_examine
 };
 Inbound inbound[SENDERS];
@@ -100,6 +101,27 @@ inline next_unanswered() {
   od
 }
 
+#define has_lead(tag) ((here.leads & 1 << tag) != 0)
+
+/* Leaves a want that the sweep has passed in `found`, or else drops the lead. */
+inline follow_lead(lead) {
+  r = 0;
+  do
+  :: r < posted && !(want[r].pending && admits(want[r].tag, lead) &&
+                     ((want[r].source == s && r < here.named_done) ||
+                      (want[r].source == ANY && r < here.wildcard_done))) -> r++
+  :: else -> break
+  od;
+  if
+  :: r < posted ->
+#ifdef BUG_lead_dropped_early
+     here.leads = here.leads & ~(1 << lead);
+#endif
+     found = r
+  :: else -> here.leads = here.leads & ~(1 << lead)
+  fi
+}
+
 inline ask(for_want) {
   here.request = ASKING;
   here.request_due = true;
@@ -127,7 +149,8 @@ inline use_answer() {
   fi
 }
 
-inline examine() {
+/* Which lead goes first, or whether the sweep does (ANY), is left open. */
+inline examine(first_lead) {
   here.to_examine = false;
   if
   :: here.request == IDLE && here.answer != NONE -> use_answer()
@@ -136,6 +159,16 @@ inline examine() {
   if
   :: here.request == IDLE ->
      next_unanswered();
+     if
+     :: first_lead != ANY -> follow_lead(first_lead)
+     :: else
+     fi;
+     for (i : 0 .. 1) {
+       if
+       :: found == NONE && has_lead(i) -> follow_lead(i)
+       :: else
+       fi
+     }
      if
      :: found != NONE -> ask(found)
      :: else
@@ -161,6 +194,7 @@ inline on_reply() {
   if
   :: kind == None ->
      here.nothing_fits = here.nothing_fits | 1 << here.asked;
+     here.leads = (here.asked == ANY -> 0 : here.leads & ~(1 << here.asked));
      next_unanswered()
   :: kind == Offer ->
      here.answer = value;
@@ -230,25 +264,29 @@ inline on_grant_end() {
      here.named_done = 0;
      here.wildcard_done = 0;
      here.restart_at = NONE;
+     here.leads = 0;
      here.nothing_fits = 0
   :: else
   fi
 }
 
-inline on_news() {
+inline on_news(has_room) {
   assert(here.held);
   here.nothing_fits = 0;
-  here.restart_at = (here.restart_at == NONE -> posted : here.restart_at);
+  if
+  :: value != ANY && has_room -> here.leads = here.leads | 1 << value
+  :: else -> here.restart_at = (here.restart_at == NONE -> posted : here.restart_at)
+  fi;
   here.to_examine = true
 }
 
-inline receiver_on_packet(is_trimmed) {
+inline receiver_on_packet(lacks_room) {
   to_receiver[s] ? kind, value, number;
   if
-  :: kind == Message -> on_message(is_trimmed)
+  :: kind == Message -> on_message(lacks_room)
   :: kind == Granted -> on_granted_message()
   :: kind == GrantEnd -> on_grant_end()
-  :: kind == News -> on_news()
+  :: kind == News -> on_news(!lacks_room)
   :: here.request == GRANTING  /* it overrides the ask, and its end will report the backlog */
   :: kind == Demand -> assert(here.held && !here.reject_due); enqueue(value)
   :: else -> on_reply()

@@ -9,6 +9,7 @@ typedef Outbound {
   byte unsent, in_flight, next_sequence;
   byte granted = NONE;  /* slots left of the grant being served */
   byte asked = NONE;    /* the tag */
+  byte news_tag = ANY;  /* ANY: it names none */
   bit held, answered_none, news_due, demand_due
 };
 Outbound outbound[SENDERS];
@@ -22,15 +23,27 @@ inline find_earliest(where, pattern) {
   od
 }
 
-inline start_send(its_tag) {
+/* The code counts how many more sends it may name. Here any one may be the last. */
+inline start_send(its_tag, may_name) {
   message[s].tag[message[s].count] = its_tag;
   out.place[message[s].count] = UNSENT;
   message[s].count++;
   out.unsent++;
+  if
 #ifndef BUG_no_news
-  out.news_due = out.news_due || out.answered_none;
+  :: out.answered_none ->
+#ifdef BUG_news_overwritten
+     out.answered_none = may_name;
+#else
+     out.answered_none = may_name && !out.news_due;
 #endif
-  out.answered_none = false
+     out.news_tag = (out.answered_none -> its_tag : ANY);
+     out.news_due = true
+  :: else
+#else
+  :: true
+#endif
+  fi
 }
 
 inline transmit_oldest(as, to) {
@@ -68,7 +81,7 @@ inline serve_grant() {
 inline sender_emit() {
   if
   :: !out.held -> transmit_oldest(Message, IN_FLIGHT); out.in_flight++
-  :: out.news_due -> to_receiver[s] ! News, 0, 0; out.news_due = false
+  :: out.news_due -> to_receiver[s] ! News, out.news_tag, 0; out.news_due = false; out.news_tag = ANY
   :: out.demand_due -> to_receiver[s] ! Demand, (out.unsent > 0), 0; out.demand_due = false
   :: out.asked != NONE -> serve_ask()
   :: else -> serve_grant()
@@ -91,6 +104,7 @@ inline on_reject() {
   out.held = true;
   out.answered_none = false;
   out.news_due = false;
+  out.news_tag = ANY;
   out.demand_due = false;
   do
   :: out.in_flight > 0 ->

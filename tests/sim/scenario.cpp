@@ -57,7 +57,8 @@ SearchLimits choose_search_limits(Random& random) {
   if (random.percent(50)) return {};
   return {.seats = random.spread(1, 16),
           .seats_per_rank = 0,
-          .seats_per_back_row = random.spread(4, 8)};
+          .seats_per_back_row = random.spread(4, 8),
+          .leads = random.spread(1, 16)};
 }
 
 void choose_timing(Scenario& scenario, Random& random) {

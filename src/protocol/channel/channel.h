@@ -39,6 +39,11 @@ struct Answer {
   std::uint64_t address = 0;
 };
 
+// A held sender has added to its backlog.
+struct News {
+  std::optional<TagKey> one_send;  // if not, anything may have been added
+};
+
 struct Outbound {
   // In send order; while the channel is held, its backlog.
   TaggedList<OutgoingMessage, &OutgoingMessage::hook> unsent;
@@ -52,8 +57,9 @@ struct Outbound {
   bool held = false;
   std::optional<Grant> grant;  // what is left of the one being served
   std::optional<Ask> ask;
-  bool answered_none = false;
-  bool news_due = false;
+  // Each "none" pays for one piece of news. The last piece names no tag, and so voids them all.
+  std::uint64_t news_left = 0;
+  std::optional<News> news_due;
   bool demand_due = false;
   bool nudge_due = false;
 
@@ -65,12 +71,15 @@ struct Outbound {
 
 // How far the search through a held sender's backlog has come.
 struct Sweep {
-  // The sender has nothing for the wants up to these numbers.
+  // The sender has nothing for the wants up to these numbers, but for what its leads name.
   std::uint64_t named_done = 0;
   std::uint64_t wildcard_done = 0;
-  // Set by news: the sweep starts again once it has passed the wants that existed then.
+  // Set by news that gives no lead: the sweep starts again once it has passed the wants that
+  // existed then.
   std::optional<std::uint64_t> restart_at;
   std::array<std::optional<Pattern>, 4> nothing_fits;
+  TagKey last_lead;
+  bool lead_was_in_vain = false;  // then the sweep has the next turn
 };
 
 struct Inbound {

@@ -16,7 +16,7 @@ enum class PacketKind : std::uint8_t {
   kDemand,    // the same two figures, when a take or a cancel has changed the oldest
   kOffer,     // answers an ask with the earliest held message that fits
   kNone,      // answers an ask: nothing fits
-  kNews,      // a send was added since the last kNone
+  kNews,      // sends were added since a kNone: just one (context, tag) if kOneSend
   kChunk,     // the next piece of the oldest unfinished pull
   kNudge,     // copies are running short: acknowledge now
   kWithdraw,  // the program has cancelled message `id`, or if that is 0, transmission `amount`
@@ -37,6 +37,7 @@ enum PacketFlag : std::uint8_t {
   kTrimmed = 1 << 3,       // the payload was dropped on the way to a closed receiver
   kWantsAck = 1 << 4,
   kWithData = 1 << 5,  // ask: include a small message's data; offer, take: it was included
+  kOneSend = 1 << 6,   // news: of this send only, and the next will be reported too
 };
 
 // Whom a packet's arrival must wake.

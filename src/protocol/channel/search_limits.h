@@ -11,6 +11,8 @@ struct SearchLimits {
   std::size_t seats = 256;
   std::size_t seats_per_rank = 2;
   std::size_t seats_per_back_row = 32;
+  // Of all channels together. See receiving/leads.h.
+  std::size_t leads = 4096;
 };
 
 }  // namespace sluice

@@ -19,7 +19,8 @@ class Planner {
     for (std::uint64_t count = random_.spread(1, 10); count > 0; --count) {
       (this->*random_.one_of({&Planner::add_exchange, &Planner::add_exchange, &Planner::add_incast,
                               &Planner::add_blocking_incast, &Planner::add_halo,
-                              &Planner::add_buffered, &Planner::add_collectives}))();
+                              &Planner::add_trickle, &Planner::add_buffered,
+                              &Planner::add_collectives}))();
     }
     plan_.long_computer = any_rank();
     plan_.long_compute_round = random_.below(plan_.rounds.size());
@@ -81,6 +82,21 @@ class Planner {
     for (std::uint64_t count = bulk_ * random_.spread(8, 120); count > 0; --count) {
       const RankId source = random_.one_of(senders);
       add_message(source, random_.one_of(collectors_)).cancels = random_.percent(cancel_percent_);
+    }
+  }
+
+  // A few slow senders at a collector that waits for their last messages first, so that its
+  // receives have been swept by the time that their messages are sent.
+  void add_trickle() {
+    Round& round = begin_round();
+    round.pace = random_.spread(5us, 2ms);
+    round.manner.order = random_.one_of({Manner::Order::kReversed, Manner::Order::kShuffled});
+    round.manner.nonblocking = random_.one_of({60, 85, 95});
+    round.manner.any_tag = random_.one_of({0, 0, 10});
+    const RankId collector = random_.one_of(collectors_);
+    const std::vector<RankId> senders{any_rank(), any_rank(), any_rank()};
+    for (std::uint64_t count = random_.spread(16, 80); count > 0; --count) {
+      add_message(random_.one_of(senders), collector).cancels = random_.percent(cancel_percent_);
     }
   }
 

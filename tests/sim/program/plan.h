@@ -66,6 +66,7 @@ struct Round {
   MessageId first = 0;
   MessageId end = 0;
   Manner manner;
+  Duration pace{};              // if not zero, senders compute for up to this long before each send
   bool receives_first = false;  // all are posted before the sends, which may then all block
   bool sends_linger = false;    // nobody waits for them in this round
   // These compute, without calling the library, until the other side has finished.

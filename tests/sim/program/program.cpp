@@ -74,6 +74,7 @@ Routine Program::start_sends(const Round& round) {
   for (MessageId id = round.first; id < round.end; ++id) {
     if (planned(id).envelope.source != self_) continue;
     if (random_.percent(15)) co_await rank_.compute(random_.up_to(world_.plan.think_time));
+    if (round.pace > 0s) co_await rank_.compute(random_.up_to(round.pace));
     const SendRequest& request = calls_.send(id).request;
     if (planned(id).blocks && !request.done) co_await rank_.wait([&] { return request.done; });
     calls_.collect();

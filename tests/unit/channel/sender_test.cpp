@@ -89,6 +89,17 @@ TEST_F(Sending, AskThatFindsNothingIsFollowedByNewsOnce) {
   EXPECT_EQ(sent[0].kind, kNews);
 }
 
+TEST_F(Sending, EachNonePaysForOnePieceOfNewsAndAllButTheLastNameTheTag) {
+  send_two_in_vain();
+  for (const Tag tag : {7, 8, 9}) ASSERT_EQ(feed({.kind = kAsk, .tag = tag}), Kinds{kNone});
+  sent.clear();
+  for (const Tag tag : {9, 20, 21, 22}) send(tag);
+  ASSERT_EQ(sent.size(), 3u);
+  EXPECT_TRUE(sent[0].has(kOneSend) && sent[0].tag == 9);
+  EXPECT_TRUE(sent[1].has(kOneSend) && sent[1].tag == 20);
+  EXPECT_TRUE(sent[2].kind == kNews && !sent[2].has(kOneSend));
+}
+
 TEST_F(Sending, TakeRemovesTheOfferedMessageOnce) {
   const auto sends = send_two_in_vain();
   ASSERT_EQ(feed({.kind = kAsk, .flags = kWithData, .tag = 1}), Kinds{kOffer});

@@ -1,13 +1,16 @@
 #include "protocol/channel/receiving/matcher.h"
 
+#include "base/mark.h"
+
 namespace sluice {
 namespace {
+
+bool is_earlier(const Want& a, const Want& b) { return a.number < b.number; }
 
 const Want* earliest_receive_in(WantList& wants, const Envelope& envelope) {
   const auto fits = [&](const Want& want) {
     return want.receive && want.pattern.admits(envelope.context, envelope.tag);
   };
-  const auto is_earlier = [](const Want& a, const Want& b) { return a.number < b.number; };
   return wants.find({envelope.context, envelope.tag}, {envelope.context, kAnyTag}, fits,
                     is_earlier);
 }
@@ -16,10 +19,12 @@ const Want* earliest_receive_in(WantList& wants, const Envelope& envelope) {
 
 static_assert(sizeof(ArrivedMessage) <= SlotArena::kHeadBytes);
 
+WantList& Matcher::wants_of(RankId source, Lane lane) {
+  return source == kAnySource ? wildcards_[index(lane)] : channels_.get(source, lane).in.wants;
+}
+
 WantList& Matcher::wants_like(const Pattern& pattern) {
-  const Lane lane = lane_of(pattern.context);
-  return pattern.source == kAnySource ? wildcards_[index(lane)]
-                                      : channels_.get(pattern.source, lane).in.wants;
+  return wants_of(pattern.source, lane_of(pattern.context));
 }
 
 void Matcher::post(Want& want) {
@@ -33,6 +38,35 @@ ReceiveRequest* Matcher::earliest_receive(Channel& from, const Envelope& envelop
   const auto is_later = [&](const Want& want) { return named && want.number > named->number; };
   if (wildcard && !is_later(*wildcard)) return wildcard->receive;
   return named ? named->receive : nullptr;
+}
+
+Want* Matcher::earliest_want(const Pattern& pattern) {
+  const auto covers = [&](const Want& want) { return want.pattern.covers(pattern); };
+  return wants_like(pattern).find({pattern.context, pattern.tag}, {pattern.context, kAnyTag},
+                                  covers, is_earlier);
+}
+
+// The wants after that number are usually all of them or the last few.
+Want* Matcher::first_after(RankId source, Lane lane, std::uint64_t number) {
+  constexpr std::size_t kWantsPerLandmark = 32;
+  const WantList& wants = wants_of(source, lane);
+  if (wants.empty() || wants.front()->number > number) return wants.front();
+  const auto landmark = landmarks_.upper_bound({source, lane, number});
+  const bool has_landmark = landmark != landmarks_.upper_bound({source, lane, next_number_});
+  Want* want = has_landmark ? landmark->second : wants.back();
+  Want* first = nullptr;
+  for (std::size_t passed = 1; want->number > number; want = want->hook.previous, ++passed) {
+    first = want;
+    if (passed % kWantsPerLandmark == 0) {
+      SLUICE_MARK("search: left a landmark in a long list of wants");
+      landmarks_.emplace(std::tuple(source, lane, want->number), want);
+    }
+  }
+  return first;
+}
+
+void Matcher::drop_landmark(const Want& want) {
+  landmarks_.erase({want.pattern.source, lane_of(want.pattern.context), want.number});
 }
 
 ArrivedMessage& Matcher::store(Channel& from, const Envelope& envelope, ConstBytes data) {

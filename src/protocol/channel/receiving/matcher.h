@@ -11,8 +11,17 @@ class Matcher {
   Matcher(Bytes pool, Channels& channels) : channels_(channels), pool_(pool) {}
 
   void post(Want& want);
-  void unpost(Want& want) { wants_like(want.pattern).erase(want); }
+  void unpost(Want& want) {
+    if (!landmarks_.empty()) [[unlikely]] {
+      drop_landmark(want);
+    }
+    wants_like(want.pattern).erase(want);
+  }
   ReceiveRequest* earliest_receive(Channel& from, const Envelope& envelope);
+  // The earliest receive or probe that covers the pattern, of those with just the same source.
+  Want* earliest_want(const Pattern& pattern);
+  // The next want in posting order, of those with just this source.
+  Want* first_after(RankId source, Lane lane, std::uint64_t number);
   const WantList& wildcard_wants(Lane lane) const { return wildcards_[index(lane)]; }
   // Every want posted from now on has at least this number.
   std::uint64_t next_number() const { return next_number_; }
@@ -39,7 +48,9 @@ class Matcher {
   };
 
   static std::size_t index(Lane lane) { return static_cast<std::size_t>(lane); }
+  WantList& wants_of(RankId source, Lane lane);
   WantList& wants_like(const Pattern& pattern);
+  void drop_landmark(const Want& want);
   ArrivedMessage* earliest_from_any_source(const Pattern& pattern);
 
   Channels& channels_;
@@ -47,6 +58,8 @@ class Matcher {
   std::array<WantList, 2> wildcards_;
   std::array<Arrivals, 2> arrivals_;
   std::array<Bookmark, 2> bookmarks_;
+  // Left by long walks through the wants, so that a sweep finds its place again quickly.
+  std::map<std::tuple<RankId, Lane, std::uint64_t>, Want*> landmarks_;
   std::uint64_t next_number_ = 1;
 };
 

@@ -97,7 +97,7 @@ void Receiver::on_packet(Channel& channel, const PacketHeader& header, ConstByte
     case PacketKind::kNone:
       return search_.on_none(channel);
     case PacketKind::kNews:
-      return search_.on_news(channel);
+      return search_.on_news(channel, header);
     case PacketKind::kChunk:
       return delivery_.on_chunk(channel, header, payload);
     case PacketKind::kNudge:

@@ -7,12 +7,9 @@ namespace {
 
 constexpr std::uint64_t kGrantsToRipen = 256;
 
-// Wants are in posting order, and the unanswered ones are usually all of them or the last few.
-Want* first_after(const WantList& wants, std::uint64_t number) {
-  if (wants.empty() || wants.front()->number > number) return wants.front();
-  Want* first = nullptr;
-  for (Want* want = wants.back(); want->number > number; want = want->hook.previous) first = want;
-  return first;
+// Either may be null.
+Want* earlier(Want* one, Want* other) {
+  return other && (!one || other->number < one->number) ? other : one;
 }
 
 bool nothing_fits(const Sweep& sweep, const Pattern& pattern) {
@@ -35,7 +32,8 @@ Search::Search(const EndpointConfig& config, Channels& channels, Matcher& matche
       delivery_(delivery),
       episode_(episode),
       counters_(counters),
-      watches_(matcher, config.search, config.ranks) {}
+      watches_(matcher, config.search, config.ranks),
+      leads_(config.search.leads) {}
 
 void Search::on_want_posted(const Pattern& pattern) {
   if (episode_.held().empty() || pattern.source == kAnySource) return;  // wildcards ripen first
@@ -51,6 +49,7 @@ void Search::on_held(Channel& channel) {
 
 void Search::on_reopened(Channel& channel) {
   to_examine_.exclude(channel);
+  leads_.drop_all(channel);
   if (episode_.held().empty()) watches_.clear();
 }
 
@@ -68,6 +67,7 @@ bool Search::accept_reply(Channel& channel) {
   }
   require_of_peer(in.request == Inbound::Request::kAsk && !in.request_due, "answer to no ask");
   in.request = Inbound::Request::kNone;
+  in.sweep.lead_was_in_vain = false;
   to_examine_.include(channel);
   if (in.ask_is_void) SLUICE_MARK("search: a claim crossed the answer");
   return !in.ask_is_void;
@@ -93,16 +93,22 @@ void Search::on_none(Channel& channel) {
   auto& answered = channel.in.sweep.nothing_fits;
   std::shift_right(answered.begin(), answered.end(), 1);
   answered.front() = channel.in.ask.pattern;
+  channel.in.sweep.lead_was_in_vain = leads_.drop(channel, channel.in.ask.pattern);
   next_unanswered(channel);  // moves the sweep on, before news can wipe this answer out
 }
 
-// Starting again at once could keep the later wants from ever being asked for.
-void Search::on_news(Channel& channel) {
+void Search::on_news(Channel& channel, const PacketHeader& header) {
   require_of_peer(channel.in.held, "news from an open channel");
   Sweep& sweep = channel.in.sweep;
   sweep.nothing_fits = {};
-  if (!sweep.restart_at) sweep.restart_at = matcher_.next_number();
   to_examine_.include(channel);
+  if (header.has(kOneSend)) {
+    require_of_peer(lane_of(header.context) == channel.lane, "news from the wrong lane");
+    if (leads_.add(channel, {header.context, header.tag})) return;
+    SLUICE_MARK("search: no room for a lead");
+  }
+  // Starting again at once could keep the later wants from ever being asked for.
+  if (!sweep.restart_at) sweep.restart_at = matcher_.next_number();
 }
 
 bool Search::advance(const Grants& grants) {
@@ -143,7 +149,7 @@ void Search::examine(Channel& channel) {
   if (in.request != Inbound::Request::kNone) return;
   if (in.answer) use_answer(channel, std::nullopt);
   while (in.request == Inbound::Request::kNone) {
-    Want* want = next_unanswered(channel);
+    Want* want = next_want(channel);
     if (!want) return;
     if (!want->receive && in.answer && settles(*in.answer, want->pattern)) {
       answer_probe(want->pattern, *in.answer);
@@ -177,20 +183,50 @@ bool Search::use_answer(Channel& channel, std::optional<ConstBytes> data) {
   return true;
 }
 
+// Leads go first. Each one that brings an offer uses up a want that the sweep has passed, so only
+// those that are in vain could hold the sweep up for ever.
+Want* Search::next_want(Channel& channel) {
+  Want* unanswered = next_unanswered(channel);
+  if (unanswered && channel.in.sweep.lead_was_in_vain) return unanswered;
+  Want* led_to = follow_lead(channel);
+  return led_to ? led_to : unanswered;
+}
+
+// A want that the sweep has passed, but that a lead fits. The lead stays until there is no such
+// want, or the sender has answered "none", since it may stand for several messages.
+Want* Search::follow_lead(Channel& channel) {
+  Sweep& sweep = channel.in.sweep;
+  while (const std::optional<TagKey> lead = leads_.next_after(channel, sweep.last_lead)) {
+    sweep.last_lead = *lead;
+    const auto passed = [&](RankId source, std::uint64_t done) {
+      Want* want = matcher_.earliest_want({source, lead->first, lead->second});
+      return want && want->number <= done ? want : nullptr;
+    };
+    Want* want =
+        earlier(passed(channel.peer, sweep.named_done), passed(kAnySource, sweep.wildcard_done));
+    if (want) {
+      SLUICE_MARK("search: followed a lead");
+      return want;
+    }
+    leads_.drop(channel, {channel.peer, lead->first, lead->second});
+  }
+  return nullptr;
+}
+
 // The earliest want for which this sender is not known to have nothing.
 Want* Search::next_unanswered(Channel& channel) {
   Sweep& sweep = channel.in.sweep;
-  const auto skip_answered = [&](const WantList& wants, std::uint64_t& done) {
-    Want* want = first_after(wants, done);
+  const auto skip_answered = [&](RankId source, std::uint64_t& done) {
+    Want* want = matcher_.first_after(source, channel.lane, done);
     for (; want && nothing_fits(sweep, want->pattern); want = WantList::next(*want)) {
       done = want->number;
     }
     return want;
   };
-  Want* named = skip_answered(channel.in.wants, sweep.named_done);
-  Want* wildcard = skip_answered(matcher_.wildcard_wants(channel.lane), sweep.wildcard_done);
+  Want* named = skip_answered(channel.peer, sweep.named_done);
+  Want* wildcard = skip_answered(kAnySource, sweep.wildcard_done);
   if (wildcard && wildcard->number >= ripe_below_) wildcard = nullptr;
-  Want* next = wildcard && (!named || wildcard->number < named->number) ? wildcard : named;
+  Want* next = earlier(named, wildcard);
 
   if (!sweep.restart_at || (next && next->number < *sweep.restart_at)) return next;
   SLUICE_MARK("search: swept again after news");

@@ -5,6 +5,7 @@
 #include "protocol/channel/receiving/delivery.h"
 #include "protocol/channel/receiving/episode.h"
 #include "protocol/channel/receiving/grants.h"
+#include "protocol/channel/receiving/leads.h"
 #include "protocol/channel/receiving/watches.h"
 
 namespace sluice {
@@ -23,7 +24,7 @@ class Search {
 
   void on_offer(Channel& channel, const PacketHeader& header, ConstBytes payload);
   void on_none(Channel& channel);
-  void on_news(Channel& channel);
+  void on_news(Channel& channel, const PacketHeader& header);
 
   // Puts the next question to each channel that needs one. True if a probe got its answer.
   bool advance(const Grants& grants);
@@ -37,6 +38,8 @@ class Search {
   void ripen_wildcards(const Grants& grants);
   void examine(Channel& channel);
   bool use_answer(Channel& channel, std::optional<ConstBytes> data);
+  Want* next_want(Channel& channel);
+  Want* follow_lead(Channel& channel);
   Want* next_unanswered(Channel& channel);
   void answer_probe(const Pattern& pattern, const Answer& answer);
   void ask(Channel& channel, const Want& want);
@@ -50,6 +53,7 @@ class Search {
   Episode& episode_;
   RankCounters& counters_;
   Watches watches_;
+  Leads leads_;
   bool answered_probe_ = false;
   IntrusiveList<Channel, &Channel::to_examine> to_examine_;
 

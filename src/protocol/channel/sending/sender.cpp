@@ -18,7 +18,7 @@ void Sender::start(SendRequest& send) {
   message.envelope_only = send.mode == SendMode::kSynchronous || message.bytes > max_payload_;
   out.unsent.push_back(message);
   out.unsent_slots += pool_slots(message);
-  out.news_due |= std::exchange(out.answered_none, false);
+  if (out.news_left > 0) note_news(out, message);
 
   // The packet leaves first, so that making the copy adds nothing to its latency.
   const bool copies = !message.envelope_only && kept_.copy_fits(send);

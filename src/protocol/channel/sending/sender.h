@@ -31,6 +31,7 @@ class Sender {
 
   bool transmit_unsent(Channel& channel);
   bool serve_backlog(Channel& channel);
+  bool send_news(Channel& channel);
   bool serve_grant(Channel& channel);
   bool send_granted_envelope(Channel& channel);
   bool serve_ask(Channel& channel);
@@ -42,6 +43,7 @@ class Sender {
   void on_accepted(Channel& channel, OutgoingMessage& message);
   bool reopen_handed_over(SendRequest& send);
   void remove_from_backlog(Channel& channel, OutgoingMessage& message);
+  static void note_news(Outbound& out, const OutgoingMessage& added);
   void request_acks();
 
   Port& port_;

@@ -21,7 +21,9 @@ void Sender::on_reject(Channel& channel) {
   require_of_peer(!out.held && !out.in_flight.empty(), "rejection of nothing");
   out.held = true;
   ++out.era;
-  out.answered_none = out.news_due = out.demand_due = false;
+  out.news_left = 0;
+  out.news_due.reset();
+  out.demand_due = false;
   while (OutgoingMessage* message = out.in_flight.back()) {
     out.in_flight.erase(*message);
     --out.next_sequence;
@@ -70,11 +72,32 @@ void Sender::remove_from_backlog(Channel& channel, OutgoingMessage& message) {
   message.place = Place::kAwaitingPull;
 }
 
+// Naming the tag saves the receiver a sweep, but costs a packet for every send. So that goes on for
+// only as many sends as the sweep would take asks.
+void Sender::note_news(Outbound& out, const OutgoingMessage& added) {
+  if (--out.news_left > 0 && !out.news_due) {
+    out.news_due = News{added.tag_key()};
+    return;
+  }
+  if (out.held && out.news_left > 0) SLUICE_MARK("news: merged with news that was still due");
+  out.news_left = 0;
+  out.news_due = News{};
+}
+
+bool Sender::send_news(Channel& channel) {
+  std::optional<News>& news = channel.out.news_due;
+  PacketHeader header{.kind = PacketKind::kNews, .urgency = Urgency::kUrgent};
+  if (news && news->one_send) {
+    header.flags = kOneSend;
+    std::tie(header.context, header.tag) = *news->one_send;
+  }
+  return channels_.send_if_due(channel, news, header);
+}
+
 bool Sender::serve_backlog(Channel& channel) {
   Outbound& out = channel.out;
   const Urgency demand_urgency = out.unsent.empty() ? Urgency::kNormal : Urgency::kQuiet;
-  return channels_.send_if_due(channel, out.news_due,
-                               {.kind = PacketKind::kNews, .urgency = Urgency::kUrgent}) &&
+  return send_news(channel) &&
          channels_.send_if_due(channel, out.demand_due,
                                describe_backlog(PacketKind::kDemand, demand_urgency, out)) &&
          (!out.ask || serve_ask(channel)) && (!out.grant || serve_grant(channel));
@@ -130,7 +153,7 @@ bool Sender::serve_ask(Channel& channel) {
   } else {
     const PacketHeader none{.kind = PacketKind::kNone, .urgency = Urgency::kUrgent};
     if (!channels_.send(channel, none)) return false;
-    out.answered_none = true;
+    ++out.news_left;
   }
   out.ask.reset();
   return true;
