@@ -141,6 +141,29 @@ TEST_F(Sending, WithdrawnCancelsOnce) {
   EXPECT_THROW(feed(withdrawn, kFirst + 1), ProtocolViolation);
 }
 
+// The receiver may still take an offered message, until it has read the withdrawal.
+TEST_F(Sending, NothingPassesAnOfferedMessageBeforeItsWithdrawal) {
+  SendRequest& request = *send_two_in_vain()[0];
+  ASSERT_EQ(feed({.kind = kAsk, .tag = 0}), Kinds{kOffer});
+  endpoint.cancel(request);
+  EXPECT_EQ(feed(kGrantForOne), (Kinds{kDemand, kWithdraw, kMessage, kGrantEnd}));
+}
+
+TEST_F(Sending, NorBeforeAWithdrawalThatAwaitsItsTurn) {
+  const auto sends = send_two_in_vain();
+  send(1);
+  std::array<std::uint32_t, 2> ids{};
+  for (const Tag tag : {0, 1}) {
+    ASSERT_EQ(feed({.kind = kAsk, .tag = tag}), Kinds{kOffer});
+    ids.at(tag) = sent[0].id;
+  }
+  for (SendRequest* request : sends) endpoint.cancel(*request);
+  ASSERT_EQ(pump(), (Kinds{kDemand, kWithdraw}));
+  EXPECT_EQ(feed({.kind = kAsk, .tag = 1}), Kinds{});
+  EXPECT_EQ(feed(kGrantForOne), Kinds{});
+  EXPECT_EQ(feed({.kind = kWithdrawn, .id = ids[0]}), (Kinds{kWithdraw, kMessage, kGrantEnd}));
+}
+
 TEST_F(Sending, WholeMessageIsWithdrawnByItsFullNumber) {
   const std::array sends{&send(0), &send(0)};
   feed({.kind = kAck}, kFirst + 2);

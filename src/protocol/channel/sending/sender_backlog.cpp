@@ -97,10 +97,18 @@ bool Sender::send_news(Channel& channel) {
 bool Sender::serve_backlog(Channel& channel) {
   Outbound& out = channel.out;
   const Urgency demand_urgency = out.unsent.empty() ? Urgency::kNormal : Urgency::kQuiet;
-  return send_news(channel) &&
-         channels_.send_if_due(channel, out.demand_due,
-                               describe_backlog(PacketKind::kDemand, demand_urgency, out)) &&
-         (!out.ask || serve_ask(channel)) && (!out.grant || serve_grant(channel));
+  const bool reported =
+      send_news(channel) &&
+      channels_.send_if_due(channel, out.demand_due,
+                            describe_backlog(PacketKind::kDemand, demand_urgency, out)) &&
+      send_withdrawal(channel);
+  if (!reported) return false;
+  // Until the receiver has read a withdrawal it may still take that message, so none may pass it.
+  if (!out.withdrawals.empty()) {
+    if (out.ask || out.grant) SLUICE_MARK("cancel: a reply waited for a withdrawal");
+    return true;
+  }
+  return (!out.ask || serve_ask(channel)) && (!out.grant || serve_grant(channel));
 }
 
 // A granted message cannot be refused, so the grant is its acknowledgement.
