@@ -11,6 +11,7 @@ The *starting design* is the sketch on paper from which the project began.
 | [slots-and-rings](slots-and-rings.md) | the pool's allocator, and the size of the inboxes |
 | [matching-by-tag](matching-by-tag.md) | long queues index themselves |
 | [polling-many-patterns](polling-many-patterns.md) | probes over any number of patterns, in bounded memory |
+| [news-with-a-tag](news-with-a-tag.md) | many pending receives past a full pool, at a linear cost |
 | [cancel-of-copies](cancel-of-copies.md) | cancelling a send that has been copied, or is in its receiver's pool |
 | [credit-end-to-end](credit-end-to-end.md) | why nothing is handed back, and how much to lend |
 | [quiet-recovery](quiet-recovery.md) | keeping credit out of a recovery's way, and timing it closely |

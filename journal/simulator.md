@@ -88,3 +88,15 @@ cut struck within a 9.5 s pause of the job, and heartbeats went on arriving for 
 acknowledgement coming back, until the buffer was too full for the verdict: the second machine had not
 failed after 30 s. TCP sends nothing new after its first timeout, and runs with two such faults now
 model that. A transport that went on sending would bring this case back.
+
+## A message passed one that was being cancelled
+
+A change to the search shifted the seeds' timing, and 1 of 40,000 then broke P1. The bug was old, and a million
+seeds had missed it. A held sender had offered a message, and its program then cancelled that. It left the backlog
+at once, but its withdrawal went out behind the reply to a grant. So the next message was delivered first, and
+then the receiver, which still held the offer, took the cancelled one: out of order, and the cancel failed.
+
+Withdrawals now go first, and a grant or an ask waits while one is queued. That cannot last, since only those
+replies make more messages known to the receiver. The seed fails without this change and passes with it. Two
+cases in `sender_test.cpp` hold the order of the packets, because the seeds seldom reach it: with the next change
+to the programs, 100,000 passed without the fix. The spin model leaves cancelling out.

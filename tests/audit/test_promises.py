@@ -17,6 +17,8 @@ class Promises(unittest.TestCase):
         self.assert_kept(
             "starvation",
             "starvation-one-machine",
+            "starvation-probing",
+            "starvation-matching",
             "deep-backlog",
             "many-patterns",
             "buffering",
