@@ -32,10 +32,10 @@ bool Leads::drop(const Channel& channel, const Pattern& pattern) {
 
 void Leads::drop_all(const Channel& channel) { drop_between(channel, kLeast, kGreatest); }
 
-bool Leads::drop_between(const Channel& channel, TagKey first, TagKey last) {
+bool Leads::drop_between(const Channel& channel, TagKey least, TagKey greatest) {
   const std::size_t before = leads_.size();
-  leads_.erase(leads_.lower_bound({channel.peer, channel.lane, first}),
-               leads_.upper_bound({channel.peer, channel.lane, last}));
+  leads_.erase(leads_.lower_bound({channel.peer, channel.lane, least}),
+               leads_.upper_bound({channel.peer, channel.lane, greatest}));
   return leads_.size() < before;
 }
 

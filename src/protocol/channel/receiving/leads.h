@@ -23,7 +23,7 @@ class Leads {
  private:
   using Lead = std::tuple<RankId, Lane, TagKey>;
 
-  bool drop_between(const Channel& channel, TagKey first, TagKey last);
+  bool drop_between(const Channel& channel, TagKey least, TagKey greatest);
 
   std::size_t limit_;
   std::set<Lead> leads_;
