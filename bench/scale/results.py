@@ -74,6 +74,11 @@ class Recoveries:
                           sum(report["recoveries_over_100ms"] for report in reports))
 
 
+def is_excused(recovery):
+    """By P3: one machine or link is shown to have stalled for at least the excess over 100 ms."""
+    return bool(recovery["stall"]) and recovery["stall"]["ms"] >= recovery["total_ms"] - 100
+
+
 def resent_percent(record):
     report = record["report"]
     return 100 * report["bytes_resent"] / max(report["bytes_delivered"], 1)

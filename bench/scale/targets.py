@@ -3,7 +3,7 @@
 import statistics
 from dataclasses import dataclass
 
-from results import Recoveries, mebibytes, quiesced_percent, resent_percent
+from results import Recoveries, is_excused, mebibytes, quiesced_percent, resent_percent
 
 
 @dataclass
@@ -33,9 +33,10 @@ def recovery_rows(results):
     times = Recoveries.of(runs)
     if not times.count:
         return [Row(target) for target in targets]
+    excused = sum(is_excused(slow) for run in runs for slow in run["report"]["slow_recoveries"])
     figures = ((f"{times.count}", times.count >= 200),
-               (f"p99 {times.p99:.1f} ms, max {times.longest:.1f} ms, {times.over_budget} over",
-                times.longest < 100),
+               (f"p99 {times.p99:.1f} ms, max {times.longest:.1f} ms, {times.over_budget} over, "
+                f"{excused} of them with a stall as long as the excess", times.longest < 100),
                (f"{times.p50:.1f} ms", times.p50 < 50))
     return [Row(target, *figure, runs[0], 1000) for target, figure in zip(targets, figures)]
 
