@@ -53,3 +53,28 @@ A third reader checked two more.
 |---|---|---|
 | 22 | UBSan's check of dynamic types was turned off, after a test that uses up every descriptor failed it (2c748a9) | **A false report, but too loose; restored.** `strace` shows the check's own `pipe2` failing with `EMFILE`. It is fatal again everywhere but in the two tests that do this. |
 | 23 | The new test of 18 keeps its survivors silent, after a form with their output in files failed (01dab15) | **Sound, but it avoided a gap that was ours; closed.** In jobs of shell scripts the survivor lived in 3 of 3 runs when the dead rank's PMI socket was held open, and in 0 of 3 otherwise. With Sluice the cause was [another descriptor](other-launchers.md#wrong-guesses), which the agent now holds. The first form is back, beside the silent one. |
+
+## A third review
+
+A fourth reader checked the changes after c8351c6. Those in 24 to 26, 29 to 31, 35 and 37 were made before their
+test's first commit.
+
+| | Change | Verdict |
+|---|---|---|
+| 24 | The audit's impostor no longer replays to its own address | **Sound.** It had taken its own answers for the job's. It now also fails if no survivor has called it. |
+| 25 | `kill-rank-behind-short-cut` records its cut as a fault | **Right, but too loose; tightened.** A second fault excused any name in the fatal line. Now it must be the rank or its machine, which is the documented limit. |
+| 26 | A status with a silent machine may have old counters | **The old checks were wrong, and the new ones empty; tightened.** They compared with samples from 3 s before the pause, and there were none: partial statuses doctored to all zeros passed. The watch now begins 4 s earlier, only the silent machine's bytes may be old, and no counter may fall below its value of then. The zeros give 45 complaints. |
+| 27 | The audit no longer holds a status's `for_ms` against the longest recovery (21b30ac) | **Unsound there; replaced.** `for_ms` runs until the last confirmation is in, and P3's time ends at the last resume. The comparison is now in `test_status.py`, where machines are stopped before the recovery begins, so that it must hold. |
+| 28 | Can 977395f make a recovery's time too low? | **Not while clocks run.** A child reads its clock before it sends, and its parent after it receives, so each drain report bounds the child's stop from above. With the report's way up left out, the simulator fails 12 of its first 26 seeds. **But it can if a child's clock stands still:** frozen so for 9 s after its drain report, on the fake wire, 9,028 ms were reported as 30. A parent cannot tell that from a slow confirmation. A frozen root was always missed. The limit is now in docs/reliability.md. |
+| 29 | A new test that a job survives a permanent loss of long packets with `tcp_mtu_probing` was dropped | **It asked for more than P6, but left that setting untested; replaced.** A new test demands the error within 30 s. By hand, with limits of 600, 1,200 and 1,400 bytes, it came at 16.7 s into the job. That limit is now stated too. |
+| 30 | "Left alone for 5 s" was narrowed to one sender, on a link that is not always watched | **No promise, but narrower than needed; widened** from one of six cases to four. In the other two, the end that only waits for heartbeats dials 3 s before the verdict. All six end after 16 s. The handshake change that broke seed 68435 was taken out, which is the right way round. |
+| 31 | The test of a rank that ends during the start waits for the other ranks, not for an agent | **Sound.** Only its set-up changed. The README states the limit: another rank of that host must be waiting. |
+| 32 | 3% of the seeds get a short loss of long packets and a cut (1a25c7f) | **Stricter.** They are taken from the seeds that had no fault, and must be only delay. |
+| 33 | A new kind of round, small search limits in half the seeds, and in `endpoint_fuzzer` | **Stricter.** No check changed, and evictions are now reached. |
+| 34 | The model's `three_receives` runs without leads | **Sound.** It had not failed, and this is the search that it was before. With leads it passed here too: 36,224,061 states, in 99 s. The other sizes and the planted bugs have them. |
+| 35 | A polling test allows 1,000 rounds, not 50 | **Sound.** The promise is success in the end, and at one round in a hundred, 50 was a wrong limit. With the back rows taken out, the test still fails. |
+| 36 | The simulator's and the fuzzer's pool pressure has three values (3b09fe9) | **No weaker, but it missed the new state; added.** In the simulator, pressure was high only while a rank was closed. A real pool can brim for ever without closing, and now does in a fifth of the seeds; another fifth stay tight. 100,000 seeds pass. |
+| 37 | Two new tests of the start set `SLUICE_GRACE=1` | **Looser than needed; restored.** That took 9 s out of the 30 that they allow. They pass with the default, under both launchers. |
+| 38 | One harness for the Python tests (ac25a81) | **As strict.** No assertion or time limit changed, and nothing reads the old variables any more. |
+
+The other changes since c8351c6 add to the tests or move them. One removes a skip: the check by `promtool` now always runs.

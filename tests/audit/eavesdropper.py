@@ -78,7 +78,10 @@ def replay(streams, seconds):
 
 
 def squat(streams, seconds, address):
+    was_called = threading.Event()
+
     def answer(connection, data):
+        was_called.set()
         with connection:
             for _ in range(100):  # slowly, as a peer that is short of time would
                 converse(connection, data[:1024], at_once=True)
@@ -92,6 +95,8 @@ def squat(streams, seconds, address):
         target=serve, args=(socket.create_server((address, LINK_PORT)),), daemon=True
     ).start()
     replay([stream for stream in streams if stream[0] != (address, LINK_PORT)], seconds)
+    if not was_called.is_set():
+        sys.exit("nobody called the impostor")
 
 
 if __name__ == "__main__":

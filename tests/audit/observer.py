@@ -2,6 +2,7 @@
 ranks recorded, against what was done to the job, and against its final report."""
 
 import json
+import math
 import sys
 import threading
 import time
@@ -38,13 +39,14 @@ POSE = {
 
 def look(stage):
     """Adds what the job says now, and what its ranks had recorded just before, to the folder."""
-    sample = {"began": time.time(), "sends": {}, "received": 0}
-    for machine in stage.machines.values():
+    sample = {"began": time.time(), "sends": {}, "received": [0] * len(stage.machines)}
+    for number, machine in stage.machines.items():
         for pid, path in machine.records().items():
             lines = whole_lines(path)
             sample["sends"][pid] = sum(line.startswith("send ") for line in lines)
             arrivals = (line.split() for line in lines if line.startswith("receive "))
-            sample["received"] += sum(int(each[8]) for each in arrivals if each[1] != "broadcast")
+            received = sum(int(each[8]) for each in arrivals if each[1] != "broadcast")
+            sample["received"][number] += received
     sample["asked"] = time.time()
     sample["status"] = json.loads(stage.ask_status(stage.secret).stdout or "null")
     page = stage.from_outside(
@@ -57,10 +59,15 @@ def look(stage):
 
 
 def watching(action):
-    """Looks at the job all through an action, and for a while after it."""
+    """Looks at the job all through an action, and for a while before and after it."""
 
     def watched(stage):
-        actor = threading.Thread(target=lambda: (action(stage), time.sleep(STALE_SECONDS + 1)))
+        def act():
+            time.sleep(STALE_SECONDS + 1)
+            action(stage)
+            time.sleep(STALE_SECONDS + 1)
+
+        actor = threading.Thread(target=act)
         look(stage)
         actor.start()
         while actor.is_alive():
@@ -74,7 +81,7 @@ def judge(folder, verdict):
     samples = read_json(folder / "machine-0/samples.json")
     if not samples:
         return
-    claims = claims_of_counters(samples, verdict)
+    claims = claims_of_counters(samples, verdict) + claims_of_freshness(samples, verdict)
     if verdict.job["program"] == "tableau":
         claims += claims_of_tableau(samples[-1], verdict, whole_lines(folder / "machine-0/output"))
         claims += claims_of_capacity(samples[-1], verdict)
@@ -100,14 +107,28 @@ def claims_of_counters(samples, verdict):
         ):
             holds = [*values, final] == sorted([*values, final])
             claims.append(("status", f"{field} in {source}: {values}, then {final}", holds))
-    for sample in answers:
-        paused = [fault["at"] for fault in verdict.faults if sample["status"]["silent_machines"]]
-        as_of = min([sample["asked"], *paused]) - STALE_SECONDS
-        old = [each["received"] for each in samples if each["asked"] < as_of]
-        said = min(
-            sample["status"]["bytes_delivered"], sample["metrics"]["sluice_delivered_bytes_total"]
-        )
-        claims.append(("status", f"bytes delivered: {said}", said >= max(old, default=0)))
+    return claims
+
+
+def claims_of_freshness(samples, verdict):
+    """Only a silent machine's share may be old, and no older than its pause."""
+    paused_at = min((fault["at"] for fault in verdict.faults), default=math.inf)
+    claims = []
+    for sample in filter(lambda each: each["status"] and each["metrics"], samples):
+        status, least = sample["status"], 0
+        silent = [each["machine"] for each in status["silent_machines"]]
+        as_of = min(sample["asked"], paused_at) if silent else sample["asked"]
+        for machine in range(len(sample["received"])):
+            moment = (as_of if machine in silent else sample["asked"]) - STALE_SECONDS
+            old = [each["received"][machine] for each in samples if each["asked"] < moment]
+            least += max(old, default=0)
+        said = min(status["bytes_delivered"], sample["metrics"]["sluice_delivered_bytes_total"])
+        claims.append(("status", f"bytes delivered: {said}, of {least}", said >= least))
+        before = [each["status"] for each in samples if each["asked"] < as_of - STALE_SECONDS]
+        for field in METRIC_OF_FIELD if silent else ():
+            earlier = [each[field] for each in before if each]
+            holds = earlier and status[field] >= max(earlier)
+            claims.append(("status", f"{field}: {earlier}, then {status[field]}", holds))
     return claims
 
 

@@ -98,7 +98,7 @@ def restart(machine):
 
 def kill_behind_cut(stage):
     """Nobody can be told of the death until the cut has healed."""
-    stage.machines[0].note(kind="cut", at=time.time(), seconds=SHORT)
+    stage.machines[0].note(kind="cut", at=time.time(), seconds=SHORT, around=[3])
     stage.network.cut([3], [0, 1, 2], SHORT, both_ways=True)
     stage.machines[3].kill("rank")
 

@@ -281,15 +281,16 @@ class Verdict:
         return 1 if all("machines" in fault for fault in self.faults) else 2
 
     def names_the_victim(self, line):
-        """Only a lone kill has one right answer: that rank, or that machine or one of its ranks."""
-        fault, *others = self.faults
-        if others or "machines" not in fault:
+        """Only a lone kill has one right answer: that rank, or that machine or one of its ranks.
+        Behind a cut around its machine, a rank may be named by that machine."""
+        fault, *others = sorted(self.faults, key=lambda each: "around" in each)
+        if "machines" not in fault or any(cut.get("around") != fault["machines"] for cut in others):
             return True
         homes = [machine for machine in self.machines if machine["id"] in fault["machines"]]
         records = [record for machine in homes for record in machine["records"]]
         hit = [record for record in records if record["pid"] in fault.get("pids", ())]
         names = [f"rank {record['rank']}" for record in hit or records]
-        names += [] if hit else [f"machine {number}" for number in fault["machines"]]
+        names += [] if hit and not others else [f"machine {number}" for number in fault["machines"]]
         cause = line.partition("; seen by")[0]
         is_own_end = "pids" in fault and not hit and f"machine {homes[0]['id']} (" in line
         named = set(re.findall(r"(?:rank|machine) \d+", cause)) & set(names)

@@ -53,6 +53,11 @@ class Fatal(NetworkTest):
         self.network.drop_long_packets(FOR_GOOD_S)
         self.assert_fatal(job, at, [], machine_named(r"\d+"), range(MACHINES))
 
+    def test_long_packets_dropped_for_good_while_tcp_tries_shorter_ones(self):
+        """The job must not hang on, with data that only trickles."""
+        self.network.probe_path_mtu()
+        self.test_long_packets_dropped_for_good()
+
     def test_cut_while_nothing_is_sent(self):
         job = self.busy_job("--compute-seconds", 20)
         processes.wait_until(lambda: job.steps() == 20, 60, "a rank to start computing")

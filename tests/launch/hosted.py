@@ -200,7 +200,7 @@ class Starting(Hosted):
         """Rank 1 waits for the file `go`. Returns rank 0's pid too, which is alone on its host."""
         script = ("[ $PMI_RANK = 0 ] && echo $$; while [ $PMI_RANK = 1 -a ! -e go ]; "
                   f"do sleep 0.05; done; exec {subject()} sum")
-        run = self.launch("ab", "sh", "-c", script, env={**LIBRARY, "SLUICE_GRACE": "1"})
+        run = self.launch("ab", "sh", "-c", script, env=LIBRARY)
         wait_until(lambda: run.lines() and self.agents(), "rank 0 to start its agent")
         time.sleep(0.5)
         return run, int(run.lines()[0])

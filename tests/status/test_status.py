@@ -112,7 +112,10 @@ class Silence(SceneTest):
         # Both are inner machines of the tree, and the two corners between 0 and 6 in the grid.
         status = self.look_while_stopped([1, 5])
         self.assertEqual(machines(status["recovery_under_way"]["waits_for"]), [1, 5])
+        # They have not even stopped, so all of this time is the recovery's.
+        seen_ms = status["recovery_under_way"]["for_ms"]
         self.finish()
+        self.assertGreaterEqual(self.report()["recovery_ms"]["max"], seen_ms)
 
     def test_the_root_hides_nobody_else(self):
         self.look_while_stopped([0])

@@ -92,6 +92,11 @@ class Network:
             chain forward {{ ip length > 300 ip saddr @holes counter name hits drop; }}
         }}""")
 
+    def probe_path_mtu(self):
+        """Has TCP try shorter packets when long ones go unanswered, as some hosts are set to."""
+        for machine in self.machines:
+            run(*self.on(machine), "tee", "/proc/sys/net/ipv4/tcp_mtu_probing", script="1")
+
     def _sometimes(self, per_mille, action, only=""):
         self._nft(f"add rule bridge faults forward meta l4proto tcp {only} "
                   f"numgen random mod 1000 < {per_mille} counter name hits {action}")

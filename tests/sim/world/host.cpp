@@ -122,6 +122,14 @@ std::uint64_t Host::closed_mask() const {
   return mask;
 }
 
+// Only a hint, so any value that keeps changing will do. But a real pool can stay nearly full for
+// ever without closing, so in some runs the pressure is high while no rank is closed.
+PoolPressure Host::pool_pressure() const {
+  constexpr std::array kWhileAllOpen = {0, 0, 0, 1, 2};
+  const int at_rest = kWhileAllOpen[world_.seed % kWhileAllOpen.size()];
+  return static_cast<PoolPressure>((at_rest + closed_mask()) % 3);
+}
+
 void Host::set_stopped(bool stopped) {
   if (std::exchange(stopped_, stopped) == stopped) return;
   SIM_TRACE(world_.timeline, "machine {} {}", self_, stopped ? "stops" : "resumes");

@@ -39,10 +39,7 @@ class Host final : private LocalRanks {
  private:
   bool deliver(const PacketHeader& header, ConstBytes payload) override;
   std::uint64_t closed_mask() const override;
-  // Only a hint, so any value that keeps changing will do.
-  PoolPressure pool_pressure() const override {
-    return static_cast<PoolPressure>(closed_mask() % 3);
-  }
+  PoolPressure pool_pressure() const override;
   void set_stopped(bool stopped) override;
   void on_recovered(RankId rank) override;
   void on_job_started() override;

@@ -274,9 +274,9 @@ TEST(LinkLiveness, LongPacketsDroppedForGoodAreFatalAfterFewDials) {
 }
 
 // A kernel that tries shorter packets does so only after some seconds on one connection.
-TEST(LinkLiveness, ASenderLeavesAStuckConnectionAloneForFiveSecondsBeforeItsVerdict) {
-  at_every_phase(LinkWatch::kWhileInUse, [](FakeNetwork& network) {
-    drop_long_writes(network, "a", 1h);
+void expect_left_alone_for_5_s(LinkWatch watch, std::string_view senders) {
+  at_every_phase(watch, [&](FakeNetwork& network) {
+    drop_long_writes(network, senders, 1h);
     Time last_dial = network.now;
     for (int step = 0; step < 2000 && !network.lost_anything(); ++step) {
       const std::size_t dials = network.a->dials + network.b->dials;
@@ -286,6 +286,14 @@ TEST(LinkLiveness, ASenderLeavesAStuckConnectionAloneForFiveSecondsBeforeItsVerd
     EXPECT_TRUE(network.lost_anything());
     EXPECT_GE(network.now - last_dial, 5s);
   });
+}
+
+// An end that only waits for heartbeats is not stuck, and dials after its 10 s of silence.
+TEST(LinkLiveness, ASenderLeavesAStuckConnectionAloneForFiveSecondsBeforeItsVerdict) {
+  for (const std::string_view senders : {"a", "b", "ab"}) {
+    expect_left_alone_for_5_s(LinkWatch::kWhileInUse, senders);
+  }
+  expect_left_alone_for_5_s(LinkWatch::kAlways, "ab");
 }
 
 // On a path that loses much, a frame would never arrive if each stall made it start again.
