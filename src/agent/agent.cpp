@@ -14,15 +14,32 @@
 namespace sluice {
 namespace {
 
+// The processes that compete for this host's cores.
+struct HostLoad {
+  explicit HostLoad(const AgentSetup& setup) {
+    const JobShape& shape = setup.job.shape;
+    ranks = std::min(shape.ranks,
+                     shape.ranks_on(shape.band_count > 0 ? setup.self : 0) * setup.nodes_on_host);
+    busy_agents = shape.nodes > 1 ? setup.nodes_on_host : 0;
+  }
+
+  bool cores_are_shared() const { return ranks + busy_agents > cores; }
+  // With more agents than this, their spinning held up the ranks; see journal/waiting.md.
+  bool only_few_agents_lack_cores() const {
+    constexpr int kCoresPerAgent = 8;
+    return ranks <= cores && busy_agents * kCoresPerAgent <= cores;
+  }
+
+  int cores = os::usable_cores();
+  int ranks;
+  int busy_agents;
+};
+
 shm::MachineFacts facts_of(const AgentSetup& setup) {
-  const JobShape& shape = setup.job.shape;
-  const int ranks_on_host = std::min(
-      shape.ranks, shape.ranks_on(shape.band_count > 0 ? setup.self : 0) * setup.nodes_on_host);
-  const int busy_agents = shape.nodes > 1 ? setup.nodes_on_host : 0;
   return {.job = setup.job,
           .node = setup.self,
           .agent_pid = getpid(),
-          .cores_are_shared = ranks_on_host + busy_agents > os::usable_cores(),
+          .cores_are_shared = HostLoad(setup).cores_are_shared(),
           .grace = setup.grace,
           .agent_is_supervised = setup.is_supervised};
 }
@@ -32,6 +49,7 @@ shm::MachineFacts facts_of(const AgentSetup& setup) {
 struct Agent::Parts {
   Parts(AgentSetup setup, os::EventLoop& event_loop)
       : loop(event_loop),
+        may_borrow_a_core(HostLoad(setup).only_few_agents_lack_cores()),
         segment_fd(shm::Segment::create(facts_of(setup))),
         segment(segment_fd.get()),
         bell(os::checked(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "eventfd")),
@@ -53,8 +71,12 @@ struct Agent::Parts {
   }
   ~Parts() { loop.remove(bell.get()); }
 
+  bool has_a_core() const {
+    return !segment.facts().cores_are_shared || (may_borrow_a_core && ranks.has_sleeper());
+  }
+
   void wait_for_events(Time deadline) {
-    if (spin && !spin->goes_on(last_turn)) spin.reset();
+    if (spin && !(has_a_core() && spin->goes_on(last_turn))) spin.reset();
     if (spin) {
       if (!ranks.has_work_for(machine) || ++turns_without_polling % 4 == 0) loop.run_once({});
       return;
@@ -73,7 +95,7 @@ struct Agent::Parts {
     moved_packets |= ranks.read_outboxes(machine);
     machine.advance(last_turn);
     moved_packets |= ranks.wake_receivers();
-    if (moved_packets && !segment.facts().cores_are_shared) spin.emplace();
+    if (moved_packets) spin.emplace();
   }
 
   void on_rank_gone(RankId rank, int exit_code, std::string_view how) {
@@ -84,6 +106,7 @@ struct Agent::Parts {
   }
 
   os::EventLoop& loop;
+  const bool may_borrow_a_core;  // from a rank that sleeps
   os::FileDescriptor segment_fd;
   shm::Segment segment;
   os::FileDescriptor bell;

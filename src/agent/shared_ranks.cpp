@@ -184,4 +184,11 @@ bool SharedRanks::has_work_for(const Machine& machine) const {
   return segment_.machine().has_news.load();
 }
 
+bool SharedRanks::has_sleeper() const {
+  for (std::int32_t index = 0; index < segment_.rank_count(); ++index) {
+    if (segment_.board(index).program_bell.is_armed()) return true;
+  }
+  return false;
+}
+
 }  // namespace sluice

@@ -31,6 +31,8 @@ class SharedRanks final : public LocalRanks {
   void read_news(Machine& machine, Time now);
   bool read_outboxes(Machine& machine);
   bool has_work_for(const Machine& machine) const;
+  // Whether some rank is asleep in a call. Only a hint.
+  bool has_sleeper() const;
   // Once for all that was delivered since the last time. False if there was nothing.
   bool wake_receivers();
 
