@@ -63,9 +63,13 @@ bool Engine::wait(FunctionRef<bool()> done, FunctionRef<int()> receives_missing)
   const Latch is_done(done);
   const char* const call = portrait_.call();
   while (!has_failed()) {
-    if (is_done()) return true;
+    if (is_done()) {
+      port_.withdraw_offer();
+      return true;
+    }
     portrait_.show_call(call);
     if (progress(is_done)) continue;
+    port_.offer_to_copy();
     port_.hurry_receivers();
     idle(receives_missing);
   }

@@ -58,6 +58,20 @@ void SharedPort::hurry_receivers() {
   unhurried_.clear();
 }
 
+void SharedPort::offer_to_copy() {
+  if (unhurried_.size() != 1 || attachment_.facts().cores_are_shared) return;
+  attachment_.board().copies_for.store(unhurried_.front() + 1, std::memory_order_relaxed);
+}
+
+// Not in an exchange, where both cores have a copy to make already.
+bool SharedPort::takes_offer_of(std::int32_t sender) const {
+  const auto offer_of = [&](std::int32_t index) {
+    return segment_.board(index).copies_for.load(std::memory_order_relaxed);
+  };
+  const std::int32_t self = attachment_.index();
+  return offer_of(sender) == self + 1 && offer_of(self) == 0 && unhurried_.empty();
+}
+
 // Thousands may be waiting, and only a few dozen packets fit, so it wakes a word of them at a time.
 void SharedPort::wake_inbox_waiters() {
   attachment_.inbox().publish_pops();
@@ -101,7 +115,7 @@ void SharedPort::raise_alert(Time rejected_at) {
 bool SharedPort::read_memory(RankId owner, std::uint64_t address, Bytes out) {
   constexpr std::size_t kWorthASystemCall = 16 * kKiB;
   const std::optional<std::int32_t> index = local_index(owner);
-  return index && out.size() >= kWorthASystemCall &&
+  return index && out.size() >= kWorthASystemCall && !takes_offer_of(*index) &&
          peer_memory_.read(segment_.board(*index), address, out);
 }
 

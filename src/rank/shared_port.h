@@ -29,6 +29,11 @@ class SharedPort final : public Port {
   // Before this rank waits: has those to whom it sent a large message look at it, even if they are
   // computing. Otherwise they do so in their next wait, or within a heartbeat.
   void hurry_receivers();
+  // A rank that waits on a core of its own, having sent large messages to one rank alone, offers to
+  // copy them into that rank's inbox. Two cores that copy once each are faster than one system
+  // call.
+  void offer_to_copy();
+  void withdraw_offer() { attachment_.board().copies_for.store(0, std::memory_order_relaxed); }
   // After reading the inbox.
   void wake_inbox_waiters();
 
@@ -40,6 +45,7 @@ class SharedPort final : public Port {
   std::optional<shm::PacketRing::Reservation> reserve_in_outbox(std::size_t payload_bytes);
   bool is_stopped() const;
   bool can_wait_for_its_sender(const PacketHeader& header) const;
+  bool takes_offer_of(std::int32_t sender) const;
 
   const Attachment& attachment_;
   const shm::Segment& segment_;

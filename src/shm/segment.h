@@ -84,6 +84,9 @@ struct RankBoard {
 
   alignas(2 * kCacheLine) os::CallLock lock;  // on the rank's engine
 
+  // One more than the index of a rank for which this one, being idle, would copy. Only a hint.
+  alignas(2 * kCacheLine) std::atomic<std::int32_t> copies_for;
+
   alignas(2 * kCacheLine) std::atomic<bool> needs_attention;
   os::Bell background_bell;
   std::atomic<bool> recovered;

@@ -27,7 +27,7 @@ class Port {
   // Starts a recovery, which is answered by Endpoint::on_recovered.
   virtual void raise_alert(Time rejected_at) = 0;
 
-  // Copies straight from another rank's memory. False if it is out of reach.
+  // Copies straight from another rank's memory. False if it is out of reach, or better pulled.
   virtual bool read_memory(RankId owner, std::uint64_t address, Bytes out) = 0;
 
   virtual Time now() const = 0;
