@@ -66,3 +66,23 @@ and nothing in two others. It stays, as it is strictly less work.
 Not built: handing the replay buffer's pages to the kernel with `vmsplice`. The kernel's clearing and filling of
 its own pages is a quarter of the sender's time, but a frame is sealed afresh in place after a reconnect, while
 the old socket could still be reading it.
+
+## Later: an idle sender copies after all
+On the EPYC a stream within a machine ran at 0.67x of MPICH's rate. Forcing it through the inbox gave 5.8 to 7.8 GB/s
+against 4.2 to 4.6, so what was left unbuilt above is now built. A rank that waits on a core of its own, having sent
+large messages to just one rank of its machine, says so on its board, and that rank pulls instead of reading. It is
+only a hint: if the sender leaves its wait, its background thread serves the pull, as in the fallback.
+
+At first every such offer was taken. The main job with large halos then lost 2 to 9% in four runs out of four, so a
+receiver with large sends of its own now declines. Five alternating runs, median and worst:
+
+| one node | before | after |
+|---|---|---|
+| stream of 1 MiB, MB/s | 3,599 (2,295) | 8,169 (7,542) |
+| ping-pong of 1 MiB, µs | 205 (309) | 45 (173) |
+| ping-pong of 8 B, µs | 0.46 (0.49) | 0.39 (0.50) |
+| main job, 16 ranks, `--halo 512K`, million steps an hour | 1.66 (1.44) | 1.65 (1.55) |
+| broadcast of 1 MiB to 16 ranks, ms | 1.97 (2.21) | 1.72 (1.94) |
+
+Only the stream's ranges are apart. The ping-pong of 1 MiB has a fast and a slow group, and in the slow one it is no
+better than the old code's best runs, which took 101 and 133 µs.

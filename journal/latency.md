@@ -66,3 +66,19 @@ When the pool is full of messages that the program wants later, each receive fro
 offer: 0.2 to 1.1 ms on the Xeon. To fetch the next few with it, the receiver would have to keep messages that have
 overtaken earlier ones in the backlog. A later wildcard, probe or cancel could then no longer trust the pool to hold
 each sender's oldest messages, and matching rests on that. It is not a small change, so the round trip stays.
+
+## Later: rewinding sooner or never, and OpenSSL's GMAC
+
+The longer trial: 14 runs of each in turn on the EPYC; the median, and the range.
+
+| | main job, 16 nodes, million steps an hour | stream between nodes, MB/s |
+|---|---|---|
+| as it is | 3.35, from 3.15 to 3.76 | 2,034, from 1,702 to 2,351 |
+| rewinding after 32 KiB | 3.35, from 2.71 to 3.66 | 1,820, from 1,401 to 2,209 |
+| never rewinding | 3.37, from 2.97 to 3.74 | |
+| OpenSSL's GMAC for frames of 32 KiB and more | | 2,155, from 1,800 to 2,878 |
+
+None was kept. Never rewinding had won 9 pairs of 11 while the host was taking cores away, and that vanished on a
+quiet one. OpenSSL's 6% is inside the range, and with AVX-512 Intel's library is the faster, so it would need a choice
+by processor. Smaller reads, smaller turns and yielding at once showed no gain for the main job either, but those
+runs were on the disturbed host.

@@ -59,3 +59,41 @@ edit had dropped the urgency which `commit` returns for an overtaken cell; they 
 since that was put back.
 
 **Not tried:** threads in the agent, so that a collector's sockets are read on several cores.
+
+## Later: an agent borrows a sleeper's core
+
+A broadcast of 1 MiB to 32 ranks as 4 nodes took nearly twice MPICH's time. With their agents those are 36 processes
+on 32 cores, so nobody spun. The cause was found by changing one thing at a time, not from a profile. EPYC; medians of three:
+
+| | ms |
+|---|---|
+| as it was | 4.41 |
+| everyone spins | 2.91; but in a second sitting the main job of this shape lost 9 to 26% |
+| only the agents spin | 2.85 |
+| a large packet wakes the agent at once | 3.49; 3.79 against 4.21 in the second sitting, and no gain once agents spin |
+| a tree of two or three instead of the chain | 3.27, 3.73; a real network would pay for the extra copies |
+| the whole message at once within a site | 5.37 |
+| smaller reads and turns in the agent | 3.98 |
+
+So it was the agents' sleep between pieces, at every hop. But spinning agents are not free. In single runs on a Xeon
+the main job lost 10% with 8 ranks and 2 agents on 8 cores, and 25% with 2 and 2 on 2 cores.
+
+**Kept:** if the ranks alone fit the cores, and there are 8 cores or more for each agent, an agent spins as long as one
+of its ranks is asleep. That is the usual way to fill a large machine. The 8 is the least ratio at which the gain was
+repeated; 4 won on 32 cores and lost on 8. Five alternating runs on the EPYC, median and worst, together with
+[the idle sender's copy](large-messages.md):
+
+| 32 ranks as 4 nodes, unless it says otherwise | before | after |
+|---|---|---|
+| broadcast of 1 MiB, ms | 4.37 (4.52) | 3.16 (3.73) |
+| allreduce of 1 MiB, ms | 5.70 (6.17) | 5.26 (5.77) |
+| allreduce of 8 B, µs | 453 (476) | 296 (316) |
+| main job, million steps an hour | 1.70 (1.63) | 2.01 (1.90) |
+| the same, 16 ranks as 2 nodes on 16 cores | 2.11 (1.94) | 2.61 (2.58) |
+| the same, 16 ranks as 16 nodes, where the rule does not apply | 3.17 (2.27) | 3.38 (2.84) |
+| 512 ranks as 64 nodes, where it does not either, thousands | 159 (151) | 159 (148) |
+| a recovery while the senders compute, p50, ms | 2.5 (3.0) | 3.6 (4.0) |
+| the longest of 110 such recoveries, ms | 7.7 | 12.0 |
+
+The last two rows are the price. Probably an agent that has yielded to a computing rank waits out that rank's slice,
+where one that slept would have preempted it. None of this was measured on real machines.
