@@ -151,8 +151,11 @@ void Recovery::on_resumed(NodeId child, const ResumedBody& report, Time now) {
 // A confirmation travels with the burst that follows a resume, and may be slow. The child's drain
 // report had the network to itself, and says when it stopped; so the faster way up is what counts.
 Time Recovery::sent_by(std::size_t child, const ResumedBody& report, Time now) const {
-  return std::min(
-      now, child_stopped_by_[child] + plausible(report.standstill) + plausible(report.spent));
+  const Time by_its_clock =
+      child_stopped_by_[child] + plausible(report.standstill) + plausible(report.spent);
+  // A longer gap may be a machine that was suspended, clock and all, before it resumed.
+  constexpr Duration kSlowestConfirmation = std::chrono::seconds(1);
+  return now - by_its_clock > kSlowestConfirmation ? now : std::min(now, by_its_clock);
 }
 
 // The child stopped after this machine did, and resumed after it did. Each fact bounds how early

@@ -18,12 +18,13 @@ struct Member final : Recovery::Traffic {
     host.records.reader = [this](ConstBytes records) {
       while (!records.empty()) {
         const auto header = take_value<RecordHeader>(records);
-        recovery.on_record(header.origin, header.kind, records.first(header.body_bytes),
-                           host.network.now);
+        recovery.on_record(header.origin, header.kind, records.first(header.body_bytes), clock());
         records = records.subspan(header.body_bytes);
       }
     };
   }
+
+  Time clock() const { return host.network.now - suspended_for; }
 
   void set_stopped(bool stopped) override {
     (stopped ? stopped_at : resumed_at) = host.network.now;
@@ -34,6 +35,7 @@ struct Member final : Recovery::Traffic {
   FakeNetwork::Host& host;
   Tree tree;
   Recovery recovery;
+  Duration suspended_for{};
   std::optional<Time> stopped_at;
   std::optional<Time> resumed_at;
 };
@@ -51,7 +53,7 @@ class RecoveryTime : public ::testing::Test {
     for (const Time limit = network.now + 30s; !done(); network.run(1ms)) {
       ASSERT_LT(network.now, limit);
       root.recovery.advance(network.now);
-      child.recovery.advance(network.now);
+      child.recovery.advance(child.clock());
     }
   }
 
@@ -102,9 +104,16 @@ TEST_F(RecoveryTime, StalledResumeCountsOnce) {
   expect_reported_closely();
 }
 
-TEST_F(RecoveryTime, StalledConfirmationDoesNotCount) {
-  run_until([&] { return root.resumed_at.has_value(); });
-  cut_for_9_s(child);
+TEST_F(RecoveryTime, SlowConfirmationDoesNotCount) {
+  run_until([&] { return child.resumed_at.has_value(); });
+  network.delay = 900ms;
+  expect_reported_closely();
+}
+
+TEST_F(RecoveryTime, SuspensionBeforeTheResumeCounts) {
+  run_until([&] { return child.stopped_at.has_value(); });
+  cut_for_9_s(root);
+  child.suspended_for = 9s;
   expect_reported_closely();
 }
 
