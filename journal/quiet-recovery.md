@@ -25,3 +25,22 @@ The third applies only while the program computes: one that is in a call is abou
 the full window. Its price is that the other ranks of that machine share the small window, for as long as a
 neighbour computes with a pool that is 94 to 97% full. It does little on few machines, where standing credit is
 most of what is on its way (12.8% to 10.6% resent on 128).
+
+## On 256 real machines
+
+Old (`818c558`) and new (`a3ffbaa`) in turn, three times, with 1,049 ranks. Machines were being added to the cluster during the later turns.
+
+| | old | new |
+|---|---|---|
+| incast at the root: p50 of 11 or 12, ms | 72, 81, 92 | 53, 53, 52 |
+| its drain, which change 1 cannot affect | 27, 46, 52 | 28, 30, 25 |
+| its step | 714, 688, 664 | 721, 701, 687 |
+| storm: p50, ms | 81, 83, 76 | 62, 49, 42 |
+| its recoveries over 100 ms | 13 of 38, 10 of 32, 8 of 32 | 6 of 36, 2 of 38, 1 of 42 |
+| its bytes resent | 3.6%, 3.5%, 3.5% | 3.1%, 3.3%, 3.2% |
+| its step | 1,386, 1,455, 1,384 | 1,444, 1,379, 1,276 |
+
+Some of the gain in the totals is change 1, and we did not separate it. The incast's step is 1 to 3% longer.
+
+**A flaw in change 1**, found in review: a machine that is suspended, clock and all, looks like a slow confirmation, and 9 s were
+reported as 30 ms. So a gap of over a second is counted after all.

@@ -5,7 +5,7 @@ import math
 import re
 from dataclasses import dataclass
 
-INCASTS = ("incast-prefilled", "incast-empty", "incast-at-root")
+INCASTS = ("incast-prefilled", "incast-empty", "incast-at-root", "overflow")
 
 
 class Results:
@@ -26,11 +26,16 @@ class Results:
         good = [record for record in self.all(kind, machines) if record["ok"]]
         return good[-1] if good else None
 
-    def incasts(self):
-        """Every run at the largest size, also those that failed: their recoveries count too."""
-        machines = max(self.sizes(*INCASTS), default=None)
-        return [record for kind in INCASTS for record in self.all(kind, machines)
-                if "recoveries" in (record["report"] or {})]
+    def incasts(self, machines=None):
+        """Every run at that size, or the largest; also those a machine short, and those that failed."""
+        machines = machines or max(self.sizes(*INCASTS), default=0)
+        return [record for kind in INCASTS for record in self.all(kind)
+                if machines - record["machines"] in (0, 1) and (record["report"] or {}).get("recoveries")]
+
+    def curve(self):
+        """For each size: its incasts, and the default main job if that was run."""
+        return [(machines, floods, self.latest("plain", machines))
+                for machines in self.sizes("overflow") if (floods := self.incasts(machines))]
 
     def with_reports(self):
         return [record for record in self.records if "recoveries" in (record.get("report") or {})]
@@ -87,6 +92,18 @@ def resent_percent(record):
 def quiesced_percent(record):
     """Recoveries of the warm-up step count, but its time does not: a little too high."""
     return 100 * record["report"]["quiesced_ms"] / (1e3 * record["job"]["seconds"])
+
+
+def agent_mebibytes(records):
+    return mebibytes(max(record["report"]["agent_peak_rss_bytes"] for record in records))
+
+
+def socket_mebibytes(records):
+    return mebibytes(max(record["socket_peak_bytes"] for record in records))
+
+
+def most_links(records):
+    return max(record["report"]["links_peak"] for record in records)
 
 
 def mebibytes(count):

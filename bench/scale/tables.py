@@ -7,7 +7,8 @@ import statistics
 from pathlib import Path
 
 import targets
-from results import INCASTS, Recoveries, Results, mebibytes, resent_percent
+from results import (Recoveries, Results, agent_mebibytes, is_excused, most_links, resent_percent,
+                     socket_mebibytes)
 
 BEGIN, END = "<!-- tables -->", "<!-- end of tables -->"
 STALLS = {"timer": "its own timer fired {ms:.0f} ms late",
@@ -61,18 +62,18 @@ def incast_table(results):
 
 
 def slow_table(results):
-    """Other cases, such as direct routing, only count theirs."""
+    """For the largest incasts, storm and main job. The others are in the raw results."""
     rows = []
-    for run in results.with_reports():
+    for run in results.incasts() + latest_of(results, ["storm", "main-rare", "main-every"]):
         for slow in run["report"]["slow_recoveries"]:
-            if run["kind"] in (*INCASTS, "storm", "overflow") or run["kind"].startswith("main"):
-                stall = slow["stall"]
-                evidence = f"machine {stall['machine']}: {STALLS[stall['kind']].format(**stall)}" \
-                    if stall else "none seen"
-                rows.append([run["case"], slow["began_ms"] / 1e3, slow["total_ms"],
-                             "{alert_ms:.0f} + {drain_ms:.0f} + {resume_ms:.0f}".format(**slow), evidence])
-    return table("Each recovery over 100 ms",
-                 ["case", "at s", "ms", "alert + drain + resume", "longest stall"], rows)
+            stall = slow["stall"]
+            evidence = f"machine {stall['machine']}: {STALLS[stall['kind']].format(**stall)}" \
+                if stall else "none seen"
+            rows.append([run["case"], slow["began_ms"] / 1e3, slow["total_ms"],
+                         "{alert_ms:.0f} + {drain_ms:.0f} + {resume_ms:.0f}".format(**slow), evidence,
+                         "yes" if is_excused(slow) else "no"])
+    return table("Each recovery over 100 ms", ["case", "at s", "ms", "alert + drain + resume",
+                                               "longest stall", "as long as the excess"], rows)
 
 
 def floor_tables(results):
@@ -99,15 +100,12 @@ def job_table(title, runs):
 
 
 def curve_table(results):
-    rows = []
-    for machines in results.sizes("overflow"):
-        flood, plain = results.latest("overflow", machines), results.latest("plain", machines)
-        if flood and plain:
-            rows.append([machines, flood["ranks"], *recovery_cells([flood]), plain["job"]["step_p50_ms"],
-                         plain["report"]["links_peak"], mebibytes(flood["report"]["agent_peak_rss_bytes"]),
-                         mebibytes(flood["socket_peak_bytes"]), plain["job"]["launch_to_init_s"]])
+    rows = [[machines, floods[0]["ranks"], *recovery_cells(floods), plain and plain["job"]["step_p50_ms"],
+             most_links(floods), agent_mebibytes(floods), socket_mebibytes(floods),
+             ", ".join(sorted({run["label"] for run in floods}))]
+            for machines, floods, plain in results.curve()]
     return table("The curve", ["machines", "ranks", *RECOVERY_COLUMNS, "main job's step ms", "links",
-                               "agent MiB", "sockets MiB", "start-up s"], rows)
+                               "agent MiB", "sockets MiB", "commit"], rows)
 
 
 def mpich_table(results):
@@ -137,11 +135,11 @@ def markdown(results):
     jobs = ("main-rare", "main-every", "main-huge-pool", "order-arrival", "order-rank")
     return "".join([
         f"Measured at {labels}.\n\n" if labels else "",
-        target_table(results), incast_table(results), slow_table(results), floor_tables(results),
+        target_table(results), incast_table(results), floor_tables(results),
         job_table("The main job", latest_of(results, jobs)),
         job_table("Routing, tree radix and scope, against the defaults in the first row",
                   latest_of(results, settings, max(results.sizes("direct", "local"), default=None))),
-        curve_table(results), mpich_table(results), failure_table(results)])
+        curve_table(results), mpich_table(results), failure_table(results), slow_table(results)])
 
 
 def main():

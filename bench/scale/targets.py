@@ -3,7 +3,8 @@
 import statistics
 from dataclasses import dataclass
 
-from results import Recoveries, is_excused, mebibytes, quiesced_percent, resent_percent
+from results import (Recoveries, agent_mebibytes, is_excused, mebibytes, quiesced_percent, resent_percent,
+                     socket_mebibytes)
 
 
 @dataclass
@@ -38,7 +39,8 @@ def recovery_rows(results):
                (f"p99 {times.p99:.1f} ms, max {times.longest:.1f} ms, {times.over_budget} over, "
                 f"{excused} of them with a stall as long as the excess", times.longest < 100),
                (f"{times.p50:.1f} ms", times.p50 < 50))
-    return [Row(target, *figure, runs[0], 1000) for target, figure in zip(targets, figures)]
+    smallest = min(runs, key=lambda run: run["machines"])
+    return [Row(target, *figure, smallest, 1000) for target, figure in zip(targets, figures)]
 
 
 def storm_rows(results):
@@ -98,7 +100,8 @@ def fault_rows(results):
                "pause": "a 9 s pause is only delay"}
     rows = []
     for fault, target in targets.items():
-        runs = [run for run in results.all("fault") if run["fault"] == fault]
+        runs = [run for run in results.all("fault", max(results.sizes("fault"), default=0))
+                if run["fault"] == fault]
         rows += [] if runs else [Row(target)]
         for run in runs:
             expected, last = run["survivors"] + run["unheard"], run["ended_after_s"]["max"]
@@ -117,11 +120,11 @@ def footprint_rows(results):
     if not jobs:
         return [Row(target) for target in targets]
     machines = max(run["machines"] for run in jobs)
-    largest = [run for run in jobs if run["machines"] == machines]
+    largest = [run for run in jobs if run["machines"] >= machines - 1]
     starts = [run["job"]["launch_to_init_s"] for run in largest]
-    agent = mebibytes(max(run["report"]["agent_peak_rss_bytes"] for run in jobs))
-    sockets = mebibytes(max(run["socket_peak_bytes"] for run in jobs))
-    starting = mebibytes(max(run.get("socket_start_peak_bytes", 0) for run in jobs))
+    agent = agent_mebibytes(largest)
+    sockets = socket_mebibytes(largest)
+    starting = mebibytes(max(run.get("socket_start_peak_bytes", 0) for run in largest))
     return [Row(targets[0], f"first {starts[0]:.1f} s; median {statistics.median(starts):.1f} s and "
                 f"max {max(starts):.1f} s of {len(starts)}", max(starts) < 10, largest[0], 1000),
             Row(targets[1], f"{agent:.1f} MiB in the largest of any case, and {sockets:.1f} MiB of "
