@@ -81,4 +81,15 @@ runs whose ranges overlap. The price is 130 lines of cryptography that are our o
 
 **Taken out again.** It agreed with OpenSSL on every length tried, but it was our own AES and GHASH
 in the one place that guards every byte, and cryptography is not our idea. It is in commit `f8538a2`.
-The cost of doing without it is in [performance](../docs/performance.md).
+Three alternating runs on the EPYC, median and worst, give the cost of doing without it:
+
+| case | unit | `c18591a` | `b8b871d` | speed ratio |
+|---|---|---|---|---|
+| main job, 512 ranks as 64 nodes | steps/h | 185,849 (181,292) | 174,694 (173,436) | 0.94 |
+| main job, 16 ranks as 16 nodes | steps/h | 3,888,999 (3,787,967) | 3,661,715 (3,654,238) | 0.94 |
+| main job, 16 ranks on one node | steps/h | 6,156,532 (6,138,170) | 6,288,640 (6,186,422) | 1.02 |
+| ping-pong of 8 KiB between nodes | µs | 13.1 (17.0) | 14.9 (19.5) | 0.88 |
+| streaming between nodes | MB/s | 2,379 (2,206) | 1,956 (1,773) | 0.82 |
+| allreduce of 1 MiB | ms | 4.36 (4.38) | 4.75 (4.84) | 0.92 |
+| broadcast of 1 MiB | ms | 3.63 (3.65) | 4.06 (4.14) | 0.89 |
+| allgather of 1 MiB each | ms | 50.6 (53.4) | 60.0 (60.7) | 0.84 |
