@@ -75,12 +75,13 @@ void stall_agent_until(const std::string& flag) {
 }
 
 // Rank 1's blocking sends fit under a limit of 1 MiB, so they return while all others are outside
-// MPI.
-void send_to_absent_collector(Lane& lane, const std::string& flag) {
+// MPI. They may return before they arrive, so the collector overflows for sure only if it lingers.
+void send_to_absent_collector(Lane& lane, const std::string& flag, double lingering = 0) {
   constexpr int kFitting = 15;
   for (int i = 0; world.rank == 1 && i < kFitting; ++i) lane.send(0, 0, 64 * kKiB);
   if (world.rank == 1) raise_flag(flag);
   record_fact("P2", "sends_returned_without_their_receiver", await_flag(flag, 20), 1, 1);
+  if (world.rank == 0) sleep_for(lingering);
   for (int i = 0; world.rank == 0 && i < kFitting; ++i) lane.receive({1, 0});
   barrier();
 }
@@ -210,7 +211,7 @@ void run_buffering() {
   record_step(1);
   if (world.rank == last_rank()) stall_agent_until("returned-1");
   if (world.rank == 1 && raise_flag("ready")) await_flag("stalled", 20);
-  send_to_absent_collector(lane, "returned-1");
+  send_to_absent_collector(lane, "returned-1", 0.5);
   // The sender first spends its limit on ranks that receive, and then leave MPI without a word.
   record_step(2);
   for (int to = 2; world.rank == 1 && to < world.size; ++to) lane.send(to, 0, 64 * kKiB);
