@@ -30,6 +30,7 @@ class Client {
   int rank() const { return rank_; }
   int size() const { return size_; }
   StartWatch& watch() { return watch_; }  // which looks on while we wait for an answer
+  const StartWatch& watch() const { return watch_; }
 
   void init();  // once for each socket
   // Others can get it after the next barrier. The value has no spaces, '=' or ';'.

@@ -14,6 +14,7 @@ void refuse_job(const Client& launcher, int turn, const std::string& line, int e
   dprintf(STDERR_FILENO, "sluice: %s\n", line.c_str());
   // MPICH's mpiexec drops output that it has not read by the time that it hears of an abort.
   std::this_thread::sleep_for(std::chrono::milliseconds(100));
+  launcher.watch().kill_stopped_agent();
   launcher.abort(exit_code);
   _exit(exit_code);
 }

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <csignal>
 #include <filesystem>
 #include <fstream>
 #include <iterator>
@@ -86,6 +87,14 @@ std::vector<pid_t> stopped_programs_under(pid_t wrapper) {
 void StartWatch::add_agent(pid_t agent, NodeId node) {
   agent_ = agent;
   node_ = node;
+}
+
+void StartWatch::kill_stopped_agent() const {
+  // It was stopped at the last look and has not run since, so the pid is still its own.
+  const auto stop = stops_.find(agent_);
+  if (stop != stops_.end() && switches_if_stopped(agent_) == stop->second.switches) {
+    kill(agent_, SIGKILL);
+  }
 }
 
 bool StartWatch::wait_for_input(int fd, Time deadline) {

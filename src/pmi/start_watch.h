@@ -26,6 +26,8 @@ class StartWatch {
   explicit StartWatch(pid_t launcher) : launcher_(launcher) {}
 
   void add_agent(pid_t agent, NodeId node);
+  // A running agent leaves when its rank does. A stopped one cannot, and the launcher may miss it.
+  void kill_stopped_agent() const;
 
   // As os::wait_for_input, but throws ProcessLost.
   bool wait_for_input(int fd, Time deadline);

@@ -196,10 +196,10 @@ class Starting(Hosted):
         self.assert_one_line(run, cause)
         self.assertLess(time.monotonic() - began, 30)
 
-    def start_with_a_late_rank(self):
+    def start_with_a_late_rank(self, wrapper=""):
         """Rank 1 waits for the file `go`. Returns rank 0's pid too, which is alone on its host."""
         script = ("[ $PMI_RANK = 0 ] && echo $$; while [ $PMI_RANK = 1 -a ! -e go ]; "
-                  f"do sleep 0.05; done; exec {subject()} sum")
+                  f"do sleep 0.05; done; exec {wrapper} {subject()} sum")
         run = self.launch("ab", "sh", "-c", script, env=LIBRARY)
         wait_until(lambda: run.lines() and self.agents(), "rank 0 to start its agent")
         time.sleep(0.5)
@@ -221,6 +221,11 @@ class Starting(Hosted):
 
     def test_agent_stops_while_it_waits(self):
         run, _ = self.start_with_a_late_rank()
+        os.kill(self.agents()[0], signal.SIGSTOP)
+        self.check(run, "the agent of machine 0 has been stopped")
+
+    def test_stopped_agent_outside_the_launchers_reach_is_not_left_behind(self):
+        run, _ = self.start_with_a_late_rank("setsid --wait")
         os.kill(self.agents()[0], signal.SIGSTOP)
         self.check(run, "the agent of machine 0 has been stopped")
 
