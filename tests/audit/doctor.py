@@ -127,6 +127,12 @@ def name_nobody(samples):
         sample["status"]["silent_machines"] = []
 
 
+def name_a_rank_long_awake(samples):
+    of_last_machine = list(samples[-1]["sends"])[-1]
+    group = {"state": "not responding", "named": [{"pid": of_last_machine}]}
+    samples[-1]["status"]["groups"].append(group)
+
+
 def flip_bit(word):
     return f"{int(word, 16) ^ 1:x}"
 
@@ -223,6 +229,7 @@ OF_TABLEAU = {
 
 OF_PAUSE = {
     "a silent machine overlooked": ("status", edit_json("samples", name_nobody)),
+    "a rank named long after its pause": ("status", edit_json("samples", name_a_rank_long_awake)),
     "a counter that runs backwards": (
         "status",
         add_to("samples", 0, "status", "recoveries", amount=10_000),

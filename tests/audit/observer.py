@@ -26,6 +26,7 @@ METRIC_OF_FIELD = {
 }
 STALE_SECONDS = 3  # docs/operating.md: "a second or two old"
 NOTICED_SECONDS = 2.5
+RANK_STALE_SECONDS = 0.5  # "What a rank shows is at most half a second old."
 # The tableau, from client/poses.cpp. A message takes sixteen slots, "and 2% on top".
 LENGTH, FOOTPRINT, MESSAGES = 4000, 4096, 605
 POSE = {
@@ -133,8 +134,13 @@ def claims_of_freshness(samples, verdict):
 
 
 def claims_of_faults(samples, verdict):
-    """Whoever is paused is named while that lasts, and nobody else ever is."""
+    """Whoever is paused is named while that lasts, and nobody else ever is. An agent that wakes
+    before its ranks may name them."""
     claims = []
+    ranks_of = {
+        f"machine {machine['id']}": {f"pid {record['pid']}" for record in machine["records"]}
+        for machine in verdict.machines
+    }
     for sample in filter(lambda each: each["status"], samples):
         status = sample["status"]
         silent = {f"machine {each['machine']}" for each in status["silent_machines"]}
@@ -147,6 +153,8 @@ def claims_of_faults(samples, verdict):
                 must.add(fault["who"])
             if fault["at"] < sample["ended"] and sample["asked"] < end + NOTICED_SECONDS:
                 may.add(fault["who"])
+            if sample["asked"] - RANK_STALE_SECONDS < end < sample["ended"] + RANK_STALE_SECONDS:
+                may |= ranks_of.get(fault["who"], set())
         claims.append(("status", f"who is silent: {said}, not {must}", must <= said <= may))
         is_sound = status["state"] == "running" and not status["deadlock"]
         claims.append(("status", "a sound job", is_sound))
