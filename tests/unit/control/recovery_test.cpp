@@ -110,6 +110,16 @@ TEST_F(RecoveryTime, SlowConfirmationDoesNotCount) {
   expect_reported_closely();
 }
 
+// The root cannot tell this from a suspension.
+TEST_F(RecoveryTime, StalledConfirmationCountsAtMostOnce) {
+  run_until([&] { return root.resumed_at.has_value(); });
+  cut_for_9_s(child);
+  run_until([&] { return root.recovery.log().count() == 1; });
+  const Duration reported = root.recovery.log().latest().at(0).total();
+  EXPECT_GE(reported, child.resumed_at.value() - rejected_at);
+  EXPECT_LE(reported, network.now - rejected_at + 10ms);
+}
+
 TEST_F(RecoveryTime, SuspensionBeforeTheResumeCounts) {
   run_until([&] { return child.stopped_at.has_value(); });
   cut_for_9_s(root);
