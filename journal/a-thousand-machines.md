@@ -4,7 +4,7 @@ The figures are in [docs/scale.md](../docs/scale.md). This is what we expected, 
 
 ## The model was off by five
 
-It predicted 19 ms as reported, and 45 with dearer packets and slow wake-ups. We measured 94. Its machines are all
+It [gives](../docs/scale-limits.md#how-far-to-trust-it) 19 ms as reported, and 78 with dearer packets and slow wake-ups. We measured 94. Its machines are all
 alike and never stall, while a real wave ends when the slowest of 1,000 has had its turn.
 
 | | machines | p50, ms |
@@ -15,8 +15,8 @@ alike and never stall, while a real wave ends when the slowest of 1,000 has had 
 | the same | 1,000 | 94 |
 | a storm, where an alert often has to wait for the last recovery's confirmation | 999 | 109 |
 
-So an idle job is near the floor, and the rest comes with busy cores. Timers fired 50 to 100 ms late, on the same few
-machines again and again. We take that for the hosts' throttling of busy machines: on 128,
+So an idle job is near the floor, and the rest comes with busy cores. Timers fired up to 104 ms late: 18 machines
+account for the 43 slow recoveries in which that was the longest stall. We take that for the hosts' throttling of busy machines: on 128,
 [a real-time agent changed nothing](routing-and-radix.md#who-gets-the-core). It was not proved here.
 
 What has been tried against the recovery's time, in all: relays against direct links (30 against 70 ms on 128); radices 4 to 32 (flat);
@@ -26,17 +26,17 @@ priorities (nothing); [TCP's timeout](link-tcp-settings.md) (fewer long stalls);
 
 - **Stalls of 42 to 46 ms** on the links of the root's children, in a third of the recoveries on 512 machines. That looks like a delayed
   acknowledgement in the tunnels. We built two trials: a parent that nudges a silent child every 8 ms, and a least timeout of 5 ms. The first never
-  got to run. The second ran once, at 115 ms against 82 in another run, and was dropped.
+  got to run. The second ran once, at 115 ms on 998 machines against 82 in a later run on 1,000, and was dropped.
 - **Radix 32** saves a level at 1,000, and on bare sockets took 26 ms against 31 for radix 10. Its run failed to start.
 - **An alert straight to the root** would save two of twelve hops.
 - **Links that a job could do without.** One that cannot be opened in 25 s ends the job, even if its traffic could take another relay.
 
 ## Starting
 
-Ten of the first eleven starts failed. Each time a few machines of the 1,000 could open no new path through their tunnels, for a minute or
+Ten of the first eleven starts on 998 to 1,000 machines failed. Each time a few machines of the 1,000 could open no new path through their tunnels, for a minute or
 more; a plain `connect` timed out too. We first took it for two bad machines and replaced them, which took four and a half minutes and
 was no cure, since others had the same trouble next. What helped was to open each machine's paths over 15 s, and to keep them open. Those
 failures used the time that was meant for the radices, for direct links, and for the curve's point at 512.
 
 Later a machine died by itself, 120 s into an incast. It first held up one recovery for 3.6 s, and was named for it. Then it fell silent, and
-the 999 others all ended with the same line, within 1.2 s of each other.
+the 999 others all ended with the same line, within 1.2 s of each other. The raw results have only machine 0's.
