@@ -88,8 +88,8 @@ A fifth reader checked the last two, from outside the implementation.
 | 39 | In the audit's `buffering`, the collector stays away for another 0.5 s (0d65c0b) | **The old test was wrong, and the new one is as strict.** The old one demanded a recovery of a second, though a collector that is already receiving may keep up and never overflow. To force that, the sender's agent was stopped until 20 ms after the sends had returned. The old form then failed 18 of 38 runs, with the same two complaints. In each, the collector had all 15 messages within 0.1 s by its own clock, so nothing had held it; in the 20 that passed, it waited for the second. Their reports look like that of the first failure: one recovery of about 1 ms, in the next step. The new form passed 35 of 35 under the same forcing. No check or limit changed, and the overflow must now be noticed while the collector is outside MPI. |
 | 40 | A confirmation that is stalled for 9 s became one that is 900 ms slow, and a test of a suspended clock was added (2b97a3a) | **Sound, but it left long stalls untested; added.** No parent can pass both the old test and the one of the suspension, and P3 forbids only a figure that is too low. Each new test has teeth: the code from before 977395f reports 905 ms for 14, and the code from before 2b97a3a 30 ms for 9,028. The dropped first form was wrong, since its cut made the confirmation over a second late. The 9 s stall is back, and must count at most once; it is now reported as 9,030 ms. A suspension of 1.1 s is counted and one of 0.9 s is missed, as docs/reliability.md says. |
 
-That reader then made one change, **which nobody else has checked yet.**
+That reader then made one change, which another checked against the failed record and docs/operating.md.
 
-| | Change | Its author's account |
+| | Change | Verdict |
 |---|---|---|
-| 41 | A status may name a paused machine's ranks within 0.5 s of the pause's end | `status-paused-machine` failed at 9b7bfb4. A status was asked for 35 ms before the end of the pause. The agent woke first, and said that its three ranks had not responded for 9,519 ms. That was true, and a rank's state may be half a second old; but the checker allowed only the machine's name. The failed record now passes. It still fails if a rank of another machine is named then, or one of these in the next sample, in mid-pause or before it. One more doctored record keeps that so. |
+| 41 | A status may name a paused machine's ranks within 0.5 s of the pause's end (9db5c05) | **The old check was wrong, and the new one a little loose; tightened.** `status-paused-machine` failed at 9b7bfb4. A status was asked for 39 ms before the pause ended, and was back within 111 ms after. The machine had answered, so it was not silent. It named exactly its three ranks, as not responding for 9,519 ms of a 9,501 ms pause, which is within the half second that a rank's state may be old. The next status was clean. But the new check also excused these names in an answer from before the agent woke, and after a pause of the agent alone; and a rank paused by itself could still be named 2.5 s later, not 0.5 s. Records doctored in these three ways passed, and now fail. The lasting doctored record named a rank 4 s late; it now uses the first status past the half second. The failed record passes, as did one new run of each paused scenario. **Still looser than the document:** a stopped rank must be named only after 2.5 s. By the code (`kStatusLifetime`), its last state is shown for up to 1 s, not half a second. |

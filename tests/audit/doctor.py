@@ -127,10 +127,17 @@ def name_nobody(samples):
         sample["status"]["silent_machines"] = []
 
 
-def name_a_rank_long_awake(samples):
-    of_last_machine = list(samples[-1]["sends"])[-1]
-    group = {"state": "not responding", "named": [{"pid": of_last_machine}]}
-    samples[-1]["status"]["groups"].append(group)
+def name_a_rank_awake(folder):
+    """In the first status that was asked for over half a second after the pause."""
+    (path,) = folder.glob("*/faults.json")
+    (pause,) = json.loads(path.read_text())
+    pid = int(min(path.parent.glob("*.record")).stem)
+
+    def edit(samples):
+        late = (each for each in samples if each["asked"] > pause["at"] + pause["seconds"] + 0.5)
+        next(late)["status"]["groups"].append({"state": "not responding", "named": [{"pid": pid}]})
+
+    edit_json("samples", edit)(folder)
 
 
 def flip_bit(word):
@@ -229,7 +236,7 @@ OF_TABLEAU = {
 
 OF_PAUSE = {
     "a silent machine overlooked": ("status", edit_json("samples", name_nobody)),
-    "a rank named long after its pause": ("status", edit_json("samples", name_a_rank_long_awake)),
+    "a rank named after its pause": ("status", name_a_rank_awake),
     "a counter that runs backwards": (
         "status",
         add_to("samples", 0, "status", "recoveries", amount=10_000),

@@ -135,7 +135,7 @@ def claims_of_freshness(samples, verdict):
 
 def claims_of_faults(samples, verdict):
     """Whoever is paused is named while that lasts, and nobody else ever is. An agent that wakes
-    before its ranks may name them."""
+    before its ranks may name them, if they were paused with it."""
     claims = []
     ranks_of = {
         f"machine {machine['id']}": {f"pid {record['pid']}" for record in machine["records"]}
@@ -151,10 +151,12 @@ def claims_of_faults(samples, verdict):
             end = fault["at"] + fault["seconds"]
             if fault["at"] + NOTICED_SECONDS < sample["asked"] and sample["ended"] < end:
                 must.add(fault["who"])
-            if fault["at"] < sample["ended"] and sample["asked"] < end + NOTICED_SECONDS:
+            lag = RANK_STALE_SECONDS if fault["kind"] == "pause of rank" else NOTICED_SECONDS
+            if fault["at"] < sample["ended"] and sample["asked"] < end + lag:
                 may.add(fault["who"])
-            if sample["asked"] - RANK_STALE_SECONDS < end < sample["ended"] + RANK_STALE_SECONDS:
-                may |= ranks_of.get(fault["who"], set())
+            is_waking = sample["asked"] - RANK_STALE_SECONDS < end <= sample["ended"]
+            if is_waking and fault["kind"] == "pause of machine":
+                may |= ranks_of[fault["who"]]
         claims.append(("status", f"who is silent: {said}, not {must}", must <= said <= may))
         is_sound = status["state"] == "running" and not status["deadlock"]
         claims.append(("status", "a sound job", is_sound))
