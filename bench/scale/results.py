@@ -8,6 +8,11 @@ from dataclasses import dataclass
 INCASTS = ("incast-prefilled", "incast-empty", "incast-at-root", "overflow")
 
 
+def is_of_size(record, machines):
+    """A cluster that has lost one machine still counts as of its size."""
+    return machines - record["machines"] in (0, 1)
+
+
 class Results:
     def __init__(self, paths):
         self.records = [json.loads(line) for path in paths
@@ -27,10 +32,10 @@ class Results:
         return good[-1] if good else None
 
     def incasts(self, machines=None):
-        """Every run at that size, or the largest; also those a machine short, and those that failed."""
+        """Every run at that size, or the largest, also those that failed."""
         machines = machines or max(self.sizes(*INCASTS), default=0)
         return [record for kind in INCASTS for record in self.all(kind)
-                if machines - record["machines"] in (0, 1) and (record["report"] or {}).get("recoveries")]
+                if is_of_size(record, machines) and (record["report"] or {}).get("recoveries")]
 
     def curve(self):
         """For each size: its incasts, and the default main job if that was run."""

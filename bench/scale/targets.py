@@ -3,8 +3,8 @@
 import statistics
 from dataclasses import dataclass
 
-from results import (Recoveries, agent_mebibytes, is_excused, mebibytes, quiesced_percent, resent_percent,
-                     socket_mebibytes)
+from results import (Recoveries, agent_mebibytes, is_excused, is_of_size, mebibytes, quiesced_percent,
+                     resent_percent, socket_mebibytes)
 
 
 @dataclass
@@ -120,7 +120,7 @@ def footprint_rows(results):
     if not jobs:
         return [Row(target) for target in targets]
     machines = max(run["machines"] for run in jobs)
-    largest = [run for run in jobs if run["machines"] >= machines - 1]
+    largest = [run for run in jobs if is_of_size(run, machines)]
     starts = [run["job"]["launch_to_init_s"] for run in largest]
     agent = agent_mebibytes(largest)
     sockets = socket_mebibytes(largest)

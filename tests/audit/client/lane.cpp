@@ -130,11 +130,15 @@ void Lane::record_probe(const MPI_Status& status) {
 }
 
 MPI_Status Lane::receive(Pattern pattern) {
-  Transfer transfer = prepare(pattern);
+  return receive_from(pattern.source, pattern.tag, pattern);
+}
+
+MPI_Status Lane::receive_from(int source, int tag, Pattern recorded) {
+  Transfer transfer = prepare(recorded);
   Buffer& buffer = transfer.buffer;
   MPI_Status status;
-  CHECKED(MPI_Recv, buffer.data(), buffer.count(), buffer.type(), pattern.source, pattern.tag,
-          communicator_, &status);
+  CHECKED(MPI_Recv, buffer.data(), buffer.count(), buffer.type(), source, tag, communicator_,
+          &status);
   buffer.free_type();
   record_arrival(transfer, status);
   return status;
@@ -175,14 +179,7 @@ std::optional<MPI_Status> Lane::cancel_earliest_receive() {
 // The arrival is recorded under the probe's pattern, which holds the probe to MPI's order too.
 MPI_Status Lane::receive_probed(Pattern pattern, const MPI_Status& probed) {
   record_probe(probed);
-  Transfer transfer = prepare(pattern);
-  Buffer& buffer = transfer.buffer;
-  MPI_Status status;
-  CHECKED(MPI_Recv, buffer.data(), buffer.count(), buffer.type(), probed.MPI_SOURCE, probed.MPI_TAG,
-          communicator_, &status);
-  buffer.free_type();
-  record_arrival(transfer, status);
-  return status;
+  return receive_from(probed.MPI_SOURCE, probed.MPI_TAG, pattern);
 }
 
 MPI_Status Lane::probe_and_receive(Pattern pattern) {

@@ -62,6 +62,7 @@ class Lane {
   using Transfers = std::list<Transfer>;
 
   Transfer compose(int to, int tag, int bytes, uint64_t shape);
+  MPI_Status receive_from(int source, int tag, Pattern recorded);
   Transfer prepare(Pattern pattern);
   void record_arrival(Transfer& transfer, const MPI_Status& status);
   void record_probe(const MPI_Status& status);
