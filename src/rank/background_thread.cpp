@@ -25,10 +25,12 @@ BackgroundThread::BackgroundThread(const Attachment& attachment, Engine& engine)
     : attachment_(attachment),
       engine_(engine),
       agent_is_parent_(getppid() == attachment.facts().agent_pid) {
-  // The program's signals belong to the program's threads.
+  // The program's signals belong to the program's threads. But a fault in one of its buffers must
+  // reach its handler, and the kernel kills a process whose thread has blocked that.
   sigset_t all;
   sigset_t before;
   sigfillset(&all);
+  for (const int fault : {SIGSEGV, SIGBUS}) sigdelset(&all, fault);
   pthread_sigmask(SIG_SETMASK, &all, &before);
   thread_ = std::thread([this] { run(); });
   pthread_sigmask(SIG_SETMASK, &before, nullptr);

@@ -1,6 +1,7 @@
 #include "mpi/collectives/collective_call.h"
 
 #include "mpi/objects/request/request_task.h"
+#include "mpi/reductions/float_environment.h"
 
 namespace sluice::mpi {
 namespace {
@@ -33,6 +34,7 @@ class PendingCollective final : public RequestTask {
         what_(std::move(what)),
         operation_(team_of(communicator), endpoint, collective_pool()) {
     communicator.collectives.unfinished.push_back(turn_);
+    if (what_->calls_the_program()) starters_modes_ = current_float_modes();
   }
   ~PendingCollective() override { communicator_->collectives.unfinished.exclude(turn_); }
 
@@ -42,7 +44,11 @@ class PendingCollective final : public RequestTask {
       operation_.start(what_->algorithm(operation_));
       started_ = true;
     }
-    if (!operation_.advance()) return false;
+    if (!operation_.is_ready()) return false;
+    // The program may have changed its modes since, or this may be another of its threads.
+    std::optional<FloatEnvironment> environment;
+    if (starters_modes_) environment.emplace(*starters_modes_);
+    operation_.advance();
     if (operation_.done()) communicator_->collectives.unfinished.erase(turn_);
     return true;
   }
@@ -64,6 +70,7 @@ class PendingCollective final : public RequestTask {
   std::unique_ptr<Collective> what_;
   collective::Operation operation_;
   CollectiveState::Turn turn_;
+  std::optional<femode_t> starters_modes_;  // for a user's operation
   bool started_ = false;
 };
 

@@ -3,6 +3,7 @@
 #include <cstdint>
 
 #include "mpi/reductions/arithmetic.h"
+#include "mpi/reductions/float_environment.h"
 
 namespace sluice::mpi {
 namespace {
@@ -19,7 +20,8 @@ using Quadruple = long double;
 #endif
 
 template <class T, class Operator>
-void loop(const std::byte* left, const std::byte* right, std::byte* out, std::size_t bytes) {
+[[gnu::noinline]] void loop(const std::byte* left, const std::byte* right, std::byte* out,
+                            std::size_t bytes) {
   using Element = Packed<T>;
   const std::size_t count = bytes / Element::kBytes;
 #ifndef __clang__
@@ -32,30 +34,51 @@ void loop(const std::byte* left, const std::byte* right, std::byte* out, std::si
   }
 }
 
+// The type of number that an operation on T computes with.
+template <class T>
+T number_in(T);
+template <class T>
+T number_in(Complex<T>);
+template <class Value, class Index>
+Value number_in(Located<Value, Index>);
+
+template <class T, class Operator>
+void in_default_modes(const std::byte* left, const std::byte* right, std::byte* out,
+                      std::size_t bytes) {
+  using Number = decltype(number_in(T{}));
+  if constexpr (std::is_integral_v<Number>) {
+    loop<T, Operator>(left, right, out, bytes);
+  } else {
+    constexpr bool kIsWide = sizeof(Number) > sizeof(double);
+    const std::conditional_t<kIsWide, FloatEnvironment, SseFloatEnvironment> defaults;
+    loop<T, Operator>(left, right, out, bytes);
+  }
+}
+
 template <class T>
 Kernel algebraic(MPI_Op op) {
-  if (op == MPI_SUM) return loop<T, Sum>;
-  return op == MPI_PROD ? loop<T, Product> : nullptr;
+  if (op == MPI_SUM) return in_default_modes<T, Sum>;
+  return op == MPI_PROD ? in_default_modes<T, Product> : nullptr;
 }
 
 template <class T>
 Kernel logical(MPI_Op op) {
-  if (op == MPI_LAND) return loop<T, LogicalAnd>;
-  if (op == MPI_LOR) return loop<T, LogicalOr>;
-  return op == MPI_LXOR ? loop<T, LogicalXor> : nullptr;
+  if (op == MPI_LAND) return in_default_modes<T, LogicalAnd>;
+  if (op == MPI_LOR) return in_default_modes<T, LogicalOr>;
+  return op == MPI_LXOR ? in_default_modes<T, LogicalXor> : nullptr;
 }
 
 template <class T>
 Kernel bitwise(MPI_Op op) {
-  if (op == MPI_BAND) return loop<T, BitwiseAnd>;
-  if (op == MPI_BOR) return loop<T, BitwiseOr>;
-  return op == MPI_BXOR ? loop<T, BitwiseXor> : nullptr;
+  if (op == MPI_BAND) return in_default_modes<T, BitwiseAnd>;
+  if (op == MPI_BOR) return in_default_modes<T, BitwiseOr>;
+  return op == MPI_BXOR ? in_default_modes<T, BitwiseXor> : nullptr;
 }
 
 template <class T>
 Kernel real(MPI_Op op) {
-  if (op == MPI_MAX) return loop<T, Maximum>;
-  if (op == MPI_MIN) return loop<T, Minimum>;
+  if (op == MPI_MAX) return in_default_modes<T, Maximum>;
+  if (op == MPI_MIN) return in_default_modes<T, Minimum>;
   const Kernel kernel = algebraic<T>(op);
   return kernel ? kernel : logical<T>(op);
 }
@@ -68,8 +91,8 @@ Kernel integer(MPI_Op op) {
 
 template <class Value, class Index>
 Kernel located(MPI_Op op) {
-  if (op == MPI_MAXLOC) return loop<Located<Value, Index>, MaximumAndPlace>;
-  return op == MPI_MINLOC ? loop<Located<Value, Index>, MinimumAndPlace> : nullptr;
+  if (op == MPI_MAXLOC) return in_default_modes<Located<Value, Index>, MaximumAndPlace>;
+  return op == MPI_MINLOC ? in_default_modes<Located<Value, Index>, MinimumAndPlace> : nullptr;
 }
 
 }  // namespace

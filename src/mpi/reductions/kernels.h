@@ -8,6 +8,7 @@
 namespace sluice::mpi {
 
 // out = left op right. `out` is one of the operands or apart from both; none needs to be aligned.
+// It ignores the calling thread's floating-point modes, and leaves its exception flags alone.
 using Kernel = void (*)(const std::byte* left, const std::byte* right, std::byte* out,
                         std::size_t bytes);
 
