@@ -132,7 +132,7 @@ SLUICE_MPI(Comm_free)(MPI_Comm* handle) {
     Communicator& communicator = Communicator::from(required(handle, "communicator"));
     if (communicator.is_predefined())
       fail(MPI_ERR_COMM, "a predefined communicator cannot be freed");
-    communicator.attributes.clear(comm);
+    if (communicator.is_used_by_program_alone()) communicator.attributes.clear(comm);
     communicator.take_from_program(*handle, MPI_ERR_COMM);
   });
 }

@@ -242,7 +242,7 @@ SLUICE_MPI(Type_free)(MPI_Datatype* handle) {
   return enter(__func__, [&] {
     Datatype& type = Datatype::from(required(handle, "datatype"));
     if (type.is_predefined()) fail(MPI_ERR_TYPE, "a predefined datatype cannot be freed");
-    if (type.times_held_by_program() == 1) type.attributes.clear(*handle);
+    if (type.is_used_by_program_alone()) type.attributes.clear(*handle);
     type.take_from_program(*handle, MPI_ERR_TYPE);
   });
 }

@@ -12,6 +12,7 @@
 #include "mpi/objects/communicator/communicator.h"
 #include "mpi/objects/datatype/datatype.h"
 #include "mpi/objects/info.h"
+#include "mpi/objects/request/request.h"
 #include "mpi/text.h"
 #include "os/clock.h"
 #include "os/host_name.h"
@@ -51,7 +52,11 @@ SLUICE_MPI(Init_thread)(int* /*argc*/, char*** /*argv*/, int required, int* prov
 
 // If the job has failed, the process stays in the running stage, so that later calls say why.
 SLUICE_MPI(Finalize)() {
-  return enter(__func__, [] {
+  return enter(__func__, [](const char* name) {
+    {
+      Call call(name, Call::CheckLater());
+      Request::release_abandoned(call);  // the last chance for their datatypes' delete callbacks
+    }
     for (const MPI_Comm comm : {MPI_COMM_SELF, MPI_COMM_WORLD}) {
       Communicator::from(comm).attributes.clear(comm);
     }

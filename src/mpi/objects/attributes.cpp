@@ -64,6 +64,10 @@ void Attributes::erase(int owner, const Keyval& key) {
                                      key.extra_state);
     if (code != MPI_SUCCESS) fail(code, "an attribute's delete function failed");
   }
+  forget(key);
+}
+
+void Attributes::forget(const Keyval& key) {
   const std::lock_guard lock(mutex_);
   std::erase_if(attributes_, [&](const Attribute& attribute) { return &*attribute.key == &key; });
 }
@@ -85,6 +89,21 @@ void Attributes::clear(int owner) {
   for (std::vector<Attribute> left = snapshot(); !left.empty(); left.pop_back()) {
     erase(owner, *left.back().key);
   }
+}
+
+void Attributes::clear_ignoring_errors(int owner) {
+  for (std::vector<Attribute> left = snapshot(); !left.empty(); left.pop_back()) {
+    try {
+      erase(owner, *left.back().key);
+    } catch (const std::exception&) {
+      forget(*left.back().key);
+    }
+  }
+}
+
+bool Attributes::empty() const {
+  const std::lock_guard lock(mutex_);
+  return attributes_.empty();
 }
 
 std::vector<Attributes::Attribute> Attributes::snapshot() const {

@@ -51,6 +51,9 @@ class Attributes {
   void erase(int owner, const Keyval& key);
   void copy_to(int owner, Attributes& duplicate) const;
   void clear(int owner);  // the newest first
+  // For when the last user of a freed object lets go of it, and no call is left to return an error.
+  void clear_ignoring_errors(int owner);
+  bool empty() const;
 
  private:
   struct Attribute {
@@ -58,6 +61,7 @@ class Attributes {
     AttributeValue value;
   };
   const AttributeValue* find(const Keyval& key) const;
+  void forget(const Keyval& key);
   std::vector<Attribute> snapshot() const;
 
   mutable std::mutex mutex_;

@@ -4,6 +4,7 @@
 
 #include <utility>
 
+#include "mpi/objects/deferred_work.h"
 #include "mpi/objects/handle_table.h"
 
 namespace sluice::mpi {
@@ -35,7 +36,8 @@ class Ref {
 };
 
 // T derives from this. Its destructor may run under the runtime's lock, so it must call neither
-// the runtime nor the program.
+// the runtime nor the program. If T has a member `attributes`, they are deleted first, and outside
+// that lock.
 template <class T, int kNullHandle>
 class Object {
  public:
@@ -71,6 +73,8 @@ class Object {
     return handle_;
   }
   int times_held_by_program() const { return held_by_program_; }
+  // Whether the program's handle is all that keeps it alive.
+  bool is_used_by_program_alone() const { return references_ == 1 && held_by_program_ == 1; }
   // For MPI_*_free. It may destroy the object.
   void take_from_program(int& handle, int error_class) {
     if (!predefined_) {
@@ -94,6 +98,16 @@ class Object {
 
  private:
   [[gnu::noinline]] void destroy() const {
+    if constexpr (requires(T & object) { object.attributes; }) {
+      auto& attributes = const_cast<T*>(static_cast<const T*>(this))->attributes;
+      if (!attributes.empty()) {
+        retain();  // the delete callbacks get a valid handle
+        return DeferredWork::run_outside_lock([this, &attributes] {
+          attributes.clear_ignoring_errors(handle_);
+          release();
+        });
+      }
+    }
     if (handle_ != kNullHandle) table_.erase(handle_);
     delete static_cast<const T*>(this);
   }

@@ -3,6 +3,7 @@
 
 #include <atomic>
 
+#include "mpi/objects/deferred_work.h"
 #include "mpi/objects/error/error.h"
 #include "rank/runtime.h"
 
@@ -65,6 +66,7 @@ class Call {
   void remove(Task& task) { call_.remove(task); }
 
  private:
+  DeferredWork deferred_;  // destroyed last, when the lock is free
   Runtime::Call call_;
 };
 

@@ -33,8 +33,12 @@ class RequestPool {
 
   // Sweeping only when the list has doubled keeps the cost for each request constant.
   void put_back_once_done(Request& request) {
+    request.communicator = {};  // it will report no error, and MPI_Comm_free must not wait for it
     abandoned_.push_back(&request);
-    if (abandoned_.size() < next_sweep_) return;
+    if (abandoned_.size() >= next_sweep_) sweep();
+  }
+
+  void sweep() {
     std::erase_if(abandoned_, [&](Request* abandoned) {
       if (!abandoned->done()) return false;
       put_back(*abandoned);
@@ -99,6 +103,8 @@ void Request::release(Call& call) {
   if (is_pending) return pool().put_back_once_done(*this);
   pool().put_back(*this);
 }
+
+void Request::release_abandoned(Call& /*call*/) { pool().sweep(); }
 
 void Request::start(Call& call) {
   if (auto* receive = std::get_if<ReceiveRequest>(&work)) {

@@ -25,6 +25,8 @@ struct Request {
   static Request& from(Call& call, MPI_Request handle);
   // Frees it, or if it is pending, sees to it that it is freed some time after it is done.
   void release(Call& call);
+  // Frees those that were released while pending, and are done by now.
+  static void release_abandoned(Call& call);
 
   void start(Call& call);
   void cancel(Call& call);
