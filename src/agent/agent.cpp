@@ -158,6 +158,8 @@ void Agent::turn(Time deadline) {
 
 Machine& Agent::machine() { return parts_->machine; }
 
+bool Agent::has_started() const { return parts_->segment.machine().started.load(); }
+
 bool Agent::claim_announcement() {
   return !parts_->segment.machine().failure_announced.exchange(true);
 }

@@ -48,6 +48,7 @@ class Agent {
   void turn(Time deadline);
 
   Machine& machine();
+  bool has_started() const;  // every rank of the job has called MPI_Init, or has exited
   // Call before printing the verdict. False if a rank that had given up on us has told the user.
   bool claim_announcement();
 

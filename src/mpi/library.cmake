@@ -34,7 +34,10 @@ function(sluice_compiler_wrapper name COMPILER OPTION VARIABLE)
 endfunction()
 set(LIBRARIES -lmpich)
 sluice_compiler_wrapper(mpicc cc cc CC)
-sluice_compiler_wrapper(mpicxx c++ cxx CXX)
+# Under every name that builds look for, or they would find another MPI's further down the PATH.
+foreach(name mpicxx mpic++ mpiCC)
+  sluice_compiler_wrapper(${name} c++ cxx CXX)
+endforeach()
 
 # Fortran uses the system's MPICH for mpif.h, mpi.mod and libmpichfort, which then calls Sluice.
 set(SLUICE_MPICH_FORTRAN_INCLUDE /usr/include/${CMAKE_LIBRARY_ARCHITECTURE}/mpich

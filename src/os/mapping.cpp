@@ -5,6 +5,7 @@
 #include <sys/stat.h>
 
 #include <cstdlib>
+#include <filesystem>
 
 namespace sluice::os {
 
@@ -40,6 +41,17 @@ FileDescriptor create_shared_memory(std::size_t bytes) {
   checked(fchmod(memory.get(), S_IRUSR | S_IWUSR), "protecting shared memory");
   checked(ftruncate(memory.get(), static_cast<off_t>(bytes)), "sizing shared memory");
   return memory;
+}
+
+bool has_inherited_shared_memory() {
+  namespace fs = std::filesystem;
+  std::error_code error;
+  std::error_code ignored;
+  for (fs::directory_iterator entry("/proc/self/fd", error), end; !error && entry != end;
+       entry.increment(error)) {
+    if (fs::read_symlink(*entry, ignored).string().starts_with("/memfd:sluice ")) return true;
+  }
+  return false;
 }
 
 }  // namespace sluice::os

@@ -25,6 +25,8 @@ class Mapping {
 // Zeroed memory with no name: only a process that is given the descriptor can reach it, and it goes
 // when the last of them does.
 FileDescriptor create_shared_memory(std::size_t bytes);
+// Whether this process holds a descriptor that create_shared_memory() has made.
+bool has_inherited_shared_memory();
 
 // Lets this process's heap keep up to 16 MiB that it has freed. Its peak stays the same, and a
 // queue that fills and empties all the time does not fault its pages in each time.

@@ -30,6 +30,11 @@ Attachment Attachment::from_environment() {
                        inherited(shm::kAgentBellVariable)});
   }
   if (auto admission = join_other_launcher()) return Attachment(std::move(*admission));
+  if (os::has_inherited_shared_memory()) {  // running alone would give answers that look right
+    throw std::runtime_error(
+        "something between `sluice run` and the program has cleared the environment; keep the "
+        "variables SLUICE_*");
+  }
   const shm::MachineFacts alone{.job = {.recovery = RecoveryScope::kLocal}};
   return Attachment({.segment = shm::Segment::create(alone)});
 }

@@ -51,7 +51,7 @@ class Installed(Scratch):
         self.assert_runs_mpichs_programs(self.prefix)
 
     def test_compiler_wrappers(self):
-        for wrapper in ("mpicc", "mpicxx"):
+        for wrapper in ("mpicc", "mpicxx", "mpic++", "mpiCC"):
             run(self.prefix / f"bin/{wrapper}.sluice", HELLO, "-o", self.directory / wrapper)
             self.assert_is_ours(self.directory / wrapper)
 

@@ -23,6 +23,8 @@ class NodeService {
   // Runs the event loop once, waiting at most until the deadline.
   virtual void turn(Time deadline) = 0;
 
+  // True once the ranks are known to have passed Sluice's MPI_Init, or to have exited.
+  virtual bool has_started() { return false; }
   virtual const std::optional<Verdict>& verdict() = 0;
   // False if the user has been told of the failure already.
   virtual bool claim_announcement() { return true; }

@@ -38,6 +38,7 @@ NodeSupervisor::NodeSupervisor(const Launch& launch, AgentSetup setup, os::Event
                       [this](pid_t child, bool stopped) {
                         on_child_stopped_or_continued(child, stopped);
                       }}),
+      trap_(std::in_place, loop, std::bind_front(&NodeSupervisor::on_other_mpi, this)),
       next_rank_(launch.options.job.shape.first_rank(self_)),
       end_rank_(launch.options.job.shape.first_rank(self_ + 1)) {
   if (Machine* machine = service_->machine()) {
@@ -55,6 +56,7 @@ Ending NodeSupervisor::run() {
       service_->turn(kAtOnce);
     }
     if (observatory_) observatory_->turn();
+    if (trap_ && service_->has_started()) trap_.reset();
     notice_verdict();
   } while (!is_over());
   const int exit_code = conclude();
@@ -84,8 +86,9 @@ Time NodeSupervisor::start_ranks() {
 bool NodeSupervisor::start_next_rank() {
   const RankStreams streams;
   if (!launch_.console.adopt(streams)) return false;
-  const pid_t child =
-      spawn_rank(launch_.program, next_rank_, streams, service_->prepare(next_rank_));
+  RankInheritance inheritance = service_->prepare(next_rank_);
+  if (trap_) std::ranges::move(trap_->environment(), std::back_inserter(inheritance.environment));
+  const pid_t child = spawn_rank(launch_.program, next_rank_, streams, inheritance);
   running_[child] = next_rank_++;
   return true;
 }
@@ -120,6 +123,12 @@ void NodeSupervisor::check_stopped_ranks() {
       fail(fmt::format("rank {} has been stopped for more than 10 s", rank), kExitFailure);
     }
   }
+}
+
+// Nothing here has got past MPI_Init, so a grace would only keep the user waiting.
+void NodeSupervisor::on_other_mpi(const std::string& cause) {
+  fail(cause, kExitFailure);
+  kill_at_ = os::now();
 }
 
 void NodeSupervisor::on_interrupt(int signal) {

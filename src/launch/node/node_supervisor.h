@@ -7,6 +7,7 @@
 
 #include "launch/launch.h"
 #include "launch/node/node_service.h"
+#include "launch/node/other_mpi_trap.h"
 #include "launch/process/descendants.h"
 #include "launch/process/signals.h"
 #include "launch/report/report_deputy.h"
@@ -35,6 +36,7 @@ class NodeSupervisor {
   void on_child_exited(pid_t child, int wait_status);
   void on_child_stopped_or_continued(pid_t child, bool is_stopped);
   void check_stopped_ranks();
+  void on_other_mpi(const std::string& cause);
   void on_interrupt(int signal);
   void notice_verdict();
   bool is_over();
@@ -50,6 +52,7 @@ class NodeSupervisor {
   const std::unique_ptr<NodeService> service_;
   std::optional<Observatory> observatory_;
   SignalWatch signals_;
+  std::optional<OtherMpiTrap> trap_;  // until the job has started
 
   RankId next_rank_;
   const RankId end_rank_;

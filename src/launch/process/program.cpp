@@ -48,6 +48,8 @@ std::string own_library_directory() {
 Program find_program(const RunOptions& options) {
   std::vector<std::string> environment;
   for (char** entry = environ; *entry != nullptr; ++entry) environment.emplace_back(*entry);
+  // This would lead an MPICH in the ranks to the launcher that started us, past our OtherMpiTrap.
+  std::erase_if(environment, [](const std::string& entry) { return entry.starts_with("PMI_FD="); });
   for (const std::string& assignment : options.environment) set_variable(environment, assignment);
   if (options.library == Library::kSluice) {
     const std::string rest = value_of(environment, "LD_LIBRARY_PATH");

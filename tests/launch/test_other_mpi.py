@@ -1,0 +1,83 @@
+"""A program that uses another MPI library must not run as separate one-rank jobs and succeed."""
+
+import socket
+import subprocess
+import sys
+import unittest
+
+from harness import HERE, LaunchTest, subject, wait_until
+from job_test import SANITIZED, scratch_folder
+
+
+class OtherMpi(LaunchTest):
+    @classmethod
+    def setUpClass(cls):
+        cls.built = scratch_folder(cls.addClassCleanup)
+        library = subprocess.check_output(["cc", "-print-file-name=libmpich.a"], text=True).strip()
+        folder = library.rpartition("/")[0]
+        for name, command in {
+                "open_mpi": ["mpicc.openmpi"],
+                "open_mpi.so": ["mpicc.openmpi", "-shared", "-fPIC"],
+                "rpath": ["mpicc.mpich", f"-Wl,--disable-new-dtags,-rpath,{folder}"],
+                "static": ["mpicc.mpich", library, "-lm", "-l:libhwloc.so.15", "-l:libucp.so.0",
+                           "-l:libucs.so.0", "-Wl,--as-needed"]}.items():
+            subprocess.run([command[0], HERE / "subject.c", "-o", cls.built / name, *command[1:]],
+                           check=True)
+
+    def assert_refused_everywhere(self, words, *command):
+        for runs in self.each_form(4, "--grace", 600, *command):
+            for run in runs:
+                self.assert_fatal(run, words, "bin/mpicc")
+                self.assertEqual(run.lines("rank "), [], "it got past MPI_Init")
+
+    def test_open_mpi(self):
+        self.assert_refused_everywhere("Open MPI", self.built / "open_mpi", "sum")
+
+    def test_open_mpi_when_the_systems_mpich_was_asked_for(self):
+        self.assert_refused_everywhere("Open MPI", "--library", "system",
+                                       self.built / "open_mpi", "sum")
+
+    def test_behind_a_wrapper_that_closes_descriptors_and_hides_the_exit_code(self):
+        wrapper = "import subprocess, sys; subprocess.run(sys.argv[1:], close_fds=True)"
+        for name, words in (("open_mpi", "Open MPI"), ("static", "MPICH")):
+            self.assert_refused_everywhere(words, sys.executable, "-c", wrapper,
+                                           self.built / name, "sum")
+
+    def test_loaded_by_dlopen(self):
+        script = ("import ctypes, sys; ctypes.CDLL(sys.argv[1], ctypes.RTLD_GLOBAL).main("
+                  "2, (ctypes.c_char_p * 3)(b'subject', b'sum', None))")
+        self.assert_refused_everywhere("Open MPI", sys.executable, "-c", script,
+                                       self.built / "open_mpi.so")
+
+    def test_an_mpich_that_our_library_cannot_replace(self):
+        self.assert_refused_everywhere("MPICH", self.built / "static", "sum")
+        self.assert_refused_everywhere("MPICH", self.built / "rpath", "sum")
+
+    @unittest.skipIf(SANITIZED, "MPICH leaks")
+    def test_a_wrapper_that_resets_the_library_path(self):
+        self.assert_refused_everywhere("MPICH", "env", "-u", "LD_LIBRARY_PATH", subject(), "sum")
+
+    def test_one_rank_of_another_mpi_among_ours(self):
+        script = f"[ $SLUICE_RANK = 3 ] && exec {self.built}/open_mpi sum; exec {subject()} sum"
+        self.assert_refused_everywhere("Open MPI", "sh", "-c", script)
+
+    def test_our_own_library_does_not_run_alone_when_a_wrapper_clears_the_environment(self):
+        script = f"env -i LD_LIBRARY_PATH=$LD_LIBRARY_PATH {subject()} sum"
+        run = self.start("-n", 2, "sh", "-c", script)
+        self.assert_fatal(run)
+        self.assertIn("cleared the environment", run.err)
+        self.assertEqual(run.lines("rank "), [])
+
+    def test_programs_that_start_no_mpi_stay_legal(self):
+        for runs in self.each_form(3, "hostname"):
+            self.assert_succeeds(*runs)
+        self.assert_succeeds(self.start("-n", 2, "env", f"LD_PRELOAD={self.built}/open_mpi.so", "true"))
+
+    def test_a_stranger_at_the_trap_ends_nothing(self):
+        run = self.start("-n", 1, "sh", "-c", "echo $PMI_PORT; until [ -e go ]; do sleep 0.05; done")
+        host, port = wait_until(run.lines, "the port")[0].split(":")
+        for words in (b"", b"cmd=initack pmiid=0\n", b"GET / HTTP/1.0\r\n\r\n", bytes(5000)):
+            with socket.create_connection((host, int(port))) as caller:
+                caller.sendall(words)
+        (self.directory / "go").touch()
+        self.assert_succeeds(run)
