@@ -93,3 +93,11 @@ That reader then made one change, which another checked against the failed recor
 | | Change | Verdict |
 |---|---|---|
 | 41 | A status may name a paused machine's ranks within 0.5 s of the pause's end (9db5c05) | **The old check was wrong, and the new one a little loose; tightened.** `status-paused-machine` failed at 9b7bfb4. A status was asked for 39 ms before the pause ended, and was back within 111 ms after. The machine had answered, so it was not silent. It named exactly its three ranks, as not responding for 9,519 ms of a 9,501 ms pause, which is within the half second that a rank's state may be old. The next status was clean. But the new check also excused these names in an answer from before the agent woke, and after a pause of the agent alone; and a rank paused by itself could still be named 2.5 s later, not 0.5 s. Records doctored in these three ways passed, and now fail. The lasting doctored record named a rank 4 s late; it now uses the first status past the half second. The failed record passes, as did one new run of each paused scenario. **Still looser than the document:** a stopped rank must be named only after 2.5 s. By the code (`kStatusLifetime`), its last state is shown for up to 1 s, not half a second. |
+
+## Changes to how a job ends
+
+These tests asserted behaviour of `sluice run` that was changed on purpose.
+
+| | Change | Verdict |
+|---|---|---|
+| L1 | In `launch/test_output.py`, a full disk and a closed pipe must now give a line and a failing exit code. Both tests had demanded 0. The second also checks that the ranks still ran to their end | Not yet reviewed. |

@@ -28,3 +28,15 @@ each `vfork` waits for a core.
   now keep quiet when their agent has a launcher above it.
 - A rank that printed a line and crashed lost it, though not under MPICH: the C library buffers a pipe
   by the block. The test program had hidden this by setting line buffering itself. `MPI_Init` sets it now.
+
+## Lost output
+
+With standard output on a full disk, `sluice run` printed a warning and exited with 0, so a batch script went
+on with half a result. A reader that closed its pipe got no warning at all, on the theory that it
+wanted no more. But `| gzip > file` on a full disk closes the pipe too.
+
+We could end the job at the first lost byte, as SIGPIPE ends a Unix tool. That would throw away a long run whose
+results are in other files because its log was lost. So the job runs on, and only the exit code changes. The
+loss is often known only after the ranks have exited and the report is written, because the forwarder lags
+behind them. Making the job's end wait for the forwarder would let a stalled reader hold up every machine,
+so the report is corrected afterwards instead.

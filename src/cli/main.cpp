@@ -7,6 +7,7 @@
 #include "cli/run/mpiexec_command.h"
 #include "cli/run/run_command.h"
 #include "cli/status/status_command.h"
+#include "cli/subcommand.h"
 #include "launch/hosted/hosted_agent.h"
 #include "launch/option_values.h"
 #include "launch/process/program.h"
@@ -74,6 +75,7 @@ void dispatch(const std::string& own_name, const Arguments& arguments) {
 int main(int argc, char** argv) {
   try {
     sluice::cli::dispatch(std::filesystem::path(argv[0]).filename(), {argv + 1, argv + argc});
+    sluice::cli::flush_output();
     return 0;
   } catch (const std::exception& error) {
     fmt::print(stderr, "sluice: {}\n", error.what());

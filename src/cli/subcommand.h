@@ -22,4 +22,11 @@ inline bool parse_arguments(CLI::App& app, const std::vector<std::string>& argum
   }
 }
 
+// Throws if anything printed so far was lost, as on a full disk.
+inline void flush_output() {
+  if (std::fflush(stdout) != 0 || std::ferror(stdout) != 0) {
+    throw std::system_error(errno, std::generic_category(), "cannot write the output");
+  }
+}
+
 }  // namespace sluice::cli

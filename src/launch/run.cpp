@@ -15,6 +15,11 @@
 namespace sluice::launch {
 namespace {
 
+bool is_machine_zero(const RunOptions& options) { return !options.join || options.join->self == 0; }
+bool writes_report(const RunOptions& options) {
+  return is_machine_zero(options) && !options.report_path.empty();
+}
+
 void prepare_process() {
   // Were a standard stream closed, a socket of ours would take its number.
   for (int fd = 0; fd <= STDERR_FILENO; ++fd) {
@@ -35,8 +40,12 @@ void prepare_process() {
   } catch (const std::exception& error) {
     console.say(error.what());
   }
-  console.finish(ending.interrupted);
-  _exit(ending.exit_code);
+  const bool output_is_whole = console.finish(ending.interrupted);
+  if (output_is_whole || ending.exit_code != 0) _exit(ending.exit_code);
+  if (writes_report(options)) {
+    mark_report_as_failed(options.report_path, "some of the ranks' output was lost");
+  }
+  _exit(kExitFailure);
 }
 
 [[noreturn]] void run_this_machine(const RunOptions& options, const Program& program,
@@ -66,14 +75,16 @@ AgentSetup only_machine(const RunOptions& options) {
 void run_job(const RunOptions& options) {
   prepare_process();
   const Program program = find_program(options);
-  const bool is_machine_zero = !options.join || options.join->self == 0;
-  if (is_machine_zero && !options.report_path.empty()) check_report_path(options.report_path);
-  if (is_machine_zero && options.metrics) listen_for_metrics(*options.metrics);  // only to try
+  if (writes_report(options)) check_report_path(options.report_path);
+  if (is_machine_zero(options) && options.metrics)
+    listen_for_metrics(*options.metrics);  // only to try
 
   if (options.local_nodes) run_with_console(options, program, run_local_nodes);
   os::EventLoop loop;
   if (options.job.shape.nodes == 1) run_this_machine(options, program, only_machine(options), loop);
-  if (!is_machine_zero) run_this_machine(options, program, join_as_guest(options, loop), loop);
+  if (!is_machine_zero(options)) {
+    run_this_machine(options, program, join_as_guest(options, loop), loop);
+  }
   JoinHost host(options, loop);  // stays on the loop for the whole job
   run_this_machine(options, program, host.gather(), loop, &host);
 }

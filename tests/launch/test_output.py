@@ -1,6 +1,7 @@
 """The ranks' output reaches ours line by line, and a reader can slow nobody but them."""
 
 import collections
+import json
 import os
 import signal
 import subprocess
@@ -47,16 +48,44 @@ class Output(LaunchTest):
         self.assert_succeeds(run)
         self.assertEqual(run.out, "\0" * 5000000)
 
-    def test_a_closed_output_does_not_end_the_job(self):
-        run = self.start("-n", 4, "--local-nodes", 2, "seq", 200000, stdout=subprocess.PIPE)
+    def test_a_closed_output_does_not_end_the_job_but_fails_the_run(self):
+        run = self.start("-n", 4, "--local-nodes", 2, "sh", "-c", "seq 200000 && touch finished.$$",
+                         stdout=subprocess.PIPE)
         run.process.stdout.close()
-        self.assert_succeeds(run)
+        self.assert_refused(run, "output is being lost", "Broken pipe")
+        self.assertEqual(len(list(self.directory.glob("finished.*"))), 4)
 
-    def test_a_full_disk_is_mentioned_once(self):
+    def test_a_full_disk_is_mentioned_once_and_fails_the_run(self):
+        for options, lines in (([], 200000), ([], 1), (["--local-nodes", 2], 1)):
+            with open("/dev/full", "w") as full:
+                run = self.start("-n", 4, *options, "--report", "report", "seq", lines, stdout=full)
+            self.assert_refused(run, "No space left")
+            report = json.loads((self.directory / "report").read_text())
+            self.assertEqual(report["exit_code"], run.code)
+            self.assertIn("output", report["fatal_error"])
+
+    def test_lost_error_output_fails_the_run(self):
         with open("/dev/full", "w") as full:
-            run = self.start("-n", 4, "seq", 200000, stdout=full)
-        self.assertEqual(run.code, 0)
-        self.assertRegex(run.err, r"\Asluice: .*No space left.*\n\Z")
+            self.assertEqual(self.start("-n", 2, "sh", "-c", "echo >&2", stderr=full).code, 1)
+            self.assertEqual(self.start("-n", 2, "echo", stderr=full).code, 0)
+
+    def test_lost_output_does_not_hide_a_ranks_own_code(self):
+        with open("/dev/full", "w") as full:
+            self.assertEqual(self.start("-n", 1, "sh", "-c", "echo; exit 7", stdout=full).code, 7)
+
+    def test_output_that_is_cut_short_after_the_ranks_have_ended_fails_the_run(self):
+        for victim, number in (("sluice", signal.SIGINT), ("sluice-output", signal.SIGKILL)):
+            run = self.start("-n", 1, "--report", victim, "seq", 20000, stdout=subprocess.PIPE)
+            wait_until((self.directory / victim).exists, "the job's end")
+            os.kill(*[pid for pid, name in self.processes().items() if name == victim], number)
+            self.assertGreater(run.code, 0)
+            run.process.stdout.close()
+
+    def test_the_other_commands_notice_a_full_disk_too(self):
+        self.assert_succeeds(self.start("-n", 1, "--report", "report", "true"))
+        for command in (["report", "report"], ["--libdir"]):
+            with open("/dev/full", "w") as full:
+                self.assert_refused(self.start_command(SLUICE, *command, stdout=full), "No space")
 
     def test_a_reader_that_pauses_past_the_silence_limit_is_only_delay(self):
         run = self.start("-n", 4, "--local-nodes", 2, "sh", "-c",

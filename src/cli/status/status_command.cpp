@@ -50,7 +50,7 @@ void print(const Json& status, const StatusOptions& options) {
   } else {
     fmt::print("{}{}", describe_status(status), options.watch ? "\n" : "");
   }
-  std::fflush(stdout);
+  flush_output();
 }
 
 // A watch outlasts a machine's silence, and ends with the job.

@@ -5,6 +5,7 @@
 #include <sys/stat.h>
 #include <sys/wait.h>
 
+#include <algorithm>
 #include <csignal>
 #include <cstdio>
 
@@ -51,6 +52,7 @@ void Console::become_forwarder(os::FileDescriptor intake) {
     std::fprintf(stderr, "sluice: cannot forward output: %s\n", error.what());
     _exit(kExitFailure);
   }
+  forwarder_finished_[0] = true;
   _exit(0);
 }
 
@@ -67,7 +69,7 @@ void Console::say(const std::string& line) {
   });
 }
 
-void Console::finish(bool interrupted) {
+bool Console::finish(bool interrupted) {
   intake_ = {};
   Time deadline = interrupted ? os::now() + kPatienceWhenInterrupted : kNever;
   os::EventLoop loop;
@@ -91,6 +93,7 @@ void Console::finish(bool interrupted) {
     kill(forwarder_, SIGKILL);
     waitpid(forwarder_, nullptr, 0);
   }
+  return forwarder_finished_[0] && std::ranges::none_of(sinks_, &LineSink::has_lost_text);
 }
 
 }  // namespace sluice::launch

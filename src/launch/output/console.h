@@ -27,14 +27,16 @@ class Console {
   void say_job_failed(const std::string& cause) { say(os::fatal_line(cause)); }
 
   // Call it when the ranks are gone. Waits until all is written; if the user has interrupted us, or
-  // does so now, only briefly. The process must then end with _exit.
-  void finish(bool interrupted);
+  // does so now, only briefly. The process must then end with _exit. Returns false if any output
+  // was lost, which only the process that made this object can tell.
+  bool finish(bool interrupted);
 
  private:
   [[noreturn]] void become_forwarder(os::FileDescriptor intake);
 
   SharedArray<LineSink> sinks_{2};
   LineSink& error_sink_;
+  SharedArray<std::atomic<bool>> forwarder_finished_{1};  // in good order
   os::FileDescriptor intake_;
   pid_t forwarder_ = 0;
   std::thread speaker_;  // the latest

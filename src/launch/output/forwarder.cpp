@@ -11,6 +11,7 @@
 
 #include "launch/process/file_limit.h"
 #include "os/event_loop.h"
+#include "os/exit_status.h"
 #include "os/local_socket.h"
 
 namespace sluice::launch {
@@ -38,7 +39,14 @@ class Forwarder {
         intake_ = {};
       }
     }
-    wait(nullptr);  // for the successor, so that our exit stands for its exit too
+    // Our exit must stand for the successor's exit too.
+    if (int status = 0; wait(&status) > 0 && status != 0) {
+      throw std::runtime_error("a process that forwards it " + os::describe_exit(status));
+    }
+    // A file server may report a full disk only when the file is closed.
+    for (const int fd : {STDOUT_FILENO, STDERR_FILENO}) {
+      os::checked(close(dup(fd)), "closing the file");
+    }
     return {};
   }
 
@@ -95,8 +103,7 @@ class Forwarder {
     const int error =
         sink.write(stream.destination, stream.author, std::exchange(stream.unfinished, {}));
     stream.unfinished.shrink_to_fit();
-    // A reader that has left wanted no more. A full disk is news.
-    if (error != 0 && error != EPIPE && !std::exchange(has_warned_, true)) {
+    if (error != 0 && !std::exchange(has_warned_, true)) {
       error_.write(
           STDERR_FILENO, ++last_author_,
           fmt::format("sluice: the ranks' output is being lost: {}\n", std::strerror(error)));

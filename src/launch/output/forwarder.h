@@ -12,6 +12,7 @@ namespace sluice::launch {
 inline constexpr std::size_t kLongestLine = 1 * kMiB;
 
 // Takes pipes from the intake socket. Returns when that and all the pipes have been closed.
+// Throws if text may have been lost in a way that the sinks do not know of.
 void forward_output(os::FileDescriptor intake, LineSink& output, LineSink& error);
 
 // Sends a rank's pipes to the other end of the intake. Never blocks: false means try again soon.

@@ -41,6 +41,7 @@ int LineSink::write(int fd, Author author, std::string_view text) {
   if (unfinished_by_ != 0 && unfinished_by_ != author) write_all(fd, "\n");
   unfinished_by_ = author;  // in case we are killed part of the way
   const int error = write_all(fd, text);
+  if (error != 0) has_lost_text_ = true;
   if (text.back() == '\n') unfinished_by_ = 0;
   pthread_mutex_unlock(&mutex_);
   return error;

@@ -3,6 +3,7 @@
 
 #include <pthread.h>
 
+#include <atomic>
 #include <cstdint>
 #include <string_view>
 
@@ -18,10 +19,12 @@ class LineSink {
   // Blocks while the reader is slow. Text that ends within a line is passed on as it is; the line
   // is ended only if another author writes next. Returns 0, or the error for which text was lost.
   int write(int fd, Author author, std::string_view text);
+  bool has_lost_text() const { return has_lost_text_; }
 
  private:
   pthread_mutex_t mutex_;
   Author unfinished_by_ = 0;
+  std::atomic<bool> has_lost_text_ = false;
 };
 
 }  // namespace sluice::launch

@@ -6,6 +6,7 @@
 #include <bit>
 #include <cmath>
 #include <filesystem>
+#include <fstream>
 
 #include "launch/option_values.h"
 #include "os/file_descriptor.h"
@@ -105,11 +106,12 @@ Json describe(const JobTotals& totals, const Report& report) {
 }
 
 void write_to(const fs::path& file, int flags, std::string_view text) {
-  const os::FileDescriptor fd(
+  os::FileDescriptor fd(
       os::checked(open(file.c_str(), O_WRONLY | O_CLOEXEC | flags, 0666), "open"));
   while (!text.empty()) {
     text.remove_prefix(os::checked(write(fd.get(), text.data(), text.size()), "write"));
   }
+  os::checked(close(fd.release()), "close");  // a file server may report a full disk only now
 }
 
 // A new file beside the report, which is removed unless it takes the report's place.
@@ -191,6 +193,18 @@ void write_report(const std::string& path, const Report& report) try {
   draft.publish();
 } catch (const std::system_error& error) {
   throw cannot_write(path, error.code());
+}
+
+void mark_report_as_failed(const std::string& path, const std::string& cause) try {
+  if (is_stream(path)) return;
+  Json report = Json::parse(std::ifstream(path));
+  report["exit_code"] = kExitFailure;
+  report["fatal_error"] = cause;
+  const Draft draft(path);
+  draft.write(report.dump(2) + "\n");
+  draft.publish();
+} catch (const std::exception&) {
+  unlink(path.c_str());
 }
 
 }  // namespace sluice::launch

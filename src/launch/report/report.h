@@ -49,4 +49,8 @@ bool is_stream(const std::string& path);
 void check_report_path(const std::string& path);
 void write_report(const std::string& path, const Report& report);
 
+// For a failure that comes to light after a report of success was written. If the file cannot be
+// corrected, it is removed.
+void mark_report_as_failed(const std::string& path, const std::string& cause);
+
 }  // namespace sluice::launch
