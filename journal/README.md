@@ -18,6 +18,7 @@ The *starting design* is the sketch on paper from which the project began.
 | [a-thousand-machines](a-thousand-machines.md) | the large run: what it showed, and what went wrong |
 | [routing-and-radix](routing-and-radix.md) | relays or direct links, the tree's radix, global or local recovery |
 | [status](status.md) | seeing into a job with silent machines, and proving a deadlock |
+| [watchdog](watchdog.md) | a heartbeat that never waits for the program, and descriptors that the program may close |
 
 | Links | |
 |---|---|

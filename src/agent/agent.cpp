@@ -8,6 +8,7 @@
 #include "agent/shared_ranks.h"
 #include "os/clock.h"
 #include "os/exit_status.h"
+#include "os/kept_descriptor.h"
 #include "os/mapping.h"
 #include "os/scheduling.h"
 
@@ -62,6 +63,8 @@ struct Agent::Parts {
                  .credit = CreditLimits::for_pool(setup.job.pool_bytes),
                  .world_ranks = std::move(setup.world_ranks)},
                 network, ranks, os::now()) {
+    os::mark_as_ours(segment_fd.get());
+    os::mark_as_ours(bell.get());
     segment.machine().agent_heartbeat.store(os::now());
     network.serve(machine.links());
     // Edge-triggered, so that it never has to be read.

@@ -28,6 +28,17 @@ std::string field(const std::string& line, std::string_view name) {
   return line.substr(start, line.find_first_of(" \n", start) - start);
 }
 
+// Launchers give each task one end of a socket pair that they have made.
+bool could_be_a_launchers(int socket) {
+  const auto option = [socket](int name) {
+    int value = 0;
+    socklen_t length = sizeof value;
+    return getsockopt(socket, SOL_SOCKET, name, &value, &length) == 0 ? value : -1;
+  };
+  return option(SO_TYPE) == SOCK_STREAM && option(SO_DOMAIN) == AF_UNIX &&
+         os::peer_of(socket).pid != getpid();
+}
+
 bool send_line(int socket, const std::string& line) {
   return send(socket, line.data(), line.size(), MSG_NOSIGNAL) == std::ssize(line);
 }
@@ -55,9 +66,7 @@ Client::Client()
       size_(required_number("PMI_SIZE")),
       watch_(process()) {
   // Whatever else has the number by now belongs to the program.
-  int type = 0;
-  socklen_t length = sizeof type;
-  if (getsockopt(socket_, SOL_SOCKET, SO_TYPE, &type, &length) != 0 || type != SOCK_STREAM) {
+  if (!could_be_a_launchers(socket_)) {
     throw std::runtime_error(
         "the launcher's descriptor PMI_FD was closed before MPI_Init; keep it open, and run one "
         "MPI program in each task");

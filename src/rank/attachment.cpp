@@ -17,8 +17,11 @@ int number_in(const char* variable) {
 
 os::FileDescriptor inherited(const char* variable) {
   const int fd = number_in(variable);
-  os::checked(fcntl(fd, F_SETFD, FD_CLOEXEC),
-              "a descriptor from `sluice run` was closed before MPI_Init; keep it open");
+  if (!os::is_marked_as_ours(fd)) {  // whatever has the number by now belongs to the program
+    throw std::runtime_error(
+        "a descriptor from `sluice run` was closed before MPI_Init; keep it open");
+  }
+  fcntl(fd, F_SETFD, FD_CLOEXEC);
   return os::FileDescriptor(fd);
 }
 
@@ -62,7 +65,31 @@ int Attachment::world_rank() const {
 
 void Attachment::wake_agent() const {
   std::atomic<bool>& asleep = machine().agent_asleep;
-  if (asleep.load() && asleep.exchange(false)) eventfd_write(agent_bell_.get(), 1);
+  if (!asleep.load() || !asleep.exchange(false) || ring_agent_bell()) return;
+  owes_wakeup_.store(true);
+  watchdog_bell_.ring();
+}
+
+bool Attachment::ring_agent_bell() const { return eventfd_write(agent_bell_.get(), 1) == 0; }
+
+void Attachment::pass_on_wakeup() const {
+  if (owes_wakeup_.exchange(false)) ring_agent_bell();
+}
+
+std::vector<int> Attachment::descriptors() const {
+  if (!has_agent()) return {};
+  std::vector<int> descriptors{agent_bell_.get()};
+  if (agent_line_) descriptors.push_back(agent_line_->descriptor());
+  return descriptors;
+}
+
+void Attachment::report_abort(int exit_code, std::string_view what) const {
+  std::call_once(abort_reported_, [&] {
+    board().abort_code = exit_code;
+    board().abort_reason.assign(what);
+    board().phase.store(shm::RankPhase::kAborted);
+    tell_agent();
+  });
 }
 
 void Attachment::tell_agent() const {

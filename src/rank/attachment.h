@@ -1,6 +1,9 @@
 // A process's place in its machine's shared memory, and its way to the agent.
 #pragma once
 
+#include <mutex>
+
+#include "os/kept_descriptor.h"
 #include "rank/hosted/other_launchers.h"
 #include "shm/segment.h"
 
@@ -32,13 +35,25 @@ class Attachment {
   // After a change on this rank's board.
   void tell_agent() const;
   void beat() const;
+  // Has the agent fail the job, with `what` completing "rank 5 ...". The first report stands.
+  void report_abort(int exit_code, std::string_view what) const;
+
+  // These are the watchdog's. If the program has closed the agent's bell, wake_agent() wakes the
+  // watchdog instead, which passes the wake-up on through its own copy.
+  std::vector<int> descriptors() const;  // -1 for one that has been closed
+  os::Bell& watchdog_bell() const { return watchdog_bell_; }
+  void pass_on_wakeup() const;
 
  private:
   explicit Attachment(Admission admission);
+  bool ring_agent_bell() const;
 
   shm::Segment segment_;
   std::int32_t index_;
-  os::FileDescriptor agent_bell_;
+  os::KeptDescriptor agent_bell_;
+  mutable os::Bell watchdog_bell_{};
+  mutable std::atomic<bool> owes_wakeup_ = false;
+  mutable std::once_flag abort_reported_;
   std::optional<AgentLine> agent_line_;
   std::vector<RankId> world_order_;
   pid_t common_ancestor_;

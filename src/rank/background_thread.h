@@ -1,5 +1,5 @@
-// Stands in for the program while that computes: it serves the rank's peers, shows the agent that
-// the rank is alive, and fails the rank if the agent is not.
+// The progress thread. It stands in for the program while that computes, and serves the rank's
+// peers. It copies to and from the program's buffers, so a page fault may hold it up for any time.
 #pragma once
 
 #include <thread>
@@ -16,16 +16,9 @@ class BackgroundThread {
  private:
   void run();
   bool is_needed() const;
-  void tick(Time now);
-  void watch_agent(Time now);
-  bool has_lost_agent(const AgentLine& line, Duration silence);
-  bool announce(const std::string& cause) const;
 
   const Attachment& attachment_;
   Engine& engine_;
-  bool agent_is_parent_;
-  int ticks_past_limit_ = 0;
-  Time give_up_at_ = kNever;
   std::atomic<bool> quit_ = false;
   std::thread thread_;
 };

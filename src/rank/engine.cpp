@@ -212,10 +212,7 @@ void Engine::abort(int exit_code, std::string_view what) const {
   if (!attachment_.has_agent()) {
     fmt::print(stderr, "sluice: {}\n", os::fatal_line(fmt::format("rank 0 {}", what)));
   }
-  board_.abort_code = exit_code;
-  board_.abort_reason.assign(what);
-  board_.phase.store(shm::RankPhase::kAborted);
-  attachment_.tell_agent();
+  attachment_.report_abort(exit_code, what);
   std::fflush(nullptr);  // last, since it waits for any thread that is blocked on a stream
   _exit(exit_code);
 }

@@ -15,9 +15,9 @@ PeerMemory::PeerMemory(const Attachment& attachment) : attachment_(attachment) {
 }
 
 bool PeerMemory::read(const shm::RankBoard& owner, std::uint64_t address, Bytes out) {
-  constexpr std::size_t kBytesPerHeartbeat = 16 * kMiB;
+  constexpr std::size_t kMostBytesAtOnce = 1024 * kMiB;  // the kernel stops short of 2 GiB
   while (is_allowed_ && !out.empty()) {
-    const std::size_t bytes = std::min(out.size(), kBytesPerHeartbeat);
+    const std::size_t bytes = std::min(out.size(), kMostBytesAtOnce);
     std::uint64_t cookie = 0;
     const std::array local{iovec{out.data(), bytes}, iovec{&cookie, sizeof cookie}};
     const std::array remote{iovec{reinterpret_cast<void*>(address), bytes},
@@ -28,7 +28,6 @@ bool PeerMemory::read(const shm::RankBoard& owner, std::uint64_t address, Bytes 
       return false;
     out = out.subspan(bytes);
     address += bytes;
-    attachment_.beat();
   }
   // Once the job has failed, the sender's call may have returned and its buffer have changed.
   return out.empty() && !attachment_.machine().has_failed();

@@ -2,8 +2,8 @@
 
 #include <cstdio>
 
-#include "protocol/liveness.h"
 #include "rank/background_thread.h"
+#include "rank/watchdog.h"
 
 namespace sluice {
 namespace {
@@ -23,7 +23,9 @@ struct Runtime::Parts {
     Call call(runtime, phase == shm::RankPhase::kJoined ? "MPI_Init" : "MPI_Finalize");
     engine.publish_status();
     attachment.beat();
-    attachment.board().phase.store(phase);
+    // Unless the watchdog has just reported an abort.
+    auto before = static_cast<shm::RankPhase>(static_cast<int>(phase) - 1);
+    attachment.board().phase.compare_exchange_strong(before, phase);
     attachment.tell_agent();
     const bool succeeded = call.wait([&] { return passed.load() || !attachment.has_agent(); });
     engine.publish_status();
@@ -32,6 +34,7 @@ struct Runtime::Parts {
 
   Attachment attachment = Attachment::from_environment();
   Engine engine{attachment};
+  std::optional<Watchdog> watchdog{std::in_place, attachment, engine};
   std::optional<BackgroundThread> background{std::in_place, attachment, engine};
 };
 
@@ -60,12 +63,12 @@ bool Runtime::finalize() {
     return false;
   }
   // Another launcher returns when the ranks have exited, and by then the agents must have too.
-  if (const std::optional<AgentLine>& line = parts_->attachment.agent_line()) {
-    while (line->take_leave(kHeartbeatInterval) != AgentLine::State::kFinished && !has_failed()) {
-    }
+  if (parts_->attachment.agent_line()) {
+    parts_->watchdog->take_leave();
     if (has_failed()) return false;
   }
   parts_->background.reset();
+  parts_->watchdog.reset();
   return true;
 }
 

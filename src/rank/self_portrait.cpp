@@ -6,12 +6,13 @@
 namespace sluice {
 namespace {
 
-// Not counting our background thread. Negative if it cannot be known.
+// Not counting our background thread and watchdog. Negative if it cannot be known.
 int program_threads() {
   constexpr int kLinksOfAnEmptyFolder = 2;
+  constexpr int kOwnThreads = 2;
   struct stat tasks {};
   if (stat("/proc/self/task", &tasks) < 0) return -1;
-  return static_cast<int>(tasks.st_nlink) - kLinksOfAnEmptyFolder - 1;
+  return static_cast<int>(tasks.st_nlink) - kLinksOfAnEmptyFolder - kOwnThreads;
 }
 
 }  // namespace

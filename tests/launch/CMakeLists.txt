@@ -1,3 +1,6 @@
+sluice_test_program(unruly unruly.c)
+target_link_libraries(unruly PRIVATE Threads::Threads)
+
 file(GLOB suites CONFIGURE_DEPENDS test_*.py)
 foreach(suite ${suites})
   get_filename_component(module ${suite} NAME_WE)

@@ -13,12 +13,14 @@ namespace sluice {
 AgentLine::State AgentLine::state() const {
   char last_word = 0;
   const ssize_t bytes = recv(socket_.get(), &last_word, 1, MSG_PEEK | MSG_DONTWAIT);
-  if (bytes < 0 && errno == EAGAIN) return State::kOpen;
+  // A line that the program has closed says nothing about the agent.
+  if (bytes < 0 && (errno == EAGAIN || errno == EBADF)) return State::kOpen;
   return last_word == pmi::kFarewell ? State::kFinished : State::kBroken;
 }
 
 void AgentLine::kill_agent() const {
-  if (agent_ > 0 && state() == State::kOpen) kill(agent_, SIGKILL);  // so the pid is still its own
+  // While the line is open, the pid is still the agent's own.
+  if (agent_ > 0 && descriptor() >= 0 && state() == State::kOpen) kill(agent_, SIGKILL);
 }
 
 AgentLine::State AgentLine::take_leave(Duration patience) const {

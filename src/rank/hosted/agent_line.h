@@ -1,8 +1,9 @@
-// A rank's socket to an agent that is not its parent. Each sees the other's death on it.
+// A rank's socket to an agent that is not its parent. Each sees the other's death on it. After
+// MPI_Init only the watchdog uses it.
 #pragma once
 
 #include "base/types.h"
-#include "os/file_descriptor.h"
+#include "os/kept_descriptor.h"
 
 namespace sluice {
 
@@ -12,6 +13,7 @@ class AgentLine {
 
   AgentLine(os::FileDescriptor socket, pid_t agent) : socket_(std::move(socket)), agent_(agent) {}
 
+  int descriptor() const { return socket_.get(); }
   State state() const;
   // Nobody else would end an agent that has stopped.
   void kill_agent() const;
@@ -19,7 +21,7 @@ class AgentLine {
   State take_leave(Duration patience) const;
 
  private:
-  os::FileDescriptor socket_;
+  os::KeptDescriptor socket_;
   pid_t agent_;
 };
 

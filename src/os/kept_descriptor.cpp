@@ -1,0 +1,94 @@
+#include "os/kept_descriptor.h"
+
+#include <fcntl.h>
+#include <sched.h>
+#include <sys/syscall.h>
+
+#include <algorithm>
+#include <climits>
+#include <mutex>
+#include <set>
+
+namespace sluice::os {
+namespace {
+
+// The mark is the signal that the file would raise under O_ASYNC, which we never turn on. The C
+// library reserves this signal for itself, so no program chooses it. An inode number would not do:
+// all eventfds share one.
+constexpr int kMark = 32;
+
+// The mark does not tell our own descriptors apart. So a number is not given out again while its
+// owner lives, even if the program has closed it.
+class Numbers {
+ public:
+  int move_up(FileDescriptor fd) {
+    constexpr long kUsualLimit = 1024;
+    constexpr long kRoom = 32;
+    const std::lock_guard lock(mutex_);
+    int number = static_cast<int>(
+        std::max(std::min(sysconf(_SC_OPEN_MAX), kUsualLimit) - kRoom, long{STDERR_FILENO + 1}));
+    while ((number = fcntl(fd.get(), F_DUPFD_CLOEXEC, number)) >= 0) {
+      if (owned_.insert(number).second) return number;
+      close(number++);
+    }
+    if (!owned_.insert(fd.get()).second) {
+      throw std::system_error(EMFILE, std::generic_category(), "keeping a descriptor");
+    }
+    return fd.release();
+  }
+  void give_back(int number) {
+    const std::lock_guard lock(mutex_);
+    owned_.erase(number);
+  }
+
+ private:
+  std::mutex mutex_;
+  std::set<int> owned_;
+};
+
+Numbers& numbers() {
+  static auto* const kNumbers = new Numbers;  // never destroyed: threads may outlive main()
+  return *kNumbers;
+}
+
+// Not through close(), which tools intercept in the belief that all threads share one table.
+void close_from_to(int first, int last) {
+  if (first > last || syscall(SYS_close_range, first, last, 0) == 0) return;
+  const long end = std::min(last + 1L, sysconf(_SC_OPEN_MAX));  // before Linux 5.9
+  for (long fd = first; fd < end; ++fd) syscall(SYS_close, fd);
+}
+
+}  // namespace
+
+void mark_as_ours(int fd) { checked(fcntl(fd, F_SETSIG, kMark), "marking a descriptor"); }
+
+bool is_marked_as_ours(int fd) { return fcntl(fd, F_GETSIG) == kMark; }
+
+KeptDescriptor::KeptDescriptor(FileDescriptor fd) {
+  if (!fd) return;
+  mark_as_ours(fd.get());
+  fd_ = numbers().move_up(std::move(fd));
+}
+
+KeptDescriptor::~KeptDescriptor() {
+  if (fd_ < 0) return;
+  if (get() >= 0) close(fd_);
+  numbers().give_back(fd_);
+}
+
+void take_private_descriptor_table(std::vector<int> kept) {
+  // Containers often forbid unshare(), and old kernels lack close_range().
+  if (syscall(SYS_close_range, INT_MAX, INT_MAX, CLOSE_RANGE_UNSHARE) != 0 &&
+      unshare(CLONE_FILES) != 0) {
+    return;
+  }
+  std::ranges::sort(kept);
+  int next = 0;
+  for (const int fd : kept) {
+    close_from_to(next, fd - 1);
+    next = fd + 1;
+  }
+  close_from_to(next, INT_MAX);
+}
+
+}  // namespace sluice::os

@@ -1,0 +1,28 @@
+#pragma once
+
+#include <csignal>
+#include <thread>
+
+#include "os/scheduling.h"
+
+namespace sluice {
+
+// Starts one of the library's threads. The program's signals belong to the program's threads, so it
+// blocks all but those `allowed`.
+template <class Body>
+std::thread start_library_thread(const char* name, std::initializer_list<int> allowed, Body body) {
+  sigset_t all;
+  sigset_t before;
+  sigfillset(&all);
+  for (const int signal : allowed) sigdelset(&all, signal);
+  pthread_sigmask(SIG_SETMASK, &all, &before);
+  std::thread thread([name, body] {
+    pthread_setname_np(pthread_self(), name);
+    os::prefer_prompt_wakeups();
+    body();
+  });
+  pthread_sigmask(SIG_SETMASK, &before, nullptr);
+  return thread;
+}
+
+}  // namespace sluice
