@@ -19,6 +19,7 @@ The *starting design* is the sketch on paper from which the project began.
 | [routing-and-radix](routing-and-radix.md) | relays or direct links, the tree's radix, global or local recovery |
 | [status](status.md) | seeing into a job with silent machines, and proving a deadlock |
 | [watchdog](watchdog.md) | a heartbeat that never waits for the program, and descriptors that the program may close |
+| [pool-advice](pool-advice.md) | estimating the pool that would have avoided overflow |
 
 | Links | |
 |---|---|
@@ -32,6 +33,7 @@ The *starting design* is the sketch on paper from which the project began.
 | [context-ids](context-ids.md) | agreeing on a new communicator's context among threads |
 | [datatype-maps](datatype-maps.md) | derived datatypes without a packed copy |
 | [collective-order](collective-order.md) | the same bits from every algorithm |
+| [work-on-other-threads](work-on-other-threads.md) | floating-point modes, signals and callbacks, when the work of a call is done later |
 | [collective-algorithms](collective-algorithms.md) | which algorithm for which size |
 
 | Launching | |

@@ -30,6 +30,7 @@ Endpoint::~Endpoint() = default;
 
 void Endpoint::start(SendRequest& send) {
   parts_->bytes_sent += send.data.bytes;
+  if (lane_of(send.context) == Lane::kCollective) parts_->receiver.on_collective();
   parts_->sender.start(send);
 }
 void Endpoint::start(ReceiveRequest& receive) { parts_->receiver.start(receive); }

@@ -35,7 +35,7 @@ enum PacketFlag : std::uint8_t {
   kEnvelopeOnly = 1 << 1,  // the data stays with the sender; the payload may be its address
   kGranted = 1 << 2,       // has reserved slots, and cannot be rejected
   kTrimmed = 1 << 3,       // the payload was dropped on the way to a closed receiver
-  kWantsAck = 1 << 4,
+  kWantsAck = 1 << 4,  // the sender's program is waiting; if granted or offered, no ack is needed
   kWithData = 1 << 5,  // ask: include a small message's data; offer, take: it was included
   kOneSend = 1 << 6,   // news: of this send only, and the next will be reported too
 };

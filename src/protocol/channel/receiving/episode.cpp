@@ -36,12 +36,12 @@ void Episode::on_reopened(Channel& channel) {
   changed_at_ = now;
 }
 
-std::uint64_t Episode::peak_demand_slots() const {
-  std::uint64_t slots = demand_slots_;
+std::uint64_t Episode::backlog_slots() const {
+  std::uint64_t slots = 0;
   for (const Channel* channel = held_.front(); channel; channel = HeldChannels::next(*channel)) {
     slots += channel->in.backlog_slots;
   }
-  return std::max(slots, peak_demand_slots_);
+  return slots;
 }
 
 }  // namespace sluice

@@ -17,14 +17,8 @@ class Episode {
   void on_held(Channel& channel, bool out_of_slots);
   void on_reopened(Channel& channel);
   void on_recovered() { awaiting_recovery_ = false; }
-  // Counts what a pool would have had to hold for no channel to be held: what this one had when the
-  // first was, and all that has waited with a sender since.
-  void start_counting_demand(std::uint64_t pool_slots) { demand_slots_ = pool_slots; }
-  void on_waited_with_sender(std::uint64_t slots) {
-    demand_slots_ += slots;
-    peak_demand_slots_ = std::max(peak_demand_slots_, demand_slots_);
-  }
-  std::uint64_t peak_demand_slots() const;
+  // What the held senders were last heard to have waiting.
+  std::uint64_t backlog_slots() const;
   // What the counter still lacks. A job can end before its last held channel has been reopened.
   Duration held_so_far() const { return held_.empty() ? Duration() : port_.now() - changed_at_; }
 
@@ -42,8 +36,6 @@ class Episode {
   bool overflowed_ = false;
   bool awaiting_recovery_ = false;
   Time changed_at_{};  // when held_ last became empty, or stopped being so
-  std::uint64_t demand_slots_ = 0;
-  std::uint64_t peak_demand_slots_ = 0;
 };
 
 }  // namespace sluice

@@ -16,6 +16,11 @@ Envelope envelope_of(const PacketHeader& header) {
   return {header.source, header.context, header.tag, header.amount};
 }
 
+// Only an eager message, or a noncontiguous one, comes without the address of its data.
+bool is_stand_in(const ArrivedMessage& message) {
+  return message.id != 0 && message.address == 0 && message.envelope.bytes <= kMaxPayload;
+}
+
 }  // namespace
 
 Receiver::Receiver(const EndpointConfig& config, Port& port, Channels& channels)
@@ -24,8 +29,9 @@ Receiver::Receiver(const EndpointConfig& config, Port& port, Channels& channels)
       matcher_(config.pool, channels),
       delivery_(port, channels, counters_),
       episode_(config.recovery, port, counters_),
+      demand_(port),
       grants_(matcher_.pool(), channels),
-      search_(config, channels, matcher_, delivery_, episode_, counters_) {}
+      search_(config, channels, matcher_, delivery_, episode_, demand_, counters_) {}
 
 void Receiver::start(ReceiveRequest& receive) {
   grants_.on_receive_started(receive.pattern);
@@ -51,7 +57,17 @@ void Receiver::consume(ArrivedMessage& message, ReceiveRequest& receive) {
     matcher_.copy_out(message, receive.buffer);
     delivery_.complete(receive, message.envelope);
   }
+  release(message);
+}
+
+void Receiver::release(ArrivedMessage& message) {
+  if (is_stand_in(message)) --stand_ins_;
   matcher_.release(message);
+  check_shortage();
+}
+
+void Receiver::check_shortage() {
+  if (demand_.is_short() && episode_.held().empty() && stand_ins_ == 0) demand_.end_shortage();
 }
 
 void Receiver::cancel(ReceiveRequest& receive) {
@@ -93,6 +109,7 @@ void Receiver::on_packet(Channel& channel, const PacketHeader& header, ConstByte
     case PacketKind::kDemand:
       return on_backlog_report(channel, header);
     case PacketKind::kOffer:
+      if (header.has(kWantsAck)) demand_.on_sender_waiting();
       return search_.on_offer(channel, header, payload);
     case PacketKind::kNone:
       return search_.on_none(channel);
@@ -114,16 +131,17 @@ void Receiver::on_message(Channel& channel, const PacketHeader& header, ConstByt
   require_of_peer(lane_of(header.context) == channel.lane &&
                       (header.has(kEnvelopeOnly) ? header.id != 0 : header.amount <= kMaxPayload),
                   "malformed message");
-  if (header.has(kWantsAck)) owe_ack(channel, Urgency::kUrgent);
+  if (header.has(kWantsAck)) demand_.on_sender_waiting();
 
   if (header.has(kGranted)) {
     require_of_peer(in.request == Inbound::Request::kGrant && !in.request_due, "no such grant");
     grants_.on_granted_message(channel, pool_slots(header));
-    episode_.on_waited_with_sender(pool_slots(header));
+    demand_.on_arrival(in.grants_envelope ? eager_slots(header.amount) : pool_slots(header));
     if (header.id != 0) search_.on_left_backlog(channel, header.id);
     return accept(channel, header, payload,
                   matcher_.earliest_receive(channel, envelope_of(header)));
   }
+  if (header.has(kWantsAck)) owe_ack(channel, Urgency::kUrgent);
   // Behind a rejected message everything is rejected, so that nothing overtakes its resend.
   if (in.held || header.has(kTrimmed)) return reject(channel, header, payload);
 
@@ -131,6 +149,7 @@ void Receiver::on_message(Channel& channel, const PacketHeader& header, ConstByt
   if (!receive && !grants_.admits(channel.lane, pool_slots(header), episode_.is_running())) {
     return reject(channel, header, payload);
   }
+  demand_.on_arrival(pool_slots(header));
   accept(channel, header, payload, receive);
   in.unacknowledged_slots += pool_slots(header);
   if (in.unacknowledged_slots >= kSlotsPerAck) owe_ack(channel, Urgency::kQuiet);
@@ -150,6 +169,7 @@ void Receiver::accept(Channel& channel, const PacketHeader& header, ConstBytes p
     message.id = has_data ? 0 : header.id;
     message.address = address;
     message.sequence = sequence;
+    if (is_stand_in(message)) ++stand_ins_;
     return;
   }
   matcher_.unpost(receive->want);
@@ -169,7 +189,7 @@ void Receiver::reject(Channel& channel, const PacketHeader& header, ConstBytes p
   in.held = in.reject_due = true;
   in.backlog_slots = in.oldest_slots = pool_slots(header);
   channels_.note_output(channel);
-  if (episode_.held().empty()) episode_.start_counting_demand(matcher_.pool().used());
+  demand_.begin_shortage(matcher_.pool().used());
   episode_.on_held(channel, !header.has(kTrimmed));
   grants_.enqueue(channel);
   search_.on_held(channel);
@@ -194,6 +214,7 @@ void Receiver::on_backlog_report(Channel& channel, const PacketHeader& header) {
   in.held = false;
   episode_.on_reopened(channel);
   search_.on_reopened(channel);
+  check_shortage();
 }
 
 void Receiver::on_withdraw(Channel& channel, std::uint32_t id, std::uint64_t sequence) {
@@ -204,7 +225,7 @@ void Receiver::on_withdraw(Channel& channel, std::uint32_t id, std::uint64_t seq
   if (message) {
     if (id == 0) SLUICE_MARK("cancel: a whole message left the pool");
     matcher_.unlink(*message);
-    matcher_.release(*message);
+    release(*message);
   }
   if (id != 0) search_.on_left_backlog(channel, id);
   channel.in.withdrawn_due = {id, message != nullptr};
@@ -290,7 +311,8 @@ RankCounters Receiver::counters() const {
   counters.held_ns += episode_.held_so_far().count();
   counters.pool_peak_bytes = matcher_.pool().peak_bytes();
   if (counters.overflow_episodes > 0) {
-    counters.pool_wanted_bytes = episode_.peak_demand_slots() * SlotArena::kFootprint;
+    counters.pool_wanted_bytes =
+        demand_.peak_slots(episode_.backlog_slots()) * SlotArena::kFootprint;
   }
   return counters;
 }

@@ -18,6 +18,7 @@ class Receiver {
 
   void on_packet(Channel& channel, const PacketHeader& header, ConstBytes payload);
   void on_recovered() { episode_.on_recovered(); }
+  void on_collective() { demand_.on_collective(); }
 
   // Decides what to grant and ask, now that receives have freed slots and replies have come. True
   // if that answered a probe.
@@ -39,6 +40,8 @@ class Receiver {
   void on_withdraw(Channel& channel, std::uint32_t id, std::uint64_t sequence);
   void owe_ack(Channel& channel, Urgency urgency);
   void consume(ArrivedMessage& message, ReceiveRequest& receive);
+  void release(ArrivedMessage& message);
+  void check_shortage();
   bool serve_held_channels();
   void publish_closed();
   bool send_request(Channel& channel);
@@ -49,6 +52,8 @@ class Receiver {
   Matcher matcher_;
   Delivery delivery_;
   Episode episode_;
+  PoolDemand demand_;
+  std::uint64_t stand_ins_ = 0;  // envelopes in the pool for eager messages that it had no room for
   Grants grants_;
   Search search_;
   bool closed_ = false;

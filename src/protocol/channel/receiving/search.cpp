@@ -26,11 +26,12 @@ bool settles(const Answer& answer, const Pattern& pattern) {
 }  // namespace
 
 Search::Search(const EndpointConfig& config, Channels& channels, Matcher& matcher,
-               Delivery& delivery, Episode& episode, RankCounters& counters)
+               Delivery& delivery, Episode& episode, PoolDemand& demand, RankCounters& counters)
     : channels_(channels),
       matcher_(matcher),
       delivery_(delivery),
       episode_(episode),
+      demand_(demand),
       counters_(counters),
       watches_(matcher, config.search, config.ranks),
       leads_(config.search.leads) {}
@@ -172,9 +173,7 @@ bool Search::use_answer(Channel& channel, std::optional<ConstBytes> data) {
     return false;
   }
   matcher_.unpost(receive->want);
-  take(channel, answer.id, data.has_value());
-  episode_.on_waited_with_sender(
-      SlotArena::slots_for(answer.envelope.bytes > kMaxPayload ? 0 : answer.envelope.bytes));
+  take(channel, answer, data.has_value());
   if (data) {
     delivery_.from_packet(*receive, answer.envelope, *data);
   } else {
@@ -251,12 +250,13 @@ void Search::ask(Channel& channel, const Want& want) {
   channels_.note_output(channel);
 }
 
-void Search::take(Channel& channel, std::uint32_t id, bool had_data) {
+void Search::take(Channel& channel, const Answer& answer, bool had_data) {
   SLUICE_CHECK(channel.in.request != Inbound::Request::kGrant && !channel.in.take_due);
   channel.in.ask_is_void = true;
-  channel.in.take_due = {id, had_data};
+  channel.in.take_due = {answer.id, had_data};
   channels_.note_output(channel);
-  on_left_backlog(channel, id);
+  demand_.on_arrival(eager_slots(answer.envelope.bytes));
+  on_left_backlog(channel, answer.id);
 }
 
 bool Search::may_be_held(const Pattern& pattern) {
@@ -289,7 +289,7 @@ std::optional<Answer> Search::claim(const Pattern& pattern, Patience patience) {
   // too: a program that polls other patterns may always have one outstanding.
   if (channel.in.request == Inbound::Request::kGrant || channel.in.take_due) return std::nullopt;
   SLUICE_MARK("probe: claimed a held message");
-  take(channel, answer->id, false);
+  take(channel, *answer, false);
   return answer;
 }
 

@@ -6,6 +6,7 @@
 #include "protocol/channel/receiving/episode.h"
 #include "protocol/channel/receiving/grants.h"
 #include "protocol/channel/receiving/leads.h"
+#include "protocol/channel/receiving/pool_demand.h"
 #include "protocol/channel/receiving/watches.h"
 
 namespace sluice {
@@ -13,7 +14,7 @@ namespace sluice {
 class Search {
  public:
   Search(const EndpointConfig& config, Channels& channels, Matcher& matcher, Delivery& delivery,
-         Episode& episode, RankCounters& counters);
+         Episode& episode, PoolDemand& demand, RankCounters& counters);
 
   void on_want_posted(const Pattern& pattern);
   void on_held(Channel& channel);
@@ -45,12 +46,13 @@ class Search {
   void ask(Channel& channel, const Want& want);
   bool may_be_held(const Pattern& pattern);
   bool accept_reply(Channel& channel);
-  void take(Channel& channel, std::uint32_t id, bool had_data);
+  void take(Channel& channel, const Answer& answer, bool had_data);
 
   Channels& channels_;
   Matcher& matcher_;
   Delivery& delivery_;
   Episode& episode_;
+  PoolDemand& demand_;
   RankCounters& counters_;
   Watches watches_;
   Leads leads_;

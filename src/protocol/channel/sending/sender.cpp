@@ -75,12 +75,19 @@ bool Sender::transmit_unsent(Channel& channel) {
   return true;
 }
 
+// The receiver needs to know this to tell how much more a larger pool would have been sent.
+bool Sender::keeps_program_waiting(const Outbound& out) const {
+  const OutgoingMessage& newest = *out.unsent.back();
+  return kept_.has_waiting() || (newest.request && !newest.envelope_only);
+}
+
 bool Sender::send_message(Channel& channel, OutgoingMessage& message, PacketHeader header,
                           bool with_data) {
   header.context = message.context;
   header.tag = message.tag;
   header.amount = message.bytes;
   header.id = message.id;
+  if (channel.out.held && keeps_program_waiting(channel.out)) header.flags |= kWantsAck;
   if (with_data) {
     if (is_worth_trimming(header, message.bytes) && channel.lane == Lane::kProgram &&
         port_.is_closed(channel.peer)) {

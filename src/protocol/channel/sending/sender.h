@@ -37,6 +37,7 @@ class Sender {
   bool serve_ask(Channel& channel);
   bool stream_chunks(Channel& channel);
   bool send_withdrawal(Channel& channel);
+  bool keeps_program_waiting(const Outbound& out) const;
   bool send_message(Channel& channel, OutgoingMessage& message, PacketHeader header,
                     bool with_data);
 

@@ -1,0 +1,39 @@
+# The pool that would have been enough
+
+The report advises a pool size, and following it once should end the overflow. A user with one message of
+48,000 bytes and a pool of 16K was advised 18K, and after that 20K. The [first estimate](status.md) had been
+tested on one job only.
+
+## What was wrong
+
+We wrote a test that runs a job, runs it again with the advised pool, and demands no overflow and an advice
+under 1.6 times the data of one timestep. It has 17 jobs, and 9 of them failed, for three reasons.
+
+| Cause | Example | Needed | Advised |
+|---|---|---|---|
+| A message larger than the pool is stored as an envelope, and was counted as one slot | 48,000 bytes | 48K | 18K |
+| A message that a matched probe took from its sender was not counted | 40 of 8,000 bytes | 325K | 192K |
+| Senders that had to wait had not sent the rest yet, and the count began again at each rejection | 400 of 8,000 bytes, with a wait after every 8 | 3.2M | 384K |
+
+We had expected a blocking send at the send limit to be the worst case of the third kind. Those jobs passed,
+because such a sender refills its backlog as fast as it is drained, so its channel stays held to the end.
+
+## Options
+
+The first two causes are mistakes in counting. The third is a real question, since the receiver has to guess
+when a message would have been sent in another run. These were weighed, and only the last was built:
+
+- *Count everything that the rank ever receives.* That is the only certain bound, and it is useless for a job
+  of many timesteps.
+- *Go on counting for a fixed time after the last channel reopens.* Timesteps shorter than that time would
+  add up, even in jobs whose senders never waited.
+- *Go on counting only if a sender says that its program waited.* It can be late by no more than the length of
+  the overflow, so the count goes on for twice that long. The receiver's next collective ends it sooner, since
+  that almost always ends a timestep. The sender says so with the flag that otherwise asks for a prompt
+  acknowledgement, which has no other meaning on a granted or offered message.
+
+## What remains
+
+The advice is too high for a job that has waiting senders in every step and no collectives, because its steps
+add up. It is too low if senders that no longer wait go on to flood another rank with more, or if most of the
+backlog was cancelled.
