@@ -27,7 +27,9 @@ each `vfork` waits for a core.
 - Killing a local agent gave two job-fatal lines: the launcher's, and one from an orphaned rank. Ranks
   now keep quiet when their agent has a launcher above it.
 - A rank that printed a line and crashed lost it, though not under MPICH: the C library buffers a pipe
-  by the block. The test program had hidden this by setting line buffering itself. `MPI_Init` sets it now.
+  by the block. The test program had hidden this by setting line buffering itself. `MPI_Init` then set it,
+  which overrode a program's own earlier `setvbuf`. A stream does not show whether full buffering was chosen
+  or is only the default, so the library now sets line buffering when it is loaded, before the program can choose.
 
 ## Lost output
 

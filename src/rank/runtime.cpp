@@ -1,7 +1,11 @@
 #include "rank/runtime.h"
 
-#include <cstdio>
+#include <stdio_ext.h>
 
+#include <cstdio>
+#include <cstdlib>
+
+#include "pmi/client.h"
 #include "rank/background_thread.h"
 #include "rank/watchdog.h"
 
@@ -9,10 +13,11 @@ namespace sluice {
 namespace {
 
 // Under a launcher, standard output is a pipe, for which the C library would hold lines back until
-// a block is full, and lose them in a crash.
-void flush_output_by_line() {
-  static char* const buffer = new char[BUFSIZ];  // with its old buffer, glibc switches too late
-  std::setvbuf(stdout, buffer, _IOLBF, BUFSIZ);
+// a block is full, and lose them in a crash. This runs when the library is loaded, so that a
+// setvbuf in the program has the last word. If the stream is in use already, it is left alone.
+[[gnu::constructor]] void flush_output_by_line() {
+  const bool is_launched = std::getenv(shm::kRankVariable) || std::getenv(pmi::kSocketVariable);
+  if (is_launched && __fbufsize(stdout) == 0) std::setvbuf(stdout, nullptr, _IOLBF, 0);
 }
 
 }  // namespace
@@ -39,7 +44,6 @@ struct Runtime::Parts {
 };
 
 Runtime::Runtime() : parts_(std::make_unique<Parts>()) {
-  if (parts_->attachment.has_agent()) flush_output_by_line();
   parts_->pass(*this, shm::RankPhase::kJoined, parts_->attachment.machine().started);
 }
 

@@ -93,6 +93,7 @@ static void be_stubborn(void) {
 int main(int argc, char** argv) {
   if (getenv("STOP_BEFORE_INIT")) raise(SIGSTOP);
   if (strcmp(argv[1], "last-words") == 0) puts("before");
+  if (strcmp(argv[1], "buffering") == 0) setvbuf(stdout, NULL, atoi(argv[2]), 0);
   MPI_Init(&argc, &argv);
   MPI_Comm_rank(MPI_COMM_WORLD, &rank);
   MPI_Comm_size(MPI_COMM_WORLD, &size);
@@ -115,6 +116,7 @@ int main(int argc, char** argv) {
   if (strcmp(mode, "abort") == 0 && is_last) MPI_Abort(MPI_COMM_WORLD, atoi(argv[2]));
   if (strcmp(mode, "crash") == 0 && is_last) raise(SIGKILL);
   if (strcmp(mode, "last-words") == 0 && puts("after") >= 0) raise(SIGKILL);
+  if (strcmp(mode, "buffering") == 0 && printf("line\nrest") > 0) raise(SIGKILL);
   if (strcmp(mode, "misuse") == 0 && is_last) MPI_Send(NULL, 0, MPI_INT, size, 0, MPI_COMM_WORLD);
   if (strcmp(mode, "quit") == 0 && is_last) _exit(0);
 

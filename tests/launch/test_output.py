@@ -40,6 +40,14 @@ class Output(LaunchTest):
         self.assert_fatal(run)
         self.assertEqual(run.out, "before\nafter\n")
 
+    def test_the_programs_own_choice_of_buffering_stands(self):
+        full, by_line, none = range(3)  # the C library's _IOFBF, _IOLBF and _IONBF
+        for mode, written in (full, ""), (by_line, "line\n"), (none, "line\nrest"):
+            with self.subTest(mode=mode):
+                run = self.start("-n", 1, subject(), "buffering", mode)
+                self.assert_fatal(run)
+                self.assertEqual(run.out.removesuffix("\n"), written.removesuffix("\n"))
+
     def test_an_endless_line_is_passed_on_before_it_ends(self):
         script = "head -c 5000000 /dev/zero; until [ -e seen ]; do sleep 0.05; done"
         run = self.start("-n", 1, "sh", "-c", script)
