@@ -25,3 +25,13 @@ A buffered send shares its inner request with the attached buffer, which costs i
 **A wrong guess.** The first test took a full pool to mean that every sender was held with a backlog. Some had
 none, their message was granted at once, and it could rightly not be cancelled. Each sender now queues more
 than the whole pool first.
+
+## A send to oneself
+
+mpi4py's tests cancel a send to their own rank, look at the request once, and receive the message if it is
+not cancelled by then. MPI does not promise an answer so soon, but other libraries give one. Here a message to
+oneself takes the same path as any other, so the withdrawal succeeded a moment later and the receive hung.
+
+A shortcut for such messages would have been a second implementation of matching. Instead `MPI_Cancel` makes
+progress until the rank has answered itself. It waits for the answer and not for the request, because a send
+that a matched probe has claimed completes only when the program receives it.

@@ -206,6 +206,35 @@ static void only_the_cancelled_message_leaves_the_pool(void) {
   MPI_Buffer_detach(&detached, &bytes);
 }
 
+/* mpi4py's tests look once, and if the send is not cancelled by then, they receive it. */
+static void a_cancelled_send_to_oneself_is_settled_at_once(void) {
+  int *out = numbered(50000, 1), *in = numbered(50000, 2);
+  for (int round = 0; round < 12 && is_sluice(); ++round) {
+    const int count = round % 3 * 25000, is_probed = round % 2;
+    int flag = 0;
+    MPI_Request send;
+    MPI_Message message;
+    MPI_Status status;
+    (round < 6 ? MPI_Issend : MPI_Isend)(out, count, MPI_INT, rank, 7, WORLD, &send);
+    if (is_probed) MPI_Probe(rank, 7, WORLD, &status);
+    MPI_Cancel(&send);
+    MPI_Request_get_status(send, &flag, &status);
+    CHECK(flag);
+    CHECK(was_cancelled(&status) || (round >= 6 && count == 0));
+    if (!was_cancelled(&status)) MPI_Recv(in, count, MPI_INT, rank, 7, WORLD, &status);
+    MPI_Request_free(&send);
+
+    /* When it is too late, the cancel must not wait for the receive. */
+    MPI_Issend(out, count, MPI_INT, rank, 7, WORLD, &send);
+    MPI_Mprobe(rank, 7, WORLD, &message, &status);
+    MPI_Cancel(&send);
+    MPI_Mrecv(in, count, MPI_INT, &message, &status);
+    MPI_Wait(&send, &status);
+    CHECK(!was_cancelled(&status) && is_numbered(in, count, 1));
+  }
+  free(out), free(in);
+}
+
 int main(void) {
   start_test(MPI_THREAD_FUNNELED);
   RUN(only_the_cancelled_message_leaves_the_pool); /* first, while no channel can be held */
@@ -217,5 +246,6 @@ int main(void) {
   RUN(freed_sends_still_arrive);
   RUN(a_cancelled_receive_takes_nothing);
   RUN(a_send_is_either_cancelled_or_delivered);
+  RUN(a_cancelled_send_to_oneself_is_settled_at_once);
   return MPI_Finalize();
 }

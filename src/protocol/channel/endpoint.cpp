@@ -39,6 +39,9 @@ void Endpoint::start(ReceiveRequest& receive, const ClaimedMessage& message) {
 }
 void Endpoint::cancel(SendRequest& send) { parts_->sender.cancel(send); }
 void Endpoint::cancel(ReceiveRequest& receive) { parts_->receiver.cancel(receive); }
+bool Endpoint::is_cancelling_to(RankId destination) {
+  return Sender::is_cancelling(parts_->channels.get(destination, Lane::kProgram).out);
+}
 
 std::optional<Envelope> Endpoint::probe(const Pattern& pattern, Patience patience) {
   parts_->last_probed = pattern.source;

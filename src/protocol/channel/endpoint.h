@@ -38,6 +38,8 @@ class Endpoint {
   // done only because it was copied may become pending again, so its data must still be there.
   void cancel(SendRequest& send);
   void cancel(ReceiveRequest& receive);
+  // Whether some cancel of a send to this rank still awaits that rank's answer.
+  bool is_cancelling_to(RankId destination);
 
   // What a receive would get now. Repeated calls come to see messages that senders still hold.
   // A caller that waits must repeat the call until it succeeds, but may sleep in between.

@@ -68,12 +68,21 @@ RequestPool& pool() {
   return instance;
 }
 
+// The answer from this rank itself takes a few trips through its inbox. Programs expect it to be
+// there at once, as it is in libraries that have a shortcut for messages to oneself.
+void cancel_send(Call& call, SendRequest& send) {
+  Endpoint& endpoint = call.endpoint();
+  endpoint.cancel(send);
+  const RankId self = runtime().rank();
+  if (send.destination == self) call.wait([&] { return !endpoint.is_cancelling_to(self); });
+}
+
 void cancel_buffered(Call& call, BufferedSend& buffered) {
   if (!buffered.sent) return;
   // Its room in the attached buffer may be in other use by now, but the program's buffer is intact.
   if (buffered.sent->done) buffered.sent->data = buffered.original.data;
   buffered.cancelling = true;
-  call.endpoint().cancel(*buffered.sent);
+  cancel_send(call, *buffered.sent);
 }
 
 }  // namespace
@@ -127,7 +136,7 @@ void Request::cancel(Call& call) {
     fail(MPI_ERR_REQUEST, "a collective cannot be cancelled");
   }
   if (!is_active || was_seen_done) return;
-  if (auto* send = std::get_if<SendRequest>(&work)) return call.endpoint().cancel(*send);
+  if (auto* send = std::get_if<SendRequest>(&work)) return cancel_send(call, *send);
   if (auto* buffered = std::get_if<BufferedSend>(&work)) return cancel_buffered(call, *buffered);
   if (!done()) call.endpoint().cancel(std::get<ReceiveRequest>(work));
 }

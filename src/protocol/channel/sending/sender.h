@@ -12,6 +12,7 @@ class Sender {
 
   void start(SendRequest& send);
   void cancel(SendRequest& send);
+  static bool is_cancelling(const Outbound& out);
 
   void on_ack(Channel& channel, std::uint32_t next_expected);
   void on_reject(Channel& channel);

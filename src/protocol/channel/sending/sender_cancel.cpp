@@ -34,6 +34,13 @@ void Sender::cancel(SendRequest& send) {
   channels_.note_output(channel);
 }
 
+bool Sender::is_cancelling(const Outbound& out) {
+  return !out.withdrawals.empty() || out.withdrawing_id != 0 || out.withdrawing_whole ||
+         out.in_flight.find([](const OutgoingMessage& message) {
+           return message.request && message.request->cancelling;
+         });
+}
+
 // Nothing is kept of a message that was accepted whole, but its number names it in the pool.
 bool Sender::reopen_handed_over(SendRequest& send) {
   OutgoingMessage& message = send.message;
