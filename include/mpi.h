@@ -26,6 +26,7 @@ extern "C" {
 extern MPI_Copy_function MPIR_Dup_fn; /* the binary interface's name for MPI_DUP_FN */
 extern MPI_Fint* MPI_F_STATUS_IGNORE;
 extern MPI_Fint* MPI_F_STATUSES_IGNORE;
+extern struct sluice_tool_object* const MPI_T_PVAR_ALL_HANDLES;
 extern int* const MPI_UNWEIGHTED;
 extern int* const MPI_WEIGHTS_EMPTY;
 

@@ -366,3 +366,66 @@ SLUICE_FUNCTION(int, Errhandler_create, (MPI_Comm_errhandler_function* comm_errh
     MPI_Errhandler* errhandler))
 SLUICE_FUNCTION(int, Errhandler_set, (MPI_Comm comm, MPI_Errhandler errhandler))
 SLUICE_FUNCTION(int, Errhandler_get, (MPI_Comm comm, MPI_Errhandler* errhandler))
+
+/* The tool interface, which has no variables, categories or events */
+SLUICE_FUNCTION(int, T_category_changed, (int*))
+SLUICE_FUNCTION(int, T_category_get_categories, (int, int, int*))
+SLUICE_FUNCTION(int, T_category_get_cvars, (int, int, int*))
+SLUICE_FUNCTION(int, T_category_get_events, (int, int, int*))
+SLUICE_FUNCTION(int, T_category_get_index, (const char*, int*))
+SLUICE_FUNCTION(int, T_category_get_info, (int, char*, int*, char*, int*, int*, int*, int*))
+SLUICE_FUNCTION(int, T_category_get_num, (int*))
+SLUICE_FUNCTION(int, T_category_get_num_events, (int, int*))
+SLUICE_FUNCTION(int, T_category_get_pvars, (int, int, int*))
+SLUICE_FUNCTION(int, T_cvar_get_index, (const char*, int*))
+SLUICE_FUNCTION(int, T_cvar_get_info, (int, char*, int*, int*, MPI_Datatype*, MPI_T_enum*, char*,
+    int*, int*, int*))
+SLUICE_FUNCTION(int, T_cvar_get_num, (int*))
+SLUICE_FUNCTION(int, T_cvar_handle_alloc, (int, void*, MPI_T_cvar_handle*, int*))
+SLUICE_FUNCTION(int, T_cvar_handle_free, (MPI_T_cvar_handle*))
+SLUICE_FUNCTION(int, T_cvar_read, (MPI_T_cvar_handle, void*))
+SLUICE_FUNCTION(int, T_cvar_write, (MPI_T_cvar_handle, const void*))
+SLUICE_FUNCTION(int, T_enum_get_info, (MPI_T_enum, int*, char*, int*))
+SLUICE_FUNCTION(int, T_enum_get_item, (MPI_T_enum, int, int*, char*, int*))
+SLUICE_FUNCTION(int, T_event_callback_get_info, (MPI_T_event_registration, MPI_T_cb_safety,
+    MPI_Info*))
+SLUICE_FUNCTION(int, T_event_callback_set_info, (MPI_T_event_registration, MPI_T_cb_safety,
+    MPI_Info))
+SLUICE_FUNCTION(int, T_event_copy, (MPI_T_event_instance, void*))
+SLUICE_FUNCTION(int, T_event_get_index, (const char*, int*))
+SLUICE_FUNCTION(int, T_event_get_info, (int, char*, int*, int*, MPI_Datatype*, MPI_Aint*, int*,
+    MPI_T_enum*, MPI_Info*, char*, int*, int*))
+SLUICE_FUNCTION(int, T_event_get_num, (int*))
+SLUICE_FUNCTION(int, T_event_get_source, (MPI_T_event_instance, int*))
+SLUICE_FUNCTION(int, T_event_get_timestamp, (MPI_T_event_instance, MPI_Count*))
+SLUICE_FUNCTION(int, T_event_handle_alloc, (int, void*, MPI_Info, MPI_T_event_registration*))
+SLUICE_FUNCTION(int, T_event_handle_free, (MPI_T_event_registration, void*,
+    MPI_T_event_free_cb_function))
+SLUICE_FUNCTION(int, T_event_handle_get_info, (MPI_T_event_registration, MPI_Info*))
+SLUICE_FUNCTION(int, T_event_handle_set_info, (MPI_T_event_registration, MPI_Info))
+SLUICE_FUNCTION(int, T_event_read, (MPI_T_event_instance, int, void*))
+SLUICE_FUNCTION(int, T_event_register_callback, (MPI_T_event_registration, MPI_T_cb_safety,
+    MPI_Info, void*, MPI_T_event_cb_function))
+SLUICE_FUNCTION(int, T_event_set_dropped_handler, (MPI_T_event_registration,
+    MPI_T_event_dropped_cb_function))
+SLUICE_FUNCTION(int, T_finalize, (void))
+SLUICE_FUNCTION(int, T_init_thread, (int, int*))
+SLUICE_FUNCTION(int, T_pvar_get_index, (const char*, int, int*))
+SLUICE_FUNCTION(int, T_pvar_get_info, (int, char*, int*, int*, int*, MPI_Datatype*, MPI_T_enum*,
+    char*, int*, int*, int*, int*, int*))
+SLUICE_FUNCTION(int, T_pvar_get_num, (int*))
+SLUICE_FUNCTION(int, T_pvar_handle_alloc, (MPI_T_pvar_session, int, void*, MPI_T_pvar_handle*,
+    int*))
+SLUICE_FUNCTION(int, T_pvar_handle_free, (MPI_T_pvar_session, MPI_T_pvar_handle*))
+SLUICE_FUNCTION(int, T_pvar_read, (MPI_T_pvar_session, MPI_T_pvar_handle, void*))
+SLUICE_FUNCTION(int, T_pvar_readreset, (MPI_T_pvar_session, MPI_T_pvar_handle, void*))
+SLUICE_FUNCTION(int, T_pvar_reset, (MPI_T_pvar_session, MPI_T_pvar_handle))
+SLUICE_FUNCTION(int, T_pvar_session_create, (MPI_T_pvar_session*))
+SLUICE_FUNCTION(int, T_pvar_session_free, (MPI_T_pvar_session*))
+SLUICE_FUNCTION(int, T_pvar_start, (MPI_T_pvar_session, MPI_T_pvar_handle))
+SLUICE_FUNCTION(int, T_pvar_stop, (MPI_T_pvar_session, MPI_T_pvar_handle))
+SLUICE_FUNCTION(int, T_pvar_write, (MPI_T_pvar_session, MPI_T_pvar_handle, const void*))
+SLUICE_FUNCTION(int, T_source_get_info, (int, char*, int*, char*, int*, MPI_T_source_order*,
+    MPI_Count*, MPI_Count*, MPI_Info*))
+SLUICE_FUNCTION(int, T_source_get_num, (int*))
+SLUICE_FUNCTION(int, T_source_get_timestamp, (int, MPI_Count*))

@@ -63,7 +63,6 @@ MPI_Fint* MPI_F_STATUS_IGNORE = nullptr;
 MPI_Fint* MPI_F_STATUSES_IGNORE = nullptr;
 MPI_F08_status* MPI_F08_STATUS_IGNORE = nullptr;
 MPI_F08_status* MPI_F08_STATUSES_IGNORE = nullptr;
-MPI_T_pvar_handle MPI_T_PVAR_ALL_HANDLES = nullptr;
 extern int* const MPI_UNWEIGHTED = &weight_markers[0];
 extern int* const MPI_WEIGHTS_EMPTY = &weight_markers[1];
 }
