@@ -41,6 +41,7 @@ The *starting design* is the sketch on paper from which the project began.
 | [launcher-join](launcher-join.md) | how 1,000 machines find each other |
 | [launcher-output](launcher-output.md) | why a process of its own forwards the ranks' output |
 | [launcher-other-mpi](launcher-other-mpi.md) | noticing a program that uses another MPI library |
+| [launcher-slow-files](launcher-slow-files.md) | why the agent never waits for an `exec`, a report or a reader |
 | [launcher-system-library](launcher-system-library.md) | running the same program on MPICH, for comparison |
 | [other-launchers](other-launchers.md) | running under srun and MPICH's mpiexec |
 

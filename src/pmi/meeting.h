@@ -8,9 +8,10 @@
 
 namespace sluice::pmi {
 
-// A machine's first rank runs `sluice agent` with these descriptors, and the mapping.
+// A machine's first rank runs `sluice agent` with these descriptors, the mapping, and its own name.
 inline constexpr const char* kAgentCommand = "agent";
 inline constexpr const char* kMappingVariable = "SLUICE_PROCESS_MAPPING";
+inline constexpr const char* kProgramVariable = "SLUICE_PROGRAM";
 inline constexpr int kFirstRankSocket = 3;
 inline constexpr int kLentLauncherSocket = 4;
 

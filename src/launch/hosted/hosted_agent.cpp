@@ -52,7 +52,8 @@ class HostedMachine {
     AgentSetup setup = placement_.shape.nodes == 1 ? only_machine(options_) : join();
     ranks_.gather(pmi::start_timeout());
     ranks_.share_their_cores();
-    options_.command = {ranks_.program()};
+    // Not from /proc: reading a process's command line waits for its page faults.
+    if (const char* program = std::getenv(pmi::kProgramVariable)) options_.command = {program};
     if (!std::ranges::is_sorted(placement_.ids)) setup.world_ranks = placement_.world_ranks;
     supervisor_.emplace(options_, std::move(setup), ranks_, loop_);
   }

@@ -12,14 +12,15 @@ namespace {
 
 // When one agent ends, the launcher may stop listening to all of them.
 constexpr Duration kAnnouncersHeadStart = std::chrono::milliseconds(250);
+// After a failure, survivors wait no longer than this for the report, and for the line.
+constexpr Duration kWritersHeadStart = std::chrono::seconds(2);
+constexpr Duration kLongestPause = std::chrono::milliseconds(10);  // between turns of the agent
 
 AgentSetup for_hosting(AgentSetup setup) {
   setup.is_supervised = setup.job.shape.nodes > 1;  // by the other machines
   setup.owner_fails_ranks = true;
   return setup;
 }
-
-void say(const std::string& line) { dprintf(STDERR_FILENO, "sluice: %s\n", line.c_str()); }
 
 }  // namespace
 
@@ -31,7 +32,8 @@ HostedSupervisor::HostedSupervisor(const RunOptions& options, AgentSetup setup, 
       ranks_(ranks),
       loop_(loop),
       agent_(for_hosting(std::move(setup)), loop),
-      observatory_(options, say, place_, agent_.machine(), loop) {}
+      observatory_(options, std::bind_front(&HostedSupervisor::say, this), place_, agent_.machine(),
+                   loop) {}
 
 void HostedSupervisor::run() {
   ranks_.welcome(agent_.inherited_descriptors(), loop_,
@@ -46,10 +48,11 @@ void HostedSupervisor::run() {
     observatory_.turn();
     notice_verdict();
   } while (!is_over());
-  if (const auto trouble = failed_ ? std::nullopt : write_report()) {
-    say(os::fatal_line(*trouble));
-    agent_.fail_ranks(*trouble);
-  }
+  if (!failed_) begin_report();
+  const std::optional<std::string> trouble = wait_for_report(kNever);
+  if (trouble) say(failed_ ? *trouble : os::fatal_line(*trouble));
+  wait_for(lines_to_say_, kNever);
+  if (trouble) agent_.fail_ranks(*trouble);
   ranks_.say_farewell();
 }
 
@@ -57,15 +60,17 @@ void HostedSupervisor::notice_verdict() {
   const std::optional<Verdict>& verdict = agent_.machine().verdict();
   if (failed_ || !verdict) return;
   failed_ = true;
-  kill_at_ = os::now() + options_.grace;
-  if (const auto trouble = write_report()) say(*trouble);
+  begin_report();
+  if (const auto trouble = wait_for_report(os::now() + kWritersHeadStart)) say(*trouble);
   // All machines share one standard error, so only one speaks.
   if (announcer_of(*verdict, options_.job.shape) != place_.self) {
     stay_until_ = os::now() + kAnnouncersHeadStart;
   } else if (agent_.claim_announcement()) {
     say(os::fatal_line(verdict->cause));
   }
+  wait_for(lines_to_say_, os::now() + kWritersHeadStart);
   agent_.fail_ranks(verdict->cause);
+  kill_at_ = os::now() + options_.grace;
 }
 
 bool HostedSupervisor::is_over() {
@@ -79,16 +84,35 @@ bool HostedSupervisor::is_over() {
          agent_.machine().exit_code().has_value();
 }
 
-std::optional<std::string> HostedSupervisor::write_report() try {
-  const bool is_ours = place_.self == 0 || deputy_.must_write(agent_.machine().verdict());
-  if (!is_ours || options_.report_path.empty()) return std::nullopt;
+void HostedSupervisor::say(const std::string& line) {
+  lines_to_say_.add([line] { dprintf(STDERR_FILENO, "sluice: %s\n", line.c_str()); });
+}
+
+void HostedSupervisor::begin_report() {
+  if (options_.report_path.empty()) return;
   Report report = observatory_.report_so_far();
   report.exit_code = report.verdict ? report.verdict->exit_code : 0;
   if (place_.self == 0) report.measurements = observatory_.measurements();
-  launch::write_report(options_.report_path, report);
-  return std::nullopt;
-} catch (const LaunchError& error) {
-  return error.what();
+  reporting_.add([this, report] {
+    try {
+      if (place_.self == 0 || deputy_.must_write(report.verdict)) {
+        write_report(options_.report_path, report);
+      }
+    } catch (const LaunchError& error) {
+      report_trouble_ = error.what();
+    }
+  });
+}
+
+void HostedSupervisor::wait_for(const Errands& errands, Time deadline) {
+  while (!errands.are_done_within(kLongestPause) && os::now() < deadline) agent_.turn(Time{});
+}
+
+// Returns what went wrong, and only once.
+std::optional<std::string> HostedSupervisor::wait_for_report(Time deadline) {
+  wait_for(reporting_, deadline);
+  if (!reporting_.are_done_within({})) return std::nullopt;
+  return std::exchange(report_trouble_, std::nullopt);
 }
 
 }  // namespace sluice::launch

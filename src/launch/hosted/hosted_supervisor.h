@@ -1,11 +1,13 @@
 // Runs one machine of a job whose ranks belong to another launcher.
 //
 // That launcher may kill this process as soon as a rank has exited. So the report is written, and
-// a failure is announced, before any rank hears that the job has ended.
+// a failure is announced, before any rank hears that the job has ended. Other threads do that
+// writing, because the agent must go on showing that it is alive however long it takes.
 #pragma once
 
 #include "agent/agent.h"
 #include "launch/hosted/rank_lines.h"
+#include "launch/process/errands.h"
 #include "launch/report/report_deputy.h"
 #include "launch/status/observatory.h"
 
@@ -22,7 +24,10 @@ class HostedSupervisor {
  private:
   void notice_verdict();
   bool is_over();
-  std::optional<std::string> write_report();  // returns what went wrong
+  void say(const std::string& line);
+  void begin_report();
+  std::optional<std::string> wait_for_report(Time deadline);
+  void wait_for(const Errands& errands, Time deadline);
 
   const RunOptions& options_;
   const Observatory::Place place_;
@@ -31,6 +36,9 @@ class HostedSupervisor {
   os::EventLoop& loop_;
   Agent agent_;
   Observatory observatory_;
+  Errands lines_to_say_;
+  std::optional<std::string> report_trouble_;  // belongs to the errand while that runs
+  Errands reporting_;
   bool failed_ = false;
   Time stay_until_{};
   Time kill_at_ = kNever;

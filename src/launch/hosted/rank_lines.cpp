@@ -7,7 +7,6 @@
 #include <sys/syscall.h>
 
 #include <csignal>
-#include <fstream>
 
 #include "base/quantity.h"
 #include "launch/net/secure_connection.h"
@@ -52,13 +51,6 @@ void RankLines::admit(os::FileDescriptor socket, Time deadline) {
   os::FileDescriptor process(static_cast<int>(syscall(SYS_pidfd_open, peer.pid, 0)));
   lines_.try_emplace(rank,
                      Line{std::move(socket), peer.pid, std::move(process), std::move(streams)});
-}
-
-std::string RankLines::program() const {
-  std::string name;
-  std::ifstream arguments(fmt::format("/proc/{}/cmdline", lines_.at(first_).pid));
-  std::getline(arguments, name, '\0');
-  return name;
 }
 
 void RankLines::share_their_cores() const {

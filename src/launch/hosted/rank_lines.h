@@ -18,7 +18,6 @@ class RankLines {
 
   // Waits for all the machine's ranks, and then stops listening. Throws LaunchError.
   void gather(Duration patience);
-  std::string program() const;  // that the first rank runs
   // A launcher may have bound each rank to a core, and we inherited the first one's.
   void share_their_cores() const;
   // Lets the ranks go on. The handler runs once for each, when it has finalized or died.

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <csignal>
+#include <cstring>
 
 #include "launch/status/status_socket.h"
 #include "os/clock.h"
@@ -39,8 +40,9 @@ NodeSupervisor::NodeSupervisor(const Launch& launch, AgentSetup setup, os::Event
                         on_child_stopped_or_continued(child, stopped);
                       }}),
       trap_(std::in_place, loop, std::bind_front(&NodeSupervisor::on_other_mpi, this)),
-      next_rank_(launch.options.job.shape.first_rank(self_)),
-      end_rank_(launch.options.job.shape.first_rank(self_ + 1)) {
+      first_rank_(launch.options.job.shape.first_rank(self_)),
+      end_rank_(launch.options.job.shape.first_rank(self_ + 1)),
+      exec_errors_(end_rank_ - first_rank_) {
   if (Machine* machine = service_->machine()) {
     observatory_.emplace(launch.options, std::bind_front(&Console::say, &launch.console), place_,
                          *machine, loop);
@@ -77,10 +79,13 @@ Time NodeSupervisor::start_ranks() {
       if (!start_next_rank()) return os::now() + kSpawnRetry;
     } while (next_rank_ < end_rank_ && os::now() < slice_end);
   } catch (const std::system_error& error) {
-    fail(fmt::format("rank {} could not be started ({})", next_rank_, error.what()),
-         kExitNoProgram);
+    fail_to_start(next_rank_, error.what());
   }
   return kAtOnce;
+}
+
+void NodeSupervisor::fail_to_start(RankId rank, std::string_view why) {
+  fail(fmt::format("rank {} could not be started ({})", rank, why), kExitNoProgram);
 }
 
 bool NodeSupervisor::start_next_rank() {
@@ -88,7 +93,8 @@ bool NodeSupervisor::start_next_rank() {
   if (!launch_.console.adopt(streams)) return false;
   RankInheritance inheritance = service_->prepare(next_rank_);
   if (trap_) std::ranges::move(trap_->environment(), std::back_inserter(inheritance.environment));
-  const pid_t child = spawn_rank(launch_.program, next_rank_, streams, inheritance);
+  const pid_t child = spawn_rank(launch_.program, next_rank_, streams, inheritance,
+                                 exec_errors_[next_rank_ - first_rank_]);
   running_[child] = next_rank_++;
   return true;
 }
@@ -96,6 +102,10 @@ bool NodeSupervisor::start_next_rank() {
 void NodeSupervisor::on_child_exited(pid_t child, int wait_status) {
   if (const auto rank = running_.extract(child)) {
     stopped_.erase(rank.mapped());
+    if (const int error = exec_errors_[rank.mapped() - first_rank_]) {
+      fail_to_start(rank.mapped(),
+                    fmt::format("{}: {}", launch_.program.path, std::strerror(error)));
+    }
     service_->on_rank_exited(rank.mapped(), wait_status);
   } else if (child == launch_.console.forwarder()) {
     fail(forwarder_death_cause(wait_status), kExitFailure);

@@ -33,6 +33,7 @@ class NodeSupervisor {
  private:
   Time start_ranks();
   bool start_next_rank();
+  void fail_to_start(RankId rank, std::string_view why);
   void on_child_exited(pid_t child, int wait_status);
   void on_child_stopped_or_continued(pid_t child, bool is_stopped);
   void check_stopped_ranks();
@@ -54,8 +55,10 @@ class NodeSupervisor {
   SignalWatch signals_;
   std::optional<OtherMpiTrap> trap_;  // until the job has started
 
-  RankId next_rank_;
+  const RankId first_rank_;
   const RankId end_rank_;
+  RankId next_rank_ = first_rank_;
+  SharedArray<ExecError> exec_errors_;  // from the first rank on
   std::unordered_map<pid_t, RankId> running_;
   std::map<RankId, Time> stopped_;  // until when that is only delay
   Time check_stopped_at_ = kNever;

@@ -61,10 +61,7 @@ bool Console::adopt(const RankStreams& streams) {
 }
 
 void Console::say(const std::string& line) {
-  // Each speaker waits for the one before, so lines keep their order.
-  speaker_ = std::thread([&sink = error_sink_, text = "sluice: " + line + "\n",
-                          earlier = std::move(speaker_)]() mutable {
-    if (earlier.joinable()) earlier.join();
+  lines_to_say_.add([&sink = error_sink_, text = "sluice: " + line + "\n"] {
     sink.write(STDERR_FILENO, kLauncher, text);
   });
 }
@@ -75,16 +72,14 @@ bool Console::finish(bool interrupted) {
   os::EventLoop loop;
   const SignalWatch signals(loop, {[&](int) { deadline = os::now(); }, [](pid_t, int) {}});
 
-  // A pipe that closes when the speakers are done lets us wait for them on the loop too.
+  // A pipe that closes after our last line lets us wait for that on the loop too.
   Pipe spoken;
   bool speaking = true;
   loop.add(spoken.reader.get(), 0, [&](std::uint32_t) {
     speaking = false;
     loop.remove(spoken.reader.get());
   });
-  std::thread([speaker = std::move(speaker_), done = std::move(spoken.writer)]() mutable {
-    if (speaker.joinable()) speaker.join();
-  }).detach();
+  lines_to_say_.add([done = spoken.writer.release()] { close(done); });
 
   // In an agent that was forked, the forwarder is no child, and waitpid fails.
   const auto forwarding = [this] { return waitpid(forwarder_, nullptr, WNOHANG) == 0; };

@@ -2,9 +2,9 @@
 #pragma once
 
 #include <string>
-#include <thread>
 
 #include "launch/output/line_sink.h"
+#include "launch/process/errands.h"
 #include "launch/process/rank_spawner.h"
 #include "launch/process/shared_array.h"
 #include "os/fatal_line.h"
@@ -39,7 +39,7 @@ class Console {
   SharedArray<std::atomic<bool>> forwarder_finished_{1};  // in good order
   os::FileDescriptor intake_;
   pid_t forwarder_ = 0;
-  std::thread speaker_;  // the latest
+  Errands lines_to_say_;
 };
 
 }  // namespace sluice::launch

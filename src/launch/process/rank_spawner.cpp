@@ -1,7 +1,5 @@
 #include "launch/process/rank_spawner.h"
 
-#include <sys/wait.h>
-
 #include <csignal>
 
 #include "launch/process/file_limit.h"
@@ -10,7 +8,7 @@
 namespace sluice::launch {
 namespace {
 
-// All that the child needs, made beforehand: it borrows our memory, so it must not allocate.
+// All that the child needs, made beforehand: we may have other threads, so it must not allocate.
 struct Plan {
   const char* path;
   std::vector<char*> arguments;
@@ -18,13 +16,9 @@ struct Plan {
   int standard_streams[3];
   std::vector<int> kept;
   rlimit file_limit;
-  volatile int error = 0;
 };
 
-// posix_spawn would do, if it could set a resource limit.
-[[gnu::noinline, gnu::no_sanitize("address", "thread")]] pid_t vfork_and_exec(Plan& plan) {
-  const pid_t child = vfork();
-  if (child != 0) return child;
+[[noreturn]] void become_rank(const Plan& plan, ExecError& error) {
   for (int fd = 0; fd < 3; ++fd) dup2(plan.standard_streams[fd], fd);
   for (const int fd : plan.kept) fcntl(fd, F_SETFD, 0);
   setrlimit(RLIMIT_NOFILE, &plan.file_limit);
@@ -32,14 +26,14 @@ struct Plan {
   sigemptyset(&none);
   sigprocmask(SIG_SETMASK, &none, nullptr);
   execve(plan.path, plan.arguments.data(), plan.environment.data());
-  plan.error = errno;
+  error = errno;
   _exit(kExitNoProgram);
 }
 
 }  // namespace
 
 pid_t spawn_rank(const Program& program, RankId rank, const RankStreams& streams,
-                 const RankInheritance& inheritance) {
+                 const RankInheritance& inheritance, ExecError& exec_error) {
   std::vector<std::string> environment = program.environment;
   for (const std::string& entry : inheritance.environment) set_variable(environment, entry);
   const os::FileDescriptor nothing(
@@ -58,11 +52,10 @@ pid_t spawn_rank(const Program& program, RankId rank, const RankStreams& streams
   plan.kept.push_back(streams.output.reader.get());
   plan.kept.push_back(streams.error.reader.get());
 
-  const pid_t child = os::checked(vfork_and_exec(plan), "making a process");
-  if (plan.error != 0) {
-    waitpid(child, nullptr, 0);
-    throw std::system_error(plan.error, std::generic_category(), program.path);
-  }
+  // Not vfork or posix_spawn, which wait for the exec. On a slow file server that can take longer
+  // than an agent may be silent.
+  const pid_t child = os::checked(fork(), "making a process");
+  if (child == 0) become_rank(plan, exec_error);
   return child;
 }
 

@@ -1,6 +1,8 @@
 // Starts one rank's process.
 #pragma once
 
+#include <atomic>
+
 #include "launch/process/pipe.h"
 #include "launch/process/program.h"
 
@@ -18,8 +20,12 @@ struct RankStreams {
   Pipe error;
 };
 
-// Only rank 0 reads our standard input. Throws std::system_error if the program does not start.
+// Lives in shared memory. If the exec fails, the child leaves errno here and exits.
+using ExecError = std::atomic<int>;
+
+// Returns without waiting for the exec. Only rank 0 reads our standard input. Throws
+// std::system_error if no process can be made.
 pid_t spawn_rank(const Program& program, RankId rank, const RankStreams& streams,
-                 const RankInheritance& inheritance);
+                 const RankInheritance& inheritance, ExecError& exec_error);
 
 }  // namespace sluice::launch

@@ -7,13 +7,14 @@ namespace sluice::launch {
 // With `--local-nodes` the launcher outlives machine 0, and has figures too.
 ReportDeputy::ReportDeputy(const RunOptions& options, NodeId self)
     : options_(options),
-      is_deputy_(self == 1 && !options.local_nodes && !options.report_path.empty() &&
-                 !is_stream(options.report_path)),
-      change_before_job_(is_deputy_ ? last_change() : std::filesystem::file_time_type()) {}
+      is_deputy_(self == 1 && !options.local_nodes && !options.report_path.empty()) {
+  if (is_deputy_)
+    change_before_job_ = std::async(std::launch::async, [this] { return last_change(); });
+}
 
 bool ReportDeputy::must_write(const std::optional<Verdict>& verdict) const {
   return is_deputy_ && verdict && announcer_of(*verdict, options_.job.shape) == 1 &&
-         last_change() == change_before_job_;
+         !is_stream(options_.report_path) && last_change() == change_before_job_.get();
 }
 
 std::filesystem::file_time_type ReportDeputy::last_change() const {

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <filesystem>
+#include <future>
 #include <optional>
 
 #include "launch/run_options.h"
@@ -21,6 +22,7 @@ class ReportDeputy {
   ReportDeputy(const RunOptions& options, NodeId self);
 
   // Not if the file has changed: machine 0 may only be cut off, and share our file system.
+  // This may wait for the file server.
   bool must_write(const std::optional<Verdict>& verdict) const;
 
  private:
@@ -28,7 +30,8 @@ class ReportDeputy {
 
   const RunOptions& options_;
   const bool is_deputy_;
-  const std::filesystem::file_time_type change_before_job_;
+  // Found by another thread, since the file server may be slow and the job's links are waiting.
+  std::shared_future<std::filesystem::file_time_type> change_before_job_;
 };
 
 }  // namespace sluice::launch

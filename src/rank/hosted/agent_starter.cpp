@@ -38,7 +38,8 @@ fs::path own_executable() {
 std::vector<std::string> agent_environment(const std::string& mapping) {
   std::vector<std::string> entries{
       fmt::format("{}={}", pmi::kSocketVariable, pmi::kLentLauncherSocket),
-      fmt::format("{}={}", pmi::kMappingVariable, mapping)};
+      fmt::format("{}={}", pmi::kMappingVariable, mapping),
+      fmt::format("{}={}", pmi::kProgramVariable, program_invocation_name)};
   for (char** entry = environ; *entry != nullptr; ++entry) {
     const std::string_view name(*entry, std::strcspn(*entry, "="));
     if (name != "LD_PRELOAD" && name != pmi::kSocketVariable) entries.emplace_back(*entry);
