@@ -26,16 +26,17 @@ class Variant:
 class Case:
     name: str
     ranks: int
-    nodes: int  # with more than one, the peers use TCP
+    nodes: int  # the peers use TCP between them too
     command: str
     rows: tuple[Row, ...]
     against: Variant | None = None
     least_recoveries: int = 0  # with fewer, the run did not measure what the case is about
+    cores: int | None = None  # the job is confined to this many
 
     @property
     def shape(self):
         nodes = "on one node" if self.nodes == 1 else f"as {self.nodes} nodes"
-        return f"{self.ranks} ranks {nodes}"
+        return f"{self.ranks} ranks {nodes}" + (f" on {self.cores} cores" if self.cores else "")
 
 
 def throughput(title, target):
@@ -57,6 +58,10 @@ STREAM = (Row("streaming 1 MiB", "stream_1m_mb_s", "MB/s", higher_is_better=True
 SMALL_COLLECTIVES = (
     Row("allreduce of 8 B", "allreduce_8b_us", "µs", target=2),
     Row("barrier", "barrier_us", "µs", target=2),
+)
+SOLVER = (
+    Row("a solver's step", "solver_step_us", "µs", target=1),
+    Row("allreduce of 8 B", "allreduce_8b_us", "µs", target=1),
 )
 LARGE_COLLECTIVES = (
     Row("allreduce of 1 MiB", "allreduce_1m_ms", "ms", target=1),
@@ -83,6 +88,8 @@ IDLE = (
 
 # These steps take under 1 ms, so the default lateness would hide the differences between libraries.
 SMALL_JOB = "main_job --steps 2000 --warmup 50 --late-ms 2"
+# With a tenth of the arithmetic and nobody late, a step is nearly all communication.
+LIGHT_JOB = "main_job --warmup 50 --compute 10000 --late-every 0"
 # About 82 MB a step at one collector, whose pool holds 67 MB.
 FLOOD = "main_job --steps 15 --warmup 2 --collectors 1 --burst 16 --late-every 1 --late-ms 150"
 
@@ -90,6 +97,12 @@ CASES = (
     Case("main-512", 512, 64, "main_job --steps 200", main_job_rows(2, p99_target=1)),
     Case("main-16-tcp", 16, 16, SMALL_JOB, main_job_rows(1)),
     Case("main-16-shm", 16, 1, SMALL_JOB, main_job_rows(0.95)),
+    Case("main-32-small-halos", 32, 4, f"{LIGHT_JOB} --steps 2000",
+         (throughput("light main job with halos of 16 KiB", 1),), cores=32),
+    Case("main-32-large-halos", 32, 4, f"{LIGHT_JOB} --steps 300 --halo 1M",
+         (throughput("light main job with halos of 1 MiB", 1),), cores=32),
+    Case("solver-16", 16, 2, "micro solver", SOLVER, cores=16),
+    Case("solver-32", 32, 4, "micro solver", SOLVER, cores=32),
     Case("overflow", 512, 64, FLOOD, OVERFLOW,
          against=Variant("huge pool", sluice_options="--pool 1G"), least_recoveries=15),
     Case("recovery-scope", 512, 64, FLOOD, RECOVERY_SCOPE,

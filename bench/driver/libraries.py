@@ -9,7 +9,30 @@ from pathlib import Path
 
 BENCH = Path(__file__).resolve().parent.parent
 BUILD = BENCH.parent / "build"
+FAKE_SSH = BENCH / "driver/on-this-host"
 CORES = len(os.sched_getaffinity(0))
+
+
+def cores_of(case):
+    return sorted(os.sched_getaffinity(0))[: case.cores]
+
+
+def lack_of_cores(case):
+    if case.cores and case.cores > CORES:
+        return f"the case needs {case.cores} cores, and there are {CORES}"
+    return None
+
+
+def listed(numbers):
+    return ",".join(map(str, numbers))
+
+
+def hosts(case):
+    return listed(f"node{node}:{case.ranks // case.nodes}" for node in range(case.nodes))
+
+
+def confined(case, arguments):
+    return ["taskset", "-c", listed(cores_of(case)), *arguments] if case.cores else arguments
 
 
 @dataclass
@@ -42,14 +65,15 @@ class Sluice:
         command = ["cmake", "--build", self.build_folder, "--target", "sluice", "main_job", "micro"]
         subprocess.run(command, check=True, stdout=subprocess.PIPE)
 
-    def why_not(self, _case):
-        return None
+    def why_not(self, case):
+        return lack_of_cores(case)
 
     def launches(self, case):
         nodes = f"--local-nodes {case.nodes}" if case.nodes > 1 else ""
         options = shlex.split(f"-n {case.ranks} {nodes} {self.options}")
         command = program(self.build_folder / "bench", self.command or case.command)
-        return [Launch([str(self.build_folder / "bin/sluice"), "run", *options, *command])]
+        sluice = str(self.build_folder / "bin/sluice")
+        return [Launch(confined(case, [sluice, "run", *options, *command]))]
 
 
 class Peer:
@@ -74,18 +98,21 @@ class Peer:
         for command in (configure, ["cmake", "--build", self.build_folder]):
             subprocess.run(command, check=True, stdout=subprocess.PIPE)
 
-    def why_not(self, _case):
-        return None if self.installed() else "it is not installed"
+    def why_not(self, case):
+        return lack_of_cores(case) if self.installed() else "it is not installed"
 
     def settings(self, case):
         raise NotImplementedError
 
     def launches(self, case):
         command = program(self.build_folder, case.command)
-        bindings = ["none", "core"] if case.ranks <= CORES else ["none"]
+        cores = cores_of(case)
+        own_core = [str(BENCH / "driver/on-own-core"), listed(cores)]
+        bindings = [own_core, []] if case.ranks <= len(cores) else [[]]
         return [
-            Launch([f"mpiexec.{self.name}", "-n", str(case.ranks), "--bind-to", binding,
-                    *options.split(), *command], environment, self.may_hang_at_exit)
+            Launch(confined(case, [f"mpiexec.{self.name}", "-n", str(case.ranks), *options.split(),
+                                   "--bind-to", "none", *binding, *command]),
+                   environment, self.may_hang_at_exit)
             for options, environment in self.settings(case)
             for binding in bindings
         ]
@@ -95,13 +122,21 @@ class OpenMpi(Peer):
     name = "openmpi"
 
     def settings(self, case):
-        transport = "vader,self" if case.nodes == 1 else "tcp,self --mca btl_tcp_if_include lo"
         as_root = "--allow-run-as-root" if os.getuid() == 0 else ""
-        common = f"{as_root} --oversubscribe --mca pml ob1 --mca btl {transport}"
-        if case.nodes > 1:
-            return [(common, {})]
+        common = f"{as_root} --oversubscribe --mca pml ob1 --mca btl_tcp_if_include lo --mca btl"
         # By default it sends anything over 4 KiB through shared memory by rendezvous.
-        return [(common, {}), (f"{common} --mca btl_vader_eager_limit 32768", {})]
+        eager = "--mca btl_vader_eager_limit 32768"
+        if case.nodes == 1:
+            return [(f"{common} vader,self", {}), (f"{common} vader,self {eager}", {})]
+        all_tcp = (f"{common} tcp,self", {})
+        if case.ranks == case.nodes:
+            return [all_tcp]
+        # It cannot tell that these nodes share cores, so it has to be told to yield.
+        yields = int(case.ranks > len(cores_of(case)))
+        mixed = (f"{common} vader,tcp,self --host {hosts(case)} --mca mpi_yield_when_idle {yields} "
+                 f"--mca plm_rsh_agent {FAKE_SSH} --mca oob_tcp_if_include lo "
+                 "--mca rtc ^hwloc")
+        return [(f"{mixed} {eager}", {}), (mixed, {}), all_tcp]
 
 
 class Mpich(Peer):
@@ -114,15 +149,16 @@ class Mpich(Peer):
         return super().why_not(case)
 
     def settings(self, case):
-        transports = [{}]
+        transports = [("", {})]
         if case.nodes > 1:
-            tcp = {"UCX_TLS": "tcp,self", "UCX_NET_DEVICES": "lo"}
-            transports = [tcp | {"MPIR_CVAR_NOLOCAL": "1"}]
+            interface = {"UCX_NET_DEVICES": "lo"}
+            transports = [("", interface | {"UCX_TLS": "tcp,self", "MPIR_CVAR_NOLOCAL": "1"})]
             if case.ranks > case.nodes:
-                transports.append(tcp | {"MPIR_CVAR_NUM_CLIQUES": str(case.nodes),
-                                         "MPIR_CVAR_CLIQUES_BY_BLOCK": "1"})
+                nodes = f"-launcher ssh -launcher-exec {FAKE_SSH} -iface lo -hosts {hosts(case)}"
+                transports.insert(0, (nodes, interface | {"UCX_TLS": "sysv,tcp,self"}))
         no_rendezvous = {"UCX_RNDV_THRESH": "inf"}
-        return [("", transport | extra) for transport in transports for extra in (no_rendezvous, {})]
+        return [(options, environment | extra)
+                for options, environment in transports for extra in (no_rendezvous, {})]
 
 
 def program(folder, command):

@@ -13,6 +13,9 @@ double stream_bytes_per_second(const Trial& trial, std::size_t bytes);
 double small_allreduce_seconds(const Trial& trial);
 double barrier_seconds(const Trial& trial);
 
+// 200 µs of work, a halo of 4 KiB with each of two neighbours, and two dot products.
+double solver_step_seconds(const Trial& trial);
+
 // One at a time. `bytes` is what one rank contributes.
 double allreduce_seconds(const Trial& trial, std::size_t bytes);
 double broadcast_seconds(const Trial& trial, std::size_t bytes);

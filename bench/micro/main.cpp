@@ -37,6 +37,10 @@ const std::map<std::string, Benchmark> kBenchmarks{
        return {{"allreduce_8b_us", small_allreduce_seconds(trial) * 1e6},
                {"barrier_us", barrier_seconds(trial) * 1e6}};
      }},
+    {"solver", [](const Trial& trial) -> Figures {
+       return {{"solver_step_us", solver_step_seconds(trial) * 1e6},
+               {"allreduce_8b_us", small_allreduce_seconds(trial) * 1e6}};
+     }},
     {"large-collectives", [](const Trial& trial) -> Figures {
        return {{"allreduce_1m_ms", allreduce_seconds(trial, kMebibyte) * 1e3},
                {"broadcast_1m_ms", broadcast_seconds(trial, kMebibyte) * 1e3},

@@ -80,6 +80,6 @@ class MainJob(ProgramTest):
 
 class Micro(ProgramTest):
     def test_every_benchmark_gets_right_answers(self):
-        names = "pingpong stream small-collectives large-collectives idle"
+        names = "pingpong stream small-collectives solver large-collectives idle"
         figures = self.figures("-n 6 --local-nodes 2", f"bench/micro --seconds 0.02 {names}")
         self.assertGreater(figures["allgather_1m_ms"], 0)
