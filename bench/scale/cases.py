@@ -24,10 +24,15 @@ class Case:
     sluice_options: str = ""
     round: int = 0  # of a case that is repeated
     patience: float = 25  # it has hung if it prints nothing for this long
+    rule: str = ""  # of a case that compares rules of recovery: default, strict or old
+    program: str = "main_job"
+    pause_seconds: float = 0  # for each machine that gets a cue from the stopwatch
+    spares_a_core: bool = False  # the ranks keep off the machine's last core
 
     @property
     def name(self):
-        return f"{self.kind}-{self.machines}" + (f".{self.round}" if self.round else "")
+        turn = f".{self.round}" if self.round else ""
+        return f"{self.kind}-{self.machines}{turn}" + (f"-{self.rule}" if self.rule else "")
 
     @property
     def is_netfloor(self):
@@ -36,6 +41,10 @@ class Case:
     @property
     def is_mpich(self):
         return self.kind.startswith("mpich")
+
+    @property
+    def is_against_mpich(self):
+        return self.kind.startswith(("mpich", "sluice"))
 
     @property
     def is_hold(self):
@@ -51,7 +60,7 @@ class Case:
         return self.overhead + min(self.steps * self.step_seconds, self.time_limit)
 
     def shortened(self, length):
-        if self.is_netfloor:
+        if self.is_netfloor or self.pause_seconds:
             return self
         return replace(self, steps=max(2, round(self.steps * length)),
                        time_limit=max(1, self.time_limit * length))
@@ -75,6 +84,13 @@ class Workloads:
         """All at one collector, and all computing for as long as it is away."""
         busy = f"--busy-ms {late_ms * self.lateness:g}"
         return f"--collectors 1 {self.burst(results)} {self.late(late_ms)} {busy}"
+
+    def nearly_full_incast(self):
+        return f"{self.incast(1, 200)} {NEARLY_FULL}"
+
+    def storm(self):
+        return (f"--collectors 8 --skew 1 {self.burst(16)} {self.late(150)} --stagger-ms 15 "
+                f"{NEARLY_FULL} --bystanders")
 
     def intake(self, machines):
         """Netfloor's largest burst, 256 KiB from each machine, at netfloor's collector."""
@@ -102,9 +118,7 @@ def curve_point(machines, lateness):
 
 def at_full_size(machines, ranks, lateness):
     load = Workloads(ranks, lateness)
-    nearly_full = f"{load.incast(1, 200)} {NEARLY_FULL}"
-    storm = (f"--collectors 8 --skew 1 {load.burst(16)} {load.late(150)} --stagger-ms 15 "
-             f"{NEARLY_FULL} --bystanders")
+    nearly_full = load.nearly_full_incast()
     overflow, plain = curve_point(machines, lateness)
     variants = {"direct": "--routing direct", "radix4": "--tree-radix 4",
                 "radix10": "--tree-radix 10", "radix32": "--tree-radix 32",
@@ -116,7 +130,7 @@ def at_full_size(machines, ranks, lateness):
         Case("incast-prefilled", machines, ranks, f"{nearly_full} --collect-at-end", 130, 0.55, 85),
         Case("incast-empty", machines, ranks, f"{load.incast(3, 900)} --collect-at-end", 40, 1.3, 55),
         Case("incast-at-root", machines, ranks, nearly_full, 50, 0.55, 33),
-        Case("storm", machines, ranks, storm, 16, 1.1, 20),
+        Case("storm", machines, ranks, load.storm(), 16, 1.1, 20),
         netfloor(machines),
         Case("intake", machines, ranks, load.intake(machines), 6, 0.02 + machines / 900, 7),
         overflow,
@@ -171,3 +185,45 @@ def series(machines, ranks, lateness):
             cases += curve_point(size, lateness)
     cases += against_mpich(min(machines, 64))
     return sorted(cases, key=lambda case: -case.machines)
+
+
+def under_each_rule(case, rules):
+    """The other rules are only there for comparison, so they get half as many steps."""
+    def under(rule):
+        steps = case.steps if rule == "default" or case.pause_seconds else case.steps // 2
+        return replace(case, rule=rule, steps=steps,
+                       sluice_options="--recovery strict" if rule == "strict" else "")
+
+    return [under(rule) for rule in rules]
+
+
+def recovery_series(options):
+    """Recoveries under each rule in turn, so that a cluster's bad minutes fall on all rules alike."""
+    machines, ranks, lateness = options.machines, options.ranks, options.lateness
+
+    def incast(kind, ranks, steps):
+        flood = f"{Workloads(ranks, lateness).nearly_full_incast()} --collect-at-end"
+        return Case(kind, machines, ranks, flood, steps, 0.3 + machines / 4000, steps * 0.8 * lateness)
+
+    stopwatch = Case("stopwatch", machines, max(ranks, 3 * machines), f"--late-ms {300 * lateness:g}",
+                     12, 0.7 + machines / 2000, 20 * lateness, program="stopwatch", patience=40)
+    storm = Case("storm", machines, ranks, Workloads(ranks, lateness).storm(), 8, 1.1, 12 * lateness)
+    cues = f"--lead-ms 1000 --cue {','.join(map(str, options.paused))}"
+    pause = replace(stopwatch, kind="paused", job_options=f"{stopwatch.job_options} {cues}",
+                    steps=len(options.paused), step_seconds=options.pause_seconds + 1,
+                    time_limit=len(options.paused) * (options.pause_seconds + 10),
+                    pause_seconds=options.pause_seconds)
+    in_turns = [incast("incast", ranks, 70), storm, stopwatch]
+    if options.cores > 1:
+        in_turns += [replace(incast("spare-core", ranks, 40), spares_a_core=True)]
+    once = [pause]
+    if machines <= 128:
+        once.append(incast("crowded", 32 * options.cores * machines, 40))
+
+    starts = [Case("start", machines, ranks, "--burst 0", 2, 0.1, 2, round=turn,
+                   patience=options.first_join if turn == 1 else 60) for turn in range(1, 6)]
+    compared = [replace(case, round=turn) for turn in range(1, options.turns + 1) for case in in_turns]
+    # Without overflows, the stopwatch gives the rate of freezes that recoveries must not raise.
+    control = replace(stopwatch, kind="no-overflow", sluice_options="--pool 256M")
+    return [*starts, *(each for case in compared + once for each in under_each_rule(case, options.rules)),
+            control, netfloor(machines)]

@@ -1,12 +1,16 @@
-"""What machine 0 keeps of a case: one line of JSON, and one line for whoever is watching."""
+"""What machine 0 keeps of a case: one line of JSON."""
 
 import json
 import os
 import re
+import sys
 import time
 from pathlib import Path
 
 from run import FIGURES_PREFIX
+
+sys.path.append(str(Path(__file__).resolve().parents[1] / "stopwatch"))
+import compare
 
 
 def socket_buffer_bytes():
@@ -34,8 +38,19 @@ def report_of(run):
     report = parsed(run.report_path.read_text()) if run.report_path.exists() else None
     for name in ("latest_recoveries", "slow_recoveries"):
         for recovery in (report or {}).get(name, []):
-            (recovery.get("stall") or {}).pop("host", None)
+            for named in (recovery.get("stall") or {}, *recovery.get("fenced_machines", [])):
+                named.pop("host", None)
     return report
+
+
+def with_verdicts(figures, report):
+    """Each of the stopwatch's rounds gains the report's times for it, and how the two compare."""
+    if not figures or "latest_recoveries" not in (report or {}):
+        return None
+    return figures | {"rounds": [
+        pairing.seen | {"total_ms": pairing.total_ms, "strict_ms": pairing.strict_ms,
+                        "verdict": pairing.verdict, "is_wrong": pairing.is_wrong}
+        for pairing in compare.pair_up(figures, report)]}
 
 
 def record_of(run, socket_peaks):
@@ -54,6 +69,12 @@ def record_of(run, socket_peaks):
                "sluice_options": f"{options.sluice_options} {case.sluice_options}".strip(),
                "join_s": run.joined_at and round(run.joined_at - run.started_at, 2),
                "job": job, "report": report_of(run)}
+    if case.rule:
+        record["rule"] = case.rule
+    if case.program == "stopwatch":
+        record |= {"job": None, "stopwatch": with_verdicts(job, record["report"])}
+        if any(each["is_wrong"] for each in (record["stopwatch"] or {}).get("rounds", [])):
+            record |= {"ok": False, "stopped": "the report is below the stopwatch"}
     if case.is_mpich:
         record["environment"] = [setting for setting in options.mpich_env if "/" not in setting]
     if not record["ok"]:
@@ -70,21 +91,3 @@ def append(path, record, host_format):
         line = re.sub(re.escape(host_format).replace("%d", r"(\d+)"), r"machine-\1", line)
     with path.open("a") as file:
         file.write(line + "\n")
-
-
-def summary(record):
-    parts = []
-    if job := record.get("job"):
-        parts.append("{steps} steps, p50 {step_p50_ms:.1f} ms, intake {intake_burst_mb_s:.0f} MB/s, "
-                     "start {launch_to_init_s:.1f} s, digest {digest:.6}".format(**job))
-    report = record.get("report") or {}
-    if report.get("recoveries"):
-        parts.append("{recoveries} recoveries, p50 {p50:.0f} max {max:.0f} ms, "
-                     "{recoveries_over_100ms} over".format(**report, **report["recovery_ms"]))
-    elif "overflow_episodes" in report:
-        parts.append(f"{report['overflow_episodes']} overflows")
-    parts += record.get("lines", [])[-1:]
-    if not record["ok"]:
-        why = record["stopped"] or f"exit code {record['exit_code']}"
-        parts += [f"FAILED: {why}", *record.get("errors", [])[:1]]
-    return f"{record['case']:22} {record['wall_s']:5.1f} s  {'; '.join(parts)}"

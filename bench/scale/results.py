@@ -3,9 +3,10 @@
 import json
 import math
 import re
+import statistics
 from dataclasses import dataclass
 
-INCASTS = ("incast-prefilled", "incast-empty", "incast-at-root", "overflow")
+INCASTS = ("incast", "incast-prefilled", "incast-empty", "incast-at-root", "overflow")
 
 
 def is_of_size(record, machines):
@@ -15,8 +16,11 @@ def is_of_size(record, machines):
 
 class Results:
     def __init__(self, paths):
-        self.records = [json.loads(line) for path in paths
-                        for line in path.read_text().splitlines() if line.strip()]
+        self.under_any_rule = [json.loads(line) for path in paths
+                               for line in path.read_text().splitlines() if line.strip()]
+        # Other rules and older builds are only compared with. They count toward no target.
+        self.records = [record for record in self.under_any_rule
+                        if record.get("rule", "default") == "default"]
 
     def all(self, kind, machines=None):
         return [record for record in self.records
@@ -51,6 +55,30 @@ class Results:
         return Floor(lines)
 
 
+def pooled(records):
+    """The turns of each case that compares rules, by kind, number of machines and rule."""
+    groups = {}
+    for record in records:
+        if record.get("rule") and "recoveries" in (record["report"] or {}):
+            groups.setdefault((record["kind"], record["machines"], record["rule"]), []).append(record)
+    return groups
+
+
+def listed_recoveries(records):
+    """All of them, since no case has more recoveries than the 1,024 that a report lists."""
+    return [each for record in records for each in record["report"]["latest_recoveries"]]
+
+
+def phase_medians(records):
+    listed = listed_recoveries(records) or [{}]
+    return " + ".join(f"{statistics.median(each.get(phase, 0) for each in listed):.0f}"
+                      for phase in ("alert_ms", "drain_ms", "resume_ms"))
+
+
+def percentile(ordered, fraction):
+    return ordered[math.ceil(fraction * len(ordered)) - 1] if ordered else None
+
+
 class Floor:
     WAVES = re.compile(r"two waves, idle, (.*): p50 (\S+) p99 (\S+) max (\S+) ms, (\d+ of \d+)")
     BURST = re.compile(r"(unasked|relayed), each sends +256 KiB: .*?\((\d+) MB/s\)")
@@ -71,17 +99,39 @@ class Recoveries:
 
     @staticmethod
     def of(records):
-        """Exact, since no case has more recoveries than the 1,024 that a report lists."""
         reports = [record["report"] for record in records]
-        times = sorted(each["total_ms"] for report in reports for each in report["latest_recoveries"])
-
-        def percentile(fraction):
-            return times[math.ceil(fraction * len(times)) - 1] if times else None
-
-        return Recoveries(sum(report["recoveries"] for report in reports), percentile(0.5),
-                          percentile(0.99),
+        times = sorted(each["total_ms"] for each in listed_recoveries(records))
+        return Recoveries(sum(report["recoveries"] for report in reports), percentile(times, 0.5),
+                          percentile(times, 0.99),
                           max(report["recovery_ms"]["max"] for report in reports) if times else None,
                           sum(report["recoveries_over_100ms"] for report in reports))
+
+    @staticmethod
+    def strict(records):
+        """The times that leave no machine out. An older build reports no others."""
+        times = sorted(each.get("strict_ms", each["total_ms"]) for each in listed_recoveries(records))
+        return Recoveries(len(times), *(percentile(times, fraction) for fraction in (0.5, 0.99, 1)),
+                          sum(time > 100 for time in times))
+
+
+class Stopwatch:
+    """The rounds of some runs of the stopwatch, taken together."""
+
+    def __init__(self, records):
+        runs = [record["stopwatch"] for record in records]
+        self.rounds = [each for run in runs for each in run["rounds"]]
+        self.shares = [each["common_instant_share"] for each in self.rounds]
+        self.excused = sum(len(each["excused"]) for each in self.rounds)
+        self.wrong = sum(each["is_wrong"] for each in self.rounds)
+        self.doubtful = sum(bool(each["verdict"]) for each in self.rounds) - self.wrong
+        self.freezes_per_machine_minute = statistics.fmean(
+            [run["freezes_per_machine_minute"] for run in runs], [run["seconds"] for run in runs])
+
+    def median(self, which, figure):
+        return float(statistics.median(each[which][figure] for each in self.rounds))
+
+    def most(self, which, figure):
+        return float(max(each[which][figure] for each in self.rounds))
 
 
 def is_excused(recovery):
@@ -89,9 +139,10 @@ def is_excused(recovery):
     return bool(recovery["stall"]) and recovery["stall"]["ms"] >= recovery["total_ms"] - 100
 
 
-def resent_percent(record):
-    report = record["report"]
-    return 100 * report["bytes_resent"] / max(report["bytes_delivered"], 1)
+def resent_percent(*records):
+    resent, delivered = (sum(record["report"][name] for record in records)
+                         for name in ("bytes_resent", "bytes_delivered"))
+    return 100 * resent / max(delivered, 1)
 
 
 def quiesced_percent(record):

@@ -8,7 +8,8 @@ import tempfile
 import time
 from pathlib import Path
 
-FIRST_JOIN_SECONDS = 120  # machines may be started a minute apart
+from pause import Pause, parents
+
 JOIN_SECONDS = 30
 # Machine 0 decides when a case is over. The others' limits matter only if it cannot tell them.
 FOLLOWER_MARGIN = 45
@@ -22,7 +23,7 @@ class Run:
         self.port = port
         self.options = options
         self.leads = options.machine_id == 0
-        self.join_seconds = FIRST_JOIN_SECONDS if is_first else JOIN_SECONDS
+        self.join_seconds = options.first_join if is_first else JOIN_SECONDS
         self.folder = tempfile.TemporaryDirectory(prefix="series-")
         self.report_path = Path(self.folder.name) / "report.json"
         self.output_path = Path(self.folder.name) / "output"
@@ -34,6 +35,7 @@ class Run:
         with self.output_path.open("w") as file:
             self.process = subprocess.Popen([str(word) for word in command], stdout=file, stderr=file,
                                             stdin=subprocess.DEVNULL, start_new_session=True)
+        self.pause = Pause(case.pause_seconds, None if options.local else self.process.pid)
 
     def netfloor_command(self):
         options = self.options
@@ -41,7 +43,8 @@ class Run:
 
     def sluice_command(self):
         case, options = self.case, self.options
-        command = [options.build / "bin/sluice", "run", "-n", case.ranks, "--grace", 1]
+        build = options.old_build if case.rule == "old" else options.build
+        command = [build / "bin/sluice", "run", "-n", case.ranks, "--grace", 1]
         if options.local:
             command += ["--local-nodes", case.machines]
         else:
@@ -54,12 +57,16 @@ class Run:
         command += shlex.split(f"{options.sluice_options} {case.sluice_options}")
         if case.is_mpich:
             command += [f"--env={setting}" for setting in options.mpich_env]
-        program = options.mpich_job if case.is_mpich else options.build / "bench/main_job"
-        return command + [program, *self.job_options().split(), "--progress",
-                          "--launched-at", f"{self.started_at:.3f}"]
+        if case.spares_a_core:
+            command += ["taskset", "--cpu-list", ",".join(map(str, sorted(os.sched_getaffinity(0))[:-1]))]
+        program = options.mpich_job if case.is_mpich else options.build / "bench" / case.program
+        command += [program, *self.job_options().split(), "--progress"]
+        return command + (["--launched-at", f"{self.started_at:.3f}"] if case.program == "main_job" else [])
 
     def job_options(self):
         case = self.case
+        if case.program == "stopwatch":
+            return f"--rounds {case.steps} --seconds {case.time_limit:g} {case.job_options}"
         warmup = "" if "--warmup" in case.job_options else "--warmup 1 "
         return f"--steps {case.steps} --seconds {case.time_limit:g} {warmup}{case.job_options}".strip()
 
@@ -70,6 +77,7 @@ class Run:
         is_alive = self.process.poll() is None
         now = time.time()
         self.read_output(now)
+        self.pause.advance(self.output, now)
         if not self.joined_at and (self.output.startswith("step") or is_alive and self.has_children()):
             self.joined_at = self.output_at = now
         if not is_alive:
@@ -87,11 +95,11 @@ class Run:
 
     def has_children(self):
         """`sluice run` starts no process until the join is complete."""
-        pid = str(self.process.pid)
+        pid = self.process.pid
         try:
             return bool(Path(f"/proc/{pid}/task/{pid}/children").read_text())
         except OSError:  # not every kernel has that file
-            return pid in parent_ids()
+            return pid in parents().values()
 
     def reason_to_stop(self, now):
         case = self.case
@@ -117,6 +125,7 @@ class Run:
     def stop(self, reason):
         """An interrupted `sluice run` ends the job everywhere, and still writes its report."""
         self.stopped_because = reason
+        self.pause.end()
         self.process.terminate()
         try:
             self.process.wait(5)
@@ -136,15 +145,5 @@ class Run:
     def complaints(self):
         """The first few lines that are not the main job's ordinary output."""
         lines = [line[:300] for line in self.output.splitlines()
-                 if not line.startswith(("step ", "  ", FIGURES_PREFIX)) and "byte checked" not in line]
+                 if not line.startswith(("step ", "cue ", "  ", FIGURES_PREFIX)) and "byte checked" not in line]
         return list(dict.fromkeys(lines))[:4]
-
-
-def parent_ids():
-    parents = set()
-    for stat in Path("/proc").glob("[0-9]*/stat"):
-        try:
-            parents.add(stat.read_text().rpartition(")")[2].split()[1])
-        except (OSError, IndexError):
-            pass
-    return parents

@@ -11,8 +11,10 @@ from pathlib import Path
 
 import cases
 import record
+import watch
 from run import Run
 
+RULES = ("default", "strict", "old")
 POLL_SECONDS = 0.05
 LOOK_AHEAD_AFTER = 10  # seconds in a join
 
@@ -21,10 +23,11 @@ def parse_options():
     parser = argparse.ArgumentParser(description=__doc__)
     add = parser.add_argument
     add("globs", nargs="*", metavar="CASE_GLOB", help="default: all but hold")
+    add("--series", choices=("full", "recovery"), default="full")
     add("--skip", action="append", default=[], metavar="CASE_GLOB")
     add("--from", dest="first", metavar="CASE", help="take up the series at this case")
     add("--list", action="store_true", help="only print the cases and their times")
-    add("--build", type=Path, default=Path("build"), help="holds bin/sluice and bench/main_job")
+    add("--build", type=Path, default=Path("build"), help="holds bin/sluice, lib/ and bench/")
     add("--machines", type=int, required=True)
     add("--ranks", type=int, help="of the incasts, storm and hold; default: 4,096 for 1,000 machines")
     add("--machine-id", type=int, default=0)
@@ -40,10 +43,24 @@ def parse_options():
     add("--length", type=float, default=1, help="multiplies all steps and time limits")
     add("--lateness", type=float, default=1, help="raise it if the pools do not overflow")
     add("--hold-seconds", type=float, default=45)
+    add("--first-join", type=float, default=120, metavar="SECONDS",
+        help="how long the first case may take to start")
+    add = parser.add_argument_group("for --series recovery").add_argument
+    add("--old-build", type=Path, help="an older build, whose bin/sluice and lib/ take turns too")
+    add("--rules", type=lambda text: text.split(","), default=RULES, help=f"some of {','.join(RULES)}")
+    add("--turns", type=int, default=3)
+    add("--paused", type=lambda text: [int(word) for word in text.split(",")], metavar="MACHINE,...",
+        help="each is paused across one overflow; default: 1, in the tree's interior, and a leaf")
+    add("--pause-seconds", type=float, default=9)
+    add("--cores", type=int, default=1, help="of each machine; with more than one, spare-core runs too")
     options = parser.parse_intermixed_args()
     if options.machines < 2:
         parser.error("--machines must be at least 2")
     options.ranks = options.ranks or cases.ranks_for(options.machines)
+    if set(options.rules) - set(RULES):
+        parser.error(f"--rules takes some of {','.join(RULES)}")
+    options.rules = [rule for rule in options.rules if rule != "old" or options.old_build]
+    options.paused = options.paused or [1, options.machines // 3]
     return options
 
 
@@ -53,7 +70,7 @@ def is_wanted(case, options):
 
     if case.is_netfloor and (options.local or not options.netfloor):
         return False
-    if case.round and (options.local or not options.mpich_job):
+    if case.is_against_mpich and (options.local or not options.mpich_job):
         return False
     if case.is_hold:
         return matches([glob for glob in options.globs if glob.startswith("hold")])
@@ -62,8 +79,9 @@ def is_wanted(case, options):
 
 def make_plan(options):
     """The wanted cases, each with its port."""
-    everything = [case.shortened(options.length)
-                  for case in cases.series(options.machines, options.ranks, options.lateness)]
+    series = cases.recovery_series(options) if options.series == "recovery" else \
+        cases.series(options.machines, options.ranks, options.lateness)
+    everything = [case.shortened(options.length) for case in series]
     everything.insert(1, cases.hold(options.machines, options.ranks, options.lateness,
                                     options.hold_seconds))
     stride = 4 if "%d" in options.host_format else options.machines + 2
@@ -80,18 +98,19 @@ def make_plan(options):
 
 def print_plan(plan):
     elapsed = 0
-    print(f"{'case':22} ranks  takes  limit  ends at  options")
+    print(f"{'case':26} ranks  takes  limit  ends at  options")
     for case, _ in plan:
         elapsed += case.estimate
-        print(f"{case.name:22} {case.ranks:5} {case.estimate:4.0f} s {case.time_limit:4.0f} s "
+        print(f"{case.name:26} {case.ranks:5} {case.estimate:4.0f} s {case.time_limit:4.0f} s "
               f"{elapsed:6.0f} s  {case.sluice_options} {case.job_options}")
     longest = sum(case.overhead + case.time_limit for case, _ in plan)
     print(f"about {elapsed / 60:.1f} minutes; {longest / 60:.1f} if every case runs to its limit")
 
 
-def check_programs(options):
-    programs = [options.build / "bin/sluice", options.build / "bench/main_job", options.netfloor,
-                options.mpich_job]
+def check_programs(plan, options):
+    programs = [options.build / "bin/sluice", options.netfloor, options.mpich_job,
+                options.old_build and options.old_build / "bin/sluice",
+                *{options.build / "bench" / case.program for case, _ in plan}]
     for program in programs:
         if program and not os.access(program, os.X_OK):
             sys.exit(f"cannot run {program}")
@@ -118,6 +137,7 @@ class Series:
     def lead(self):
         """Machine 0. Returns how many cases failed."""
         failures = failed_joins = 0
+        results = []
         for index in range(len(self.plan)):
             run = self.start(index)
             socket_peaks = {"socket_start_peak_bytes": 0, "socket_peak_bytes": 0}
@@ -128,13 +148,16 @@ class Series:
                 time.sleep(POLL_SECONDS)
             result = record.record_of(run, socket_peaks)
             record.append(self.options.output / "results.jsonl", result, self.options.host_format)
-            print(record.summary(result), flush=True)
+            print(watch.case_line(result), flush=True)
+            results.append(result)
             self.note_ending(run)
             failures += not result["ok"]
             if not run.case.is_netfloor:
                 failed_joins = failed_joins + 1 if "join timed out" in run.output else 0
             if failed_joins == 2 or failed_joins == 1 and index == 0:
                 sys.exit("a machine is missing: mend it, stop the series everywhere, and use --from")
+        for line in watch.pooled_lines(results):
+            print(line)
         print(f"the series is over; {failures} of {len(self.plan)} cases failed", flush=True)
         return failures
 
@@ -189,7 +212,7 @@ def main():
     plan = make_plan(options)
     if options.list:
         return print_plan(plan)
-    check_programs(options)
+    check_programs(plan, options)
     options.output.mkdir(parents=True, exist_ok=True)
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(143))
     series = Series(plan, options)

@@ -7,8 +7,8 @@ import statistics
 from pathlib import Path
 
 import targets
-from results import (Recoveries, Results, agent_mebibytes, is_excused, most_links, resent_percent,
-                     socket_mebibytes)
+from results import (Recoveries, Results, Stopwatch, agent_mebibytes, is_excused, listed_recoveries,
+                     most_links, phase_medians, pooled, resent_percent, socket_mebibytes)
 
 BEGIN, END = "<!-- tables -->", "<!-- end of tables -->"
 STALLS = {"timer": "its own timer fired {ms:.0f} ms late",
@@ -49,16 +49,56 @@ def target_table(results):
 
 def incast_table(results):
     def row(name, runs):
-        listed = [each for run in runs for each in run["report"]["latest_recoveries"]] or [{}]
-        phases = " + ".join(f"{statistics.median(each.get(phase, 0) for each in listed):.0f}"
-                            for phase in ("alert_ms", "drain_ms", "resume_ms"))
         resent = f"{resent_percent(runs[0]):.1f}%" if len(runs) == 1 else None
-        return [name, *recovery_cells(runs), phases, resent]
+        return [name, *recovery_cells(runs), phase_medians(runs), resent]
 
     runs = results.incasts()
     rows = [row(run["case"], [run]) for run in runs] + ([row("all incasts", runs)] if runs else [])
     rows += [row(run["case"], [run]) for run in latest_of(results, ["storm"])]
     return table("Recoveries", ["case", *RECOVERY_COLUMNS, "median alert + drain + resume", "resent"], rows)
+
+
+def rule_table(results):
+    rows = []
+    for (kind, machines, rule), runs in pooled(results.under_any_rule).items():
+        strict, listed = Recoveries.strict(runs), listed_recoveries(runs)
+        rows.append([kind, machines, rule, *recovery_cells(runs), strict.p50, strict.p99, strict.longest,
+                     strict.over_budget,
+                     *(sum(run["report"].get(name, 0) for run in runs)
+                       for name in ("machines_fenced", "links_fenced")),
+                     sum(each.get("machines_excused", 0) for each in listed), phase_medians(runs),
+                     f"{resent_percent(*runs):.1f}%"])
+    return table("The rules of recovery, in turn on the same machines",
+                 ["case", "machines", "rule", *RECOVERY_COLUMNS, "strict p50", "strict p99", "strict max",
+                  "strict over 100", "machines fenced", "links fenced", "excused",
+                  "median alert + drain + resume", "resent"], sorted(rows, key=lambda row: (row[1], row[0])))
+
+
+def stopwatch_table(results):
+    groups = {}
+    for run in results.under_any_rule:
+        if run.get("stopwatch"):
+            groups.setdefault((run["machines"], run["kind"], run.get("rule", "default")), []).append(run)
+    rows = []
+    for (machines, kind, rule), runs in sorted(groups.items()):
+        seen = Stopwatch(runs)
+        figures = [f"{cell(seen.median(which, name))} / {cell(seen.most(which, name))}"
+                   for which, name in (("running", "at_least_ms"), ("running", "longest_gap_ms"),
+                                       ("running", "end_to_end_ms"), ("strict", "at_least_ms"))]
+        rows.append([kind, machines, rule, len(seen.rounds), Recoveries.of(runs).p50, *figures,
+                     f"{statistics.median(seen.shares):.1%}", seen.excused,
+                     seen.freezes_per_machine_minute, seen.wrong, seen.doubtful])
+    return table("Timed from outside, p50 / max in ms",
+                 ["case", "machines", "rule", "rounds", "reported p50", "at least", "longest gap",
+                  "end to end", "strict, at least", "at one instant", "excused",
+                  "freezes a machine and minute", "report below", "excuse not seen"], rows)
+
+
+def start_table(results):
+    return table("Starts", ["case", "the join, s", "from the last launch to MPI_Init, s", "links", ""],
+                 [[run["case"], run["join_s"], run["job"] and run["job"]["launch_to_init_s"],
+                   (run["report"] or {}).get("links_peak"), "" if run["ok"] else "**failed**"]
+                  for run in results.all("start")])
 
 
 def slow_table(results):
@@ -71,9 +111,10 @@ def slow_table(results):
                 if stall else "none seen"
             rows.append([run["case"], slow["began_ms"] / 1e3, slow["total_ms"],
                          "{alert_ms:.0f} + {drain_ms:.0f} + {resume_ms:.0f}".format(**slow), evidence,
-                         "yes" if is_excused(slow) else "no"])
+                         slow.get("last_machine"), "yes" if is_excused(slow) else "no"])
     return table("Each recovery over 100 ms", ["case", "at s", "ms", "alert + drain + resume",
-                                               "longest stall", "as long as the excess"], rows)
+                                               "longest stall", "last machine",
+                                               "as long as the excess"], rows)
 
 
 def floor_tables(results):
@@ -126,7 +167,7 @@ def failure_table(results):
     """A hold is meant to fail."""
     return table("Cases that failed", ["case", "stopped", "error"],
                  [[run["case"], run["stopped"], "".join(run.get("errors", [])[:1])]
-                  for run in results.records if not run["ok"] and run["kind"] != "hold"])
+                  for run in results.under_any_rule if not run["ok"] and run["kind"] != "hold"])
 
 
 def markdown(results):
@@ -135,7 +176,8 @@ def markdown(results):
     jobs = ("main-rare", "main-every", "main-huge-pool", "order-arrival", "order-rank")
     return "".join([
         f"Measured at {labels}.\n\n" if labels else "",
-        target_table(results), incast_table(results), floor_tables(results),
+        target_table(results), incast_table(results), rule_table(results), stopwatch_table(results),
+        start_table(results), floor_tables(results),
         job_table("The main job", latest_of(results, jobs)),
         job_table("Routing, tree radix and scope, against the defaults in the first row",
                   latest_of(results, settings, max(results.sizes("direct", "local"), default=None))),

@@ -116,7 +116,7 @@ def fault_rows(results):
 
 def footprint_rows(results):
     targets = ("start-up under 10 s", "an agent under 64 MiB")
-    jobs = [run for run in results.with_reports() if run["ok"]]
+    jobs = [run for run in results.with_reports() if run["ok"] and run["job"]]
     if not jobs:
         return [Row(target) for target in targets]
     machines = max(run["machines"] for run in jobs)

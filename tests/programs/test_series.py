@@ -32,6 +32,23 @@ class Series(unittest.TestCase):
         self.assertRegex(tables, r"at least 200 recoveries.*missed.*on local nodes")
         self.assertRegex(tables, r"a machine killed.*not measured")
 
+    def test_rules_take_turns_and_a_cued_machine_is_paused(self):
+        with tempfile.TemporaryDirectory() as folder:
+            results = Path(folder) / "results.jsonl"
+            lines = subprocess.check_output(
+                [sys.executable, SCALE / "series.py", "--series", "recovery", "--build", BUILD,
+                 "--old-build", BUILD, "--rules", "default,old", "--local", "--machines", str(MACHINES),
+                 "--length", "0.01", "--turns", "2", "--paused", "1", "--pause-seconds", "2",
+                 "--output", folder, "incast", "paused-*-default"], text=True, timeout=200)
+            records = [json.loads(line) for line in results.read_text().splitlines()]
+            tables = subprocess.check_output([sys.executable, SCALE / "tables.py", results], text=True)
+        self.assertEqual([record["rule"] for record in records], ["default", "old"] * 2 + ["default"])
+        self.assertGreater(records[-1]["stopwatch"]["freezes_per_machine_minute"], 0)
+        self.assertGreater(records[-1]["stopwatch"]["seconds"], 2)
+        self.assertRegex(lines, r"all 2 of incast-3 old: \d+ recoveries")
+        self.assertRegex(tables, r"\| incast \| 3 \| old \|")
+        self.assertRegex(tables, r"Timed from outside(.|\n)*\| paused \| 3 \| default \| 1 \|")
+
     def test_timing_options_leave_the_digest_alone(self):
         job = ("--steps", "4", "--late-every", "2", "--prefill", "1M")
         varied = main_job(*job, "--busy-ms", "5", "--rest-ms", "1", "--collect-at-end",
