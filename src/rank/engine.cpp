@@ -49,14 +49,14 @@ Engine::Engine(const Attachment& attachment)
                  .send_area = send_area_.bytes()},
                 port_) {}
 
-void Engine::add(Task& task) {
-  if (tasks_.empty()) board_.has_tasks.store(true);
-  tasks_.push_back(task);
+void Engine::start(Task& task) {
+  tasks_.start(task);
+  publish_tasks();
 }
 
-void Engine::remove(Task& task) {
-  tasks_.exclude(task);
-  if (tasks_.empty()) board_.has_tasks.store(false);
+void Engine::publish_tasks() {
+  const bool has_tasks = tasks_.has_unfinished();
+  if (board_.has_tasks.load() != has_tasks) board_.has_tasks.store(has_tasks);
 }
 
 bool Engine::wait(FunctionRef<bool()> done, FunctionRef<int()> receives_missing) {
@@ -89,7 +89,7 @@ bool Engine::test(FunctionRef<bool()> done) {
 void Engine::end_call() {
   // A message may as well stay in the inbox: if its receive comes soon, that saves it a copy.
   const auto can_wait = [&] {
-    return tasks_.empty() && inbox_.front().header.kind == PacketKind::kMessage;
+    return !tasks_.has_unfinished() && inbox_.front().header.kind == PacketKind::kMessage;
   };
   if (!has_failed()) progress(can_wait);
   stir_waiters();
@@ -115,8 +115,9 @@ bool Engine::progress(FunctionRef<bool()> has_enough) {
     progressed = read_inbox(has_enough);
   }
   progressed |= endpoint_.pump();
-  while (!tasks_.empty() && run_tasks()) {
+  while (tasks_.has_unfinished() && tasks_.run(in_background_)) {
     endpoint_.pump();
+    publish_tasks();
     progressed = true;
   }
   port_.flush();
@@ -155,14 +156,6 @@ bool Engine::read_inbox(FunctionRef<bool()> has_enough) {
   }
   if (packets > 0 && !inbox_.has_packet()) inbox_.rewind();
   return packets > 0;
-}
-
-bool Engine::run_tasks() {
-  bool progressed = false;
-  for (Task* task = tasks_.front(); task; task = task->hook.next) {
-    if (!in_background_ || !task->calls_the_program()) progressed |= task->advance(endpoint_);
-  }
-  return progressed;
 }
 
 // Returns, with the mutex, when there may be something new.

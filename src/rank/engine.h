@@ -18,8 +18,7 @@ class Engine {
   Endpoint& endpoint() { return endpoint_; }
   bool has_failed() const { return attachment_.machine().has_failed(); }
 
-  void add(Task& task);
-  void remove(Task& task);
+  void start(Task& task);
 
   bool wait(FunctionRef<bool()> done, FunctionRef<int()> receives_missing);
   bool test(FunctionRef<bool()> done);
@@ -41,7 +40,7 @@ class Engine {
   bool progress(FunctionRef<bool()> has_enough);
   bool read_inbox(FunctionRef<bool()> has_enough);
   void publish_pressure();
-  bool run_tasks();
+  void publish_tasks();
   void idle(FunctionRef<int()> receives_missing);
   void stir_waiters();
 
@@ -52,7 +51,7 @@ class Engine {
   os::Mapping send_area_;
   SharedPort port_;
   Endpoint endpoint_;
-  IntrusiveList<Task, &Task::hook> tasks_;
+  Tasks tasks_;
   bool in_background_ = false;
   SelfPortrait portrait_;
   std::atomic<bool> status_is_due_ = false;

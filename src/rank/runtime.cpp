@@ -103,7 +103,6 @@ bool Runtime::Call::wait(FunctionRef<bool()> done, FunctionRef<int()> receives_m
   return runtime_.parts_->engine.wait(done, receives_missing);
 }
 bool Runtime::Call::test(FunctionRef<bool()> done) { return runtime_.parts_->engine.test(done); }
-void Runtime::Call::add(Task& task) { runtime_.parts_->engine.add(task); }
-void Runtime::Call::remove(Task& task) { runtime_.parts_->engine.remove(task); }
+void Runtime::Call::start(Task& task) { runtime_.parts_->engine.start(task); }
 
 }  // namespace sluice

@@ -7,20 +7,9 @@
 
 #include "base/function_ref.h"
 #include "protocol/channel/endpoint.h"
+#include "rank/tasks.h"
 
 namespace sluice {
-
-// Work above the endpoint that must advance whenever packets do, such as a nonblocking collective.
-class Task {
- public:
-  virtual ~Task() = default;
-  // Runs under the runtime's lock. True if it got anywhere.
-  virtual bool advance(Endpoint& endpoint) = 0;
-  // Whether advance() may run the program's own code, which must stay off the background thread.
-  virtual bool calls_the_program() const { return false; }
-
-  ListHook<Task> hook;  // the engine's own
-};
 
 class Runtime {
  public:
@@ -70,8 +59,8 @@ class Runtime {
     // Makes progress without waiting, and returns done(); false too if the job has failed.
     [[nodiscard]] bool test(FunctionRef<bool()> done);
 
-    void add(Task& task);
-    void remove(Task& task);  // not from within its advance()
+    // The task must stay in place until it is done, or the job has failed.
+    void start(Task& task);
 
    private:
     Runtime& runtime_;

@@ -1,4 +1,4 @@
-foreach(program flood full_pool held_calls incast large late_collector progress reverse_tags staggered stalled timesteps)
+foreach(program flood full_pool held_calls incast large late_collector pending_collectives progress reverse_tags staggered stalled timesteps)
   sluice_test_program(e2e_${program} programs/${program}.cpp)
 endforeach()
 
@@ -13,6 +13,7 @@ sluice_job_tests(advice Advice 4)
 sluice_job_tests(large Fallback 4)
 sluice_job_tests(progress Progress 4)
 sluice_job_tests(progress Idle 2)
+sluice_job_tests(progress PendingCollectives 2)
 sluice_job_tests(timesteps SameBits 8)
 if(NOT SLUICE_SANITIZE)
   sluice_job_tests(timesteps Scale ${whole_machine} 1000_nodes)

@@ -45,3 +45,13 @@ class Idle(JobTest):
         self.assertEqual(job.wait(60), 0)
         print(f"the busiest process used {busiest / window:.2%} of a core")
         self.assertLess(busiest / window, 0.05 if SANITIZED else 0.01)
+
+
+class PendingCollectives(JobTest):
+    """Each takes a second or two. At a cost that is quadratic it would take many minutes."""
+
+    def test_200000_on_one_communicator(self):
+        self.run_job("e2e_pending_collectives", 200_000, 1, ranks=2)
+
+    def test_100000_on_25000_communicators(self):
+        self.run_job("e2e_pending_collectives", 100_000, 25_000, ranks=2)

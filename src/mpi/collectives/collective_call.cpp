@@ -32,44 +32,52 @@ class PendingCollective final : public RequestTask {
                     std::unique_ptr<Collective> what)
       : communicator_(communicator),
         what_(std::move(what)),
-        operation_(team_of(communicator), endpoint, collective_pool()) {
+        operation_(team_of(communicator), endpoint, collective_pool(), this) {
     communicator.collectives.unfinished.push_back(turn_);
     if (what_->calls_the_program()) starters_modes_ = current_float_modes();
   }
   ~PendingCollective() override { communicator_->collectives.unfinished.exclude(turn_); }
 
-  bool advance(Endpoint&) override {
+  void advance() override {
     if (!started_) {
-      if (!has_its_turn()) return false;
+      if (!has_its_turn()) return;
       operation_.start(what_->algorithm(operation_));
       started_ = true;
     }
-    if (!operation_.is_ready()) return false;
+    if (!operation_.is_ready()) return;
     // The program may have changed its modes since, or this may be another of its threads.
     std::optional<FloatEnvironment> environment;
     if (starters_modes_) environment.emplace(*starters_modes_);
     operation_.advance();
-    if (operation_.done()) communicator_->collectives.unfinished.erase(turn_);
-    return true;
+    if (operation_.done()) pass_turn_on();
   }
   bool calls_the_program() const override { return what_->calls_the_program(); }
   bool done() const override { return started_ && operation_.done(); }
   void check_result() const override { report(operation_.mismatch()); }
 
  private:
+  static constexpr int kRunningAtOnce = 4;
+
   // Only a communicator's oldest few run, so that the rest hold no scratch space. That cannot
   // deadlock: all ranks start them in the same order, and the oldest always runs.
   bool has_its_turn() const {
-    constexpr int kRunningAtOnce = 4;
     const CollectiveState::Turn* turn = &turn_;
     for (int older = 0; turn && older < kRunningAtOnce; ++older) turn = turn->hook.previous;
     return turn == nullptr;
   }
 
+  void pass_turn_on() {
+    auto& unfinished = communicator_->collectives.unfinished;
+    unfinished.erase(turn_);
+    const CollectiveState::Turn* next = unfinished.front();
+    for (int older = 1; next && older < kRunningAtOnce; ++older) next = next->hook.next;
+    if (next) next->task.wake();
+  }
+
   Ref<Communicator> communicator_;
   std::unique_ptr<Collective> what_;
   collective::Operation operation_;
-  CollectiveState::Turn turn_;
+  CollectiveState::Turn turn_{*this};
   std::optional<femode_t> starters_modes_;  // for a user's operation
   bool started_ = false;
 };

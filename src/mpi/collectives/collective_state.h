@@ -5,12 +5,14 @@
 
 #include "base/intrusive_list.h"
 #include "protocol/collective/team.h"
+#include "rank/tasks.h"
 
 namespace sluice::mpi {
 
 struct CollectiveState {
   struct Turn {
-    ListHook<Turn> hook;
+    Task& task;
+    ListHook<Turn> hook{};
   };
 
   std::optional<collective::Team> team;         // made on first use

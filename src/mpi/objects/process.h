@@ -62,8 +62,7 @@ class Call {
     wait(done);
     return true;
   }
-  void add(Task& task) { call_.add(task); }
-  void remove(Task& task) { call_.remove(task); }
+  void start(Task& task) { call_.start(task); }
 
  private:
   DeferredWork deferred_;  // destroyed last, when the lock is free

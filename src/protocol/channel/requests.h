@@ -13,6 +13,14 @@ namespace sluice {
 struct SendRequest;
 struct ReceiveRequest;
 
+// Told when a request becomes done. It is called in the middle of the endpoint's work, so it may
+// only take note.
+class CompletionListener {
+ public:
+  virtual ~CompletionListener() = default;
+  virtual void on_completion() = 0;
+};
+
 // Which of its channel's transmissions a message was. A rejection hands numbers out again, so one
 // is sure to name this message only while the channel stays in the same era.
 struct Transmission {
@@ -94,6 +102,7 @@ struct SendRequest {
   Tag tag = 0;
   Buffer data;
   SendMode mode = SendMode::kNonblocking;
+  CompletionListener* listener = nullptr;
 
   bool done = false;
   bool cancelled = false;
@@ -108,6 +117,7 @@ struct SendRequest {
 struct ReceiveRequest {
   Pattern pattern;
   Buffer buffer;
+  CompletionListener* listener = nullptr;
 
   bool done = false;
   bool cancelled = false;
@@ -120,5 +130,11 @@ struct ReceiveRequest {
   std::uint64_t pulled_bytes = 0;
   std::uint64_t arrived_bytes = 0;
 };
+
+// The endpoint must complete every request through this, or a nonblocking collective would hang.
+void mark_done(auto& request) {
+  request.done = true;
+  if (request.listener) request.listener->on_completion();
+}
 
 }  // namespace sluice

@@ -76,8 +76,13 @@ enum class Mismatch : std::uint8_t {
 // destroyed only when it is done, or when its endpoint will never be used again.
 class Operation {
  public:
-  Operation(Team& team, Endpoint& endpoint, BlockPool& pool)
-      : team_(team), endpoint_(endpoint), pool_(pool), number_(team.number_next_operation()) {}
+  // The listener hears of each send and receive that completes. Nothing else makes it ready.
+  Operation(Team& team, Endpoint& endpoint, BlockPool& pool, CompletionListener* listener = nullptr)
+      : team_(team),
+        endpoint_(endpoint),
+        pool_(pool),
+        listener_(listener),
+        number_(team.number_next_operation()) {}
   Operation(const Operation&) = delete;
   Operation& operator=(const Operation&) = delete;
 
@@ -112,6 +117,7 @@ class Operation {
   Team& team_;
   Endpoint& endpoint_;
   BlockPool& pool_;
+  CompletionListener* listener_;
   std::uint32_t number_;
   Mismatch mismatch_ = Mismatch::kNone;
   Step algorithm_;

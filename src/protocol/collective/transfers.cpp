@@ -12,6 +12,7 @@ void Transfers::send(int peer, const View& data) {
   send.tag = operation_.tag();
   send.data = slot.data.buffer();
   send.mode = operation_.tuning().send_mode;
+  send.listener = operation_.listener_;
   operation_.endpoint_.start(send);
 }
 
@@ -22,6 +23,7 @@ void Transfers::receive(int peer, const View& buffer, bool may_be_short) {
   receive.pattern = {operation_.team().job_rank(peer), operation_.team().context(),
                      operation_.tag()};
   receive.buffer = slot.data.buffer();
+  receive.listener = operation_.listener_;
   operation_.endpoint_.start(receive);
 }
 

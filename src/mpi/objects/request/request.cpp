@@ -102,11 +102,10 @@ Request& Request::from(Call& /*call*/, MPI_Request handle) {
   return *request;
 }
 
-void Request::release(Call& call) {
+void Request::release(Call& /*call*/) {
   const bool is_pending = is_active && !done();
-  if (const auto* task = std::get_if<OwnedTask>(&work)) {
-    if (is_pending) fail(MPI_ERR_REQUEST, "a pending collective cannot be freed");
-    call.remove(**task);
+  if (is_pending && std::holds_alternative<OwnedTask>(work)) {
+    fail(MPI_ERR_REQUEST, "a pending collective cannot be freed");
   }
   is_held_by_program = false;
   if (is_pending) return pool().put_back_once_done(*this);
@@ -155,8 +154,7 @@ MPI_Request start_request_task(Call& call, Communicator& communicator, OwnedTask
   Request& request = Request::create(call, communicator);
   RequestTask& started = *request.work.emplace<OwnedTask>(std::move(task));
   request.is_active = true;
-  started.advance(call.endpoint());
-  call.add(started);
+  call.start(started);
   return request.handle;
 }
 

@@ -12,13 +12,12 @@ namespace sluice::mpi {
 // datatype that it uses.
 class RequestTask : public Task {
  public:
-  virtual bool done() const = 0;
   // Called once it is done. It may fail(), and the call that completes the request reports that.
   virtual void check_result() const {}
 };
 
-// Advances it once, and then with the runtime until the program completes the request, which
-// keeps the communicator alive.
+// Advances it once, and then with the runtime until it is done. The request keeps the communicator
+// alive.
 MPI_Request start_request_task(Call& call, Communicator& communicator,
                                std::unique_ptr<RequestTask> task);
 

@@ -35,7 +35,7 @@ void Delivery::complete(ReceiveRequest& receive, const Envelope& envelope) {
   ++counters_.messages_delivered;
   counters_.bytes_delivered += std::min(envelope.bytes, receive.buffer.bytes);
   receive.matched = envelope;
-  receive.done = true;
+  mark_done(receive);
 }
 
 bool Delivery::send_pulls(Channel& channel) {

@@ -73,7 +73,8 @@ void Receiver::check_shortage() {
 void Receiver::cancel(ReceiveRequest& receive) {
   if (!WantList::is_linked(receive.want)) return;
   matcher_.unpost(receive.want);
-  receive.cancelled = receive.done = true;
+  receive.cancelled = true;
+  mark_done(receive);
 }
 
 std::optional<Envelope> Receiver::probe(const Pattern& pattern, Patience patience) {

@@ -39,7 +39,7 @@ void KeptMessages::copy(SendRequest& send) {
     }
   }
   if (copy->id != 0) by_id_.at(copy->id).message = copy;
-  send.done = true;
+  mark_done(send);
 }
 
 bool KeptMessages::take_back_copy(SendRequest& send) {
@@ -101,7 +101,7 @@ void KeptMessages::finish(Channel& channel, OutgoingMessage& message) {
   if (!message.request) return arena_.release(message.copy);
   waiting_.exclude(*message.request);
   channel.out.withdrawals.exclude(*message.request);
-  message.request->done = true;
+  mark_done(*message.request);
 }
 
 void KeptMessages::describe(EndpointStatus& status, bool with_peers) const {

@@ -80,7 +80,7 @@ void Sender::on_withdrawn(Channel& channel, std::uint32_t id, bool was_in_pool) 
   if (SendRequest* send = std::exchange(out.withdrawing_whole, nullptr)) {
     if (!was_in_pool) SLUICE_MARK("cancel: too late for a whole message");
     send->cancelled = was_in_pool;
-    send->done = true;
+    mark_done(*send);
     return;
   }
   OutgoingMessage* message = kept_.find(channel, id);

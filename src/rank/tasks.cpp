@@ -1,0 +1,30 @@
+#include "rank/tasks.h"
+
+namespace sluice {
+
+void Task::wake() { owner_->queue_for(*this).include(*this); }
+
+void Tasks::start(Task& task) {
+  task.owner_ = this;
+  ++unfinished_;
+  advance(task);
+}
+
+bool Tasks::run(bool in_background) {
+  const auto run_all_in = [&](Queue& queue) {
+    const bool has_any = !queue.empty();
+    while (!queue.empty()) advance(queue.pop_front());
+    return has_any;
+  };
+  const bool ran_any = run_all_in(for_any_);
+  return (!in_background && run_all_in(for_program_)) || ran_any;
+}
+
+void Tasks::advance(Task& task) {
+  task.advance();
+  if (!task.done()) return;
+  queue_for(task).exclude(task);  // its own last requests may have woken it
+  --unfinished_;
+}
+
+}  // namespace sluice

@@ -1,0 +1,53 @@
+// Work above the endpoint that must go on whenever packets arrive, such as a nonblocking
+// collective. A program may have tens of thousands pending, so they are never polled. Each is
+// advanced only after something has woken it, usually the completion of one of its sends or
+// receives.
+#pragma once
+
+#include "protocol/channel/requests.h"
+
+namespace sluice {
+
+class Tasks;
+
+// Everything here runs under the runtime's lock.
+class Task : public CompletionListener {
+ public:
+  // Goes on until it is done or has to wait.
+  virtual void advance() = 0;
+  virtual bool done() const = 0;
+  // Whether advance() may run the program's own code, which must stay off the background thread.
+  virtual bool calls_the_program() const { return false; }
+
+  // Has advance() called again soon.
+  void wake();
+  void on_completion() final { wake(); }
+
+ private:
+  friend class Tasks;
+
+  Tasks* owner_ = nullptr;
+  ListHook<Task> woken_;
+};
+
+class Tasks {
+ public:
+  // Advances it once. It must then stay in place until it is done, or the job has failed.
+  void start(Task& task);
+  // Advances those that have been woken. False if there were none that this thread may run.
+  bool run(bool in_background);
+  bool has_unfinished() const { return unfinished_ > 0; }
+
+ private:
+  friend class Task;
+  using Queue = IntrusiveList<Task, &Task::woken_>;
+
+  Queue& queue_for(const Task& task) { return task.calls_the_program() ? for_program_ : for_any_; }
+  void advance(Task& task);
+
+  Queue for_any_;
+  Queue for_program_;
+  std::size_t unfinished_ = 0;
+};
+
+}  // namespace sluice
