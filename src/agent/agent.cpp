@@ -4,6 +4,7 @@
 #include <sys/epoll.h>
 #include <sys/eventfd.h>
 
+#include "agent/crash_watch.h"
 #include "agent/network.h"
 #include "agent/shared_ranks.h"
 #include "os/clock.h"
@@ -55,6 +56,7 @@ struct Agent::Parts {
         segment(segment_fd.get()),
         bell(os::checked(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "eventfd")),
         ranks(segment, !setup.owner_fails_ranks),
+        crashes(segment, setup.rank_pids),
         network(loop, std::move(setup.listener), std::move(setup.addresses)),
         machine({.job = setup.job,
                  .self = setup.self,
@@ -95,10 +97,20 @@ struct Agent::Parts {
     last_turn = os::now();
     segment.machine().agent_heartbeat.store(last_turn, std::memory_order_relaxed);
     ranks.read_news(machine, last_turn);
+    watch_for_crashes();
     moved_packets |= ranks.read_outboxes(machine);
     machine.advance(last_turn);
     moved_packets |= ranks.wake_receivers();
     if (moved_packets) spin.emplace();
+  }
+
+  void watch_for_crashes() {
+    if (machine.has_ended()) return;
+    crashes.meet_new_programs();
+    if (const auto crash = crashes.find_crash(last_turn)) {
+      on_rank_gone(crash->rank, crash->exit_code, crash->how);
+      last_turn = os::now();
+    }
   }
 
   void on_rank_gone(RankId rank, int exit_code, std::string_view how) {
@@ -114,6 +126,7 @@ struct Agent::Parts {
   shm::Segment segment;
   os::FileDescriptor bell;
   SharedRanks ranks;
+  CrashWatch crashes;
   Network network;
   Machine machine;
   Time last_turn{};
@@ -137,6 +150,9 @@ std::vector<std::string> Agent::environment(RankId rank) const {
 }
 
 void Agent::on_rank_exited(RankId rank, int wait_status) {
+  if (const auto crash = parts_->crashes.crash_below(rank)) {
+    return parts_->on_rank_gone(rank, crash->exit_code, crash->how);
+  }
   parts_->on_rank_gone(rank, os::exit_code_of(wait_status), os::describe_exit(wait_status));
 }
 
@@ -149,6 +165,8 @@ void Agent::expect_ranks_to_have_joined() {
   machine().fail(fmt::format("rank {} has been stopped for more than 10 s", world_rank), 1,
                  os::now());
 }
+
+pid_t Agent::wrapped_program(RankId rank) const { return parts_->crashes.wrapped_program(rank); }
 
 void Agent::fail_ranks(const std::string& cause) {
   parts_->segment.declare_failure(parts_->segment.agent_index(), cause);

@@ -23,6 +23,7 @@ struct AgentSetup {
   bool is_supervised = false;                 // someone else tells the user if this agent fails
   bool owner_fails_ranks = false;   // a verdict reaches the ranks only through fail_ranks()
   std::vector<RankId> world_ranks;  // by RankId; empty if they are the same
+  std::vector<pid_t> rank_pids;     // this machine's, if another launcher has started them
 };
 
 // The owner starts the ranks, reports their exits, and calls turn() until the machine has an exit
@@ -42,6 +43,8 @@ class Agent {
   void on_rank_left(RankId rank);
   // For ranks that were all well into MPI_Init 10 s ago: one that has not joined has stopped there.
   void expect_ranks_to_have_joined();
+  // The MPI program below the rank's wrapper script. 0 if there is none, or it has ended.
+  pid_t wrapped_program(RankId rank) const;
   void fail_ranks(const std::string& cause);
 
   // Runs the event loop once, waiting at most until the deadline, and does all that is due.

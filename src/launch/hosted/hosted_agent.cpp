@@ -52,6 +52,7 @@ class HostedMachine {
     AgentSetup setup = placement_.shape.nodes == 1 ? only_machine(options_) : join();
     ranks_.gather(pmi::start_timeout());
     ranks_.share_their_cores();
+    setup.rank_pids = ranks_.pids();
     // Not from /proc: reading a process's command line waits for its page faults.
     if (const char* program = std::getenv(pmi::kProgramVariable)) options_.command = {program};
     if (!std::ranges::is_sorted(placement_.ids)) setup.world_ranks = placement_.world_ranks;

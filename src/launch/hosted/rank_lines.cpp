@@ -15,6 +15,7 @@
 #include "os/clock.h"
 #include "os/host_name.h"
 #include "os/local_socket.h"
+#include "os/process_state.h"
 #include "pmi/meeting.h"
 
 namespace sluice::launch {
@@ -48,9 +49,15 @@ void RankLines::admit(os::FileDescriptor socket, Time deadline) {
   if (rank < first_ || rank >= first_ + count_ || !os::wait_for_input(socket.get(), deadline))
     return;
   std::vector<os::FileDescriptor> streams = os::receive_descriptors(socket.get());
-  os::FileDescriptor process(static_cast<int>(syscall(SYS_pidfd_open, peer.pid, 0)));
+  os::FileDescriptor process = os::open_process(peer.pid);
   lines_.try_emplace(rank,
                      Line{std::move(socket), peer.pid, std::move(process), std::move(streams)});
+}
+
+std::vector<pid_t> RankLines::pids() const {
+  std::vector<pid_t> pids;
+  for (const auto& [rank, line] : lines_) pids.push_back(line.pid);
+  return pids;
 }
 
 void RankLines::share_their_cores() const {
@@ -84,7 +91,7 @@ void RankLines::welcome(std::span<const int> descriptors, os::EventLoop& loop,
 
 void RankLines::kill_the_rest() const {
   for (const auto& [rank, line] : lines_) {
-    if (line.has_left || line.pid == 0) continue;
+    if (line.has_left || line.pid == 0 || os::is_dumping_core(line.pid)) continue;
     if (line.process) {
       syscall(SYS_pidfd_send_signal, line.process.get(), SIGKILL, nullptr, 0);
     } else {

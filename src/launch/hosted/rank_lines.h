@@ -18,6 +18,7 @@ class RankLines {
 
   // Waits for all the machine's ranks, and then stops listening. Throws LaunchError.
   void gather(Duration patience);
+  std::vector<pid_t> pids() const;  // in order; 0 for one that our PID namespace does not have
   // A launcher may have bound each rank to a core, and we inherited the first one's.
   void share_their_cores() const;
   // Lets the ranks go on. The handler runs once for each, when it has finalized or died.
@@ -25,7 +26,7 @@ class RankLines {
                const std::function<void(RankId)>& on_left);
 
   bool all_have_left() const { return left_ == count_; }
-  void kill_the_rest() const;
+  void kill_the_rest() const;  // apart from those that are writing a core dump
   void say_farewell() const;
 
  private:

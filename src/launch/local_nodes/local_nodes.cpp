@@ -44,7 +44,9 @@ Ending serve_as_agent(const Launch& launch, LocalBoard& board, NodeId self,
       observatory && self == 0 && !launch.options.report_path.empty()) {
     observatory->leave_figures_in(board.last_figures());
   }
-  return supervisor.run();
+  const Ending ending = supervisor.run();
+  board.mark_ended(self);  // before any wait for a core dump, which the launcher may take over
+  return ending;
 }
 
 [[noreturn]] void become_agent(const Launch& launch, LocalBoard& board, NodeId self,
@@ -54,7 +56,6 @@ Ending serve_as_agent(const Launch& launch, LocalBoard& board, NodeId self,
   try {
     if (!board.wait_for_start()) _exit(kExitFailure);
     ending = serve_as_agent(launch, board, self, std::move(listener));
-    board.mark_ended(self);
   } catch (const std::exception& error) {
     board.post_verdict({self, kExitFailure, fmt::format("machine {}: {}", self, error.what())});
   }
@@ -131,6 +132,7 @@ class LocalLauncher {
   void on_interrupt(int signal) {
     if (interrupted_by_ != 0) return;
     interrupted_by_ = signal;
+    descendants_.stop_sparing_core_dumps();
     for (const auto& [agent, node] : agents_) kill(agent, signal);
     end_within(kInterruptGrace);
   }

@@ -61,9 +61,7 @@ Ending NodeSupervisor::run() {
     if (trap_ && service_->has_started()) trap_.reset();
     notice_verdict();
   } while (!is_over());
-  const int exit_code = conclude();
-  descendants_.kill_all();
-  return {exit_code, interrupted_by_ != 0};
+  return {conclude(), interrupted_by_ != 0};
 }
 
 void NodeSupervisor::fail(const std::string& what, int exit_code) {
@@ -144,6 +142,7 @@ void NodeSupervisor::on_other_mpi(const std::string& cause) {
 void NodeSupervisor::on_interrupt(int signal) {
   if (interrupted_by_ != 0) return;
   interrupted_by_ = signal;
+  descendants_.stop_sparing_core_dumps();
   fail(interruption_cause(signal), os::exit_code_for_signal(signal));
   for (const auto& [child, rank] : running_) kill(child, signal);
   kill_at_ = std::min(kill_at_, os::now() + kInterruptGrace);
@@ -158,7 +157,9 @@ void NodeSupervisor::notice_verdict() {
 
 bool NodeSupervisor::is_over() {
   if (kill_at_ != kNever && os::now() >= kill_at_) {
-    for (const auto& [child, rank] : running_) kill(child, SIGKILL);
+    for (const auto& [child, rank] : running_) {
+      if (!descendants_.must_spare(child)) kill(child, SIGKILL);
+    }
     kill_at_ = kNever;
     leave_at_ = std::min(leave_at_, os::now() + kFarewellLimit);
   }

@@ -22,7 +22,10 @@ class NodeSupervisor {
   NodeSupervisor(const Launch& launch, AgentSetup setup, os::EventLoop& loop,
                  VerdictHandler on_verdict);
 
-  // Returns when no process of this machine is left, and machine 0 has written the report.
+  // Returns when no process of this machine is left, which a core dump can delay for long.
+  ~NodeSupervisor() { descendants_.kill_all(); }
+
+  // Returns when the job is over for this machine, and machine 0 has written the report.
   Ending run();
 
   // For handlers on the loop.

@@ -11,10 +11,13 @@
 #include <iterator>
 #include <vector>
 
-#include "os/file_descriptor.h"
+#include "launch/process/signals.h"
+#include "os/process_state.h"
 
 namespace sluice::launch {
 namespace {
+
+constexpr Duration kLookAtDumpsEvery = std::chrono::milliseconds(50);
 
 bool has_children() {
   siginfo_t info;
@@ -49,14 +52,25 @@ Descendants::Descendants() : spared_(children()) {
 
 bool Descendants::any_left() const { return !std::ranges::includes(spared_, children()); }
 
+bool Descendants::must_spare(pid_t process) const {
+  return spares_core_dumps_ && os::is_dumping_core(process);
+}
+
 void Descendants::kill_all() {
   // A generation at a time: a child's id stays ours until we reap it, a grandchild's does not.
   while (true) {
     std::vector<pid_t> killed;
+    bool awaits_a_dump = false;
     for (const pid_t child : children()) {
-      if (!spared_.contains(child) && kill(child, SIGKILL) == 0) killed.push_back(child);
+      if (spared_.contains(child)) continue;
+      if (must_spare(child)) {
+        awaits_a_dump = true;
+      } else if (kill(child, SIGKILL) == 0) {
+        killed.push_back(child);
+      }
     }
-    if (killed.empty()) return;
+    if (killed.empty() && !awaits_a_dump) return;
+    if (killed.empty() && wait_for_interrupt(kLookAtDumpsEvery)) stop_sparing_core_dumps();
     for (const pid_t child : killed) waitpid(child, nullptr, 0);
   }
 }

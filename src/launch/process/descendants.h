@@ -15,11 +15,16 @@ class Descendants {
   ~Descendants() { kill_all(); }
 
   bool any_left() const;
-  // Returns when they are gone, stopped ones too.
+  // SIGKILL would cut a core dump short, so a process that is writing one is left to finish,
+  // unless the user has run out of patience.
+  bool must_spare(pid_t process) const;
+  void stop_sparing_core_dumps() { spares_core_dumps_ = false; }
+  // Returns when they are gone, stopped ones too. An interrupt ends the wait for core dumps.
   void kill_all();
 
  private:
   std::set<pid_t> spared_;
+  bool spares_core_dumps_ = true;
 };
 
 }  // namespace sluice::launch

@@ -29,6 +29,14 @@ void hold_signals() {
   sigprocmask(SIG_BLOCK, &signals, nullptr);
 }
 
+bool wait_for_interrupt(Duration patience) {
+  sigset_t signals = watched_signals();
+  sigdelset(&signals, SIGCHLD);
+  const auto seconds = std::chrono::floor<std::chrono::seconds>(patience);
+  const timespec limit{seconds.count(), std::chrono::nanoseconds(patience - seconds).count()};
+  return sigtimedwait(&signals, nullptr, &limit) > 0;
+}
+
 SignalWatch::SignalWatch(os::EventLoop& loop, Handlers handlers)
     : loop_(loop), handlers_(std::move(handlers)) {
   const sigset_t signals = watched_signals();

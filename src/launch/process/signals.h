@@ -10,6 +10,9 @@ namespace sluice::launch {
 // From here on, the signals wait for a SignalWatch, in this process and in those that it forks.
 void hold_signals();
 
+// For a process that has no more use for its loop. False if the time passed without one.
+bool wait_for_interrupt(Duration patience);
+
 class SignalWatch {
  public:
   struct Handlers {

@@ -1,0 +1,97 @@
+#include "agent/crash_watch.h"
+
+#include <sys/wait.h>
+
+#include <numeric>
+
+#include "os/clock.h"
+#include "os/exit_status.h"
+#include "os/local_socket.h"
+#include "protocol/liveness.h"
+
+namespace sluice {
+namespace {
+
+using Life = os::ProcessState::Life;
+
+// On an overloaded machine thousands of ranks can be late at once. Looking at them takes at most
+// one part in this many of the agent's time.
+constexpr int kShareOfTime = 20;
+
+bool is_our_descendant(pid_t process) {
+  const pid_t self = getpid();
+  while (process > 1 && process != self) process = os::state_of(process).parent;
+  return process == self;
+}
+
+}  // namespace
+
+CrashWatch::CrashWatch(const shm::Segment& segment, const std::vector<pid_t>& pids)
+    : segment_(segment),
+      programs_(segment.rank_count()),
+      unmet_(pids.empty() ? programs_.size() : 0) {
+  std::iota(unmet_.begin(), unmet_.end(), 0);
+  for (std::size_t index = 0; index < pids.size(); ++index) programs_.at(index).pid = pids[index];
+}
+
+void CrashWatch::meet_new_programs() {
+  std::erase_if(unmet_, [this](std::int32_t index) {
+    const pid_t pid = segment_.board(index).pid.load();
+    if (pid != 0) meet(programs_[index], pid);
+    return pid != 0;
+  });
+}
+
+void CrashWatch::meet(Program& program, pid_t pid) {
+  const pid_t parent = os::state_of(pid).parent;
+  // A rank in a PID namespace of its own gives a number that means another process to us.
+  if (!is_our_descendant(parent)) return;
+  program.pid = pid;
+  program.is_wrapped = parent != getpid();
+  if (!program.is_wrapped) return;
+  program.pidfd = os::open_process(pid);
+  if (program.pidfd.get() > sysconf(_SC_OPEN_MAX) / 2) program.pidfd = {};  // links need the rest
+}
+
+std::optional<CrashWatch::Crash> CrashWatch::find_crash(Time now) {
+  if (now < next_look_) return std::nullopt;
+  std::optional<Crash> crash;
+  for (std::int32_t index = 0; index < segment_.rank_count() && !crash; ++index) {
+    if (segment_.board(index).heartbeat.load() < now - 2 * kHeartbeatInterval)
+      crash = look_at(index);
+  }
+  next_look_ = now + std::max<Duration>(kHeartbeatInterval / 2, kShareOfTime * (os::now() - now));
+  return crash;
+}
+
+std::optional<CrashWatch::Crash> CrashWatch::look_at(std::int32_t index) const {
+  const Program& program = programs_[index];
+  if (program.pid == 0 || segment_.machine().finalized.load()) return std::nullopt;
+  const Life life = os::state_of(program.pid).life;
+  if (life == Life::kAlive) return std::nullopt;
+
+  const RankId rank = segment_.first_rank() + index;
+  const std::optional<int> status = os::wait_status_of(program.pid, program.pidfd);
+  if (life == Life::kEnded) {
+    if (!status) return Crash{rank, 0, "ended"};
+    return Crash{rank, os::exit_code_of(*status), os::describe_exit(*status)};
+  }
+  if (!status || !WIFSIGNALED(*status)) return Crash{rank, 1, "crashed and is writing a core dump"};
+  return Crash{rank, os::exit_code_of(*status),
+               os::describe_exit(*status) + " and is writing a core dump"};
+}
+
+std::optional<CrashWatch::Crash> CrashWatch::crash_below(RankId rank) const {
+  const std::int32_t index = rank - segment_.first_rank();
+  if (!programs_[index].is_wrapped) return std::nullopt;
+  const std::optional<Crash> crash = look_at(index);
+  return crash && crash->how.starts_with("was killed") ? crash : std::nullopt;
+}
+
+pid_t CrashWatch::wrapped_program(RankId rank) const {
+  const Program& program = programs_[rank - segment_.first_rank()];
+  // A pidfd becomes readable when its process ends.
+  return program.pidfd && !os::wait_for_input(program.pidfd.get(), Time{}) ? program.pid : 0;
+}
+
+}  // namespace sluice

@@ -1,0 +1,69 @@
+#include "os/process_state.h"
+
+#include <fmt/format.h>
+#include <sys/ioctl.h>
+#include <sys/syscall.h>
+
+#include <csignal>
+#include <fstream>
+#include <sstream>
+
+namespace sluice::os {
+namespace {
+
+// The kernel's struct pidfd_info, which this C library does not declare.
+struct PidfdInfo {
+  std::uint64_t mask = 0;
+  std::uint64_t cgroup = 0;
+  std::uint32_t ids[11] = {};
+  std::int32_t wait_status = 0;
+};
+constexpr std::uint64_t kInfoHasExit = 1 << 3;
+
+std::optional<int> status_from_pidfd(const FileDescriptor& pidfd) {
+  PidfdInfo info{.mask = kInfoHasExit};
+  if (ioctl(pidfd.get(), _IOWR(0xFF, 11, PidfdInfo), &info) != 0) return std::nullopt;
+  return (info.mask & kInfoHasExit) != 0 ? std::optional(info.wait_status) : std::nullopt;
+}
+
+// The status is field 52 of this file. Field 2, the name, may itself have spaces.
+std::optional<int> status_from_proc(pid_t process) {
+  std::string line;
+  std::getline(std::ifstream(fmt::format("/proc/{}/stat", process)), line, '\0');
+  std::istringstream fields(line.substr(line.rfind(')') + 1));
+  std::string skipped;
+  for (int field = 3; field < 52; ++field) fields >> skipped;
+  int status = 0;
+  return fields >> status ? std::optional(status) : std::nullopt;
+}
+
+}  // namespace
+
+ProcessState state_of(pid_t process) {
+  using Life = ProcessState::Life;
+  std::ifstream status(fmt::format("/proc/{}/status", process));
+  // We may just be out of descriptors, or /proc may hide the process.
+  if (!status) return {kill(process, 0) != 0 && errno == ESRCH ? Life::kEnded : Life::kAlive};
+  ProcessState state{Life::kAlive};
+  bool is_zombie = false;
+  for (std::string line; std::getline(status, line);) {
+    if (line.starts_with("State:\tZ")) is_zombie = true;
+    if (line.starts_with("PPid:")) state.parent = std::atoi(line.c_str() + line.find('\t'));
+    if (line == "CoreDumping:\t1") state.life = Life::kDumpingCore;
+    // A first thread that has exited is a zombie too, while the others run on.
+    if (line == "Threads:\t1" && is_zombie) state.life = Life::kEnded;
+  }
+  return state;
+}
+
+FileDescriptor open_process(pid_t process) {
+  return FileDescriptor(static_cast<int>(syscall(SYS_pidfd_open, process, 0)));
+}
+
+std::optional<int> wait_status_of(pid_t process, const FileDescriptor& pidfd) {
+  const std::optional<int> uncollected = status_from_proc(process);
+  const std::optional<int> collected = status_from_pidfd(pidfd);
+  return collected ? collected : uncollected;
+}
+
+}  // namespace sluice::os

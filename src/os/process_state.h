@@ -1,0 +1,33 @@
+// What the kernel tells about a process that need not be our child. Nothing here takes that
+// process's memory lock, so nothing waits for its page faults.
+#pragma once
+
+#include <sys/types.h>
+
+#include <optional>
+
+#include "os/file_descriptor.h"
+
+namespace sluice::os {
+
+struct ProcessState {
+  enum class Life : std::uint8_t { kAlive, kDumpingCore, kEnded };
+
+  Life life = Life::kEnded;
+  pid_t parent = 0;  // 0 once the process has been collected
+};
+ProcessState state_of(pid_t process);
+
+inline bool is_dumping_core(pid_t process) {
+  return state_of(process).life == ProcessState::Life::kDumpingCore;
+}
+
+// A pidfd, which stands for this process even after its id has been given to another. None before
+// Linux 5.3.
+FileDescriptor open_process(pid_t process);
+
+// What waitpid() gives the parent, for a process that has ended or is dumping core. Once the parent
+// has collected it, only the pidfd can tell, and only since Linux 6.15.
+std::optional<int> wait_status_of(pid_t process, const FileDescriptor& pidfd);
+
+}  // namespace sluice::os
