@@ -38,7 +38,8 @@ def report_of(run):
     report = parsed(run.report_path.read_text()) if run.report_path.exists() else None
     for name in ("latest_recoveries", "slow_recoveries"):
         for recovery in (report or {}).get(name, []):
-            for named in (recovery.get("stall") or {}, *recovery.get("fenced_machines", [])):
+            for named in (recovery.get("stall") or {}, recovery.get("last_machine", {}),
+                          *recovery.get("fenced_machines", [])):
                 named.pop("host", None)
     return report
 

@@ -111,7 +111,8 @@ def slow_table(results):
                 if stall else "none seen"
             rows.append([run["case"], slow["began_ms"] / 1e3, slow["total_ms"],
                          "{alert_ms:.0f} + {drain_ms:.0f} + {resume_ms:.0f}".format(**slow), evidence,
-                         slow.get("last_machine"), "yes" if is_excused(slow) else "no"])
+                         slow.get("last_machine", {}).get("machine"),
+                         "yes" if is_excused(slow) else "no"])
     return table("Each recovery over 100 ms", ["case", "at s", "ms", "alert + drain + resume",
                                                "longest stall", "last machine",
                                                "as long as the excess"], rows)

@@ -14,8 +14,8 @@ def times(figures):
 
 def slow_one(recovery):
     words = [f"{recovery['total_ms']:.0f}"]
-    if recovery.get("last_machine") is not None:
-        words.append(f"last m{recovery['last_machine']}")
+    if last := recovery.get("last_machine"):
+        words.append(f"last m{last['machine']} (stalled {last['stall_ms']:.0f})")
     if stall := recovery["stall"]:
         words.append(f"{stall['kind']} m{stall['machine']} {stall['ms']:.0f}")
     return " ".join(words)
@@ -30,7 +30,7 @@ def slow_ones(records):
     text = f"slow: {', '.join(map(slow_one, slow[:SLOWEST_SHOWN]))}"
     if len(slow) > SLOWEST_SHOWN:
         tallies = ([each["stall"]["kind"] for each in slow if each["stall"]],
-                   [f"last m{each['last_machine']}" for each in slow if each.get("last_machine") is not None])
+                   [f"last m{last['machine']}" for each in slow if (last := each.get("last_machine"))])
         common = [f"{count}x {what}" for tally in tallies
                   for what, count in collections.Counter(tally).most_common(3)]
         text += f" (of all {len(slow)}: {', '.join(common)})"
@@ -49,6 +49,8 @@ def recovery_parts(records):
         excused = sum(each["machines_excused"] for each in listed_recoveries(records))
         parts += [f"strict {times(Recoveries.strict(records))}",
                   f"fenced {machines} machines + {links} links, {excused} excused"]
+        if unconfirmed := sum(report.get("recoveries_unconfirmed", 0) for report in reports):
+            parts.append(f"{unconfirmed} UNCONFIRMED")
     return [*parts, f"resent {resent_percent(*records):.1f}%", f"phases {phase_medians(records)}",
             *slow_ones(records)]
 
