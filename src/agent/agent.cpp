@@ -16,6 +16,8 @@
 namespace sluice {
 namespace {
 
+constexpr Duration kAuditInterval = std::chrono::seconds(1);
+
 // The processes that compete for this host's cores.
 struct HostLoad {
   explicit HostLoad(const AgentSetup& setup) {
@@ -67,7 +69,7 @@ struct Agent::Parts {
                 network, ranks, os::now()) {
     os::mark_as_ours(segment_fd.get());
     os::mark_as_ours(bell.get());
-    segment.machine().agent_heartbeat.store(os::now());
+    segment.agent().heartbeat.store(os::now());
     network.serve(machine.links());
     // Edge-triggered, so that it never has to be read.
     loop.add(bell.get(), EPOLLIN | EPOLLET, [](std::uint32_t) {});
@@ -86,7 +88,7 @@ struct Agent::Parts {
       if (!ranks.has_work_for(machine) || ++turns_without_polling % 4 == 0) loop.run_once({});
       return;
     }
-    std::atomic<bool>& asleep = segment.machine().agent_asleep;
+    shm::Flag& asleep = segment.machine().agent_asleep;
     asleep.store(true);
     loop.run_once(ranks.has_work_for(machine) ? Time{} : std::min(deadline, machine.deadline()));
     asleep.store(false, std::memory_order_relaxed);
@@ -95,10 +97,14 @@ struct Agent::Parts {
   void do_what_is_due() {
     bool moved_packets = ranks.wake_receivers();
     last_turn = os::now();
-    segment.machine().agent_heartbeat.store(last_turn, std::memory_order_relaxed);
+    segment.agent().heartbeat.store(last_turn, std::memory_order_relaxed);
+    if (last_turn >= next_audit) {
+      ranks.audit(machine, last_turn);
+      next_audit = last_turn + kAuditInterval;
+    }
     ranks.read_news(machine, last_turn);
     watch_for_crashes();
-    moved_packets |= ranks.read_outboxes(machine);
+    moved_packets |= ranks.read_outboxes(machine, last_turn);
     machine.advance(last_turn);
     moved_packets |= ranks.wake_receivers();
     if (moved_packets) spin.emplace();
@@ -130,6 +136,7 @@ struct Agent::Parts {
   Network network;
   Machine machine;
   Time last_turn{};
+  Time next_audit{};
   std::optional<os::Spin> spin;  // since it last moved a packet
   unsigned turns_without_polling = 0;
 };
@@ -179,10 +186,8 @@ void Agent::turn(Time deadline) {
 
 Machine& Agent::machine() { return parts_->machine; }
 
-bool Agent::has_started() const { return parts_->segment.machine().started.load(); }
+bool Agent::has_started() const { return parts_->segment.agent().started.load(); }
 
-bool Agent::claim_announcement() {
-  return !parts_->segment.machine().failure_announced.exchange(true);
-}
+bool Agent::claim_announcement() { return parts_->segment.machine().claim_announcement(); }
 
 }  // namespace sluice

@@ -66,7 +66,7 @@ std::optional<CrashWatch::Crash> CrashWatch::find_crash(Time now) {
 
 std::optional<CrashWatch::Crash> CrashWatch::look_at(std::int32_t index) const {
   const Program& program = programs_[index];
-  if (program.pid == 0 || segment_.machine().finalized.load()) return std::nullopt;
+  if (program.pid == 0 || segment_.agent().finalized.load()) return std::nullopt;
   const Life life = os::state_of(program.pid).life;
   if (life == Life::kAlive) return std::nullopt;
 

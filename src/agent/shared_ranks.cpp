@@ -1,7 +1,11 @@
 #include "agent/shared_ranks.h"
 
+#include <fmt/format.h>
+
 #include <cstring>
 #include <fstream>
+
+#include "os/clock.h"
 
 namespace sluice {
 namespace {
@@ -22,7 +26,8 @@ SharedRanks::SharedRanks(const shm::Segment& segment, bool passes_on_failure)
     : segment_(segment),
       passes_on_failure_(passes_on_failure),
       outboxes_in_use_(segment.facts().job.shape.nodes > 1 ? segment.rank_count() : 0),
-      phases_(segment.rank_count(), shm::RankPhase::kStarting),
+      began_(os::now()),
+      known_(segment.rank_count()),
       owed_wakeups_(segment.rank_count()) {}
 
 bool SharedRanks::deliver(const PacketHeader& header, ConstBytes payload) {
@@ -54,11 +59,11 @@ PoolPressure SharedRanks::pool_pressure() const {
     highest =
         std::max(highest, segment_.board(index).pool_pressure.load(std::memory_order_relaxed));
   }
-  return highest;
+  return std::min(highest, PoolPressure::kBrimming);
 }
 
 void SharedRanks::set_stopped(bool stopped) {
-  segment_.machine().stopped.store(stopped);
+  segment_.agent().stopped.store(stopped);
   for (std::int32_t index = 0; !stopped && index < segment_.rank_count(); ++index) {
     shm::RankBoard& board = segment_.board(index);
     if (board.awaits_resume.exchange(false)) board.demand_attention();
@@ -66,17 +71,17 @@ void SharedRanks::set_stopped(bool stopped) {
 }
 
 void SharedRanks::on_recovered(RankId rank) {
-  board_of(rank).recovered.store(true);
+  ++segment_.recoveries_of(rank - segment_.first_rank());
   board_of(rank).demand_attention();
 }
 
 void SharedRanks::on_job_started() {
-  segment_.machine().started.store(true);
+  segment_.agent().started.store(true);
   segment_.wake_all_ranks();
 }
 
 void SharedRanks::on_job_finalized() {
-  segment_.machine().finalized.store(true);
+  segment_.agent().finalized.store(true);
   segment_.wake_all_ranks();
 }
 
@@ -84,23 +89,30 @@ void SharedRanks::on_job_failed(const Verdict& verdict) {
   if (passes_on_failure_) segment_.declare_failure(segment_.agent_index(), verdict.cause);
 }
 
-Time SharedRanks::last_heartbeat(RankId rank) const { return board_of(rank).heartbeat.load(); }
+Time SharedRanks::last_heartbeat(RankId rank) const {
+  Time& known = known_[rank - segment_.first_rank()].heartbeat;
+  const Time shown = board_of(rank).heartbeat.load();
+  if (shown > known && shown <= os::now()) known = shown;
+  return known;
+}
 
 JobTotals SharedRanks::totals() const {
   JobTotals totals;
   for (std::int32_t index = 0; index < segment_.rank_count(); ++index) {
-    totals.add(segment_.first_rank() + index, segment_.board(index).counters.load());
+    RankCounters& counters = known_[index].counters;
+    counters = segment_.board(index).counters.load().value_or(counters);
+    totals.add(segment_.first_rank() + index, counters);
   }
   totals.agent_peak_rss_bytes = peak_resident_bytes();
   return totals;
 }
 
 RankStatus SharedRanks::status_of(RankId rank, Time now) const {
-  auto [at, status] = board_of(rank).status.load();
+  auto [at, status] = board_of(rank).status.load().value_or(shm::TimedStatus{});
   if (status.activity == Activity::kStarting) return status;
   status.age = now - at;
   const Duration silence = now - last_heartbeat(rank);
-  if (segment_.machine().finalized.load()) {
+  if (segment_.agent().finalized.load()) {
     status.activity = Activity::kFinished;
   } else if (status.age > kStatusLifetime) {
     status.activity = silence > kStatusLifetime / 2 ? Activity::kSilent : Activity::kBusy;
@@ -121,8 +133,11 @@ std::optional<RankId> SharedRanks::find_unjoined() const {
 void SharedRanks::read_news(Machine& machine, Time now) {
   shm::MachineBoard& shared = segment_.machine();
   if (shared.has_failed() && !machine.verdict()) {  // only a rank that gave up on us does that
-    const std::string self = std::to_string(segment_.facts().node);
-    machine.fail("the agent of machine " + self + " was silent for more than 10 s", 1, now);
+    machine.fail(segment_.failure_is_stray()
+                     ? segment_.failure_cause()
+                     : fmt::format("the agent of machine {} was silent for more than 10 s",
+                                   segment_.facts().node),
+                 1, now);
   }
   if (!shared.has_news.load() || !shared.has_news.exchange(false)) return;
   closed_mask_ = 0;
@@ -135,34 +150,70 @@ void SharedRanks::read_board(Machine& machine, std::int32_t index, Time now) {
   const RankId rank = segment_.first_rank() + index;
   shm::RankBoard& board = segment_.board(index);
   if (board.closed.load()) closed_mask_ |= std::uint64_t{1} << (index % 64);
-  if (board.rejected_at.load() != Time{}) machine.on_overflow(rank, board.rejected_at.exchange({}));
 
+  Known& known = known_[index];
   const shm::RankPhase phase = board.phase.load();
-  if (std::exchange(phases_[index], phase) == phase) return;
+  const Time rejected_at = board.rejected_at.load();
+  const bool has_alert = rejected_at != known.rejected_at;
+  if (phase < known.phase || phase > shm::RankPhase::kAborted ||
+      (has_alert && (rejected_at < began_ || rejected_at > os::now()))) {
+    return fail_for_damage(machine, "state", index, now);
+  }
+  if (has_alert) machine.on_overflow(rank, known.rejected_at = rejected_at);
+
+  if (std::exchange(known.phase, phase) == phase) return;
   if (phase == shm::RankPhase::kAborted) {
     return machine.fail("rank " + std::to_string(machine.config().world_rank(rank)) + " " +
                             board.abort_reason.str(),
                         board.abort_code, now);
   }
+  known.heartbeat = std::max(known.heartbeat, now);
   machine.on_rank_joined(rank);
   if (phase == shm::RankPhase::kFinalizing) machine.on_rank_finalizing(rank);
+}
+
+void SharedRanks::audit(Machine& machine, Time now) {
+  segment_.machine().has_news.store(true);
+  for (std::int32_t index = 0; index < segment_.rank_count(); ++index) {
+    if (segment_.is_damaged(segment_.inbox(index))) fail_for_damage(machine, "inbox", index, now);
+    if (segment_.is_damaged(segment_.outbox(index))) fail_for_damage(machine, "outbox", index, now);
+  }
+}
+
+void SharedRanks::fail_for_damage(Machine& machine, std::string_view part, std::int32_t index,
+                                  Time now) const {
+  const RankId rank = machine.config().world_rank(segment_.first_rank() + index);
+  machine.fail(shm::damage_to(fmt::format("the {} of rank {}", part, rank)), 1, now);
+}
+
+// The machine indexes its tables by these fields.
+bool SharedRanks::is_routable(const PacketHeader& header, std::int32_t sender) const {
+  const RankId local = header.destination < 0 ? 0 : header.destination - segment_.first_rank();
+  return header.source == segment_.first_rank() + sender &&
+         header.destination < segment_.facts().job.shape.ranks &&
+         (local < 0 || local >= segment_.rank_count());
 }
 
 bool SharedRanks::can_submit(const Machine& machine, std::int32_t index) const {
   return segment_.outbox(index).has_packet() && machine.accepts_from(segment_.first_rank() + index);
 }
 
-bool SharedRanks::read_outboxes(Machine& machine) {
+bool SharedRanks::read_outboxes(Machine& machine, Time now) {
   // So that one busy rank keeps neither the others nor the sockets waiting.
   constexpr std::size_t kBytesPerTurn = 256 * kKiB;
   bool found_any = false;
   for (std::int32_t index = 0; index < outboxes_in_use_; ++index) {
     shm::PacketRing& outbox = segment_.outbox(index);
     std::size_t bytes = 0;
-    for (; bytes < kBytesPerTurn && can_submit(machine, index); outbox.pop()) {
-      const shm::PacketRing::Packet packet = outbox.front();
-      machine.submit(packet.header, packet.payload);
-      bytes += sizeof packet.header + packet.payload.size();
+    while (bytes < kBytesPerTurn && can_submit(machine, index)) {
+      const std::optional<shm::PacketRing::Packet> packet = outbox.front();
+      if (!packet || !is_routable(packet->header, index)) [[unlikely]] {
+        fail_for_damage(machine, "outbox", index, now);
+        return false;
+      }
+      machine.submit(packet->header, packet->payload);
+      bytes += sizeof packet->header + packet->payload.size();
+      outbox.pop(*packet);
     }
     if (bytes == 0) continue;
     found_any = true;

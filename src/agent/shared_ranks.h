@@ -29,7 +29,10 @@ class SharedRanks final : public LocalRanks {
 
   // Pass on to the machine what the ranks have put on their boards, and into their outboxes.
   void read_news(Machine& machine, Time now);
-  bool read_outboxes(Machine& machine);
+  bool read_outboxes(Machine& machine, Time now);
+  // Call it regularly. It fails the job if a stray store has blocked a ring, and has all boards
+  // read again in case one has cleared a flag.
+  void audit(Machine& machine, Time now);
   bool has_work_for(const Machine& machine) const;
   // Whether some rank is asleep in a call. Only a hint.
   bool has_sleeper() const;
@@ -40,13 +43,24 @@ class SharedRanks final : public LocalRanks {
   shm::RankBoard& board_of(RankId rank) const {
     return segment_.board(rank - segment_.first_rank());
   }
+  bool is_routable(const PacketHeader& header, std::int32_t sender) const;
   bool can_submit(const Machine& machine, std::int32_t index) const;
   void read_board(Machine& machine, std::int32_t index, Time now);
+  void fail_for_damage(Machine& machine, std::string_view part, std::int32_t index, Time now) const;
+
+  // What the agent has accepted from a rank's board. The board itself may be overwritten.
+  struct Known {
+    shm::RankPhase phase = shm::RankPhase::kStarting;
+    Time rejected_at{};
+    Time heartbeat{};
+    RankCounters counters;
+  };
 
   const shm::Segment& segment_;
   bool passes_on_failure_;
   std::int32_t outboxes_in_use_;
-  std::vector<shm::RankPhase> phases_;
+  Time began_;
+  mutable std::vector<Known> known_;
   std::uint64_t closed_mask_ = 0;
   struct Deliveries {
     Urgency urgency = Urgency::kQuiet;

@@ -28,6 +28,11 @@ class Bell {
     wake_all();
     return true;
   }
+  // Wakes the sleepers even if the bell has been overwritten, or a ringer has died halfway.
+  void ring_anyway() {
+    arm();
+    ring();
+  }
 
  private:
   static constexpr std::uint32_t kArmed = 1;

@@ -1,5 +1,5 @@
 // A mutex that also counts the threads that are in calls, whether they hold it or not. Both are in
-// one word, so that a call costs two atomic operations. Other processes may read the count.
+// one word, so that a call costs two atomic operations.
 #pragma once
 
 #include <atomic>

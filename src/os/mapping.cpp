@@ -9,15 +9,33 @@
 
 namespace sluice::os {
 
+std::size_t whole_pages(std::size_t bytes) {
+  const auto page = static_cast<std::size_t>(sysconf(_SC_PAGESIZE));
+  return (bytes + page - 1) / page * page;
+}
+
 Mapping::Mapping(std::size_t bytes, int flags, int fd) {
   if (bytes == 0) return;
-  void* start = mmap(nullptr, bytes, PROT_READ | PROT_WRITE, flags | MAP_NORESERVE, fd, 0);
-  checked(start == MAP_FAILED ? -1 : 0, "mapping memory");
-  bytes_ = {static_cast<std::byte*>(start), bytes};
+  const std::size_t guard = whole_pages(1);
+  void* area = mmap(nullptr, bytes + 2 * guard, PROT_NONE,
+                    MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
+  checked(area == MAP_FAILED ? -1 : 0, "mapping memory");
+  bytes_ = {static_cast<std::byte*>(area) + guard, bytes};
+  if (mmap(bytes_.data(), bytes, PROT_READ | PROT_WRITE, flags | MAP_FIXED | MAP_NORESERVE, fd,
+           0) == MAP_FAILED) {
+    const int error = errno;
+    munmap(area, bytes + 2 * guard);
+    throw std::system_error(error, std::generic_category(), "mapping memory");
+  }
 }
 
 Mapping::~Mapping() {
-  if (!bytes_.empty()) munmap(bytes_.data(), bytes_.size());
+  const std::size_t guard = whole_pages(1);
+  if (!bytes_.empty()) munmap(bytes_.data() - guard, bytes_.size() + 2 * guard);
+}
+
+void Mapping::make_read_only(std::size_t first_bytes) const {
+  checked(mprotect(bytes_.data(), first_bytes, PROT_READ), "protecting memory");
 }
 
 Mapping Mapping::private_memory(std::size_t bytes) {

@@ -1,10 +1,13 @@
-// Ownership of mapped memory. A page costs nothing until it is touched.
+// Ownership of mapped memory. A page costs nothing until it is touched. Each mapping lies between
+// two guard pages, so a program that runs off the end of an array next to it faults at once.
 #pragma once
 
 #include "base/types.h"
 #include "os/file_descriptor.h"
 
 namespace sluice::os {
+
+std::size_t whole_pages(std::size_t bytes);  // rounded up, in bytes
 
 class Mapping {
  public:
@@ -15,6 +18,7 @@ class Mapping {
   ~Mapping();
 
   Bytes bytes() const { return bytes_; }
+  void make_read_only(std::size_t first_bytes) const;  // a whole number of pages
 
  private:
   Mapping(std::size_t bytes, int flags, int fd);

@@ -49,6 +49,7 @@ Attachment::Attachment(Admission admission)
       agent_line_(std::move(admission.agent_line)),
       world_order_(std::move(admission.world_order)),
       common_ancestor_(agent_line_ ? admission.launcher : facts().agent_pid) {
+  segment_.make_agents_words_read_only();
   if (index_ < 0 || index_ >= segment_.rank_count()) {
     throw std::runtime_error(fmt::format("rank {} does not belong on this machine", rank()));
   }
@@ -64,7 +65,7 @@ int Attachment::world_rank() const {
 }
 
 void Attachment::wake_agent() const {
-  std::atomic<bool>& asleep = machine().agent_asleep;
+  shm::Flag& asleep = machine().agent_asleep;
   if (!asleep.load() || !asleep.exchange(false) || ring_agent_bell()) return;
   owes_wakeup_.store(true);
   watchdog_bell_.ring();
@@ -81,6 +82,13 @@ std::vector<int> Attachment::descriptors() const {
   std::vector<int> descriptors{agent_bell_.get()};
   if (agent_line_) descriptors.push_back(agent_line_->descriptor());
   return descriptors;
+}
+
+void Attachment::advance_to(shm::RankPhase phase) const {
+  // An abort that another thread has reported stands.
+  auto before = static_cast<shm::RankPhase>(static_cast<int>(phase) - 1);
+  board().phase.compare_exchange(before, phase);
+  tell_agent();
 }
 
 void Attachment::report_abort(int exit_code, std::string_view what) const {

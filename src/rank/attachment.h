@@ -13,9 +13,11 @@ class Attachment {
  public:
   // As the environment says; without a launcher, in a segment of its own.
   static Attachment from_environment();
+  explicit Attachment(Admission admission);
 
   const shm::Segment& segment() const { return segment_; }
   const shm::MachineFacts& facts() const { return segment_.facts(); }
+  const shm::AgentBoard& agent() const { return segment_.agent(); }
   shm::MachineBoard& machine() const { return segment_.machine(); }
   shm::RankBoard& board() const { return segment_.board(index_); }
   shm::PacketRing& inbox() const { return segment_.inbox(index_); }
@@ -35,6 +37,7 @@ class Attachment {
   // After a change on this rank's board.
   void tell_agent() const;
   void beat() const;
+  void advance_to(shm::RankPhase phase) const;  // the next one
   // Has the agent fail the job, with `what` completing "rank 5 ...". The first report stands.
   void report_abort(int exit_code, std::string_view what) const;
 
@@ -45,7 +48,6 @@ class Attachment {
   void pass_on_wakeup() const;
 
  private:
-  explicit Attachment(Admission admission);
   bool ring_agent_bell() const;
 
   shm::Segment segment_;

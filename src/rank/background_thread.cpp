@@ -13,13 +13,12 @@ BackgroundThread::BackgroundThread(const Attachment& attachment, Engine& engine)
 
 BackgroundThread::~BackgroundThread() {
   quit_.store(true);
-  attachment_.board().background_bell.ring();
+  attachment_.board().background_bell.ring_anyway();
   thread_.join();
 }
 
 bool BackgroundThread::is_needed() const {
-  return attachment_.board().needs_attention.load() &&
-         attachment_.board().lock.threads_in_calls() == 0;
+  return attachment_.board().needs_attention.load() && engine_.mutex().threads_in_calls() == 0;
 }
 
 void BackgroundThread::run() {

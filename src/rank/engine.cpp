@@ -86,13 +86,18 @@ bool Engine::test(FunctionRef<bool()> done) {
   return false;
 }
 
-void Engine::end_call() {
+void Engine::leave_call() {
   // A message may as well stay in the inbox: if its receive comes soon, that saves it a copy.
   const auto can_wait = [&] {
-    return !tasks_.has_unfinished() && inbox_.front().header.kind == PacketKind::kMessage;
+    return !tasks_.has_unfinished() && inbox_.next_kind() == PacketKind::kMessage;
   };
   if (!has_failed()) progress(can_wait);
   stir_waiters();
+  // Releasing the mutex also orders this store before the load that follows.
+  board_.is_in_call.store(mutex_.threads_in_calls() > 1, std::memory_order_relaxed);
+  mutex_.leave();
+  // Whoever asked for attention during the call left the background thread asleep.
+  if (board_.needs_attention.load()) board_.demand_attention();
 }
 
 void Engine::serve() {
@@ -106,7 +111,8 @@ void Engine::serve() {
 bool Engine::progress(FunctionRef<bool()> has_enough) {
   bool progressed = false;
   if (board_.needs_attention.load() && board_.needs_attention.exchange(false)) {
-    if (board_.recovered.exchange(false)) endpoint_.on_recovered();
+    const std::uint32_t recoveries = attachment_.segment().recoveries_of(attachment_.index());
+    if (std::exchange(recoveries_seen_, recoveries) != recoveries) endpoint_.on_recovered();
     read_inbox([] { return false; });
     port_.wake_inbox_waiters();
     if (status_is_due_.load()) publish_status();
@@ -145,17 +151,43 @@ bool Engine::read_inbox(FunctionRef<bool()> has_enough) {
       board_.needs_attention.store(true);
       break;
     }
-    const shm::PacketRing::Packet packet = inbox_.front();
+    const std::optional<shm::PacketRing::Packet> packet = inbox_.front();
+    if (!packet) [[unlikely]] {
+      report_damage("its inbox");
+      break;
+    }
     try {
-      endpoint_.on_packet(packet.header, packet.payload);
+      endpoint_.on_packet(packet->header, packet->payload);
     } catch (const ProtocolViolation& violation) {
-      abort(1, fmt::format("found that rank {} broke the protocol: {}", packet.header.source,
+      abort(1, fmt::format("found that rank {} broke the protocol: {}", packet->header.source,
                            violation.what()));
     }
-    inbox_.pop();
+    inbox_.pop(*packet);
   }
   if (packets > 0 && !inbox_.has_packet()) inbox_.rewind();
   return packets > 0;
+}
+
+void Engine::report_damage(std::string_view part) const {
+  const std::string what = "found that " + shm::damage_to(part);
+  if (!attachment_.has_agent()) abort(1, what);
+  attachment_.report_abort(1, what);
+}
+
+void Engine::renew_hints() {
+  if (has_failed() && !attachment_.machine().has_failed()) report_damage("the job's state");
+  if (const std::unique_lock lock(mutex_, std::try_to_lock); lock) {
+    board_.is_in_call.store(mutex_.threads_in_calls() > 0);
+    publish_tasks();
+    port_.renew_hints();
+    // With no agent to audit it.
+    if (!attachment_.has_agent() && attachment_.segment().is_damaged(inbox_)) {
+      report_damage("its inbox");
+    }
+  }
+  board_.needs_attention.store(true);
+  board_.program_bell.ring_anyway();
+  if (mutex_.threads_in_calls() == 0) board_.background_bell.ring_anyway();
 }
 
 // Returns, with the mutex, when there may be something new.

@@ -3,6 +3,7 @@
 
 #include <mutex>
 
+#include "os/call_lock.h"
 #include "rank/runtime.h"
 #include "rank/self_portrait.h"
 #include "rank/shared_port.h"
@@ -14,16 +15,25 @@ class Engine {
  public:
   explicit Engine(const Attachment& attachment);
 
-  os::CallLock& mutex() { return board_.lock; }
+  os::CallLock& mutex() { return mutex_; }
   Endpoint& endpoint() { return endpoint_; }
-  bool has_failed() const { return attachment_.machine().has_failed(); }
+  // Once true it stays so, whatever is written to shared memory: pending requests may be gone.
+  bool has_failed() const {
+    if (attachment_.machine().has_failed()) [[unlikely]]
+      has_failed_.store(true);
+    return has_failed_.load();
+  }
 
   void start(Task& task);
 
   bool wait(FunctionRef<bool()> done, FunctionRef<int()> receives_missing);
   bool test(FunctionRef<bool()> done);
-  // What a call must see to before it returns to the program.
-  void end_call();
+  // These take and release the mutex. Leaving first sees to what cannot wait for the next call.
+  void enter_call() {
+    mutex_.enter();
+    board_.is_in_call.store(true, std::memory_order_relaxed);
+  }
+  void leave_call();
   // Handles everything that is there.
   void serve();
 
@@ -34,11 +44,15 @@ class Engine {
     status_is_due_.store(true);
     board_.demand_attention();
   }
+  // Without the mutex, and regularly: undoes what a stray store may have done to this rank's hints
+  // and wake-ups. Its threads then try again whatever they are waiting to do.
+  void renew_hints();
   [[noreturn]] void abort(int exit_code, std::string_view what) const;
 
  private:
   bool progress(FunctionRef<bool()> has_enough);
   bool read_inbox(FunctionRef<bool()> has_enough);
+  void report_damage(std::string_view part) const;
   void publish_pressure();
   void publish_tasks();
   void idle(FunctionRef<int()> receives_missing);
@@ -47,11 +61,14 @@ class Engine {
   const Attachment& attachment_;
   shm::RankBoard& board_;
   shm::PacketRing& inbox_;
+  os::CallLock mutex_{};
+  std::uint32_t recoveries_seen_ = 0;
   os::Mapping pool_;
   os::Mapping send_area_;
   SharedPort port_;
   Endpoint endpoint_;
   Tasks tasks_;
+  mutable std::atomic<bool> has_failed_ = false;
   bool in_background_ = false;
   SelfPortrait portrait_;
   std::atomic<bool> status_is_due_ = false;

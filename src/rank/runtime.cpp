@@ -28,10 +28,7 @@ struct Runtime::Parts {
     Call call(runtime, phase == shm::RankPhase::kJoined ? "MPI_Init" : "MPI_Finalize");
     engine.publish_status();
     attachment.beat();
-    // Unless the watchdog has just reported an abort.
-    auto before = static_cast<shm::RankPhase>(static_cast<int>(phase) - 1);
-    attachment.board().phase.compare_exchange_strong(before, phase);
-    attachment.tell_agent();
+    attachment.advance_to(phase);
     const bool succeeded = call.wait([&] { return passed.load() || !attachment.has_agent(); });
     engine.publish_status();
     return succeeded;
@@ -44,7 +41,7 @@ struct Runtime::Parts {
 };
 
 Runtime::Runtime() : parts_(std::make_unique<Parts>()) {
-  parts_->pass(*this, shm::RankPhase::kJoined, parts_->attachment.machine().started);
+  parts_->pass(*this, shm::RankPhase::kJoined, parts_->attachment.agent().started);
 }
 
 Runtime::~Runtime() = default;
@@ -63,7 +60,7 @@ void Runtime::expect_calls_from_any_thread() {
 }
 
 bool Runtime::finalize() {
-  if (!parts_->pass(*this, shm::RankPhase::kFinalizing, parts_->attachment.machine().finalized)) {
+  if (!parts_->pass(*this, shm::RankPhase::kFinalizing, parts_->attachment.agent().finalized)) {
     return false;
   }
   // Another launcher returns when the ranks have exited, and by then the agents must have too.
@@ -81,18 +78,11 @@ void Runtime::abort(int exit_code, const std::string& what) {
 }
 
 Runtime::Call::Call(Runtime& runtime, const char* name) : runtime_(runtime) {
-  runtime.parts_->engine.mutex().enter();
+  runtime.parts_->engine.enter_call();
   runtime.parts_->engine.portrait().on_call(name);
 }
 
-Runtime::Call::~Call() {
-  Parts& parts = *runtime_.parts_;
-  parts.engine.end_call();
-  parts.engine.mutex().leave();
-  // Whoever asked for attention during the call left the background thread asleep.
-  shm::RankBoard& board = parts.attachment.board();
-  if (board.needs_attention.load()) board.demand_attention();
-}
+Runtime::Call::~Call() { runtime_.parts_->engine.leave_call(); }
 
 Endpoint& Runtime::Call::endpoint() { return runtime_.parts_->engine.endpoint(); }
 bool Runtime::Call::ok() const { return !runtime_.has_failed(); }

@@ -7,18 +7,23 @@ namespace sluice {
 std::optional<Bytes> SharedPort::reserve(RankId destination, std::size_t payload_bytes) {
   const std::optional<std::int32_t> index = local_index(destination);
   if (index && is_stopped()) return std::nullopt;
+  // Filling the cell may take any time, and the agent's audit must not take it for a damaged one.
+  show_writing_to(segment_.number_of(index ? segment_.inbox(*index) : attachment_.outbox()));
   const auto room = index ? segment_.reserve_in_inbox(*index, attachment_.index(), payload_bytes)
                           : reserve_in_outbox(payload_bytes);
-  if (!room) return std::nullopt;
+  if (!room) {
+    show_writing_to(0);
+    return std::nullopt;
+  }
   reserved_ = *room;
   return room->payload;
 }
 
 // The outbox needs no such test: the agent leaves it alone until the job resumes.
 bool SharedPort::is_stopped() const {
-  if (!segment_.machine().stopped.load()) return false;
+  if (!segment_.agent().stopped.load()) return false;
   attachment_.board().awaits_resume.store(true);
-  return segment_.machine().stopped.load();
+  return segment_.agent().stopped.load();
 }
 
 std::optional<shm::PacketRing::Reservation> SharedPort::reserve_in_outbox(
@@ -37,6 +42,7 @@ void SharedPort::commit(const PacketHeader& packet) {
     if (std::ranges::find(unhurried_, index) == unhurried_.end()) unhurried_.push_back(index);
   }
   const Urgency urgency = shm::PacketRing::commit(reserved_, header);
+  show_writing_to(0);
   if (const std::optional<std::int32_t> index = local_index(header.destination)) {
     return segment_.board(*index).notify(urgency);
   }
@@ -75,7 +81,7 @@ bool SharedPort::takes_offer_of(std::int32_t sender) const {
 // Thousands may be waiting, and only a few dozen packets fit, so it wakes a word of them at a time.
 void SharedPort::wake_inbox_waiters() {
   attachment_.inbox().publish_pops();
-  std::atomic<bool>& has_waiters = attachment_.board().inbox_has_waiters;
+  shm::Flag& has_waiters = attachment_.board().inbox_has_waiters;
   if (!has_waiters.load() || !has_waiters.exchange(false)) return;
   const auto words = segment_.inbox_waiters(attachment_.index());
   std::uint64_t waiters = 0;
@@ -91,7 +97,7 @@ void SharedPort::wake_inbox_waiters() {
     const auto index = static_cast<std::int32_t>(64 * word) + std::countr_zero(waiters);
     if (index == segment_.agent_index()) {
       attachment_.tell_agent();
-    } else {
+    } else if (index < segment_.rank_count()) {
       segment_.board(index).demand_attention();
     }
   }
@@ -103,12 +109,18 @@ bool SharedPort::is_closed(RankId destination) const {
 }
 
 void SharedPort::set_closed(bool closed) {
+  is_closed_ = closed;
   attachment_.board().closed.store(closed);
   if (segment_.facts().job.shape.nodes > 1) attachment_.tell_agent();
 }
 
+void SharedPort::renew_hints() {
+  if (attachment_.board().closed.load() != is_closed_) set_closed(is_closed_);
+}
+
 void SharedPort::raise_alert(Time rejected_at) {
-  attachment_.board().rejected_at.store(rejected_at);
+  last_alert_ = rejected_at != last_alert_ ? rejected_at : rejected_at - Duration{1};
+  attachment_.board().rejected_at.store(last_alert_);
   attachment_.tell_agent();
 }
 

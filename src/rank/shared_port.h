@@ -36,6 +36,7 @@ class SharedPort final : public Port {
   void withdraw_offer() { attachment_.board().copies_for.store(0, std::memory_order_relaxed); }
   // After reading the inbox.
   void wake_inbox_waiters();
+  void renew_hints();
 
  private:
   std::optional<std::int32_t> local_index(RankId rank) const {
@@ -43,6 +44,9 @@ class SharedPort final : public Port {
     return index >= 0 && index < segment_.rank_count() ? std::optional(index) : std::nullopt;
   }
   std::optional<shm::PacketRing::Reservation> reserve_in_outbox(std::size_t payload_bytes);
+  void show_writing_to(std::uint32_t ring) const {
+    attachment_.board().writes_to.store(ring, std::memory_order_release);
+  }
   bool is_stopped() const;
   bool can_wait_for_its_sender(const PacketHeader& header) const;
   bool takes_offer_of(std::int32_t sender) const;
@@ -53,6 +57,8 @@ class SharedPort final : public Port {
   shm::PacketRing::Reservation reserved_;
   std::vector<std::int32_t> unhurried_;
   bool outbox_is_fresh_ = false;
+  bool is_closed_ = false;
+  Time last_alert_{};
   std::size_t next_waiter_word_ = 0;
 };
 

@@ -11,6 +11,8 @@
 namespace sluice {
 namespace {
 
+constexpr unsigned kTicksPerRenewal = 8;
+
 // With the agent gone, nobody may be reading; and this thread has yet to end the process.
 bool can_print_at_once() {
   pollfd error{.fd = STDERR_FILENO, .events = POLLOUT};
@@ -83,19 +85,19 @@ void Watchdog::tick(Time now) {
   }
   shm::RankBoard& board = attachment_.board();
   if (attachment_.inbox().has_packet() || board.inbox_has_waiters.load()) board.demand_attention();
-  if (attachment_.machine().has_failed()) {
-    // Whoever declared the failure may have ended before it woke everyone, or during a ring.
-    board.program_bell.arm();
-    board.program_bell.ring();
+  if (const std::unique_lock lock(engine_.mutex(), std::try_to_lock); lock) {
+    engine_.publish_status();
+  } else {
+    engine_.ask_for_status();
   }
-  const std::unique_lock lock(engine_.mutex(), std::try_to_lock);
-  if (!lock) return engine_.ask_for_status();
-  engine_.publish_status();
+  // After the status, in which this would look like news. Whoever declared a failure may have ended
+  // before it woke everyone, or during a ring.
+  if (++ticks_ % kTicksPerRenewal == 0 || engine_.has_failed()) engine_.renew_hints();
 }
 
 void Watchdog::watch_agent(Time now) {
   const shm::MachineFacts& facts = attachment_.facts();
-  const Duration silence = now - attachment_.machine().agent_heartbeat.load();
+  const Duration silence = now - attachment_.agent().heartbeat.load();
   bool has_died = agent_is_parent_ && getppid() != facts.agent_pid;
   if (const std::optional<AgentLine>& line = attachment_.agent_line()) {
     if (!has_lost_agent(*line, silence)) return;
@@ -131,7 +133,7 @@ bool Watchdog::has_lost_agent(const AgentLine& line, Duration silence) {
 }
 
 bool Watchdog::announce(const std::string& cause) const {
-  if (!can_print_at_once() || attachment_.machine().failure_announced.exchange(true)) return false;
+  if (!can_print_at_once() || !attachment_.machine().claim_announcement()) return false;
   const std::string earlier = attachment_.segment().failure_cause();
   const std::string line = "sluice: " + os::fatal_line(earlier.empty() ? cause : earlier) + "\n";
   // Even dprintf takes a lock, which a thread that is blocked in fflush(NULL) holds.

@@ -33,6 +33,7 @@ class Watchdog {
   const Attachment& attachment_;
   Engine& engine_;
   bool agent_is_parent_;
+  unsigned ticks_ = 0;
   int ticks_past_limit_ = 0;
   Time give_up_at_ = kNever;
   std::atomic<bool> has_started_ = false;

@@ -1,21 +1,35 @@
 // A bounded queue of packets in shared memory, with many writers and one reader. Headers lie in
 // cells of one cache line, where the reader polls; all but tiny payloads lie in a ring beside them.
+//
+// A stray store must not change a header unnoticed, or make a writer overwrite what is unread. So
+// each cell carries a checksum, and the counters are scrambled. A damaged counter makes the ring
+// look full to its writers and empty to its reader, until is_damaged() finds it. The payloads
+// beside the cells are not covered, since that would cost another pass over every byte.
 #pragma once
 
 #include <algorithm>
 #include <array>
 #include <atomic>
+#include <cstring>
 #include <optional>
 
+#include "base/function_ref.h"
 #include "protocol/channel/packet.h"
+#include "shm/stray_stores.h"
 
 namespace sluice::shm {
 
 inline constexpr std::size_t kCacheLine = 64;
 
-// All zeroes is an empty ring.
+// In zeroed memory that no constructor has run on, call initialize() first.
 class PacketRing {
   struct Cell;
+  // Both counts wrap, at a multiple of their ring's size.
+  struct Position {
+    std::uint32_t cells;
+    std::uint32_t bytes;
+    bool operator==(const Position&) const = default;
+  };
 
  public:
   static constexpr std::uint32_t kCells = 1024;
@@ -25,13 +39,16 @@ class PacketRing {
     Bytes payload;
     const PacketRing* ring = nullptr;
     Cell* cell = nullptr;
-    std::uint32_t stamp = 0;
+    Position end{};
     bool is_filling = false;  // the reader should empty the ring even if it is busy
   };
   struct Packet {
-    const PacketHeader& header;
+    PacketHeader header;  // a copy, so that it cannot change after it has been checked
     ConstBytes payload;
+    Position end;
   };
+
+  void initialize() { set_counters({}); }
 
   // A writer that stops between these two holds up the reader, and loses nothing.
   std::optional<Reservation> reserve(std::size_t payload_bytes, std::uint32_t filling_bytes,
@@ -50,10 +67,9 @@ class PacketRing {
         head_is_fresh = true;
       } else if (exceeds(end, head, kCells, usable_bytes)) {
         return std::nullopt;
-      } else if (tail_.compare_exchange_weak(tail, end)) {
+      } else if (tail_.compare_exchange(tail, end)) {
         Cell& cell = cells_[tail.cells % kCells];
-        return Reservation{payload_of(cell, end, payload_bytes), this, &cell, end.cells,
-                           is_filling};
+        return Reservation{payload_of(cell, end, payload_bytes), this, &cell, end, is_filling};
       } else {
         head_is_fresh = false;
       }
@@ -63,32 +79,46 @@ class PacketRing {
   // Returns how urgently the reader must be woken.
   static Urgency commit(const Reservation& room, const PacketHeader& header) {
     room.cell->header = header;
-    room.cell->payload_bytes = static_cast<std::uint32_t>(room.payload.size());
-    room.cell->stamp.store(room.stamp);
+    room.cell->seal.store(seal_of(header, *room.cell, room.payload.size(), room.end));
     return room.is_filling || room.ring->was_overtaken(room) ? Urgency::kUrgent : header.urgency;
   }
 
-  // The rest is the reader's.
-  bool has_packet() const {
-    const std::uint32_t next = head_.load(std::memory_order_relaxed).cells;
-    return cells_[next % kCells].stamp.load() == next + 1;
+  // Anyone may ask. `has_writer` must say whether some writer is between reserve() and commit().
+  bool is_damaged(FunctionRef<bool()> has_writer) const {
+    const Position head = head_.load();
+    const Position tail = tail_.load();
+    const bool looks_wrong = exceeds(tail, head, kCells, kDataBytes) ||
+                             (tail.cells != head.cells && !has_writer() && !is_written(head.cells));
+    return looks_wrong && head_.load() == head;  // or else the reader has moved on meanwhile
   }
-  Packet front() {
+
+  // The rest is the reader's.
+  bool has_packet() const { return is_written(head_.load(std::memory_order_relaxed).cells); }
+  // Unchecked, so only a hint.
+  PacketKind next_kind() const {
+    return cells_[head_.load(std::memory_order_relaxed).cells % kCells].header.kind;
+  }
+  // After has_packet(). Nothing if the packet has been damaged.
+  std::optional<Packet> front() {
     const Position head = head_.load(std::memory_order_relaxed);
     Cell& cell = cells_[head.cells % kCells];
-    return {cell.header, payload_of(cell, after(head, cell.payload_bytes), cell.payload_bytes)};
+    const std::uint64_t seal = cell.seal.load(std::memory_order_relaxed);
+    const std::size_t bytes = static_cast<std::uint32_t>(seal) >> kStampBits;
+    const PacketHeader header = cell.header;
+    const Position end = after(head, bytes);
+    if (bytes > kMaxPayload || seal != seal_of(header, cell, bytes, end)) [[unlikely]] {
+      return std::nullopt;
+    }
+    return Packet{header, payload_of(cell, end, bytes), end};
   }
-  void pop() {
-    const Position head = head_.load(std::memory_order_relaxed);
-    head_.store(after(head, cells_[head.cells % kCells].payload_bytes), std::memory_order_release);
-  }
+  void pop(const Packet& front) { head_.store(front.end, std::memory_order_release); }
   // If the ring is empty, has the next payload start at its beginning. A rank that keeps up then
   // stays within its first pages, and only a busy one pays for the ring's size.
   void rewind() {
     Position head = head_.load(std::memory_order_relaxed);
     if (head.bytes % kDataBytes < kRewindAfter) return;
     const Position start{head.cells, head.bytes + (kDataBytes - head.bytes % kDataBytes)};
-    if (tail_.compare_exchange_strong(head, start)) head_.store(start);
+    if (tail_.compare_exchange(head, start)) head_.store(start);
   }
   // Orders the pops before what follows, so that a writer about to sleep is seen or sees them.
   void publish_pops() { head_.store(head_.load(std::memory_order_relaxed)); }
@@ -98,9 +128,8 @@ class PacketRing {
 
   // Empties the ring. Tests start the counters near their wrap-around.
   void start_counting_at(std::uint32_t cells, std::size_t bytes) {
-    const Position origin{cells, static_cast<std::uint32_t>(bytes)};
-    for (std::atomic<Position>* count : {&tail_, &known_head_, &head_}) count->store(origin);
-    for (Cell& cell : cells_) cell.stamp.store(cells);
+    set_counters({cells, static_cast<std::uint32_t>(bytes)});
+    for (Cell& cell : cells_) cell.seal.store(cells & kStampMask);
   }
 
  private:
@@ -108,25 +137,38 @@ class PacketRing {
   // Any sooner, and a writer finds the lines still in the reader's cache, which is slower.
   static constexpr std::uint32_t kRewindAfter = 512 * kKiB;
 
+  static constexpr int kStampBits = 15;
+  static constexpr std::uint32_t kStampMask = (1U << kStampBits) - 1;
+  static_assert(kCells < kStampMask && kMaxPayload < std::uint64_t{1} << (32 - kStampBits));
+
   struct alignas(kCacheLine) Cell {
-    std::atomic<std::uint32_t> stamp;  // one more than its position, once it is written
-    std::uint32_t payload_bytes;
+    // Stored last. From the lowest bit: the stamp, which is one more than the cell's position; the
+    // payload's length; and 32 bits of checksum.
+    std::atomic<std::uint64_t> seal;
     PacketHeader header;
     std::array<std::byte, kInlineBytes> tiny_payload;
   };
   static_assert(sizeof(Cell) == kCacheLine);
 
-  // Both counts wrap, at a multiple of their ring's size.
-  struct alignas(8) Position {
-    std::uint32_t cells;
-    std::uint32_t bytes;
-  };
-  static_assert(std::atomic<Position>::is_always_lock_free);
+  // The checksum covers the position too, so a reader notices if it and the writer disagree.
+  static std::uint64_t seal_of(const PacketHeader& header, const Cell& cell,
+                               std::size_t payload_bytes, Position end) {
+    std::array<std::uint64_t, 8> words;
+    words[0] = std::bit_cast<std::uint64_t>(end) ^ std::uint64_t{payload_bytes} << 12;
+    std::memcpy(&words[1], &header, sizeof header);
+    std::memcpy(&words[6], cell.tiny_payload.data(), kInlineBytes);
+    return checksum(words) >> 32 << 32 | payload_bytes << kStampBits | (end.cells & kStampMask);
+  }
+  bool is_written(std::uint32_t position) const {
+    return ((cells_[position % kCells].seal.load() ^ (position + 1)) & kStampMask) == 0;
+  }
+  void set_counters(Position origin) {
+    for (Scrambled<Position>* count : {&tail_, &known_head_, &head_}) count->store(origin);
+  }
 
   // A later packet that was committed first may have woken the reader in vain.
   bool was_overtaken(const Reservation& room) const {
-    return tail_.load().cells != room.stamp &&
-           cells_[room.stamp % kCells].stamp.load() == room.stamp + 1;
+    return tail_.load().cells != room.end.cells && is_written(room.end.cells);
   }
   static std::uint32_t padded(std::size_t bytes) {
     return static_cast<std::uint32_t>((bytes + kCacheLine - 1) / kCacheLine * kCacheLine);
@@ -147,9 +189,9 @@ class PacketRing {
   }
 
   // Two lines apart, since processors fetch lines in pairs.
-  alignas(2 * kCacheLine) std::atomic<Position> tail_;
-  std::atomic<Position> known_head_;
-  alignas(2 * kCacheLine) std::atomic<Position> head_;
+  alignas(2 * kCacheLine) Scrambled<Position> tail_;
+  Scrambled<Position> known_head_;
+  alignas(2 * kCacheLine) Scrambled<Position> head_;
   alignas(2 * kCacheLine) std::array<Cell, kCells> cells_;
   std::array<std::byte, kDataBytes> data_;
 };

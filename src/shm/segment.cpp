@@ -1,23 +1,31 @@
 #include "shm/segment.h"
 
+#include <fmt/format.h>
+
 namespace sluice::shm {
 namespace {
 
 // Changes with the layout, so that a library and a launcher of different builds refuse each other.
-constexpr std::uint64_t kLayoutVersion = std::uint64_t{1} << 56 | sizeof(MachineBoard) << 40 |
+constexpr std::uint64_t kLayoutVersion = std::uint64_t{2} << 56 |
+                                         (sizeof(AgentBoard) + sizeof(MachineBoard)) << 40 |
                                          sizeof(RankBoard) << 24 | sizeof(PacketRing);
+
+constexpr std::string_view kFailureWord = "the job's state";
 
 struct Offsets {
   explicit Offsets(const MachineFacts& facts) {
-    constexpr std::size_t kPage = 4096;
     const auto ranks = static_cast<std::size_t>(facts.job.shape.ranks_on(facts.node));
+    machine = os::whole_pages(recoveries + ranks * sizeof(std::uint32_t));
+    boards = machine + sizeof(MachineBoard);
     waiter_words = ranks / 64 + 1;
     waiters = boards + ranks * sizeof(RankBoard);
-    rings = (waiters + ranks * waiter_words * sizeof(std::uint64_t) + kPage - 1) / kPage * kPage;
+    rings = os::whole_pages(waiters + ranks * waiter_words * sizeof(std::uint64_t));
     end = rings + 2 * ranks * sizeof(PacketRing);
   }
 
-  std::size_t boards = sizeof(MachineBoard);
+  std::size_t recoveries = sizeof(AgentBoard);
+  std::size_t machine;
+  std::size_t boards;
   std::size_t waiter_words;
   std::size_t waiters;
   std::size_t rings;
@@ -26,17 +34,32 @@ struct Offsets {
 
 }  // namespace
 
+std::string damage_to(std::string_view what) {
+  return fmt::format(
+      "{} has been overwritten in shared memory, probably through a bad pointer in a rank on its "
+      "machine",
+      what);
+}
+
 os::FileDescriptor Segment::create(const MachineFacts& facts) {
   os::FileDescriptor fd = os::create_shared_memory(Offsets(facts).end);
   const os::Mapping memory = os::Mapping::shared(fd.get());
-  auto& machine = *reinterpret_cast<MachineBoard*>(memory.bytes().data());
-  machine.layout_version = kLayoutVersion;
-  machine.facts = facts;
+  auto& agent = *reinterpret_cast<AgentBoard*>(memory.bytes().data());
+  agent.layout_version = kLayoutVersion;
+  agent.facts = facts;
+  // All else starts as zeroes.
+  const Segment segment(fd.get());
+  for (std::int32_t index = 0; index < segment.rank_count(); ++index) {
+    segment.board(index).phase.store(RankPhase::kStarting);
+    segment.board(index).rejected_at.store(Time{});
+    segment.inbox(index).initialize();
+    segment.outbox(index).initialize();
+  }
   return fd;
 }
 
 Segment::Segment(int fd) : memory_(os::Mapping::shared(fd)) {
-  if (memory_.bytes().size() < sizeof(MachineBoard) || machine().layout_version != kLayoutVersion) {
+  if (memory_.bytes().size() < sizeof(AgentBoard) || agent().layout_version != kLayoutVersion) {
     throw std::runtime_error("this library and `sluice run` are of different versions; use one");
   }
   const Offsets offsets(facts());
@@ -45,10 +68,24 @@ Segment::Segment(int fd) : memory_(os::Mapping::shared(fd)) {
   first_rank_ = facts().job.shape.first_rank(facts().node);
   // A pool overflows only when its inbox is read, so a small pool's inbox is read sooner.
   filling_bytes_ = std::min<std::uint64_t>(PacketRing::kDataBytes / 4, facts().job.pool_bytes / 16);
+  recoveries_ = reinterpret_cast<std::atomic<std::uint32_t>*>(start + offsets.recoveries);
+  machine_ = reinterpret_cast<MachineBoard*>(start + offsets.machine);
   boards_ = reinterpret_cast<RankBoard*>(start + offsets.boards);
   waiters_ = reinterpret_cast<std::atomic<std::uint64_t>*>(start + offsets.waiters);
   waiter_words_ = offsets.waiter_words;
   rings_ = reinterpret_cast<PacketRing*>(start + offsets.rings);
+}
+
+void Segment::make_agents_words_read_only() const {
+  memory_.make_read_only(Offsets(facts()).machine);
+}
+
+bool Segment::is_damaged(const PacketRing& ring) const {
+  return ring.is_damaged([&] {
+    return std::ranges::any_of(std::span(boards_, rank_count_), [&](const RankBoard& writer) {
+      return writer.writes_to.load() == number_of(ring);
+    });
+  });
 }
 
 std::optional<PacketRing::Reservation> Segment::reserve_in_inbox(std::int32_t index,
@@ -77,13 +114,21 @@ std::optional<PacketRing::Reservation> Segment::reserve_in_inbox(std::int32_t in
 void Segment::declare_failure(std::int32_t writer, std::string_view cause) const {
   if (machine().has_failed()) return;
   cause_from(writer).assign(cause);
-  std::int32_t nobody = 0;
+  std::uint32_t nobody = 0;
   if (machine().failed_by.compare_exchange_strong(nobody, writer + 1)) wake_all_ranks();
 }
 
 std::string Segment::failure_cause() const {
-  return machine().has_failed() ? cause_from(machine().failed_by.load() - 1).str() : std::string();
+  const std::uint32_t failed_by = machine().failed_by.load();
+  if (failed_by == 0) return {};
+  const std::uint32_t writer = failed_by - 1;
+  const std::string cause = writer <= static_cast<std::uint32_t>(agent_index())
+                                ? cause_from(static_cast<std::int32_t>(writer)).str()
+                                : "";
+  return cause.empty() ? damage_to(kFailureWord) : cause;
 }
+
+bool Segment::failure_is_stray() const { return failure_cause() == damage_to(kFailureWord); }
 
 void Segment::wake_all_ranks() const {
   for (std::int32_t index = 0; index < rank_count_; ++index) board(index).demand_attention();

@@ -1,10 +1,16 @@
-// The memory that a machine's agent shares with its ranks. All zeroes is its starting state.
+// The memory that a machine's agent shares with its ranks.
+//
+// A program's stray store into it must end in a verdict or do no harm. Every word is therefore of
+// one of three kinds, and a new one must be too:
+//  - The agent's own words, on the AgentBoard, which ranks map read-only.
+//  - Words that decide something. They are Scrambled or have a checksum, and their reader checks.
+//  - Hints and wake-ups, for which any value is safe. Their owner renews them regularly, and every
+//    sleeper looks around regularly: see Engine::renew_hints() and SharedRanks::audit().
 #pragma once
 
 #include <string>
 
 #include "os/bell.h"
-#include "os/call_lock.h"
 #include "os/mapping.h"
 #include "protocol/channel/rank_counters.h"
 #include "protocol/control/verdict.h"
@@ -44,7 +50,7 @@ struct TimedStatus {
   RankStatus status;
 };
 
-struct MachineBoard {
+struct AgentBoard {
   std::uint64_t layout_version;
   MachineFacts facts;
 
@@ -52,54 +58,68 @@ struct MachineBoard {
   alignas(2 * kCacheLine) std::atomic<bool> stopped;
   std::atomic<bool> started;
   std::atomic<bool> finalized;
-  // One more than the index of the process whose `cause` counts. Each writes its own before it
-  // competes for this word, so one that dies halfway stands in nobody's way.
-  std::atomic<std::int32_t> failed_by;
-  Text cause;                           // the agent's
-  std::atomic<bool> failure_announced;  // whoever sets it tells the user
 
-  alignas(2 * kCacheLine) std::atomic<Time> agent_heartbeat;
-  alignas(2 * kCacheLine) std::atomic<bool> agent_asleep;
-  std::atomic<bool> has_news;  // some rank has changed its phase, alert or closed flag
-
-  bool has_failed() const { return failed_by.load() != 0; }
+  alignas(2 * kCacheLine) std::atomic<Time> heartbeat;
 };
 
-enum class RankPhase : std::uint8_t { kStarting, kJoined, kFinalizing, kAborted };
+struct MachineBoard {
+  // One more than the index of the process whose `cause` counts. Each writes its own before it
+  // competes for this word, so one that dies halfway stands in nobody's way.
+  alignas(2 * kCacheLine) std::atomic<std::uint32_t> failed_by;
+  Text cause;  // the agent's
+  Scrambled<std::uint64_t> announcement;
+
+  alignas(2 * kCacheLine) Flag agent_asleep;
+  Flag has_news;  // some rank has changed its phase, alert or closed flag
+
+  bool has_failed() const { return failed_by.load() != 0; }
+  // True for the one process that is to tell the user of the failure.
+  bool claim_announcement() {
+    constexpr std::uint64_t kClaimed = 1;
+    std::uint64_t seen = announcement.load();
+    while (seen != kClaimed && !announcement.compare_exchange(seen, kClaimed)) {
+    }
+    return seen != kClaimed;
+  }
+};
+
+enum class RankPhase : std::uint64_t { kStarting, kJoined, kFinalizing, kAborted };
 
 struct RankBoard {
   // Read by everyone who sends to this rank, and seldom written.
   alignas(2 * kCacheLine) os::Bell program_bell;  // threads that wait in a call
   std::atomic<std::int32_t> packets_awaited;      // with fewer, waking them would be in vain
-  std::atomic<bool> closed;
-  std::atomic<bool> inbox_has_waiters;
+  Flag closed;
+  Flag inbox_has_waiters;
   std::atomic<PoolPressure> pool_pressure;
-  std::atomic<bool> nears_overflow;  // tight, and the program is away: the inbox takes little
-  std::atomic<bool> has_tasks;  // such as a nonblocking collective, which any message may move on
+  Flag nears_overflow;  // tight, and the program is away: the inbox takes little
+  Flag has_tasks;       // such as a nonblocking collective, which any message may move on
   std::atomic<std::int32_t> pid;
   // A random word in the rank's private memory. Reading it along with a message proves that the pid
   // still means that process.
   std::uint64_t cookie_address;
   std::uint64_t cookie;
 
-  alignas(2 * kCacheLine) os::CallLock lock;  // on the rank's engine
+  // Written in every call.
+  alignas(2 * kCacheLine) Flag is_in_call;
+  // The ring in which it has reserved a cell that it has yet to commit; see Segment::number_of().
+  std::atomic<std::uint32_t> writes_to;
 
   // One more than the index of a rank for which this one, being idle, would copy. Only a hint.
   alignas(2 * kCacheLine) std::atomic<std::int32_t> copies_for;
 
-  alignas(2 * kCacheLine) std::atomic<bool> needs_attention;
+  alignas(2 * kCacheLine) Flag needs_attention;
   os::Bell background_bell;
-  std::atomic<bool> recovered;
 
   // For the agent.
-  alignas(2 * kCacheLine) std::atomic<bool> awaits_resume;
-  std::atomic<bool> awaits_outbox_room;
-  std::atomic<RankPhase> phase;
-  std::atomic<Time> rejected_at;  // zero, or an alert that the agent has yet to take
+  alignas(2 * kCacheLine) Flag awaits_resume;
+  Flag awaits_outbox_room;
+  Scrambled<RankPhase> phase;
+  Scrambled<Time> rejected_at;  // of its latest alert; each change is a new one
 
   alignas(2 * kCacheLine) std::atomic<Time> heartbeat;
   Published<RankCounters> counters;
-  PublishedWhole<TimedStatus> status;
+  Published<TimedStatus> status;
   std::int32_t abort_code;
   Text abort_reason;
   Text cause;
@@ -115,9 +135,12 @@ struct RankBoard {
   void demand_attention() {
     needs_attention.store(true);
     program_bell.ring();  // it may have been left armed, so this proves no sleeper
-    if (lock.threads_in_calls() == 0) background_bell.ring();
+    if (!is_in_call.load()) background_bell.ring();
   }
 };
+
+// The cause to give when `what`, such as "the inbox of rank 5", has failed its check.
+std::string damage_to(std::string_view what);
 
 // Ranks are numbered from 0 here, within the machine.
 class Segment {
@@ -125,11 +148,18 @@ class Segment {
   static os::FileDescriptor create(const MachineFacts& facts);
   explicit Segment(int fd);
 
-  const MachineFacts& facts() const { return machine().facts; }
+  // For a rank, once it has mapped the segment.
+  void make_agents_words_read_only() const;
+
+  const MachineFacts& facts() const { return agent().facts; }
   std::int32_t rank_count() const { return rank_count_; }
   RankId first_rank() const { return first_rank_; }
 
-  MachineBoard& machine() const { return *reinterpret_cast<MachineBoard*>(memory_.bytes().data()); }
+  Bytes bytes() const { return memory_.bytes(); }
+  AgentBoard& agent() const { return *reinterpret_cast<AgentBoard*>(bytes().data()); }
+  // How many of a rank's alerts have been recovered from. This too is the agent's alone.
+  std::atomic<std::uint32_t>& recoveries_of(std::int32_t index) const { return recoveries_[index]; }
+  MachineBoard& machine() const { return *machine_; }
   RankBoard& board(std::int32_t index) const { return boards_[index]; }
   PacketRing& inbox(std::int32_t index) const { return rings_[2 * std::size_t(index)]; }
   PacketRing& outbox(std::int32_t index) const { return rings_[2 * std::size_t(index) + 1]; }
@@ -139,6 +169,12 @@ class Segment {
   }
   std::int32_t agent_index() const { return rank_count_; }
 
+  std::uint32_t number_of(const PacketRing& ring) const {
+    return static_cast<std::uint32_t>(&ring - rings_) + 1;
+  }
+  // Whether a stray store has blocked this ring. The caller must not be writing to it.
+  bool is_damaged(const PacketRing& ring) const;
+
   // Room in a rank's inbox. If there is none, the writer is woken when there is.
   std::optional<PacketRing::Reservation> reserve_in_inbox(std::int32_t index, std::int32_t writer,
                                                           std::size_t payload_bytes) const;
@@ -146,6 +182,7 @@ class Segment {
   // Fails every rank's calls. The first cause stands. One thread of each process may call it.
   void declare_failure(std::int32_t writer, std::string_view cause) const;
   std::string failure_cause() const;  // empty until then
+  bool failure_is_stray() const;      // nobody has declared it
   void wake_all_ranks() const;
 
  private:
@@ -157,6 +194,8 @@ class Segment {
   std::int32_t rank_count_ = 0;
   RankId first_rank_ = 0;
   std::uint32_t filling_bytes_ = 0;
+  std::atomic<std::uint32_t>* recoveries_ = nullptr;
+  MachineBoard* machine_ = nullptr;
   RankBoard* boards_ = nullptr;
   std::atomic<std::uint64_t>* waiters_ = nullptr;
   std::size_t waiter_words_ = 0;

@@ -1,5 +1,7 @@
 sluice_test_program(unruly unruly.c)
 target_link_libraries(unruly PRIVATE Threads::Threads)
+sluice_test_program(scribbler scribbler.cpp)
+target_include_directories(scribbler PRIVATE ${PROJECT_SOURCE_DIR}/src)
 
 file(GLOB suites CONFIGURE_DEPENDS test_*.py)
 foreach(suite ${suites})

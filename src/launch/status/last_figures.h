@@ -16,7 +16,7 @@ class LastFigures {
   }
   std::optional<Measurements> load() const {
     if (!has_any_.load()) return std::nullopt;
-    const Figures figures = figures_.load();
+    const Figures figures = figures_.load().value_or(Figures{});
     return Measurements{figures.totals, RecoveryAccount{figures.recoveries}};
   }
 
@@ -26,7 +26,7 @@ class LastFigures {
     RecoveryFigures recoveries;
   };
 
-  shm::PublishedWhole<Figures> figures_;
+  shm::Published<Figures> figures_;
   std::atomic<bool> has_any_;
 };
 

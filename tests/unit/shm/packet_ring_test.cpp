@@ -24,12 +24,12 @@ class Ring : public testing::Test {
   }
 
   PacketHeader take() {
-    const auto [header, payload] = ring->front();
+    const PacketRing::Packet packet = ring->front().value();
+    const auto& [header, payload, end] = packet;
     EXPECT_EQ(payload.size(), header.amount);
     EXPECT_EQ(std::ranges::count(payload, filling(header.source, header.sequence)), payload.size());
-    const PacketHeader copy = header;
-    ring->pop();
-    return copy;
+    ring->pop(packet);
+    return header;
   }
 
   static std::byte filling(RankId writer, std::uint32_t number) {

@@ -49,7 +49,7 @@ TEST_F(SharedSegment, AProgramBellLeftArmedDoesNotSwallowAWakeUp) {
 TEST_F(SharedSegment, TheBackgroundSleepsOnUnlessItIsNeeded) {
   EXPECT_FALSE(wakes_background([&] { board.notify(Urgency::kQuiet); }));
   EXPECT_FALSE(wakes_background([&] { board.notify(Urgency::kNormal); }));
-  board.lock.enter();
+  board.is_in_call.store(true);
   EXPECT_FALSE(wakes_background([&] { board.notify(Urgency::kUrgent); }));
 }
 
