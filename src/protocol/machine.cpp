@@ -179,7 +179,7 @@ void Machine::advance(Time now) {
     parts.recovery.advance(now);
     parts.inflows.advance(now);
     // Credit given now would be spent ahead of the stop, or ahead of the resume, and delay them.
-    if (!parts.recovery.wants_quiet()) parts.inflows.give_credit();
+    if (!parts.recovery.wants_quiet()) parts.inflows.give_credit(now);
     parts.outflows.advance();
     parts.observe(now);
   }
@@ -192,7 +192,8 @@ Time Machine::deadline() const {
   return std::min({parts_->links.deadline(), parts_->lifecycle.deadline(),
                    parts_->lifecycle.has_ended()
                        ? kNever
-                       : std::min(parts_->recovery.deadline(), parts_->survey.deadline())});
+                       : std::min({parts_->recovery.deadline(), parts_->inflows.deadline(),
+                                   parts_->survey.deadline()})});
 }
 
 const std::optional<Verdict>& Machine::verdict() const { return parts_->lifecycle.verdict(); }

@@ -22,6 +22,11 @@ bool spin_until(FunctionRef<bool()> has_news) {
   }
 }
 
+void sleep_until(Time deadline, os::Bell& bell, os::Bell::Ticket ticket) {
+  if (deadline == kNever) return bell.sleep(ticket);
+  bell.sleep(ticket, std::max(deadline - os::now(), Duration{}));
+}
+
 // A condition may act, as when it claims a message, so once it holds it is not run again.
 class Latch {
  public:
@@ -201,11 +206,12 @@ void Engine::idle(FunctionRef<int()> receives_missing) {
     // Each receive needs a packet of its own, but another thread may be waiting for just one.
     board_.packets_awaited.store(idle_threads_ == 0 ? receives_missing() : 1);
   }
+  const Time deadline = endpoint_.deadline();
   ++idle_threads_;
   mutex().unlock();
   if (attachment_.facts().cores_are_shared || !spin_until(has_news)) {
     const os::Bell::Ticket ticket = board_.program_bell.arm();
-    if (!has_news()) board_.program_bell.sleep(ticket);
+    if (!has_news()) sleep_until(deadline, board_.program_bell, ticket);
   }
   mutex().lock();
   --idle_threads_;

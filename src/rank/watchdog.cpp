@@ -87,6 +87,8 @@ void Watchdog::tick(Time now) {
   if (attachment_.inbox().has_packet() || board.inbox_has_waiters.load()) board.demand_attention();
   if (const std::unique_lock lock(engine_.mutex(), std::try_to_lock); lock) {
     engine_.publish_status();
+    // A thread that waits in a call keeps this deadline itself, but the program may be computing.
+    if (engine_.endpoint().deadline() <= now) board.demand_attention();
   } else {
     engine_.ask_for_status();
   }

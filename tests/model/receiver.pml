@@ -126,7 +126,10 @@ inline ask(for_want) {
   here.request = ASKING;
   here.request_due = true;
   here.asked = want[for_want].tag;
-  here.with_data = want[for_want].source != ANY
+  if
+  :: here.with_data = true
+  :: want[for_want].source == ANY -> here.with_data = false  /* another fetch is under way */
+  fi
 }
 
 inline forget_answer() {
@@ -153,7 +156,12 @@ inline use_answer() {
 inline examine(first_lead) {
   here.to_examine = false;
   if
-  :: here.request == IDLE && here.answer != NONE -> use_answer()
+  :: here.request == IDLE && here.answer != NONE ->
+     earliest_receive(here.answer);
+     if
+     :: r < RECEIVES && want[r].source == ANY -> ask(r)  /* a small message is fetched */
+     :: use_answer()
+     fi
   :: else
   fi;
   if

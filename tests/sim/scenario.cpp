@@ -50,6 +50,8 @@ CreditLimits choose_credit(const Scenario& scenario, Random& random) {
   credit.lent_total = packets(32);
   credit.lent_per_link = packets(16);
   credit.queued_total = packets(64);
+  credit.overdue_total = credit.queued_total / 2;
+  credit.overdue_per_link = credit.lent_per_link;
   return credit;
 }
 

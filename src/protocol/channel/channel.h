@@ -19,6 +19,10 @@ using MessageList = IntrusiveList<OutgoingMessage, &OutgoingMessage::hook>;
 using WantList = TaggedList<Want, &Want::hook>;
 using PullList = IntrusiveList<ReceiveRequest, &ReceiveRequest::pulling>;
 
+// A held sender that takes longer than this to reply may be frozen, so the receiver turns to the
+// others. It is a guess that decides only whom to ask, and a late reply is as good as any.
+inline constexpr Duration kReplyPatience = std::chrono::milliseconds(25);
+
 // Slots reserved for a held sender.
 struct Grant {
   std::uint64_t slots = 0;
@@ -36,6 +40,7 @@ struct Answer {
   Pattern asked;
   Envelope envelope;
   std::uint32_t id = 0;
+  bool can_be_fetched = false;  // its data might come with the answer to another ask
   std::uint64_t address = 0;
 };
 
@@ -109,6 +114,7 @@ struct Inbound {
   Request request = Request::kNone;  // a held channel has one outstanding
   bool request_due = false;
   std::uint64_t reserved_slots = 0;
+  std::uint32_t grant_round = 0;  // see Grants
   bool grants_envelope = false;
   Ask ask;
   bool ask_is_for_probe = false;

@@ -111,6 +111,8 @@ bool Endpoint::pump() {
 
 bool Endpoint::has_output() const { return !parts_->channels.with_output().empty(); }
 
+Time Endpoint::deadline() const { return parts_->receiver.deadline(); }
+
 PoolPressure Endpoint::pressure(bool program_is_away) const {
   return parts_->receiver.pressure(program_is_away);
 }

@@ -56,6 +56,8 @@ class Endpoint {
   // probes. True if it did anything: a waiting caller must then look again before it sleeps.
   bool pump();
   bool has_output() const;
+  // When pump() is due even if nothing has arrived, so that a frozen sender is not waited for.
+  Time deadline() const;
   PoolPressure pressure(bool program_is_away) const;
 
   RankCounters counters() const;

@@ -21,6 +21,9 @@ struct CreditLimits {
   // Lent on request: in all, and over any one link.
   std::uint64_t lent_total = 4 * kMiB;
   std::uint64_t lent_per_link = 512 * kKiB;
+  // Loans that a frozen machine holds stop counting against those two, up to this much.
+  std::uint64_t overdue_total = 8 * kMiB;
+  std::uint64_t overdue_per_link = 1 * kMiB;
   // What a machine queues for its ranks while it waits for credit, split evenly among them.
   std::uint64_t queued_total = 8 * kMiB;
 

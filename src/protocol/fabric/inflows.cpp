@@ -24,9 +24,9 @@ Inflows::Flow& Inflows::flow_from(NodeId origin, NodeId via) {
   if (!flow->entrance || flow->entrance->neighbour != via) [[unlikely]] {
     Entrance& entrance = entrances_[via];
     entrance.neighbour = via;
-    entrance.lent += flow->lent;
+    entrance.lent.replace({}, flow->lent);
     if (Entrance* old = std::exchange(flow->entrance, &entrance)) {
-      old->lent -= flow->lent;
+      old->lent.replace(flow->lent, {});
       if (flow->waiting.linked) {
         old->waiting.erase(*flow);
         entrance.waiting.push_back(*flow);
@@ -63,6 +63,7 @@ void Inflows::on_data(NodeId origin, NodeId via, const DataBody& body, ConstByte
   }
   SLUICE_MARK("flow: parked behind a full inbox");
   parked_[rank].emplace_back(body.packet, payload);
+  account_loan(flow);
 }
 
 // Neighbours in a halo exchange talk both ways, and an incast does not.
@@ -108,22 +109,46 @@ void Inflows::on_delivered(Flow& flow, std::uint64_t credit) {
 }
 
 void Inflows::account_loan(Flow& flow) {
-  const std::uint64_t lent = flow.limit - std::min(flow.limit, flow.delivered + flow.standing);
-  lent_ += lent - flow.lent;
-  flow.entrance->lent += lent - flow.lent;
+  const auto beyond_standing = [&](std::uint64_t position) {
+    return flow.limit - std::min(flow.limit, position + flow.standing);
+  };
+  const std::uint64_t unused = beyond_standing(flow.arrived);
+  if (unused > 0 && !flow.lent_at) {
+    flow.lent_at = timer_.reading();
+    timed_.push_back(flow);
+  } else if (unused == 0 && flow.lent_at) {
+    timer_.on_repaid(*std::exchange(flow.lent_at, std::nullopt));
+    timed_.exclude(flow);
+  }
+  const Loans lent{beyond_standing(flow.delivered), flow.timed.linked ? 0 : unused};
+  lent_.replace(flow.lent, lent);
+  flow.entrance->lent.replace(flow.lent, lent);
   flow.lent = lent;
 }
 
+// A loan cannot be taken back, since its packets may be on their way. But while it is overdue the
+// others may borrow as if it had been repaid.
+void Inflows::find_overdue_loans() {
+  while (!timed_.empty() && timer_.is_overdue(*timed_.front()->lent_at)) {
+    SLUICE_MARK("flow: a loan was overdue");
+    account_loan(timed_.pop_front());
+  }
+}
+
 void Inflows::advance(Time now) {
+  deadline_ = kNever;  // unless credit is given too
   allowance_.advance(now);
   if (!parked_.empty()) deliver_parked();
 }
 
-void Inflows::give_credit() {
+void Inflows::give_credit(Time now) {
+  timer_.advance(now);
+  find_overdue_loans();
   announce_closed_ranks();
   do {
     lend();
   } while (send_due_credit());
+  if (!line_.empty() && !timed_.empty()) deadline_ = now + LoanTimer::kTick;
 }
 
 // True if loans have thereby become standing credit, so that more can be lent.
@@ -131,9 +156,9 @@ bool Inflows::send_due_credit() {
   if (credit_due_.empty()) return false;
   const std::uint64_t standing =
       standing_share(allowance_.standing_total(ranks_.pool_pressure()), config_.job.shape);
-  const std::uint64_t lent_before = lent_;
+  const std::uint64_t lent_before = lent_.bytes;
   while (!credit_due_.empty()) send_credit(credit_due_.pop_front(), standing);
-  return lent_ < lent_before;
+  return lent_.bytes < lent_before;
 }
 
 void Inflows::deliver_parked() {
@@ -172,18 +197,16 @@ std::uint64_t Inflows::loan_needed(const Flow& flow) const {
 
 // Links take turns, and each gets all that it can at once, which its relay packs into few frames.
 void Inflows::lend() {
-  const auto fits = [](std::uint64_t lent, std::uint64_t more, std::uint64_t budget) {
-    return lent == 0 || more == 0 || lent + more <= budget;
-  };
   if (line_.empty()) return;
-  const std::uint64_t total = config_.credit.lent_total_under(ranks_.pool_pressure());
+  const CreditLimits& limits = config_.credit;
+  const std::uint64_t total = limits.lent_total_under(ranks_.pool_pressure());
   for (std::size_t turns = line_.size(); turns > 0; --turns) {
     Entrance& entrance = *line_.front();
     bool served = false;
     while (Flow* flow = entrance.waiting.front()) {
       const std::uint64_t loan = loan_needed(*flow);
-      if (!fits(entrance.lent, loan, config_.credit.lent_per_link)) break;
-      if (!fits(lent_, loan, total)) {
+      if (!entrance.lent.has_room(loan, limits.lent_per_link, limits.overdue_per_link)) break;
+      if (!lent_.has_room(loan, total, limits.overdue_total)) {
         SLUICE_MARK("flow: the destination's budget is spent");
         if (served) break;
         return;
@@ -198,6 +221,8 @@ void Inflows::lend() {
 
 void Inflows::grant_want(Flow& flow) {
   flow.entrance->waiting.exclude(flow);
+  flow.lent_at.reset();  // a new loan is timed afresh
+  timed_.exclude(flow);
   flow.loan_end = flow.limit = std::max(flow.limit, flow.wanted);
   account_loan(flow);
   credit_due_.include(flow);

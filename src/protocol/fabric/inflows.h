@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "protocol/fabric/allowance.h"
+#include "protocol/fabric/loan_timer.h"
 #include "protocol/fabric/outflows.h"
 
 namespace sluice {
@@ -18,12 +19,29 @@ class Inflows {
   void on_data(NodeId origin, NodeId via, const DataBody& body, ConstBytes payload);
   void on_want(NodeId origin, NodeId via, const WantBody& want);
   void advance(Time now);
-  void give_credit();
+  void give_credit(Time now);
+  Time deadline() const { return deadline_; }
 
   std::uint64_t packets_received() const { return packets_received_; }
 
  private:
   struct Entrance;
+
+  // Credit outstanding beyond the standing amount: of one flow, one link or the whole machine.
+  struct Loans {
+    std::uint64_t bytes = 0;
+    std::uint64_t overdue_bytes = 0;
+
+    void replace(const Loans& part, const Loans& changed) {
+      bytes += changed.bytes - part.bytes;
+      overdue_bytes += changed.overdue_bytes - part.overdue_bytes;
+    }
+    // A loan that is larger than the budget is made when it would be the only one.
+    bool has_room(std::uint64_t more, std::uint64_t budget, std::uint64_t most_overdue) const {
+      const std::uint64_t counted = bytes - std::min(overdue_bytes, most_overdue);
+      return counted == 0 || more == 0 || counted + more <= budget;
+    }
+  };
 
   struct Flow {
     NodeId origin = 0;
@@ -32,7 +50,8 @@ class Inflows {
     std::uint64_t delivered = 0;  // a count of bytes: a full inbox holds back only its own
     std::uint64_t limit = 0;
     std::uint64_t wanted = 0;
-    std::uint64_t lent = 0;  // credit outstanding beyond the standing amount
+    Loans lent;
+    std::optional<Duration> lent_at;  // on the loan timer, until the loan has been used
     std::uint64_t loan_end = 0;
     std::uint64_t standing = 0;
     std::uint64_t weight = 0;
@@ -41,6 +60,7 @@ class Inflows {
     bool heavy = false;
     bool switching = false;
     ListHook<Flow> waiting;
+    ListHook<Flow> timed;
     ListHook<Flow> credit_due;
     ListHook<Flow> told_closed;
   };
@@ -48,7 +68,7 @@ class Inflows {
   // A link by which flows come in. Its budget also bounds what the relay at its far end holds.
   struct Entrance {
     NodeId neighbour = 0;
-    std::uint64_t lent = 0;
+    Loans lent;
     IntrusiveList<Flow, &Flow::waiting> waiting;
     ListHook<Entrance> in_line;
   };
@@ -59,6 +79,7 @@ class Inflows {
   void consider_heavy(Flow& flow);
   void account_loan(Flow& flow);
   std::uint64_t loan_needed(const Flow& flow) const;
+  void find_overdue_loans();
   void lend();
   void grant_want(Flow& flow);
   void announce_closed_ranks();
@@ -76,7 +97,10 @@ class Inflows {
   IntrusiveList<Flow, &Flow::credit_due> credit_due_;
   IntrusiveList<Flow, &Flow::told_closed> told_closed_;
   std::unordered_map<RankId, std::list<ParkedPacket>> parked_;  // for ranks whose inbox is full
-  std::uint64_t lent_ = 0;
+  IntrusiveList<Flow, &Flow::timed> timed_;  // unused loans that are not overdue, oldest first
+  LoanTimer timer_;
+  Time deadline_ = kNever;
+  Loans lent_;
   std::uint64_t closed_mask_ = 0;
   std::uint32_t heavy_flows_ = 0;
   std::uint64_t packets_received_ = 0;

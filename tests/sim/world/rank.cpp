@@ -116,7 +116,19 @@ bool Rank::make_progress(FunctionRef<bool()> has_enough) {
   if (reads_all && std::exchange(inbox_is_wanted_, false)) host_.on_inbox_room();
   progressed |= endpoint_.pump();
   for (; program_->advance_tasks(); progressed = true) endpoint_.pump();
+  set_timer();
   return progressed;
+}
+
+void Rank::set_timer() {
+  if (endpoint_.deadline() == kNever || std::exchange(timer_is_set_, true)) return;
+  when_running(std::max<Duration>(endpoint_.deadline() - now(), 0s), &Rank::on_timer);
+}
+
+void Rank::on_timer() {
+  timer_is_set_ = false;
+  if (state_ == State::kFailed) return;
+  endpoint_.deadline() <= now() ? demand_attention() : set_timer();
 }
 
 void Rank::hurry_receivers() {

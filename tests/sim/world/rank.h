@@ -75,6 +75,8 @@ class Rank final : private Port {
   void follow_job();
   void serve();
   bool make_progress(FunctionRef<bool()> has_enough);
+  void set_timer();
+  void on_timer();
   void demand_attention();
   void hurry_receivers();
   void resume_program();
@@ -99,6 +101,7 @@ class Rank final : private Port {
   State state_ = State::kUnborn;
   bool closed_ = false;
   bool woken_ = false;
+  bool timer_is_set_ = false;
   std::vector<RankId> unhurried_;  // have had an envelope, for which this rank has yet to wait
   bool needs_attention_ = false;
   std::array<bool, 3> obstacles_{};

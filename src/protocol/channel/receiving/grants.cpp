@@ -82,9 +82,21 @@ Grants::Waiting::iterator Grants::next_in_line() {
   return next == waiting_.end() ? waiting_.begin() : next;
 }
 
-void Grants::issue() {
+void Grants::issue(Time now) {
+  if (!was_active_ && now >= deadline()) {
+    SLUICE_MARK("grant: overdue");
+    overdue_ += std::exchange(outstanding_, 0);
+    ++round_;
+  }
+  serve_waiting();
+  if (std::exchange(was_active_, false)) last_active_ = now;
+}
+
+void Grants::serve_waiting() {
+  // Overdue grants may hold all the free slots but these.
+  const std::uint64_t kept_back = follows_program() || overdue_ > 0 ? headroom_ / 4 : headroom_;
   while (!waiting_.empty()) {
-    const std::uint64_t room = unreserved(follows_program() ? headroom_ / 4 : headroom_);
+    const std::uint64_t room = unreserved(kept_back);
     if (room == 0) return;
     const auto next = next_in_line();
     Channel& channel = *next->second;
@@ -115,6 +127,8 @@ void Grants::grant(Channel& channel, const Grant& granted) {
   in.request_due = true;
   in.reserved_slots = granted.slots;
   in.grants_envelope = granted.envelope_only;
+  in.grant_round = round_;
+  was_active_ = true;
   reserved_ += granted.slots;
   ++outstanding_;
   channels_.note_output(channel);
@@ -124,12 +138,14 @@ void Grants::on_granted_message(Channel& channel, std::uint64_t slots) {
   require_of_peer(slots <= channel.in.reserved_slots, "message beyond its grant");
   channel.in.reserved_slots -= slots;
   reserved_ -= slots;
+  was_active_ = true;
 }
 
 void Grants::on_grant_end(Channel& channel) {
   reserved_ -= std::exchange(channel.in.reserved_slots, 0);
   channel.in.request = Inbound::Request::kNone;
-  --outstanding_;
+  --(channel.in.grant_round == round_ ? outstanding_ : overdue_);
+  was_active_ = true;
   ++completed_;
 }
 

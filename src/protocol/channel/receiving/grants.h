@@ -26,11 +26,14 @@ class Grants {
   // Hints of what the program will want next. A matched probe counts as a receive.
   void on_receive_started(const Pattern& pattern);
   void on_probe_succeeded(const Pattern& pattern);
-  void issue();
+  void issue(Time now);
+  // When the outstanding grants become overdue, unless something is heard of one of them.
+  Time deadline() const { return outstanding_ > 0 ? last_active_ + kReplyPatience : kNever; }
 
   void on_granted_message(Channel& channel, std::uint64_t slots);
   void on_grant_end(Channel& channel);
 
+  // Not counting the overdue ones, on which nothing may wait.
   std::size_t outstanding() const { return outstanding_; }
   std::uint64_t completed() const { return completed_; }
 
@@ -39,6 +42,7 @@ class Grants {
   using Waiting = std::map<Turn, Channel*>;
 
   std::uint64_t unreserved(std::uint64_t kept_back) const;
+  void serve_waiting();
   bool follows_program() const;
   bool goes_by_turn() const { return turn_is_owed_ || !follows_program(); }
   Waiting::iterator next_in_line();
@@ -51,6 +55,12 @@ class Grants {
   const std::uint64_t headroom_;
   std::uint64_t reserved_ = 0;
   std::size_t outstanding_ = 0;
+  std::size_t overdue_ = 0;
+  // When all outstanding grants have been silent for too long, they become overdue together and a
+  // new round begins. Their slots stay reserved, because a granted message cannot be refused.
+  std::uint32_t round_ = 0;
+  bool was_active_ = false;  // since the last issue()
+  Time last_active_{};
   std::uint64_t completed_ = 0;
   Waiting waiting_;
   Turn last_turn_{};

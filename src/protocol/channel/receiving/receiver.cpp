@@ -208,6 +208,7 @@ void Receiver::on_backlog_report(Channel& channel, const PacketHeader& header) {
   }
   require_of_peer(in.request == Inbound::Request::kGrant && !in.request_due, "no such grant");
   grants_.on_grant_end(channel);
+  search_.on_grant_end(channel);
   if (in.oldest_slots > 0) {
     grants_.enqueue(channel);
     return search_.on_idle(channel);
@@ -241,11 +242,16 @@ void Receiver::owe_ack(Channel& channel, Urgency urgency) {
 bool Receiver::serve_held_channels() {
   bool answered_probe = false;
   if (!episode_.awaits_recovery()) {
-    grants_.issue();
-    answered_probe = search_.advance(grants_);
+    const Time now = port_.now();
+    grants_.issue(now);
+    answered_probe = search_.advance(grants_, now);
   }
   publish_closed();
   return answered_probe;
+}
+
+Time Receiver::deadline() const {
+  return episode_.awaits_recovery() ? kNever : std::min(grants_.deadline(), search_.deadline());
 }
 
 void Receiver::publish_closed() {

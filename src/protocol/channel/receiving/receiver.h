@@ -23,6 +23,7 @@ class Receiver {
   // Decides what to grant and ask, now that receives have freed slots and replies have come. True
   // if that answered a probe.
   bool plan() { return (!episode_.held().empty() || closed_) && serve_held_channels(); }
+  Time deadline() const;
   // Sends the replies and requests that the channel has due. False if the path filled first.
   bool emit(Channel& channel);
 

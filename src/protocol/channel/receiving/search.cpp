@@ -34,7 +34,8 @@ Search::Search(const EndpointConfig& config, Channels& channels, Matcher& matche
       demand_(demand),
       counters_(counters),
       watches_(matcher, config.search, config.ranks),
-      leads_(config.search.leads) {}
+      leads_(config.search.leads),
+      max_payload_(config.max_payload) {}
 
 void Search::on_want_posted(const Pattern& pattern) {
   if (episode_.held().empty() || pattern.source == kAnySource) return;  // wildcards ripen first
@@ -62,6 +63,7 @@ void Search::on_left_backlog(Channel& channel, std::uint32_t id) {
 // False for the reply to an ask that a grant has overridden, or a take has crossed.
 bool Search::accept_reply(Channel& channel) {
   Inbound& in = channel.in;
+  fetches_.on_ended(channel);
   if (in.request == Inbound::Request::kGrant) {
     SLUICE_MARK("search: a grant overtook the answer");
     return false;
@@ -82,7 +84,12 @@ void Search::on_offer(Channel& channel, const PacketHeader& header, ConstBytes p
     require_of_peer(header.id != 0 && in.ask.pattern.fits(envelope) &&
                         (!has_data || payload.size() == envelope.bytes),
                     "offer that does not answer the ask");
-    in.answer = Answer{in.ask.pattern, envelope, header.id, has_data ? 0 : address_in(payload)};
+    in.answer =
+        Answer{.asked = in.ask.pattern,
+               .envelope = envelope,
+               .id = header.id,
+               .can_be_fetched = has_data || (!in.ask.with_data && envelope.bytes <= max_payload_),
+               .address = has_data ? 0 : address_in(payload)};
     if (in.ask_is_for_probe) answer_probe(in.ask.pattern, *in.answer);
     if (has_data && use_answer(channel, payload)) return;
   }
@@ -112,9 +119,14 @@ void Search::on_news(Channel& channel, const PacketHeader& header) {
   if (!sweep.restart_at) sweep.restart_at = matcher_.next_number();
 }
 
-bool Search::advance(const Grants& grants) {
+bool Search::advance(const Grants& grants, Time now) {
+  now_ = now;
+  fetches_.advance(now);
   ripen_wildcards(grants);
-  while (!to_examine_.empty()) examine(to_examine_.pop_front());
+  continue_round();
+  while (!to_examine_.empty()) {
+    if (!examine(to_examine_.pop_front())) begin_round(0);
+  }
   return std::exchange(answered_probe_, false);
 }
 
@@ -129,35 +141,57 @@ void Search::ripen_wildcards(const Grants& grants) {
   grants_at_last_ripening_ = grants.completed();
   const std::uint64_t first_ripened = ripe_below_;
   ripe_below_ = std::exchange(ripening_below_, matcher_.next_number());
-
-  const auto has_ripened = [&](Lane lane) {
-    const Want* newest = matcher_.wildcard_wants(lane).back();
-    while (newest && newest->number >= ripe_below_) newest = newest->hook.previous;
-    return newest && newest->number >= first_ripened;
-  };
-  // Each examined channel goes to the back, so that the same sender does not always win.
-  Episode::HeldChannels& held = episode_.held();
-  for (std::size_t left = held.size();
-       left > 0 && (has_ripened(Lane::kProgram) || has_ripened(Lane::kCollective)); --left) {
-    Channel& channel = held.pop_front();
-    held.push_back(channel);
-    examine(channel);
-  }
+  if (has_ripe_wildcard(first_ripened)) begin_round(std::max<std::uint64_t>(first_ripened, 1));
 }
 
-void Search::examine(Channel& channel) {
+bool Search::has_ripe_wildcard(std::uint64_t first_number) const {
+  return std::ranges::any_of(std::array{Lane::kProgram, Lane::kCollective}, [&](Lane lane) {
+    const Want* newest = matcher_.wildcard_wants(lane).back();
+    while (newest && newest->number >= ripe_below_) newest = newest->hook.previous;
+    return newest && newest->number >= first_number;
+  });
+}
+
+void Search::begin_round(std::uint64_t first_number) {
+  round_is_for_ = left_in_round_ > 0 ? std::min(round_is_for_, first_number) : first_number;
+  left_in_round_ = episode_.held_count();
+}
+
+// Each examined channel goes to the back, so that the same sender does not always win. The round
+// pauses at one that must wait for its turn to fetch, which comes by the fetches' deadline.
+void Search::continue_round() {
+  Episode::HeldChannels& held = episode_.held();
+  for (; left_in_round_ > 0; --left_in_round_) {
+    if (held.empty() || (round_is_for_ > 0 && !has_ripe_wildcard(round_is_for_))) break;
+    if (!examine(*held.front())) return;
+    held.push_back(held.pop_front());
+  }
+  left_in_round_ = 0;
+}
+
+bool Search::awaits_turn_to_fetch(Channel& channel) {
+  const std::optional<Answer>& answer = channel.in.answer;
+  if (!answer || !answer->can_be_fetched) return false;
+  const ReceiveRequest* receive = matcher_.earliest_receive(channel, answer->envelope);
+  return receive && receive->pattern.source == kAnySource && !fetches_.has_room_for(receive->want);
+}
+
+// False if the channel must be examined again when a fetch has ended.
+bool Search::examine(Channel& channel) {
   Inbound& in = channel.in;
-  if (in.request != Inbound::Request::kNone) return;
+  if (in.request != Inbound::Request::kNone) return true;
+  if (awaits_turn_to_fetch(channel)) return false;
   if (in.answer) use_answer(channel, std::nullopt);
   while (in.request == Inbound::Request::kNone) {
     Want* want = next_want(channel);
-    if (!want) return;
+    if (!want) break;
     if (!want->receive && in.answer && settles(*in.answer, want->pattern)) {
       answer_probe(want->pattern, *in.answer);
     } else {
       ask(channel, *want);
     }
   }
+  return true;
 }
 
 // The answered message belongs to the earliest receive that it fits, but only if it is that
@@ -169,6 +203,11 @@ bool Search::use_answer(Channel& channel, std::optional<ConstBytes> data) {
   // After a claim the take is still due, and there is room for one only: asking again waits for it.
   if (!settles(answer, receive->pattern) || channel.in.take_due) {
     SLUICE_MARK("search: the answer fits an earlier, wider receive");
+    ask(channel, receive->want);
+    return false;
+  }
+  if (!data && answer.can_be_fetched && receive->pattern.source == kAnySource) {
+    SLUICE_MARK("search: an offered message was fetched");
     ask(channel, receive->want);
     return false;
   }
@@ -246,7 +285,10 @@ void Search::ask(Channel& channel, const Want& want) {
   in.ask_is_void = false;
   in.ask_is_for_probe = !want.receive;
   // A receive that names its sender will almost surely take the answer, so the data comes with it.
-  in.ask = {want.pattern, want.receive && want.pattern.source != kAnySource};
+  const bool is_fetch =
+      want.receive && want.pattern.source == kAnySource && fetches_.has_room_for(want);
+  in.ask = {want.pattern, is_fetch || (want.receive && want.pattern.source != kAnySource)};
+  if (is_fetch) fetches_.on_started(channel, now_);
   channels_.note_output(channel);
 }
 

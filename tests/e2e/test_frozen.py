@@ -1,0 +1,60 @@
+"""A frozen machine delays only its own messages, and those that it relays."""
+
+import signal
+import subprocess
+import time
+
+import processes
+from job_test import KIB, JobTest, sluice_run
+
+
+class FrozenSender(JobTest):
+    def raised(self, pattern):
+        return [path.name for path in self.scratch.glob(pattern)]
+
+    def await_all(self, flag, ranks):
+        processes.wait_until(lambda: len(self.raised(f"{flag}-*")) == ranks, 60, f"all {flag}")
+
+    def signal_agents(self, ranks, number):
+        flags = [self.raised(f"ready-{rank}-*")[0] for rank in ranks]
+        processes.send_signal({int(flag.rpartition("-")[2]) for flag in flags}, number)
+
+    def collect(self, scene, order, ranks, nodes, frozen, cut_off=None, pool=256 * KIB):
+        """Freezes the agents of the ranks `frozen`, after which `cut_off` cannot reach rank 0."""
+        cut_off = cut_off or frozen
+        for flag in self.scratch.iterdir():
+            flag.unlink()
+        job = subprocess.Popen(
+            sluice_run("e2e_frozen", scene, order, cut_off.start, cut_off.stop, ranks=ranks,
+                       local_nodes=nodes, pool=pool), cwd=self.scratch, stdin=subprocess.DEVNULL)
+        self.await_all("ready", ranks)
+        if scene == "posted":  # so that the requests for credit are answered only after the freeze
+            self.signal_agents([0], signal.SIGSTOP)
+        (self.scratch / "send").touch()
+        self.await_all("sent", ranks)
+        time.sleep(0.5)
+        self.signal_agents(frozen, signal.SIGSTOP)
+        self.signal_agents([0], signal.SIGCONT)
+        (self.scratch / "collect").touch()
+        try:
+            processes.wait_until(lambda: self.raised("heard-the-others"), 8, "the others' messages")
+        finally:
+            self.signal_agents(frozen, signal.SIGCONT)
+            self.assertEqual(job.wait(60), 0)
+
+    def test_holding_credit(self):
+        for order in ("any", "rank"):
+            with self.subTest(order):
+                self.collect("posted", order, ranks=8, nodes=8, frozen=range(2, 6))
+
+    def test_relay_holding_credit(self):
+        """In a grid of 6 by 6, machine 12 relays for its row."""
+        self.collect("posted", "any", ranks=36, nodes=36, frozen=[12], cut_off=range(12, 18))
+
+    def test_holding_slots(self):
+        for order, pool in (("any", 16 * KIB), ("any", 256 * KIB), ("rank", 256 * KIB)):
+            with self.subTest(order=order, pool=pool):
+                self.collect("overflowed", order, ranks=24, nodes=3, frozen=range(8, 16), pool=pool)
+
+    def test_having_offered_a_message(self):
+        self.collect("clogged", "any", ranks=24, nodes=3, frozen=range(8, 16))
