@@ -45,6 +45,7 @@ The *starting design* is the sketch on paper from which the project began.
 | [launcher-other-mpi](launcher-other-mpi.md) | noticing a program that uses another MPI library |
 | [launcher-slow-files](launcher-slow-files.md) | why the agent never waits for an `exec`, a report or a reader |
 | [launcher-crashes](launcher-crashes.md) | naming a crash during a long core dump, or below a wrapper script |
+| [launcher-signals](launcher-signals.md) | a collective checkpoint after SIGTERM or SIGUSR1 |
 | [launcher-system-library](launcher-system-library.md) | running the same program on MPICH, for comparison |
 | [other-launchers](other-launchers.md) | running under srun and MPICH's mpiexec |
 

@@ -101,3 +101,4 @@ These tests asserted behaviour of `sluice run` that was changed on purpose.
 | | Change | Verdict |
 |---|---|---|
 | L1 | In `launch/test_output.py`, a full disk and a closed pipe must now give a line and a failing exit code. Both tests had demanded 0. The second also checks that the ranks still ran to their end | Not yet reviewed. |
+| L2 | In `launch/test_ending.py`, the case that SIGTERM ends a job without a grace now sends SIGHUP, since SIGTERM must give the grace. `launch/test_signals.py` checks that the grace's end and a second SIGTERM each end the same stubborn ranks | Not yet reviewed. |

@@ -7,7 +7,8 @@
 
 namespace sluice::launch {
 
-// After an interrupt, ranks have this long to act on the signal.
+// After Ctrl-C or a hangup, ranks have this long to act on the signal. SIGTERM gives the whole
+// grace.
 inline constexpr Duration kInterruptGrace = std::chrono::seconds(1);
 // When a failed job's ranks have been killed, a machine goes on telling the others for this long.
 inline constexpr Duration kFarewellLimit = std::chrono::seconds(1);

@@ -26,6 +26,7 @@ void prepare_process() {
     if (fcntl(fd, F_GETFD) < 0) os::checked(open("/dev/null", O_RDWR), "opening /dev/null");
   }
   std::signal(SIGINT, SIG_DFL);  // a shell ignores it for background commands
+  disregard_user_signals();
   raise_file_limit();
   if (sodium_init() < 0) throw LaunchError("libsodium cannot start");
 }

@@ -49,6 +49,10 @@ ProcessState state_of(pid_t process) {
   for (std::string line; std::getline(status, line);) {
     if (line.starts_with("State:\tZ")) is_zombie = true;
     if (line.starts_with("PPid:")) state.parent = std::atoi(line.c_str() + line.find('\t'));
+    if (line.starts_with("SigCgt:") || line.starts_with("SigBlk:")) {
+      const std::uint64_t signals = std::strtoull(line.c_str() + line.find('\t'), nullptr, 16);
+      state.expects_sigterm |= (signals >> (SIGTERM - 1) & 1) != 0;
+    }
     if (line == "CoreDumping:\t1") state.life = Life::kDumpingCore;
     // A first thread that has exited is a zombie too, while the others run on.
     if (line == "Threads:\t1" && is_zombie) state.life = Life::kEnded;

@@ -14,7 +14,8 @@ struct ProcessState {
   enum class Life : std::uint8_t { kAlive, kDumpingCore, kEnded };
 
   Life life = Life::kEnded;
-  pid_t parent = 0;  // 0 once the process has been collected
+  bool expects_sigterm = false;  // it has a handler, or blocks the signal in order to wait for it
+  pid_t parent = 0;              // 0 once the process has been collected
 };
 ProcessState state_of(pid_t process);
 

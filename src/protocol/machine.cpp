@@ -83,6 +83,7 @@ struct Machine::Parts final : LinkListener, Recovery::Traffic, Survey::Subject {
       case RecordKind::kStageReached:
       case RecordKind::kStagePassed:
       case RecordKind::kVerdict:
+      case RecordKind::kTermination:
         return lifecycle.on_record(peer, header.kind, body, now);
       case RecordKind::kPulse:
         return pulse.on_record(peer, body);
@@ -171,6 +172,9 @@ void Machine::on_rank_exited(RankId rank, std::int32_t exit_code, std::string_vi
 void Machine::fail(std::string_view what, std::int32_t exit_code, Time now) {
   parts_->lifecycle.fail(what, exit_code, now);
 }
+
+void Machine::begin_termination() { parts_->lifecycle.begin_termination(parts_->config.self); }
+bool Machine::is_terminating() const { return parts_->lifecycle.is_terminating(); }
 
 void Machine::advance(Time now) {
   Parts& parts = *parts_;

@@ -60,6 +60,11 @@ class Machine {
   // Ends the job. `what` is completed with this machine's name and the time.
   void fail(std::string_view what, std::int32_t exit_code, Time now);
 
+  // Tells every machine that the job has been asked to end soon, as at a scheduler's time limit.
+  // Messages keep flowing, and what to do about it is the owner's business.
+  void begin_termination();
+  bool is_terminating() const;
+
   void advance(Time now);
   Time deadline() const;
 

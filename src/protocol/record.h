@@ -29,6 +29,8 @@ enum class RecordKind : std::uint32_t {
   // Between neighbours in the grid.
   kSurvey,
   kSurveyAnswer,
+  // Between parent and child in the tree, in either direction.
+  kTermination,
 };
 
 struct RecordHeader {

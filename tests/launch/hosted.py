@@ -51,6 +51,13 @@ class Running(Hosted):
                                  [f"place {rank} {hosts.index(h)}" for rank, h in enumerate(hosts)])
                 self.assertEqual(run.lines("bits "), reference.lines("bits "))
 
+    def test_a_checkpoint_after_sigterm_to_every_rank_and_agent(self):
+        run = self.job("abab", "checkpoint")
+        ranks = [pid for pid, _ in run.wait_ready(4).values()]
+        processes.send_signal([*self.agents().values(), *ranks], signal.SIGTERM)
+        self.assert_succeeds(run)
+        self.assertEqual(len(run.lines("checkpoint ")), 4)
+
     def test_one_rank(self):
         self.assert_sums([self.job("a", "sum")], 1)
 

@@ -90,6 +90,24 @@ static void be_stubborn(void) {
   for (;;) pause();
 }
 
+static volatile sig_atomic_t received_signal;
+static void note_signal(int number) { received_signal = number; }
+
+/* Waits for a signal, and then needs two seconds and all the other ranks to save its state. */
+static void checkpoint_on_signal(void) {
+  signal(SIGTERM, note_signal);
+  signal(SIGUSR1, note_signal);
+  signal(SIGUSR2, note_signal);
+  say_ready();
+  while (!received_signal) usleep(10000);
+  int sum = 0;
+  for (int step = 0; step < 20; ++step) {
+    usleep(100000);
+    MPI_Allreduce(&rank, &sum, 1, MPI_INT, MPI_SUM, MPI_COMM_WORLD);
+  }
+  printf("checkpoint %d on %d: %d\n", rank, (int)received_signal, sum);
+}
+
 int main(int argc, char** argv) {
   if (getenv("STOP_BEFORE_INIT")) raise(SIGSTOP);
   if (strcmp(argv[1], "last-words") == 0) puts("before");
@@ -105,6 +123,7 @@ int main(int argc, char** argv) {
   if (strcmp(mode, "overflow") == 0) overflow_rank_zero();
   if (strcmp(mode, "survive") == 0) survive(argv[2]);
   if (strcmp(mode, "stubborn") == 0) be_stubborn();
+  if (strcmp(mode, "checkpoint") == 0) checkpoint_on_signal();
   if (strcmp(mode, "until") == 0) {
     say_ready();
     loop_until(argv[2]);

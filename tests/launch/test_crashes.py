@@ -44,6 +44,10 @@ def is_whole(core):
 
 
 class CrashTest(hosted.Hosted, hydra.HydraTest):
+    def setUp(self):
+        super().setUp()
+        signal.signal(signal.SIGQUIT, signal.SIG_DFL)  # a shell ignores it for background commands
+
     def start_survivors(self, form, script, grace):
         """Rank 1 is the last, and runs the script, in which "$@" is the program."""
         command = ("sh", "-c", f'[ ${{SLUICE_RANK-$PMI_RANK}} = 1 ] || exec "$@"; {script}', "sh",

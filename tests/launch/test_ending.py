@@ -94,10 +94,10 @@ class Grace(LaunchTest):
 
 
 class Interrupts(LaunchTest):
-    def test_each_signal_ends_the_job_without_a_grace(self):
+    def test_ctrl_c_and_a_hangup_end_the_job_without_a_grace(self):
         for number, send, nodes in [(signal.SIGINT, os.killpg, []),
                                     (signal.SIGINT, os.killpg, ["--local-nodes", 2]),
-                                    (signal.SIGTERM, os.kill, ["--local-nodes", 2]),
+                                    (signal.SIGHUP, os.kill, ["--local-nodes", 2]),
                                     (signal.SIGHUP, os.kill, [])]:
             shared_memory = set(os.listdir("/dev/shm"))
             run = self.start("-n", 4, *nodes, "--grace", 600, subject(), "stubborn")

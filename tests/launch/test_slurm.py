@@ -61,6 +61,22 @@ class Slurm(hosted.Running, slurm.SlurmTest):
         self.assertEqual(sorted((self.directory / "output").read_text().splitlines()), sums(12))
         self.assertEqual(self.report()["nodes"], 3)
 
+    def test_a_checkpoint_when_slurm_signals_or_cancels_the_job(self):
+        """Slurm ends a job at its time limit as scancel does."""
+        for start in (f"{SLUICE} run -n 6", "srun --mpi=pmi2 -n 6"):
+            for scancel, number in ((["--signal=USR1"], 10), ([], 15)):
+                with self.subTest(start=start, scancel=scancel):
+                    log = self.directory / "log"
+                    log.write_text("")
+                    run = self.start_command(
+                        "sbatch", "--quiet", "--wait", "-N", 3, "-n", 6, "-o", log, "--wrap",
+                        f"trap : TERM; {start} {subject()} checkpoint", env=hosted.LIBRARY)
+                    wait_until(lambda: log.read_text().count("ready ") == 6, "the ranks")
+                    self.assert_succeeds(self.start_command("scancel", "--me", *scancel))
+                    run.process.wait(PATIENCE)
+                    wait_until(lambda: not self.processes(), "the job to end")
+                    self.assertEqual(log.read_text().count(f"on {number}: 15"), 6, log.read_text())
+
     def submit_the_operating_guides_script(self):
         """At a size that fits. Returns when `sluice status`, as the script prints it, has answered."""
         guide = (SOURCE / "docs/operating.md").read_text()

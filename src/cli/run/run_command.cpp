@@ -103,7 +103,7 @@ void declare(CLI::App& app, Values& values) {
   setting(values.metrics, "--metrics", "[HOST:]PORT",
           "Where machine 0 serves Prometheus's counters");
   setting(values.on_deadlock, "--on-deadlock", "warn|abort", "What a deadlock leads to (warn)");
-  setting(values.grace, "--grace", "SECONDS", "How long survivors outlive a fatal error (10)");
+  setting(values.grace, "--grace", "SECONDS", "For ranks after SIGTERM or a fatal error (10)");
   setting(values.library, "--library", "sluice|system", "Run on Sluice, or on the system's MPICH");
   app.add_option("--env", values.environment, "Set a variable for the ranks; may be repeated")
       ->type_name("NAME=VALUE")

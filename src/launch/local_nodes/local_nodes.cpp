@@ -72,8 +72,10 @@ class LocalLauncher {
     start_agents();
     os::EventLoop loop;
     const SignalWatch signals(
-        loop, {[this](int signal) { on_interrupt(signal); },
-               [this](pid_t child, int status) { on_child_exited(child, status); }});
+        loop,
+        {.on_interrupt = [this](int signal) { on_interrupt(signal); },
+         .on_child_exited = [this](pid_t child, int status) { on_child_exited(child, status); },
+         .on_user_signal = [this](int signal) { pass_on(signal); }});
     board_.watch_verdicts(loop, [this](const Verdict& verdict) { on_verdict(verdict); });
     while (is_waiting() && os::now() < kill_at_) loop.run_once(kill_at_);
     loop.run_once(Time{});  // a verdict posted just before the last exit
@@ -130,11 +132,18 @@ class LocalLauncher {
   }
 
   void on_interrupt(int signal) {
-    if (interrupted_by_ != 0) return;
+    if (interrupted_by_ != 0) {
+      kill_at_ = os::now();
+      return;
+    }
     interrupted_by_ = signal;
     descendants_.stop_sparing_core_dumps();
+    pass_on(signal);
+    end_within(signal == SIGTERM ? launch_.options.grace : kInterruptGrace);
+  }
+
+  void pass_on(int signal) const {
     for (const auto& [agent, node] : agents_) kill(agent, signal);
-    end_within(kInterruptGrace);
   }
 
   void end_within(Duration grace) {
@@ -144,7 +153,8 @@ class LocalLauncher {
   Ending conclude() {
     // If no agent was left to turn our reason into a verdict, we give it ourselves.
     if (alarm_) on_verdict(*alarm_);
-    if (interrupted_by_ != 0) {
+    const bool finished_within_the_grace = interrupted_by_ == SIGTERM && agents_.empty();
+    if (interrupted_by_ != 0 && !finished_within_the_grace) {
       on_verdict(
           {0, os::exit_code_for_signal(interrupted_by_), interruption_cause(interrupted_by_)});
     }
@@ -158,7 +168,7 @@ class LocalLauncher {
                     .verdict = verdict_,
                     .measurements = board_.last_figures().load()});
     }
-    return {exit_code, interrupted_by_ != 0};
+    return {exit_code, interrupted_by_ != 0 && verdict_};
   }
 
   const Launch& launch_;

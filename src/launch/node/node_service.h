@@ -25,6 +25,8 @@ class NodeService {
 
   // True once the ranks are known to have passed Sluice's MPI_Init, or to have exited.
   virtual bool has_started() { return false; }
+  // The MPI program below the rank's wrapper script, if one is known to be running; or else 0.
+  virtual pid_t wrapped_program(RankId) { return 0; }
   virtual const std::optional<Verdict>& verdict() = 0;
   // False if the user has been told of the failure already.
   virtual bool claim_announcement() { return true; }

@@ -5,8 +5,10 @@
 #include <csignal>
 #include <cstring>
 
+#include "base/quantity.h"
 #include "launch/status/status_socket.h"
 #include "os/clock.h"
+#include "os/process_state.h"
 #include "protocol/liveness.h"
 
 namespace sluice::launch {
@@ -38,7 +40,8 @@ NodeSupervisor::NodeSupervisor(const Launch& launch, AgentSetup setup, os::Event
                       [this](pid_t child, int status) { on_child_exited(child, status); },
                       [this](pid_t child, bool stopped) {
                         on_child_stopped_or_continued(child, stopped);
-                      }}),
+                      },
+                      [this](int signal) { pass_on(signal); }}),
       trap_(std::in_place, loop, std::bind_front(&NodeSupervisor::on_other_mpi, this)),
       first_rank_(launch.options.job.shape.first_rank(self_)),
       end_rank_(launch.options.job.shape.first_rank(self_ + 1)),
@@ -59,9 +62,12 @@ Ending NodeSupervisor::run() {
     }
     if (observatory_) observatory_->turn();
     if (trap_ && service_->has_started()) trap_.reset();
+    if (Machine* machine = service_->machine(); machine && machine->is_terminating()) {
+      begin_termination();
+    }
     notice_verdict();
   } while (!is_over());
-  return {conclude(), interrupted_by_ != 0};
+  return {conclude(), interrupted_by_ != 0 && failed_};
 }
 
 void NodeSupervisor::fail(const std::string& what, int exit_code) {
@@ -104,6 +110,10 @@ void NodeSupervisor::on_child_exited(pid_t child, int wait_status) {
       fail_to_start(rank.mapped(),
                     fmt::format("{}: {}", launch_.program.path, std::strerror(error)));
     }
+    if (WIFSIGNALED(wait_status) && WTERMSIG(wait_status) == SIGTERM) {
+      if (outlive_wrapper(rank.mapped())) return;
+      if (is_terminating_) fail_as_interrupted(SIGTERM);
+    }
     service_->on_rank_exited(rank.mapped(), wait_status);
   } else if (child == launch_.console.forwarder()) {
     fail(forwarder_death_cause(wait_status), kExitFailure);
@@ -140,12 +150,75 @@ void NodeSupervisor::on_other_mpi(const std::string& cause) {
 }
 
 void NodeSupervisor::on_interrupt(int signal) {
-  if (interrupted_by_ != 0) return;
-  interrupted_by_ = signal;
   descendants_.stop_sparing_core_dumps();
-  fail(interruption_cause(signal), os::exit_code_for_signal(signal));
-  for (const auto& [child, rank] : running_) kill(child, signal);
+  if (interrupted_by_ != 0) {
+    // A local agent may get one signal twice, from its sender and from the launcher. So there it is
+    // the launcher that counts them.
+    if (launch_.options.local_nodes) return;
+    fail_as_interrupted(interrupted_by_);
+    kill_at_ = os::now();
+    return;
+  }
+  interrupted_by_ = signal;
+  if (signal == SIGTERM && (is_terminating_ || !service_->verdict())) {
+    return is_terminating_ ? pass_on_sigterm() : begin_termination();
+  }
+  fail_as_interrupted(signal);
+  pass_on(signal);
   kill_at_ = std::min(kill_at_, os::now() + kInterruptGrace);
+}
+
+// A scheduler sends SIGTERM ahead of its time limit so that the program can write a checkpoint,
+// which takes all of its ranks and a working MPI. So the job fails only when the grace is over.
+void NodeSupervisor::begin_termination() {
+  if (std::exchange(is_terminating_, true)) return;
+  if (service_->has_started()) {
+    service_->machine()->begin_termination();
+    if (self_ == 0 && !service_->verdict()) {
+      launch_.console.say(
+          fmt::format("SIGTERM: the ranks have {} to finish; a second signal ends the job at once",
+                      format_duration(launch_.options.grace)));
+    }
+  } else {
+    fail_as_interrupted(SIGTERM);
+  }
+  pass_on_sigterm();
+  kill_at_ = std::min(kill_at_, os::now() + launch_.options.grace);
+}
+
+void NodeSupervisor::fail_as_interrupted(int signal) {
+  fail(interruption_cause(signal), os::exit_code_for_signal(signal));
+}
+
+// A wrapper script would die of the signal, and its program would never see it.
+pid_t NodeSupervisor::process_to_signal(pid_t child, RankId rank) {
+  const pid_t program = service_->wrapped_program(rank);
+  return program != 0 ? program : child;
+}
+
+void NodeSupervisor::pass_on(int signal) {
+  for (const auto& [child, rank] : running_) kill(process_to_signal(child, rank), signal);
+}
+
+// Each rank is sent it once at most. If we have only heard of it from another machine, ranks that
+// it would kill are left out: they are survivors, and are owed an error from their next MPI call.
+void NodeSupervisor::pass_on_sigterm() {
+  for (const auto& [child, rank] : running_) {
+    const pid_t process = process_to_signal(child, rank);
+    const bool is_due = interrupted_by_ == SIGTERM || os::state_of(process).expects_sigterm;
+    if (is_due && sent_sigterm_.insert(rank).second) kill(process, SIGTERM);
+  }
+}
+
+// A scheduler signals every process, and so kills wrapper scripts. The orphaned program is now our
+// child, and takes the wrapper's place. False if there is no such program.
+bool NodeSupervisor::outlive_wrapper(RankId rank) {
+  const pid_t program = service_->wrapped_program(rank);
+  if (program == 0 || !service_->has_started() || service_->verdict()) return false;
+  running_[program] = rank;
+  has_lost_a_wrapper_ = true;
+  begin_termination();
+  return true;
 }
 
 void NodeSupervisor::notice_verdict() {
@@ -157,6 +230,7 @@ void NodeSupervisor::notice_verdict() {
 
 bool NodeSupervisor::is_over() {
   if (kill_at_ != kNever && os::now() >= kill_at_) {
+    if (is_terminating_) fail_as_interrupted(SIGTERM);
     for (const auto& [child, rank] : running_) {
       if (!descendants_.must_spare(child)) kill(child, SIGKILL);
     }
@@ -168,9 +242,11 @@ bool NodeSupervisor::is_over() {
 }
 
 int NodeSupervisor::conclude() {
-  const int exit_code =
+  int exit_code =
       shell_exit_code(service_->verdict() ? service_->verdict()->exit_code
                                           : service_->exit_code().value_or(kExitFailure));
+  // Whatever the wrapper was to do after the program has not been done.
+  if (exit_code == 0 && has_lost_a_wrapper_) exit_code = os::exit_code_for_signal(SIGTERM);
   const bool is_ours = self_ == 0 || deputy_.must_write(service_->verdict());
   if (!is_ours || launch_.options.report_path.empty()) return exit_code;
   Report report{.job = launch_.options.job,

@@ -42,6 +42,12 @@ class NodeSupervisor {
   void check_stopped_ranks();
   void on_other_mpi(const std::string& cause);
   void on_interrupt(int signal);
+  void begin_termination();
+  void fail_as_interrupted(int signal);
+  pid_t process_to_signal(pid_t child, RankId rank);
+  void pass_on(int signal);
+  void pass_on_sigterm();
+  bool outlive_wrapper(RankId rank);
   void notice_verdict();
   bool is_over();
   int conclude();
@@ -67,7 +73,10 @@ class NodeSupervisor {
   Time check_stopped_at_ = kNever;
 
   bool failed_ = false;
-  int interrupted_by_ = 0;
+  int interrupted_by_ = 0;       // the first signal that this process itself was sent
+  bool is_terminating_ = false;  // SIGTERM has reached some machine of the job
+  std::set<RankId> sent_sigterm_;
+  bool has_lost_a_wrapper_ = false;
   Time kill_at_ = kNever;
   Time leave_at_ = kNever;
 };

@@ -6,13 +6,20 @@
 
 #include <csignal>
 
+#include "os/clock.h"
+
 namespace sluice::launch {
 namespace {
 
-sigset_t watched_signals() {
-  sigset_t signals;
-  sigemptyset(&signals);
-  for (const int signal : {SIGINT, SIGTERM, SIGCHLD}) sigaddset(&signals, signal);
+constexpr Duration kEchoWindow = std::chrono::milliseconds(400);
+
+sigset_t set_of(std::initializer_list<int> members, sigset_t signals = {}) {
+  for (const int signal : members) sigaddset(&signals, signal);
+  return signals;
+}
+
+sigset_t interrupts() {
+  sigset_t signals = set_of({SIGINT, SIGTERM});
   struct sigaction hangup {};
   sigaction(SIGHUP, nullptr, &hangup);
   const bool under_nohup = hangup.sa_handler == SIG_IGN;
@@ -20,18 +27,37 @@ sigset_t watched_signals() {
   return signals;
 }
 
+sigset_t watched_signals() { return set_of({SIGUSR1, SIGUSR2, SIGCHLD}, interrupts()); }
+
+// The memory is the process's, since an echo may arrive after its SignalWatch has gone.
+bool is_echo(int signal) {
+  static int latest = 0;
+  static Time latest_at{};
+  if (signal == latest && os::now() - latest_at < kEchoWindow) return true;
+  latest = signal;
+  latest_at = os::now();
+  return false;
+}
+
 }  // namespace
 
-void hold_signals() {
-  std::signal(SIGCHLD, SIG_DFL);  // ignored, it would take the children's exit codes with it
-  sigset_t signals = watched_signals();
-  sigaddset(&signals, SIGPIPE);
+void disregard_user_signals() {
+  const sigset_t signals = set_of({SIGUSR1, SIGUSR2});
   sigprocmask(SIG_BLOCK, &signals, nullptr);
 }
 
+void hold_signals() {
+  std::signal(SIGCHLD, SIG_DFL);  // ignored, it would take the children's exit codes with it
+  const sigset_t signals = set_of({SIGPIPE}, watched_signals());
+  sigprocmask(SIG_BLOCK, &signals, nullptr);
+  // One that came during the join would kill the new ranks before they could set a handler.
+  const sigset_t stale = set_of({SIGUSR1, SIGUSR2});
+  const timespec at_once{};
+  while (sigtimedwait(&stale, nullptr, &at_once) > 0) continue;
+}
+
 bool wait_for_interrupt(Duration patience) {
-  sigset_t signals = watched_signals();
-  sigdelset(&signals, SIGCHLD);
+  const sigset_t signals = interrupts();
   const auto seconds = std::chrono::floor<std::chrono::seconds>(patience);
   const timespec limit{seconds.count(), std::chrono::nanoseconds(patience - seconds).count()};
   return sigtimedwait(&signals, nullptr, &limit) > 0;
@@ -49,7 +75,12 @@ void SignalWatch::poll() {
   const auto take_interrupts = [this] {
     signalfd_siginfo info;
     while (read(signals_.get(), &info, sizeof info) == sizeof info) {
-      if (info.ssi_signo != SIGCHLD) handlers_.on_interrupt(static_cast<int>(info.ssi_signo));
+      const int signal = static_cast<int>(info.ssi_signo);
+      if (signal == SIGUSR1 || signal == SIGUSR2) {
+        if (handlers_.on_user_signal) handlers_.on_user_signal(signal);
+      } else if (signal != SIGCHLD && !is_echo(signal)) {
+        handlers_.on_interrupt(signal);
+      }
     }
   };
   // Ctrl-C kills the children too. It is the cause, so it is always reported before their deaths.

@@ -7,18 +7,24 @@
 
 namespace sluice::launch {
 
+// SIGUSR1 and SIGUSR2 are meant for the ranks. Until there are any, they must not end this process.
+void disregard_user_signals();
+
 // From here on, the signals wait for a SignalWatch, in this process and in those that it forks.
 void hold_signals();
 
 // For a process that has no more use for its loop. False if the time passed without one.
 bool wait_for_interrupt(Duration patience);
 
+// An interrupt that closely follows one of its own kind is dropped, since it is the same request:
+// Slurm and timeout(1) both send SIGTERM twice.
 class SignalWatch {
  public:
   struct Handlers {
     std::function<void(int signal)> on_interrupt;  // SIGINT, SIGTERM or SIGHUP
     std::function<void(pid_t child, int wait_status)> on_child_exited;
     std::function<void(pid_t child, bool is_stopped)> on_child_stopped_or_continued;  // optional
+    std::function<void(int signal)> on_user_signal;  // SIGUSR1 or SIGUSR2; optional
   };
 
   SignalWatch(os::EventLoop& loop, Handlers handlers);

@@ -54,6 +54,7 @@ void Lifecycle::on_rank_exited(RankId rank, std::int32_t exit_code, std::string_
 }
 
 void Lifecycle::on_record(NodeId from, RecordKind kind, ConstBytes body, Time now) {
+  if (kind == RecordKind::kTermination) return begin_termination(from);
   if (kind != RecordKind::kVerdict) {
     if (const auto job = stages_.on_record(from, kind, body)) on_stage_passed(*job, now);
     return;
@@ -62,6 +63,18 @@ void Lifecycle::on_record(NodeId from, RecordKind kind, ConstBytes body, Time no
   require_of_peer(heard.exit_code % 256 != 0 && body.size() <= kMaxCauseBytes, "malformed verdict");
   adopt({heard.judge, heard.exit_code, {reinterpret_cast<const char*>(body.data()), body.size()}},
         now);
+}
+
+void Lifecycle::begin_termination(NodeId from) {
+  if (std::exchange(is_terminating_, true)) return;
+  // Ranks need each other only between MPI_Init and MPI_Finalize.
+  if (has_ended() || stages_.current() != Stage::kFinalize) return;
+  RecordWriter writer(links_, config_.self);
+  const auto tell = [&](NodeId peer) {
+    if (peer != from) writer.send(peer, RecordKind::kTermination, std::int32_t{0});
+  };
+  if (!tree_.is_root()) tell(tree_.parent());
+  for (const NodeId child : tree_.children()) tell(child);
 }
 
 std::string Lifecycle::name_of(NodeId node) const {

@@ -22,6 +22,9 @@ class Lifecycle {
   void on_rank_exited(RankId rank, std::int32_t exit_code, std::string_view how, Time now);
   void on_record(NodeId from, RecordKind kind, ConstBytes body, Time now);
   void fail(std::string_view what, std::int32_t exit_code, Time now);
+  // `from` is the neighbour that told us, or this machine.
+  void begin_termination(NodeId from);
+  bool is_terminating() const { return is_terminating_; }
   std::string name_of(NodeId node) const;
 
   // Notices this machine's own pause, which must come before it blames anybody else.
@@ -65,6 +68,7 @@ class Lifecycle {
   std::int32_t exit_code_ = 0;
   Time leave_by_ = kNever;
   bool has_left_ = false;
+  bool is_terminating_ = false;
 };
 
 }  // namespace sluice

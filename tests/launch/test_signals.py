@@ -1,0 +1,102 @@
+"""Signals that ask a program for a checkpoint reach it, and MPI keeps working afterwards."""
+
+import os
+import signal
+import time
+from pathlib import Path
+
+import hosted
+import hydra
+from harness import FATAL, subject, wait_until
+from job_test import free_port
+
+WRAPPER = ("sh", "-c", '"$@"; exit $?', "sh")
+
+
+class Signals(hosted.Hosted, hydra.HydraTest):
+    def each_ready_form(self, *arguments):
+        for runs in self.each_form(6, *arguments):
+            for run in runs:
+                run.wait_ready(6 // len(runs))
+            yield runs
+
+    def assert_checkpoints(self, runs, number, code=0):
+        self.assertEqual([run.code for run in runs], [code] * len(runs), runs[0].err)
+        self.assertEqual(sorted(line for run in runs for line in run.lines("checkpoint")),
+                         [f"checkpoint {rank} on {number}: 15" for rank in range(6)])
+        self.assertNotIn(FATAL, "".join(run.err for run in runs))
+
+    def test_user_signals_go_to_the_ranks(self):
+        for number, wrapper in ((signal.SIGUSR1, ()), (signal.SIGUSR2, WRAPPER)):
+            for runs in self.each_ready_form(*wrapper, subject(), "checkpoint"):
+                for run in runs:
+                    os.kill(run.pid, number)
+                self.assert_checkpoints(runs, number)
+
+    def test_a_user_signal_to_every_process(self):
+        for runs in self.each_ready_form(subject(), "checkpoint"):
+            for run in runs:
+                os.killpg(run.pid, signal.SIGUSR1)
+            self.assert_checkpoints(runs, signal.SIGUSR1)
+
+    def test_sigterm_to_one_launcher_lets_the_whole_job_write_a_checkpoint(self):
+        for wrapper in ((), WRAPPER):
+            for runs in self.each_ready_form(*wrapper, subject(), "checkpoint"):
+                os.kill(runs[-1].pid, signal.SIGTERM)
+                self.assert_checkpoints(runs, signal.SIGTERM)
+                self.assertEqual(runs[0].err.count("SIGTERM"), 1)
+
+    def test_sigterm_to_every_process_twice_in_a_row_and_to_some_machines_late(self):
+        """As schedulers and timeout(1) send it."""
+        for runs in self.each_ready_form(subject(), "checkpoint"):
+            for run in runs:
+                os.kill(run.pid, signal.SIGTERM)
+                time.sleep(0.01)
+                os.killpg(run.pid, signal.SIGTERM)
+                time.sleep(0.5)
+            self.assert_checkpoints(runs, signal.SIGTERM)
+
+    def test_sigterm_that_kills_the_wrappers_spares_the_checkpoint_but_is_no_success(self):
+        for runs in self.each_ready_form(*WRAPPER, subject(), "checkpoint"):
+            for run in runs:
+                os.killpg(run.pid, signal.SIGTERM)
+            self.assert_checkpoints(runs, signal.SIGTERM, code=143)
+
+    def test_ranks_that_outstay_the_grace_are_killed(self):
+        for runs in self.each_ready_form("--grace", 1.5, subject(), "stubborn"):
+            began = time.monotonic()
+            os.kill(runs[0].pid, signal.SIGTERM)
+            for run in runs:
+                self.assert_fatal(run, "interrupted by SIGTERM", code=143)
+            self.assertGreaterEqual(time.monotonic() - began, 1.5)
+
+    def test_a_second_signal_ends_the_job_at_once(self):
+        for runs in self.each_ready_form("--grace", 600, subject(), "stubborn"):
+            for run in runs:
+                os.kill(run.pid, signal.SIGTERM)
+            time.sleep(1.5)
+            self.assertEqual([run.process.poll() for run in runs], [None] * len(runs))
+            for run in runs:
+                os.kill(run.pid, signal.SIGTERM)
+            for run in runs:
+                self.assert_fatal(run, "interrupted by SIGTERM", code=143)
+
+    def test_ranks_that_die_of_it_are_not_blamed(self):
+        for runs in self.each_ready_form("--grace", 600, subject(), "until", "never"):
+            os.kill(runs[-1].pid, signal.SIGTERM)
+            for run in runs:
+                self.assert_fatal(run, "interrupted by SIGTERM", code=143)
+
+    def test_a_user_signal_does_not_end_a_machine_that_waits_to_join(self):
+        port = free_port()
+        first = self.start_node(0, 2, port, "-n", 2, subject(), "sum")
+        wait_until(lambda: f":{port:04X} " in Path("/proc/net/tcp").read_text(), "it to listen")
+        os.kill(first.pid, signal.SIGUSR1)
+        self.assert_sums([first, self.start_node(1, 2, port, "-n", 2, subject(), "sum")], 2)
+
+    def test_through_mpichs_mpiexec(self):
+        for number in (signal.SIGUSR1, signal.SIGTERM):
+            run = self.job("abcabc", "checkpoint")
+            run.wait_ready(6)
+            os.kill(run.pid, number)
+            self.assert_checkpoints([run], number)
