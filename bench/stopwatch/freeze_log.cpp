@@ -7,7 +7,6 @@
 namespace bench {
 namespace {
 
-constexpr double kTickMs = 2;
 constexpr double kShortestFreezeMs = 10;
 
 FreezeLog::Priority take_best_priority() {
@@ -24,9 +23,11 @@ FreezeLog::Priority take_best_priority() {
 void FreezeLog::watch(const std::stop_token& stop) {
   priority_ = take_best_priority();
   for (double last = now_ms(); !stop.stop_requested();) {
-    sleep_until(last + kTickMs);
+    sleep_until(last + tick_ms_);
     const double now = now_ms();
-    if (now - last > kShortestFreezeMs) freezes_.push_back({last, now});
+    if (const Span late{last + tick_ms_, now}; late.length() > kShortestFreezeMs) {
+      freezes_.push_back(late);
+    }
     last = now;
   }
 }

@@ -9,13 +9,15 @@
 
 namespace bench {
 
-// A thread that never calls MPI wakes every 2 ms and notes when it is late. At real-time priority
-// no rank can delay it, so only a freeze does. At a lower one it also logs waits for the core.
+// A thread that never calls MPI wakes at every tick and notes when it is late. At real-time
+// priority no rank can delay it, so only a freeze does. At a lower one it also logs waits for the
+// core.
 class FreezeLog {
  public:
   enum class Priority { kRealTime, kRaised, kOrdinary };
 
-  FreezeLog() : thread_([this](const std::stop_token& stop) { watch(stop); }) {}
+  explicit FreezeLog(double tick_ms)
+      : tick_ms_(tick_ms), thread_([this](const std::stop_token& stop) { watch(stop); }) {}
 
   // Ends the thread.
   std::vector<Span> finish();
@@ -24,6 +26,7 @@ class FreezeLog {
  private:
   void watch(const std::stop_token& stop);
 
+  double tick_ms_;
   std::vector<Span> freezes_;
   std::atomic<Priority> priority_ = Priority::kOrdinary;
   std::jthread thread_;

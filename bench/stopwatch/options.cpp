@@ -22,6 +22,9 @@ Options parse_options(int argc, char** argv) {
       ->check(milliseconds);
   app.add_option("--late-ms", options.late_ms, "From the burst to the collector's first receive")
       ->check(milliseconds);
+  app.add_option("--turn-ms", options.turn_ms,
+                 "Between two polls for the ball. Raise it when hundreds of machines share a host")
+      ->check(CLI::Range(0.1, 1000.0));
   app.add_flag("--ranks-wait", options.ranks_wait, "The other ranks sleep instead of computing");
   app.add_option("--cue", options.cued_machines,
                  "In round K the Kth of these machines prints a process id ahead of the burst, "

@@ -13,6 +13,7 @@ struct Options {
   std::uint64_t burst_bytes = 32 << 20;
   double lead_ms = 100;
   double late_ms = 300;
+  double turn_ms = 1;
   bool ranks_wait = false;
   std::vector<int> cued_machines;
   bool progress = false;

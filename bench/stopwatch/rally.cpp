@@ -5,15 +5,15 @@
 namespace bench {
 namespace {
 
-constexpr double kRestMs = 1;
-constexpr double kShortestGapMs = 5;
+constexpr double kShortestGapTurns = 5;
 constexpr int kBallTag = 0;
 constexpr int kLogTag = 1;
 
 }  // namespace
 
 // Both begin as if they had sent the ball before their first, and the first rank has its answer.
-Rally::Rally(const Group& pair) : pair_(pair), out_{pair.rank - 2, 0} {
+Rally::Rally(const Group& pair, double turn_ms)
+    : pair_(pair), turn_ms_(turn_ms), out_{pair.rank - 2, 0} {
   if (pair_.rank == 0) {
     in_.number = -1;
   } else {
@@ -28,7 +28,7 @@ void Rally::take_turn(bool is_last) {
   if (has_ball != 0) hit(is_last);
   const double end = now_ms();
   turns_.push_back({{begin, end}, out_.number});
-  sleep_until(end + kRestMs);
+  sleep_until(end + turn_ms_);
 }
 
 // The second rank returns the last ball too, so that the first keeps taking turns until then.
@@ -64,7 +64,7 @@ std::vector<Gap> Rally::finish() {
 }
 
 void Rally::add_gaps(const std::vector<Turn>& sender, const std::vector<Turn>& receiver,
-                     std::vector<Gap>& gaps) {
+                     std::vector<Gap>& gaps) const {
   for (auto first = sender.begin(); first != sender.end();) {
     const std::int64_t ball = first->last_sent;
     const auto next = std::ranges::upper_bound(sender, ball, {}, &Turn::last_sent);
@@ -75,7 +75,7 @@ void Rally::add_gaps(const std::vector<Turn>& sender, const std::vector<Turn>& r
       for (auto turn = first; turn != next && turn->time.end < last_vain_poll; ++turn) {
         gap.proven = Span{first->time.end, turn->time.begin};
       }
-      if (gap.proven || gap.whole.length() > kShortestGapMs) gaps.push_back(gap);
+      if (gap.proven || gap.whole.length() > kShortestGapTurns * turn_ms_) gaps.push_back(gap);
     }
     first = next;
   }

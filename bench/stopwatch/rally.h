@@ -25,9 +25,9 @@ struct Gap {
 // One round's rally, as one of its two ranks plays it.
 class Rally {
  public:
-  explicit Rally(const Group& pair);
+  Rally(const Group& pair, double turn_ms);
 
-  // Polls once, returns the ball if it has come, and rests for a millisecond. The rally is over
+  // Polls once, returns the ball if it has come, and rests for `turn_ms`. The rally is over
   // when a ball has been sent with `is_last`, which only the first rank may set.
   void take_turn(bool is_last);
   [[nodiscard]] bool is_over() const { return is_over_; }
@@ -46,10 +46,11 @@ class Rally {
   };
 
   void hit(bool is_last);
-  static void add_gaps(const std::vector<Turn>& sender, const std::vector<Turn>& receiver,
-                       std::vector<Gap>& gaps);
+  void add_gaps(const std::vector<Turn>& sender, const std::vector<Turn>& receiver,
+                std::vector<Gap>& gaps) const;
 
   Group pair_;
+  double turn_ms_;
   Ball in_{};
   Ball out_;
   MPI_Request receive_ = MPI_REQUEST_NULL;

@@ -47,7 +47,7 @@ void Rounds::run() {
   std::optional<FreezeLog> freezes;
   if (keeps_the_log()) {
     log.before = measure_offset(machines_);
-    freezes.emplace();
+    freezes.emplace(2 * options_.turn_ms);
   }
   MPI_Barrier(world_.comm);
   std::optional<Volley> prefill;
@@ -130,7 +130,7 @@ MachineLog::Round Rounds::play(int round) const {
   const double end_at = now_ms() + options_.lead_ms + options_.late_ms;
   bool owes_cue = keeps_the_log() && round < std::ssize(options_.cued_machines) &&
                   options_.cued_machines[round] == machines_.rank;
-  Rally rally(pair_);
+  Rally rally(pair_, options_.turn_ms);
   while (!rally.is_over()) {
     rally.take_turn(keeps_the_log() && now_ms() >= end_at);
     if (owes_cue && now_ms() >= cue_at) {
