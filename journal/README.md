@@ -57,6 +57,7 @@ The *starting design* is the sketch on paper from which the project began.
 | [latency](latency.md) | the cost of one message; epoll or io_uring |
 | [large-messages](large-messages.md) | one copy or two, and streaming between machines |
 | [scale-series](scale-series.md) | what rehearsing the run on 1,000 machines found |
+| [stopwatch](stopwatch.md) | timing a recovery from outside, and why a gap between messages is no lower bound |
 
 | Testing | |
 |---|---|
