@@ -16,6 +16,7 @@ The *starting design* is the sketch on paper from which the project began.
 | [credit-end-to-end](credit-end-to-end.md) | why nothing is handed back, and how much to lend |
 | [quiet-recovery](quiet-recovery.md) | keeping credit out of a recovery's way, and timing it closely |
 | [frozen-senders](frozen-senders.md) | credit, slots and offers that a frozen machine holds |
+| [shared-flows](shared-flows.md) | keeping a busy or full rank from holding up its neighbours |
 | [a-thousand-machines](a-thousand-machines.md) | the large run: what it showed, and what went wrong |
 | [routing-and-radix](routing-and-radix.md) | relays or direct links, the tree's radix, global or local recovery |
 | [status](status.md) | seeing into a job with silent machines, and proving a deadlock |

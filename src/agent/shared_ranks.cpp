@@ -140,7 +140,7 @@ void SharedRanks::read_news(Machine& machine, Time now) {
                  1, now);
   }
   if (!shared.has_news.load() || !shared.has_news.exchange(false)) return;
-  closed_mask_ = 0;
+  closed_ranks_.clear();
   for (std::int32_t index = 0; index < segment_.rank_count(); ++index) {
     read_board(machine, index, now);
   }
@@ -149,7 +149,7 @@ void SharedRanks::read_news(Machine& machine, Time now) {
 void SharedRanks::read_board(Machine& machine, std::int32_t index, Time now) {
   const RankId rank = segment_.first_rank() + index;
   shm::RankBoard& board = segment_.board(index);
-  if (board.closed.load()) closed_mask_ |= std::uint64_t{1} << (index % 64);
+  if (board.closed.load()) closed_ranks_.push_back(rank);
 
   Known& known = known_[index];
   const shm::RankPhase phase = board.phase.load();

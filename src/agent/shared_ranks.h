@@ -14,7 +14,7 @@ class SharedRanks final : public LocalRanks {
   SharedRanks(const shm::Segment& segment, bool passes_on_failure);
 
   bool deliver(const PacketHeader& header, ConstBytes payload) override;
-  std::uint64_t closed_mask() const override { return closed_mask_; }
+  std::vector<RankId> closed_ranks() const override { return closed_ranks_; }
   PoolPressure pool_pressure() const override;
   void set_stopped(bool stopped) override;
   void on_recovered(RankId rank) override;
@@ -61,7 +61,7 @@ class SharedRanks final : public LocalRanks {
   std::int32_t outboxes_in_use_;
   Time began_;
   mutable std::vector<Known> known_;
-  std::uint64_t closed_mask_ = 0;
+  std::vector<RankId> closed_ranks_;
   struct Deliveries {
     Urgency urgency = Urgency::kQuiet;
     std::int32_t packets = 0;

@@ -1,6 +1,8 @@
 // What a machine's protocol needs of the ranks that run on it.
 #pragma once
 
+#include <vector>
+
 #include "protocol/channel/packet.h"
 #include "protocol/control/job_totals.h"
 #include "protocol/control/verdict.h"
@@ -18,8 +20,8 @@ class LocalRanks {
   // Puts a packet into its destination's inbox. If that is full: false, and the machine is advanced
   // again once it has room.
   virtual bool deliver(const PacketHeader& header, ConstBytes payload) = 0;
-  // Bit (i % 64) is set if this machine's i-th rank is closed.
-  virtual std::uint64_t closed_mask() const = 0;
+  // Those that are rejecting the messages that they have not asked for, in ascending order.
+  virtual std::vector<RankId> closed_ranks() const = 0;
   // The highest of any rank here. It is a hint, and may be stale.
   virtual PoolPressure pool_pressure() const = 0;
 

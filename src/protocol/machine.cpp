@@ -72,8 +72,10 @@ struct Machine::Parts final : LinkListener, Recovery::Traffic, Survey::Subject {
       }
       case RecordKind::kWant:
         return inflows.on_want(header.origin, peer, take_value<WantBody>(body));
-      case RecordKind::kCredit:
-        return outflows.on_credit(header.origin, take_value<CreditBody>(body));
+      case RecordKind::kCredit: {
+        const auto credit = take_value<CreditBody>(body);
+        return outflows.on_credit(header.origin, credit, body);
+      }
       case RecordKind::kAlert:
       case RecordKind::kStop:
       case RecordKind::kDrained:

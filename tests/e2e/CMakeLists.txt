@@ -1,4 +1,4 @@
-foreach(program flood frozen full_pool held_calls incast large late_collector pending_collectives progress reverse_tags staggered stalled timesteps)
+foreach(program flood frozen full_pool held_calls incast large late_collector neighbours pending_collectives progress reverse_tags staggered stalled timesteps)
   sluice_test_program(e2e_${program} programs/${program}.cpp)
 endforeach()
 
@@ -10,6 +10,7 @@ sluice_job_tests(overflow Recoveries 8)
 sluice_job_tests(overflow Memory 8)
 sluice_job_tests(overflow StalledRecovery 2)
 sluice_job_tests(advice Advice 4)
+sluice_job_tests(flows SharedFlow 4)
 sluice_job_tests(frozen FrozenSender 4)
 sluice_job_tests(large Fallback 4)
 sluice_job_tests(progress Progress 4)

@@ -78,7 +78,13 @@ struct Ranks : LocalRanks {
     SLUICE_CHECK(kShape.node_of(header.destination) == node && payload.size() <= kMaxPayload);
     return has_room;
   }
-  std::uint64_t closed_mask() const override { return closed; }
+  std::vector<RankId> closed_ranks() const override {
+    std::vector<RankId> ranks;
+    for (const int index : {0, 1}) {
+      if (closed >> index & 1) ranks.push_back(kShape.first_rank(node) + index);
+    }
+    return ranks;
+  }
   PoolPressure pool_pressure() const override { return pressure; }
   void set_stopped(bool) override {}
   void on_recovered(RankId rank) override { SLUICE_CHECK(kShape.node_of(rank) == node); }

@@ -110,11 +110,12 @@ bool Host::deliver(const PacketHeader& header, ConstBytes payload) {
   return find(header.destination)->accept(header, payload);
 }
 
-std::uint64_t Host::closed_mask() const {
-  std::uint64_t mask = 0;
-  int index = 0;
-  for (const Process& process : processes_) mask |= std::uint64_t{process.closed()} << index++ % 64;
-  return mask;
+std::vector<RankId> Host::closed_ranks() const {
+  std::vector<RankId> closed;
+  for (const Process& process : processes_) {
+    if (process.closed()) closed.push_back(process.rank());
+  }
+  return closed;
 }
 
 PoolPressure Host::pool_pressure() const {

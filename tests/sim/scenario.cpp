@@ -11,7 +11,7 @@ namespace {
 using Kind = Fault::Kind;
 
 JobShape choose_shape(Random& random) {
-  if (random.percent(1)) {  // more ranks on a machine than its closed mask has bits
+  if (random.percent(1)) {  // more ranks on a machine than a word has bits
     const int nodes = random.between(1, 2);
     return {.ranks = nodes * random.between(65, 70), .nodes = nodes};
   }
@@ -51,6 +51,7 @@ CreditLimits choose_credit(const Scenario& scenario, Random& random) {
   credit.lent_per_link = packets(16);
   credit.queued_total = packets(64);
   credit.overdue_total = credit.queued_total / 2;
+  credit.set_aside_total = credit.lent_total;
   credit.overdue_per_link = credit.lent_per_link;
   return credit;
 }

@@ -24,6 +24,9 @@ struct CreditLimits {
   // Loans that a frozen machine holds stop counting against those two, up to this much.
   std::uint64_t overdue_total = 8 * kMiB;
   std::uint64_t overdue_per_link = 1 * kMiB;
+  // Packets that have arrived for busy ranks, and no longer hold their credit. It is more than all
+  // the standing and lent credit together, so one busy rank never needs more.
+  std::uint64_t set_aside_total = 24 * kMiB;
   // What a machine queues for its ranks while it waits for credit, split evenly among them.
   std::uint64_t queued_total = 8 * kMiB;
 

@@ -22,11 +22,11 @@ struct WantBody {
   std::uint64_t switching = 0;  // 1: the route is about to change, so say that this has arrived
 };
 
-struct CreditBody {
+struct CreditBody {  // followed by a RankNotice
   std::uint64_t limit = 0;
-  std::uint64_t standing = 0;     // how much may stay unused
-  std::uint64_t closed_mask = 0;  // see LocalRanks
-  std::uint32_t serial = 0;       // credits can pass each other when the route changes
+  std::uint64_t standing = 0;      // how much may stay unused
+  std::uint64_t closed_ranks = 0;  // how many
+  std::uint32_t serial = 0;        // credits can pass each other when the route changes
   std::uint16_t heavy = 0;
   std::uint16_t may_switch = 0;
 };

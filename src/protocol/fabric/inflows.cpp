@@ -11,6 +11,7 @@ Inflows::Inflows(const MachineConfig& config, LinkSet& links, LocalRanks& ranks,
       ranks_(ranks),
       outflows_(outflows),
       allowance_(config.credit),
+      inboxes_(ranks, config.credit.set_aside_total),
       flows_(config.job.shape.nodes) {}
 
 Inflows::Flow& Inflows::flow_from(NodeId origin, NodeId via) {
@@ -34,7 +35,7 @@ Inflows::Flow& Inflows::flow_from(NodeId origin, NodeId via) {
       }
     }
   }
-  if (flow->told_mask != closed_mask_) credit_due_.include(*flow);
+  if (flow->told_notice != notice_number_) credit_due_.include(*flow);
   return *flow;
 }
 
@@ -57,12 +58,7 @@ void Inflows::on_data(NodeId origin, NodeId via, const DataBody& body, ConstByte
   flow.weight += traffic_weight(body.packet, payload.size());
   if (!flow.heavy) consider_heavy(flow);
 
-  const RankId rank = body.packet.destination;
-  if ((parked_.empty() || !parked_.contains(rank)) && ranks_.deliver(body.packet, payload)) {
-    return on_delivered(flow, credit);
-  }
-  SLUICE_MARK("flow: parked behind a full inbox");
-  parked_[rank].emplace_back(body.packet, payload);
+  if (inboxes_.deliver(body.packet, payload)) return on_delivered(flow, credit);
   account_loan(flow);
 }
 
@@ -138,13 +134,15 @@ void Inflows::find_overdue_loans() {
 void Inflows::advance(Time now) {
   deadline_ = kNever;  // unless credit is given too
   allowance_.advance(now);
-  if (!parked_.empty()) deliver_parked();
+  inboxes_.advance(now, [&](const ParkedPacket& packet) {
+    on_delivered(*flows_[config_.job.shape.node_of(packet.header().source)], packet.credit());
+  });
 }
 
 void Inflows::give_credit(Time now) {
   timer_.advance(now);
   find_overdue_loans();
-  announce_closed_ranks();
+  update_notice();
   do {
     lend();
   } while (send_due_credit());
@@ -161,29 +159,21 @@ bool Inflows::send_due_credit() {
   return lent_.bytes < lent_before;
 }
 
-void Inflows::deliver_parked() {
-  for (auto entry = parked_.begin(); entry != parked_.end();) {
-    std::list<ParkedPacket>& packets = entry->second;
-    while (!packets.empty() &&
-           ranks_.deliver(packets.front().header(), packets.front().payload())) {
-      const NodeId origin = config_.job.shape.node_of(packets.front().header().source);
-      on_delivered(*flows_[origin], packets.front().credit());
-      packets.pop_front();
-    }
-    entry = packets.empty() ? parked_.erase(entry) : std::next(entry);
-  }
-}
-
-// Those that await or hold extra credit hear at once that a rank has closed; others when they send.
-// All who heard that it closed hear when it opens.
-void Inflows::announce_closed_ranks() {
-  const std::uint64_t before = std::exchange(closed_mask_, ranks_.closed_mask());
-  if ((before & ~closed_mask_) != 0) {
-    for (Flow* flow = told_closed_.front(); flow; flow = flow->told_closed.next) {
-      if ((flow->told_mask & ~closed_mask_) != 0) credit_due_.include(*flow);
+// A flow hears of a change with its next credit, or when it next sends. But those that await or
+// hold extra credit hear at once that a rank has closed, and all who heard of a rank's trouble hear
+// at once that it is over.
+void Inflows::update_notice() {
+  RankNotice notice{ranks_.closed_ranks(), inboxes_.busy_ranks()};
+  if (notice == notice_) return;
+  const RankNotice before = std::exchange(notice_, std::move(notice));
+  notice_number_ = notice_.empty() ? 0 : ++notices_made_;
+  if (!std::ranges::includes(notice_.closed, before.closed) ||
+      !std::ranges::includes(notice_.busy, before.busy)) {
+    for (Flow* flow = with_notice_.front(); flow; flow = flow->has_notice.next) {
+      credit_due_.include(*flow);
     }
   }
-  if ((closed_mask_ & ~before) == 0) return;
+  if (std::ranges::includes(before.closed, notice_.closed)) return;
   const std::uint64_t least = standing_share(config_.credit.standing_total, config_.job.shape);
   for (const std::unique_ptr<Flow>& flow : flows_) {
     if (flow && (flow->waiting.linked || flow->limit - flow->delivered > least))
@@ -234,15 +224,17 @@ void Inflows::send_credit(Flow& flow, std::uint64_t standing) {
   flow.limit = std::max(flow.limit, flow.delivered + flow.standing);
   account_loan(flow);
   if (flow.wanted <= flow.limit) flow.entrance->waiting.exclude(flow);
-  flow.told_mask = closed_mask_;
-  if (closed_mask_ != 0) {
-    told_closed_.include(flow);
+  flow.told_notice = notice_number_;
+  if (notice_.empty()) {
+    with_notice_.exclude(flow);
   } else {
-    told_closed_.exclude(flow);
+    with_notice_.include(flow);
   }
+  const std::vector<RankId> tail = notice_.to_tail();
   writer_.send_via(flow.entrance->neighbour, flow.origin, RecordKind::kCredit,
-                   CreditBody{flow.limit, flow.standing, closed_mask_, ++flow.serial, flow.heavy,
-                              std::exchange(flow.switching, false)});
+                   CreditBody{flow.limit, flow.standing, notice_.closed.size(), ++flow.serial,
+                              flow.heavy, std::exchange(flow.switching, false)},
+                   std::as_bytes(std::span(tail)));
 }
 
 }  // namespace sluice

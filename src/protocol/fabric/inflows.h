@@ -2,11 +2,11 @@
 // bounds what is on its way here.
 #pragma once
 
-#include <list>
 #include <unordered_map>
 #include <vector>
 
 #include "protocol/fabric/allowance.h"
+#include "protocol/fabric/inbox_queues.h"
 #include "protocol/fabric/loan_timer.h"
 #include "protocol/fabric/outflows.h"
 
@@ -20,7 +20,7 @@ class Inflows {
   void on_want(NodeId origin, NodeId via, const WantBody& want);
   void advance(Time now);
   void give_credit(Time now);
-  Time deadline() const { return deadline_; }
+  Time deadline() const { return std::min(deadline_, inboxes_.deadline()); }
 
   std::uint64_t packets_received() const { return packets_received_; }
 
@@ -55,14 +55,14 @@ class Inflows {
     std::uint64_t loan_end = 0;
     std::uint64_t standing = 0;
     std::uint64_t weight = 0;
-    std::uint64_t told_mask = 0;
+    std::uint64_t told_notice = 0;  // its number
     std::uint32_t serial = 0;
     bool heavy = false;
     bool switching = false;
     ListHook<Flow> waiting;
     ListHook<Flow> timed;
     ListHook<Flow> credit_due;
-    ListHook<Flow> told_closed;
+    ListHook<Flow> has_notice;
   };
 
   // A link by which flows come in. Its budget also bounds what the relay at its far end holds.
@@ -75,14 +75,13 @@ class Inflows {
 
   Flow& flow_from(NodeId origin, NodeId via);
   void on_delivered(Flow& flow, std::uint64_t credit);
-  void deliver_parked();
   void consider_heavy(Flow& flow);
   void account_loan(Flow& flow);
   std::uint64_t loan_needed(const Flow& flow) const;
   void find_overdue_loans();
   void lend();
   void grant_want(Flow& flow);
-  void announce_closed_ranks();
+  void update_notice();
   bool send_due_credit();
   void send_credit(Flow& flow, std::uint64_t standing);
 
@@ -91,17 +90,20 @@ class Inflows {
   LocalRanks& ranks_;
   const Outflows& outflows_;
   Allowance allowance_;
+  InboxQueues inboxes_;
   std::vector<std::unique_ptr<Flow>> flows_;
   std::unordered_map<NodeId, Entrance> entrances_;
   IntrusiveList<Entrance, &Entrance::in_line> line_;
   IntrusiveList<Flow, &Flow::credit_due> credit_due_;
-  IntrusiveList<Flow, &Flow::told_closed> told_closed_;
-  std::unordered_map<RankId, std::list<ParkedPacket>> parked_;  // for ranks whose inbox is full
+  IntrusiveList<Flow, &Flow::has_notice> with_notice_;  // were last told one that is not empty
+
   IntrusiveList<Flow, &Flow::timed> timed_;  // unused loans that are not overdue, oldest first
   LoanTimer timer_;
   Time deadline_ = kNever;
   Loans lent_;
-  std::uint64_t closed_mask_ = 0;
+  RankNotice notice_;
+  std::uint64_t notice_number_ = 0;  // 0 while it is empty
+  std::uint64_t notices_made_ = 0;
   std::uint32_t heavy_flows_ = 0;
   std::uint64_t packets_received_ = 0;
 };

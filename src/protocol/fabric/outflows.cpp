@@ -33,18 +33,20 @@ void Outflows::submit(PacketHeader header, ConstBytes payload) {
   Flow& flow = flow_to(shape.node_of(header.destination));
   flow.weight += traffic_weight(header, payload.size());
   if (trim(flow, header, payload.size())) payload = {};
-  if (flow.parked.empty() && may_send(flow, credit_for(payload.size()))) {
+  const bool is_withheld = flow.notice.is_busy(header.destination);
+  if (!is_withheld && flow.parked.empty() && may_send(flow, credit_for(payload.size()))) {
     return transmit(flow, header, payload);
   }
-  parked_by_rank_[local(header.source)] += flow.parked.emplace_back(header, payload).credit();
+  std::list<ParkedPacket>& queue = is_withheld ? flow.withheld : flow.parked;
+  parked_by_rank_[local(header.source)] += queue.emplace_back(header, payload).credit();
   to_serve_.include(flow);
 }
 
 // A closed receiver would reject the message. Its header alone gets it rejected just as well.
-bool Outflows::trim(const Flow& flow, PacketHeader& header, std::size_t payload_bytes) const {
-  if (flow.closed_mask == 0 || !is_worth_trimming(header, payload_bytes)) return false;
-  const RankId index = header.destination - config_.job.shape.first_rank(flow.destination);
-  if ((flow.closed_mask >> (index % 64) & 1) == 0) return false;
+bool Outflows::trim(const Flow& flow, PacketHeader& header, std::size_t payload_bytes) {
+  if (!flow.notice.is_closed(header.destination) || !is_worth_trimming(header, payload_bytes)) {
+    return false;
+  }
   SLUICE_MARK("flow: trimmed for a closed rank");
   header.flags |= kTrimmed;
   return true;
@@ -60,16 +62,34 @@ void Outflows::trim_parked(Flow& flow) {
   }
 }
 
-void Outflows::on_credit(NodeId from, const CreditBody& credit) {
+// Order matters only among the packets for one rank, and those always move together.
+void Outflows::on_notice(Flow& flow, RankNotice notice) {
+  const auto move_packets = [&](auto& from, auto& to, bool for_busy_ranks) {
+    for (auto next = from.begin(); next != from.end();) {
+      const auto packet = next++;
+      if (notice.is_busy(packet->header().destination) != for_busy_ranks) continue;
+      to.splice(to.end(), from, packet);
+      flow.want_is_stale = true;
+    }
+  };
+  if (notice.busy != flow.notice.busy) {
+    move_packets(flow.parked, flow.withheld, true);
+    if (!flow.withheld.empty()) SLUICE_MARK("flow: withheld from a busy rank");
+    move_packets(flow.withheld, flow.parked, false);
+  }
+  flow.notice = std::move(notice);
+  trim_parked(flow);
+}
+
+void Outflows::on_credit(NodeId from, const CreditBody& credit, ConstBytes tail) {
   Flow& flow = flow_to(from);
   flow.limit = std::max(flow.limit, credit.limit);
   if (static_cast<std::int32_t>(credit.serial - flow.credit_serial) > 0) {
     flow.credit_serial = credit.serial;
     flow.want_is_stale |= credit.standing < flow.standing;
     flow.standing = credit.standing;
-    const std::uint64_t newly_closed = credit.closed_mask & ~flow.closed_mask;
-    flow.closed_mask = credit.closed_mask;
-    if (newly_closed != 0) trim_parked(flow);
+    RankNotice notice = RankNotice::from_tail(tail, credit.closed_ranks);
+    if (notice != flow.notice) on_notice(flow, std::move(notice));
   }
   if (credit.heavy && !std::exchange(flow.heavy, true)) go_direct(flow);
   if (credit.may_switch) {

@@ -8,6 +8,7 @@
 #include "base/intrusive_list.h"
 #include "protocol/fabric/flow.h"
 #include "protocol/fabric/grid.h"
+#include "protocol/fabric/rank_notice.h"
 #include "protocol/machine.h"
 
 namespace sluice {
@@ -21,7 +22,7 @@ class Outflows {
   }
   void submit(PacketHeader header, ConstBytes payload);
 
-  void on_credit(NodeId from, const CreditBody& credit);
+  void on_credit(NodeId from, const CreditBody& credit, ConstBytes tail);
   void on_link_up(NodeId peer);
   void set_stopped(bool stopped) { stopped_ = stopped; }
   void advance();
@@ -44,16 +45,18 @@ class Outflows {
     std::uint64_t standing = 0;
     std::uint64_t wanted = 0;  // the target of the last request
     bool want_is_stale = false;
-    std::uint64_t closed_mask = 0;
+    RankNotice notice;
     std::uint32_t credit_serial = 0;
     std::uint64_t weight = 0;
-    std::list<ParkedPacket> parked;
+    std::list<ParkedPacket> parked;    // waiting for credit
+    std::list<ParkedPacket> withheld;  // for busy ranks, none of whose packets are in `parked`
     ListHook<Flow> to_serve;
   };
 
   std::size_t local(RankId rank) const { return static_cast<std::size_t>(rank - first_rank_); }
   Flow& flow_to(NodeId destination);
-  bool trim(const Flow& flow, PacketHeader& header, std::size_t payload_bytes) const;
+  static bool trim(const Flow& flow, PacketHeader& header, std::size_t payload_bytes);
+  void on_notice(Flow& flow, RankNotice notice);
   void trim_parked(Flow& flow);
   void go_direct(Flow& flow);
   bool may_send(const Flow& flow, std::uint64_t credit) const;

@@ -115,11 +115,12 @@ bool Host::deliver(const PacketHeader& header, ConstBytes payload) {
   return true;
 }
 
-std::uint64_t Host::closed_mask() const {
-  std::uint64_t mask = 0;
-  for (RankId id : ranks())
-    mask |= std::uint64_t{world_.ranks[id].closed()} << (id - first_rank_) % 64;
-  return mask;
+std::vector<RankId> Host::closed_ranks() const {
+  std::vector<RankId> closed;
+  for (RankId id : ranks()) {
+    if (world_.ranks[id].closed()) closed.push_back(id);
+  }
+  return closed;
 }
 
 // Only a hint, so any value that keeps changing will do. But a real pool can stay nearly full for
@@ -127,7 +128,9 @@ std::uint64_t Host::closed_mask() const {
 PoolPressure Host::pool_pressure() const {
   constexpr std::array kWhileAllOpen = {0, 0, 0, 1, 2};
   const int at_rest = kWhileAllOpen[world_.seed % kWhileAllOpen.size()];
-  return static_cast<PoolPressure>((at_rest + closed_mask()) % 3);
+  int pressure = at_rest;
+  for (const RankId id : closed_ranks()) pressure += 1 + (id - first_rank_) % 2;
+  return static_cast<PoolPressure>(pressure % 3);
 }
 
 void Host::set_stopped(bool stopped) {

@@ -38,7 +38,7 @@ class Host final : private LocalRanks {
 
  private:
   bool deliver(const PacketHeader& header, ConstBytes payload) override;
-  std::uint64_t closed_mask() const override;
+  std::vector<RankId> closed_ranks() const override;
   PoolPressure pool_pressure() const override;
   void set_stopped(bool stopped) override;
   void on_recovered(RankId rank) override;

@@ -22,6 +22,11 @@ void TestCluster::send(RankId from, RankId to, int messages, std::size_t bytes) 
   }
 }
 
+void TestCluster::empty_inbox(RankId rank) {
+  full_inboxes.erase(rank);
+  hosts_[shape_.node_of(rank)].machine.advance(now);
+}
+
 void TestCluster::run(Duration length) {
   for (const Time end = now + length; now < end; now += 250us) {
     for (Host& host : hosts_) {
@@ -53,6 +58,8 @@ void TestCluster::Host::turn() {
 }
 
 bool TestCluster::Host::deliver(const PacketHeader& header, ConstBytes) {
+  if (cluster_.full_inboxes.contains(header.destination)) return false;
+  if (header.has(kTrimmed)) cluster_.had_payload_trimmed.insert(header.destination);
   EXPECT_EQ(header.tag, (cluster_.delivered_[{header.source, header.destination}]++));
   return true;
 }

@@ -31,7 +31,7 @@ class TestCluster {
     void fill_random(Bytes out) override;
 
     bool deliver(const PacketHeader& header, ConstBytes payload) override;
-    std::uint64_t closed_mask() const override { return 0; }
+    std::vector<RankId> closed_ranks() const override { return closed; }
     PoolPressure pool_pressure() const override { return pressure; }
     void set_stopped(bool) override {}
     void on_recovered(RankId) override {}
@@ -52,6 +52,7 @@ class TestCluster {
     Machine machine;
     bool is_frozen = false;
     PoolPressure pressure = PoolPressure::kLow;
+    std::vector<RankId> closed;
     std::uint64_t bytes_written = 0;
   };
 
@@ -62,10 +63,13 @@ class TestCluster {
   // Every message's number is checked when it is delivered.
   void send(RankId from, RankId to, int messages, std::size_t bytes = 8 * kKiB);
   int delivered(RankId from, RankId to) { return delivered_[{from, to}]; }
+  void empty_inbox(RankId rank);
   void run(Duration length);
 
   Time now = Time{} + 1h;
   Duration delay = 500us;  // of each hop
+  std::set<RankId> full_inboxes;
+  std::set<RankId> had_payload_trimmed;
 
  private:
   void post(ConnectionId to, std::function<void(LinkSet&)> event);

@@ -1,0 +1,81 @@
+// neighbours CASE
+// One rank's trouble must not reach the other ranks of its machine.
+#include "program.h"
+
+using namespace sluice_test;
+
+namespace {
+
+// Holds its rank inside an MPI call, where nothing reads the inbox.
+void SlowSum(void*, void*, int*, MPI_Datatype*) {
+  Raise("busy");
+  ComputeUntil("chatted");
+}
+
+// On 6 ranks as 2 nodes. Two ranks chat while a flood waits for a rank that is busy.
+void BusyRank() {
+  constexpr int kFlooder = 0, kCaller = 1, kBusy = 3, kPartner = 4, kEcho = 5;
+  constexpr int kFloodCount = 2000;
+  MPI_Comm pair;
+  MPI_Comm_split(MPI_COMM_WORLD, Rank() == kBusy || Rank() == kPartner ? 0 : MPI_UNDEFINED, 0,
+                 &pair);
+  Stream stream(1);
+  if (Rank() == kBusy || Rank() == kPartner) {
+    MPI_Op op;
+    MPI_Op_create(SlowSum, 1, &op);
+    int value = 0;
+    MPI_Allreduce(MPI_IN_PLACE, &value, 1, MPI_INT, op, pair);
+    for (int i = 0; Rank() == kBusy && i < kFloodCount; ++i) stream.Receive(kFlooder);
+    MPI_Op_free(&op);
+    MPI_Comm_free(&pair);
+  } else if (Rank() == kFlooder) {
+    ComputeUntil("busy");
+    Sleep(0.1);
+    for (int i = 0; i < kFloodCount; ++i) stream.StartSend(kBusy);
+    Raise("flooded");
+    stream.FinishSends();
+  } else if (Rank() == kCaller || Rank() == kEcho) {
+    ComputeUntil("flooded");
+    Sleep(0.3);
+    for (int i = 0; i < 500; ++i) {
+      if (Rank() == kCaller) stream.Send(kEcho);
+      stream.Receive(kCaller + kEcho - Rank());
+      if (Rank() == kEcho) stream.Send(kCaller);
+    }
+    if (Rank() == kCaller) Raise("chatted");
+  }
+}
+
+// On 130 ranks as 2 nodes, with a pool of under 1 MB. Only the messages to the full rank may be
+// rejected, and the test counts them.
+void FullRank() {
+  constexpr int kFlooder = 65, kCaller = 66, kFull = 0, kEcho = 64;
+  constexpr int kFloodCount = 128;
+  Stream stream(1);
+  if (Rank() == kFlooder) {
+    for (int i = 0; i < kFloodCount; ++i) stream.Send(kFull);
+    Raise("flooded");
+  } else if (Rank() == kFull) {
+    ComputeUntil("chatted");
+    for (int i = 0; i < kFloodCount; ++i) stream.Receive(kFlooder);
+  } else if (Rank() == kCaller || Rank() == kEcho) {
+    ComputeUntil("flooded");
+    Sleep(1);
+    for (int i = 0; i < 1000; ++i) {
+      if (Rank() == kCaller) stream.Send(kEcho);
+      stream.Receive(kCaller + kEcho - Rank());
+      if (Rank() == kEcho) stream.Send(kCaller);
+    }
+    if (Rank() == kCaller) Raise("chatted");
+  }
+}
+
+}  // namespace
+
+int main(int argc, char** argv) {
+  MPI_Init(&argc, &argv);
+  EXPECT(argc == 2);
+  const std::map<std::string, void (*)()> cases{{"busy-rank", BusyRank}, {"full-rank", FullRank}};
+  cases.at(argv[1])();
+  return Finish();
+}
