@@ -3,6 +3,8 @@
 
 #include <functional>
 #include <future>
+#include <thread>
+#include <utility>
 
 #include "base/types.h"
 
@@ -11,12 +13,23 @@ namespace sluice::launch {
 // Errands run one after another, in the order given. The destructor waits for them.
 class Errands {
  public:
+  Errands() = default;
+  Errands(const Errands&) = delete;
+  Errands& operator=(const Errands&) = delete;
+  ~Errands() {
+    if (latest_.valid()) latest_.wait();
+  }
+
+  // The threads are detached, because our processes end with _exit and may leave one blocked.
   void add(std::function<void()> errand) {
-    latest_ = std::async(std::launch::async,
-                         [errand = std::move(errand), earlier = std::move(latest_)]() mutable {
-                           if (earlier.valid()) earlier.get();
-                           errand();
-                         });
+    std::promise<void> done;
+    std::future<void> earlier = std::exchange(latest_, done.get_future());
+    std::thread([errand = std::move(errand), earlier = std::move(earlier),
+                 done = std::move(done)]() mutable {
+      if (earlier.valid()) earlier.wait();
+      errand();
+      done.set_value();
+    }).detach();
   }
 
   bool are_done_within(Duration patience) const {

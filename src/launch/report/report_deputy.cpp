@@ -13,8 +13,10 @@ ReportDeputy::ReportDeputy(const RunOptions& options, NodeId self)
 }
 
 bool ReportDeputy::must_write(const std::optional<Verdict>& verdict) const {
-  return is_deputy_ && verdict && announcer_of(*verdict, options_.job.shape) == 1 &&
-         !is_stream(options_.report_path) && last_change() == change_before_job_.get();
+  if (!is_deputy_) return false;
+  const std::filesystem::file_time_type before = change_before_job_.get();  // joins its thread
+  return verdict && announcer_of(*verdict, options_.job.shape) == 1 &&
+         !is_stream(options_.report_path) && last_change() == before;
 }
 
 std::filesystem::file_time_type ReportDeputy::last_change() const {
