@@ -5,5 +5,7 @@ find_package(CLI11 REQUIRED)
 find_package(nlohmann_json REQUIRED)
 find_package(OpenSSL REQUIRED COMPONENTS Crypto)
 find_library(SODIUM_LIBRARY NAMES libsodium.a sodium REQUIRED)
+# Only its header: the library is loaded when ranks are to be bound, on machines that have it.
+find_path(HWLOC_INCLUDE_DIR hwloc.h REQUIRED)
 # Optional, and only for x86: it tags long frames faster than OpenSSL 3.0 does.
 find_library(IPSEC_MB_LIBRARY NAMES libIPSec_MB.a IPSec_MB)

@@ -5,7 +5,10 @@
 #include <sys/eventfd.h>
 
 #include "agent/crash_watch.h"
+#include "agent/core_supply.h"
 #include "agent/network.h"
+#include "os/cpu_quota.h"
+#include "os/knob.h"
 #include "agent/shared_ranks.h"
 #include "os/clock.h"
 #include "os/exit_status.h"
@@ -18,32 +21,21 @@ namespace {
 
 constexpr Duration kAuditInterval = std::chrono::seconds(1);
 
-// The processes that compete for this host's cores.
-struct HostLoad {
-  explicit HostLoad(const AgentSetup& setup) {
-    const JobShape& shape = setup.job.shape;
-    ranks = std::min(shape.ranks,
-                     shape.ranks_on(shape.band_count > 0 ? setup.self : 0) * setup.nodes_on_host);
-    busy_agents = shape.nodes > 1 ? setup.nodes_on_host : 0;
-  }
-
-  bool cores_are_shared() const { return ranks + busy_agents > cores; }
-  // With more agents than this, their spinning held up the ranks; see journal/waiting.md.
-  bool only_few_agents_lack_cores() const {
-    constexpr int kCoresPerAgent = 8;
-    return ranks <= cores && busy_agents * kCoresPerAgent <= cores;
-  }
-
-  int cores = os::usable_cores();
-  int ranks;
-  int busy_agents;
-};
+HostLoad load_of(const AgentSetup& setup) {
+  const JobShape& shape = setup.job.shape;
+  const int ranks_each = shape.ranks_on(shape.band_count > 0 ? setup.self : 0);
+  return {.ranks = std::min(shape.ranks, ranks_each * setup.nodes_on_host),
+          .busy_agents = shape.nodes > 1 ? setup.nodes_on_host : 0,
+          .cores = os::usable_cores(),
+          .quota = os::cpu_quota()};
+}
 
 shm::MachineFacts facts_of(const AgentSetup& setup) {
   return {.job = setup.job,
           .node = setup.self,
           .agent_pid = getpid(),
-          .cores_are_shared = HostLoad(setup).cores_are_shared(),
+          .cores = load_of(setup).supply(),
+ .bound_to = setup.bound_to,
           .grace = setup.grace,
           .agent_is_supervised = setup.is_supervised};
 }
@@ -53,7 +45,6 @@ shm::MachineFacts facts_of(const AgentSetup& setup) {
 struct Agent::Parts {
   Parts(AgentSetup setup, os::EventLoop& event_loop)
       : loop(event_loop),
-        may_borrow_a_core(HostLoad(setup).only_few_agents_lack_cores()),
         segment_fd(shm::Segment::create(facts_of(setup))),
         segment(segment_fd.get()),
         bell(os::checked(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "eventfd")),
@@ -73,13 +64,27 @@ struct Agent::Parts {
     network.serve(machine.links());
     // Edge-triggered, so that it never has to be read.
     loop.add(bell.get(), EPOLLIN | EPOLLET, [](std::uint32_t) {});
+    if (KNOB(X_CONFINE, 1) && segment.facts().cores == shm::CoreSupply::kForRanks) setup.bound_to.confine_calling_thread();
     os::prefer_prompt_wakeups();
     os::keep_freed_memory();
   }
   ~Parts() { loop.remove(bell.get()); }
 
   bool has_a_core() const {
-    return !segment.facts().cores_are_shared || (may_borrow_a_core && ranks.has_sleeper());
+    if (segment.facts().cores != shm::CoreSupply::kForRanks) return segment.facts().cores == shm::CoreSupply::kForAll;
+    const int mode = KNOB(X_AGENT, 0);
+    if (mode == 0) return false;
+    if (mode == 1) return ranks.has_sleeper();
+    if (mode == 2) { sched_yield(); return true; }
+    const int here = sched_getcpu() + 1;
+    for (int i = 0; i < segment.rank_count(); ++i) {
+      if (segment.board(i).waits_on.load(std::memory_order_relaxed) != here) continue;
+      if (!segment.inbox(i).has_packet() && !segment.board(i).needs_attention.load()) return true;
+      if (mode == 3) return false;
+      sched_yield();
+      return true;
+    }
+    return false;
   }
 
   void wait_for_events(Time deadline) {
@@ -127,7 +132,6 @@ struct Agent::Parts {
   }
 
   os::EventLoop& loop;
-  const bool may_borrow_a_core;  // from a rank that sleeps
   os::FileDescriptor segment_fd;
   shm::Segment segment;
   os::FileDescriptor bell;

@@ -16,6 +16,7 @@ inline constexpr std::array<std::string_view, 3> kRoutingNames{"auto", "direct",
 inline constexpr std::array<std::string_view, 2> kRecoveryNames{"global", "local"};
 inline constexpr std::array<std::string_view, 2> kLibraryNames{"sluice", "system"};
 inline constexpr std::array<std::string_view, 2> kOnDeadlockNames{"warn", "abort"};
+inline constexpr std::array<std::string_view, 3> kBindToNames{"core", "numa", "none"};
 
 template <class Enumeration>
 std::string name_of(Enumeration value, std::span<const std::string_view> names) {

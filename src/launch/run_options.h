@@ -32,6 +32,8 @@ enum class Library : std::uint8_t {
 
 enum class OnDeadlock : std::uint8_t { kWarn, kAbort };
 
+enum class BindTo : std::uint8_t { kCore, kNuma, kNone };
+
 struct HostAndPort {
   std::string host;
   std::uint16_t port = 0;
@@ -59,6 +61,7 @@ struct RunOptions {
   std::optional<JoinOptions> join;
   std::optional<HostAndPort> metrics;
   OnDeadlock on_deadlock = OnDeadlock::kWarn;
+  std::optional<BindTo> bind_to;  // by default it depends on whether the ranks fill the cores
 };
 
 }  // namespace sluice::launch

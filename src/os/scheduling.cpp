@@ -7,6 +7,8 @@
 
 #include <algorithm>
 
+#include "os/cpu_set.h"
+
 namespace sluice::os {
 namespace {
 
@@ -27,9 +29,8 @@ constexpr std::uint64_t kResetOnFork = 1;
 }  // namespace
 
 int usable_cores() {
-  cpu_set_t cores;
-  if (sched_getaffinity(0, sizeof cores, &cores) == 0) return CPU_COUNT(&cores);
-  return static_cast<int>(sysconf(_SC_NPROCESSORS_ONLN));
+  const int allowed = CpuSet::allowed_to().size();
+  return allowed > 0 ? allowed : static_cast<int>(sysconf(_SC_NPROCESSORS_ONLN));
 }
 
 bool Spin::goes_on(Time now) {
@@ -37,7 +38,7 @@ bool Spin::goes_on(Time now) {
   began_ = std::min(began_, now);
   if (now - began_ > 500us) return false;
   // Other programs may be using the cores after all, and the awaited process be queued behind us.
-  if (now - began_ > 25us) sched_yield();
+  if (now - began_ >= yields_after_) sched_yield();
   return true;
 }
 

@@ -5,19 +5,22 @@
 
 #include "os/clock.h"
 #include "os/fatal_line.h"
+#include "os/knob.h"
 #include "os/scheduling.h"
 
 namespace sluice {
 namespace {
 
-bool spin_until(FunctionRef<bool()> has_news) {
-  constexpr int kLooksPerClockReading = 64;
-  os::Spin spin;
+bool spin_until(FunctionRef<bool()> has_news, shm::CoreSupply cores, shm::RankBoard& board) {
+  const bool gives_way = cores == shm::CoreSupply::kForRanks;
+  const int looks = gives_way ? KNOB(X_LOOKS, 8) : 64;
+  os::Spin spin(std::chrono::microseconds(gives_way ? KNOB(X_YIELD_AFTER, 0) : 25));
   while (true) {
-    for (int look = 0; look < kLooksPerClockReading; ++look) {
+    for (int look = 0; look < looks; ++look) {
       if (has_news()) return true;
       os::pause_in_spin();
     }
+    if (const int here = gives_way ? sched_getcpu() + 1 : 0; here != board.waits_on.load(std::memory_order_relaxed)) board.waits_on.store(here, std::memory_order_relaxed);
     if (!spin.goes_on(os::now())) return false;
   }
 }
@@ -87,7 +90,7 @@ bool Engine::test(FunctionRef<bool()> done) {
   if (is_done()) return true;
   if (progress(is_done)) return !has_failed() && is_done();
   port_.hurry_receivers();
-  if (attachment_.facts().cores_are_shared) sched_yield();  // the caller is likely to loop
+  if (attachment_.facts().cores != shm::CoreSupply::kForAll) sched_yield();  // the caller is likely to loop
   return false;
 }
 
@@ -202,17 +205,19 @@ void Engine::idle(FunctionRef<int()> receives_missing) {
     return inbox_.has_packet() || board_.needs_attention.load() || stirs_.load() != stirs_seen ||
            has_failed();
   };
-  if (attachment_.facts().cores_are_shared) {
+  const shm::CoreSupply cores = attachment_.facts().cores;
+  if (cores == shm::CoreSupply::kShort) {
     // Each receive needs a packet of its own, but another thread may be waiting for just one.
     board_.packets_awaited.store(idle_threads_ == 0 ? receives_missing() : 1);
   }
   const Time deadline = endpoint_.deadline();
   ++idle_threads_;
   mutex().unlock();
-  if (attachment_.facts().cores_are_shared || !spin_until(has_news)) {
+  if (cores == shm::CoreSupply::kShort || !spin_until(has_news, cores, board_)) {
     const os::Bell::Ticket ticket = board_.program_bell.arm();
     if (!has_news()) sleep_until(deadline, board_.program_bell, ticket);
   }
+  if (cores == shm::CoreSupply::kForRanks) board_.waits_on.store(0, std::memory_order_relaxed);
   mutex().lock();
   --idle_threads_;
 }

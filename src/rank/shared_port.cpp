@@ -65,7 +65,7 @@ void SharedPort::hurry_receivers() {
 }
 
 void SharedPort::offer_to_copy() {
-  if (unhurried_.size() != 1 || attachment_.facts().cores_are_shared) return;
+  if (unhurried_.size() != 1 || attachment_.facts().cores == shm::CoreSupply::kShort) return;
   attachment_.board().copies_for.store(unhurried_.front() + 1, std::memory_order_relaxed);
 }
 

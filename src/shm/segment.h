@@ -11,6 +11,7 @@
 #include <string>
 
 #include "os/bell.h"
+#include "os/cpu_set.h"
 #include "os/mapping.h"
 #include "protocol/channel/rank_counters.h"
 #include "protocol/control/verdict.h"
@@ -27,12 +28,20 @@ inline constexpr const char* kRankVariable = "SLUICE_RANK";
 inline constexpr const char* kSegmentVariable = "SLUICE_SEGMENT_FD";
 inline constexpr const char* kAgentBellVariable = "SLUICE_AGENT_BELL_FD";
 
+// Who has a core of their own, and so may spin while they wait.
+enum class CoreSupply : std::uint8_t {
+  kForAll,
+  kForRanks,  // the agent runs on the core of a rank that is waiting
+  kShort,
+};
+
 // Written once, before any rank starts.
 struct MachineFacts {
   JobSettings job;
   NodeId node = 0;
   std::int32_t agent_pid = 0;  // 0: a lone process, with no agent
-  bool cores_are_shared = false;
+  CoreSupply cores = CoreSupply::kForAll;
+  os::CpuSet bound_to;  // the processors of all the ranks, if `sluice run` has bound them
   Duration grace{};
   bool agent_is_supervised = false;  // if not, a rank tells the user that the agent has failed
 };
@@ -107,6 +116,8 @@ struct RankBoard {
 
   // One more than the index of a rank for which this one, being idle, would copy. Only a hint.
   alignas(2 * kCacheLine) std::atomic<std::int32_t> copies_for;
+  // One more than the processor on which this rank is waiting for news. Only a hint.
+  std::atomic<std::int32_t> waits_on;
 
   alignas(2 * kCacheLine) Flag needs_attention;
   os::Bell background_bell;

@@ -22,7 +22,7 @@ constexpr const char* kHelp = R"(Usage: mpiexec [-n RANKS] [OPTIONS] PROGRAM [AR
   -host localhost          Accepted; for several machines, see --join in sluice run --help
 
 Every option of `sluice run` works here too. These change nothing, and are accepted:
-  -genvall, -envall, -x NAME, --oversubscribe, --allow-run-as-root, --bind-to none
+  -genvall, -envall, -x NAME, --oversubscribe, --allow-run-as-root
 
 Examples:
   mpiexec -n 64 ./migrate
@@ -82,8 +82,7 @@ class Translator {
           "mpiexec does not log into machines; start it on each one with --nodes, --node-id "
           "and --join");
     } else if (is({"bind-to"})) {
-      if (take() != "none")
-        refuse_usage("ranks are not bound to cores; drop --bind-to, or use taskset");
+      result_.insert(result_.end(), {"--bind-to", take()});
     } else if (!is({"genvall", "envall", "oversubscribe", "allow-run-as-root"})) {
       result_.push_back(flag_);
       const bool value_follows = flag_.starts_with("--") && flag_.find('=') == std::string::npos;

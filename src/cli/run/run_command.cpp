@@ -71,7 +71,7 @@ struct Values {
   Value ranks, local_nodes, pool, send_limit, recovery, report, grace, library;
   Value nodes, node_id, join, secret_file, join_timeout, interface;
   Value routing, tree_radix;
-  Value on_deadlock, metrics;
+  Value on_deadlock, bind_to, metrics;
   std::vector<std::string> environment;
 };
 
@@ -99,6 +99,7 @@ void declare(CLI::App& app, Values& values) {
   setting(values.pool, "--pool", "SIZE", "Each rank's room for unexpected messages (64M)");
   setting(values.send_limit, "--send-limit", "SIZE", "Each rank's room for sent copies (16M)");
   setting(values.recovery, "--recovery", "global|local", "Who pauses at an overflow (global)");
+  setting(values.bind_to, "--bind-to", "core|numa|none", "Where a rank runs (core, if ranks = cores)");
   setting(values.report, "--report", "FILE.json", "Where machine 0 writes the job's figures");
   setting(values.metrics, "--metrics", "[HOST:]PORT",
           "Where machine 0 serves Prometheus's counters");
@@ -202,6 +203,7 @@ RunOptions read_options(const Values& values, std::vector<std::string> command,
   if (values.metrics) options.metrics = read_metrics_address(values.metrics);
   if (values.on_deadlock)
     options.on_deadlock = values.on_deadlock.choice<OnDeadlock>(kOnDeadlockNames);
+  if (values.bind_to) options.bind_to = values.bind_to.choice<BindTo>(kBindToNames);
   options.interface = values.interface.text.value_or("");
   if (values.grace) options.grace = values.grace.duration();
   if (values.library) options.library = values.library.choice<Library>(kLibraryNames);

@@ -12,6 +12,7 @@
 #include "launch/net/secure_connection.h"
 #include "launch/net/sockets.h"
 #include "launch/run_options.h"
+#include "os/cpu_set.h"
 #include "os/clock.h"
 #include "os/host_name.h"
 #include "os/local_socket.h"
@@ -61,13 +62,9 @@ std::vector<pid_t> RankLines::pids() const {
 }
 
 void RankLines::share_their_cores() const {
-  cpu_set_t all;
-  if (sched_getaffinity(0, sizeof all, &all) != 0) return;
-  for (const auto& [rank, line] : lines_) {
-    cpu_set_t own;
-    if (sched_getaffinity(line.pid, sizeof own, &own) == 0) CPU_OR(&all, &all, &own);
-  }
-  sched_setaffinity(0, sizeof all, &all);
+  os::CpuSet all = os::CpuSet::allowed_to();
+  for (const auto& [rank, line] : lines_) all.add(os::CpuSet::allowed_to(line.pid));
+  all.confine_calling_thread();
 }
 
 void RankLines::welcome(std::span<const int> descriptors, os::EventLoop& loop,

@@ -6,6 +6,7 @@
 #include <cstring>
 
 #include "base/quantity.h"
+#include "launch/binding/binding.h"
 #include "launch/status/status_socket.h"
 #include "os/clock.h"
 #include "os/process_state.h"
@@ -20,7 +21,8 @@ constexpr Time kAtOnce{};
 constexpr Duration kSpawnSlice = 5ms;  // between two turns of the service
 constexpr Duration kSpawnRetry = 10ms;
 
-std::unique_ptr<NodeService> make_service(Library library, AgentSetup setup, os::EventLoop& loop) {
+std::unique_ptr<NodeService> make_service(Library library, AgentSetup setup, std::span<const os::CpuSet> rank_cpus, os::EventLoop& loop) {
+  for (const os::CpuSet& cpus : rank_cpus) setup.bound_to.add(cpus);
   return library == Library::kSystem ? make_pmi_service(std::move(setup), loop)
                                      : make_agent_service(std::move(setup), loop);
 }
@@ -35,7 +37,8 @@ NodeSupervisor::NodeSupervisor(const Launch& launch, AgentSetup setup, os::Event
       deputy_(launch.options, self_),
       on_verdict_(std::move(on_verdict)),
       began_(os::now()),
-      service_(make_service(launch.options.library, std::move(setup), loop)),
+      rank_cpus_(bind_ranks(launch.options, launch.program, setup)),
+      service_(make_service(launch.options.library, std::move(setup), rank_cpus_, loop)),
       signals_(loop, {[this](int signal) { on_interrupt(signal); },
                       [this](pid_t child, int status) { on_child_exited(child, status); },
                       [this](pid_t child, bool stopped) {
@@ -96,6 +99,7 @@ bool NodeSupervisor::start_next_rank() {
   const RankStreams streams;
   if (!launch_.console.adopt(streams)) return false;
   RankInheritance inheritance = service_->prepare(next_rank_);
+  if (!rank_cpus_.empty()) inheritance.cpus = rank_cpus_[next_rank_ - first_rank_];
   if (trap_) std::ranges::move(trap_->environment(), std::back_inserter(inheritance.environment));
   const pid_t child = spawn_rank(launch_.program, next_rank_, streams, inheritance,
                                  exec_errors_[next_rank_ - first_rank_]);

@@ -59,6 +59,7 @@ class NodeSupervisor {
   const VerdictHandler on_verdict_;
   const Time began_;
   Descendants descendants_;
+  const std::vector<os::CpuSet> rank_cpus_;  // from the first rank on; empty if they are not bound
   const std::unique_ptr<NodeService> service_;
   std::optional<Observatory> observatory_;
   SignalWatch signals_;

@@ -16,12 +16,14 @@ struct Plan {
   int standard_streams[3];
   std::vector<int> kept;
   rlimit file_limit;
+  os::CpuSet cpus;
 };
 
 [[noreturn]] void become_rank(const Plan& plan, ExecError& error) {
   for (int fd = 0; fd < 3; ++fd) dup2(plan.standard_streams[fd], fd);
   for (const int fd : plan.kept) fcntl(fd, F_SETFD, 0);
   setrlimit(RLIMIT_NOFILE, &plan.file_limit);
+  plan.cpus.confine_calling_thread();
   sigset_t none;
   sigemptyset(&none);
   sigprocmask(SIG_SETMASK, &none, nullptr);
@@ -45,7 +47,8 @@ pid_t spawn_rank(const Program& program, RankId rank, const RankStreams& streams
             .standard_streams = {rank == 0 ? STDIN_FILENO : nothing.get(),
                                  streams.output.writer.get(), streams.error.writer.get()},
             .kept = inheritance.descriptors,
-            .file_limit = original_file_limit()};
+            .file_limit = original_file_limit(),
+ .cpus = inheritance.cpus};
   if (inheritance.handed_over) plan.kept.push_back(inheritance.handed_over.get());
   // A rank holds the reading ends of its own pipes. So even if all our processes are killed, it can
   // print without dying of SIGPIPE, and gets to handle the error.

@@ -5,6 +5,7 @@
 
 #include "launch/process/pipe.h"
 #include "launch/process/program.h"
+#include "os/cpu_set.h"
 
 namespace sluice::launch {
 
@@ -13,6 +14,7 @@ struct RankInheritance {
   std::vector<std::string> environment;  // NAME=VALUE
   std::vector<int> descriptors;          // under the same numbers
   os::FileDescriptor handed_over;        // likewise, but our copy is closed afterwards
+  os::CpuSet cpus;  // empty: the same as ours
 };
 
 struct RankStreams {
