@@ -55,6 +55,7 @@ The *starting design* is the sketch on paper from which the project began.
 | [benchmark-workload](benchmark-workload.md) | making the main job fair to every library |
 | [baseline](baseline.md) | the commit that later figures are held against |
 | [waiting](waiting.md) | spinning, sleeping and priorities on shared cores |
+| [rank-on-every-core](rank-on-every-core.md) | small messages when the agent has no core; binding |
 | [latency](latency.md) | the cost of one message; epoll or io_uring |
 | [large-messages](large-messages.md) | one copy or two, and streaming between machines |
 | [scale-series](scale-series.md) | what rehearsing the run on 1,000 machines found |

@@ -97,3 +97,5 @@ repeated; 4 won on 32 cores and lost on 8. Five alternating runs on the EPYC, me
 
 The last two rows are the price. Probably an agent that has yielded to a computing rank waits out that rank's slice,
 where one that slept would have preempted it. None of this was measured on real machines.
+
+That rule has since been replaced: see [rank-on-every-core.md](rank-on-every-core.md).

@@ -4,13 +4,12 @@
 #include <sys/epoll.h>
 #include <sys/eventfd.h>
 
-#include "agent/crash_watch.h"
 #include "agent/core_supply.h"
+#include "agent/crash_watch.h"
 #include "agent/network.h"
-#include "os/cpu_quota.h"
-#include "os/knob.h"
 #include "agent/shared_ranks.h"
 #include "os/clock.h"
+#include "os/cpu_quota.h"
 #include "os/exit_status.h"
 #include "os/kept_descriptor.h"
 #include "os/mapping.h"
@@ -35,7 +34,7 @@ shm::MachineFacts facts_of(const AgentSetup& setup) {
           .node = setup.self,
           .agent_pid = getpid(),
           .cores = load_of(setup).supply(),
- .bound_to = setup.bound_to,
+          .bound_to = setup.bound_to,
           .grace = setup.grace,
           .agent_is_supervised = setup.is_supervised};
 }
@@ -64,31 +63,28 @@ struct Agent::Parts {
     network.serve(machine.links());
     // Edge-triggered, so that it never has to be read.
     loop.add(bell.get(), EPOLLIN | EPOLLET, [](std::uint32_t) {});
-    if (KNOB(X_CONFINE, 1) && segment.facts().cores == shm::CoreSupply::kForRanks) setup.bound_to.confine_calling_thread();
+    // Among --local-nodes, only our own ranks can tell us when their cores are free.
+    if (segment.facts().cores == shm::CoreSupply::kForRanks)
+      setup.bound_to.confine_calling_thread();
     os::prefer_prompt_wakeups();
     os::keep_freed_memory();
   }
   ~Parts() { loop.remove(bell.get()); }
 
-  bool has_a_core() const {
-    if (segment.facts().cores != shm::CoreSupply::kForRanks) return segment.facts().cores == shm::CoreSupply::kForAll;
-    const int mode = KNOB(X_AGENT, 0);
-    if (mode == 0) return false;
-    if (mode == 1) return ranks.has_sleeper();
-    if (mode == 2) { sched_yield(); return true; }
-    const int here = sched_getcpu() + 1;
-    for (int i = 0; i < segment.rank_count(); ++i) {
-      if (segment.board(i).waits_on.load(std::memory_order_relaxed) != here) continue;
-      if (!segment.inbox(i).has_packet() && !segment.board(i).needs_attention.load()) return true;
-      if (mode == 3) return false;
-      sched_yield();
-      return true;
+  // With a rank on every core, the agent spins only on the core of a rank that is waiting, and
+  // hands it back whenever that rank has something to read. Beside a rank that computes it sleeps,
+  // since a sleeper that is woken preempts that rank, where one that has yielded waits its turn.
+  bool can_spin() const {
+    if (segment.facts().cores != shm::CoreSupply::kForRanks) {
+      return segment.facts().cores == shm::CoreSupply::kForAll;
     }
-    return false;
+    const std::optional<std::int32_t> lender = ranks.find_waiter_on(sched_getcpu());
+    if (lender && ranks.has_something_to_read(*lender)) sched_yield();
+    return lender.has_value();
   }
 
   void wait_for_events(Time deadline) {
-    if (spin && !(has_a_core() && spin->goes_on(last_turn))) spin.reset();
+    if (spin && !(can_spin() && spin->goes_on(last_turn))) spin.reset();
     if (spin) {
       if (!ranks.has_work_for(machine) || ++turns_without_polling % 4 == 0) loop.run_once({});
       return;

@@ -25,7 +25,7 @@ struct AgentSetup {
   bool owner_fails_ranks = false;   // a verdict reaches the ranks only through fail_ranks()
   std::vector<RankId> world_ranks;  // by RankId; empty if they are the same
   std::vector<pid_t> rank_pids;     // this machine's, if another launcher has started them
-  os::CpuSet bound_to;  // the processors of all our ranks, if the owner binds them
+  os::CpuSet bound_to;              // the processors of all our ranks, if the owner binds them
 };
 
 // The owner starts the ranks, reports their exits, and calls turn() until the machine has an exit

@@ -235,11 +235,15 @@ bool SharedRanks::has_work_for(const Machine& machine) const {
   return segment_.machine().has_news.load();
 }
 
-bool SharedRanks::has_sleeper() const {
+std::optional<std::int32_t> SharedRanks::find_waiter_on(int cpu) const {
   for (std::int32_t index = 0; index < segment_.rank_count(); ++index) {
-    if (segment_.board(index).program_bell.is_armed()) return true;
+    if (segment_.board(index).waits_on.load(std::memory_order_relaxed) == cpu + 1) return index;
   }
-  return false;
+  return std::nullopt;
+}
+
+bool SharedRanks::has_something_to_read(std::int32_t index) const {
+  return segment_.inbox(index).has_packet() || segment_.board(index).needs_attention.load();
 }
 
 }  // namespace sluice

@@ -34,8 +34,10 @@ class SharedRanks final : public LocalRanks {
   // read again in case one has cleared a flag.
   void audit(Machine& machine, Time now);
   bool has_work_for(const Machine& machine) const;
-  // Whether some rank is asleep in a call. Only a hint.
-  bool has_sleeper() const;
+  // The index of a rank that is waiting on this processor, and whether it needs it back. Only
+  // hints.
+  std::optional<std::int32_t> find_waiter_on(int cpu) const;
+  bool has_something_to_read(std::int32_t index) const;
   // Once for all that was delivered since the last time. False if there was nothing.
   bool wake_receivers();
 

@@ -37,7 +37,6 @@ bool Spin::goes_on(Time now) {
   using namespace std::chrono_literals;
   began_ = std::min(began_, now);
   if (now - began_ > 500us) return false;
-  // Other programs may be using the cores after all, and the awaited process be queued behind us.
   if (now - began_ >= yields_after_) sched_yield();
   return true;
 }

@@ -13,7 +13,10 @@ void prefer_prompt_wakeups();
 // With a core to itself, a process polls for a while before it sleeps: waking up takes far longer.
 class Spin {
  public:
-  explicit Spin(Duration yields_after = std::chrono::microseconds(25)) : yields_after_(yields_after) {}
+  // It always yields in the end, because other programs may be using the cores after all, and the
+  // awaited process be queued behind this one.
+  explicit Spin(Duration yields_after = std::chrono::microseconds(25))
+      : yields_after_(yields_after) {}
   // Call it between looks that found nothing. False once it is time to sleep.
   bool goes_on(Time now);
 

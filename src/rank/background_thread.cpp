@@ -9,7 +9,8 @@ BackgroundThread::BackgroundThread(const Attachment& attachment, Engine& engine)
       engine_(engine),
       // A fault in one of the program's buffers must reach its handler, and the kernel kills a
       // process whose thread has blocked that.
-      thread_(start_library_thread("sluice", {SIGSEGV, SIGBUS}, attachment.facts().bound_to, [this] { run(); })) {}
+      thread_(start_library_thread("sluice", {SIGSEGV, SIGBUS}, attachment.facts().bound_to,
+                                   [this] { run(); })) {}
 
 BackgroundThread::~BackgroundThread() {
   quit_.store(true);

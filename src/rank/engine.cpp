@@ -5,25 +5,10 @@
 
 #include "os/clock.h"
 #include "os/fatal_line.h"
-#include "os/knob.h"
-#include "os/scheduling.h"
+#include "rank/spinning.h"
 
 namespace sluice {
 namespace {
-
-bool spin_until(FunctionRef<bool()> has_news, shm::CoreSupply cores, shm::RankBoard& board) {
-  const bool gives_way = cores == shm::CoreSupply::kForRanks;
-  const int looks = gives_way ? KNOB(X_LOOKS, 8) : 64;
-  os::Spin spin(std::chrono::microseconds(gives_way ? KNOB(X_YIELD_AFTER, 0) : 25));
-  while (true) {
-    for (int look = 0; look < looks; ++look) {
-      if (has_news()) return true;
-      os::pause_in_spin();
-    }
-    if (const int here = gives_way ? sched_getcpu() + 1 : 0; here != board.waits_on.load(std::memory_order_relaxed)) board.waits_on.store(here, std::memory_order_relaxed);
-    if (!spin.goes_on(os::now())) return false;
-  }
-}
 
 void sleep_until(Time deadline, os::Bell& bell, os::Bell::Ticket ticket) {
   if (deadline == kNever) return bell.sleep(ticket);
@@ -90,7 +75,8 @@ bool Engine::test(FunctionRef<bool()> done) {
   if (is_done()) return true;
   if (progress(is_done)) return !has_failed() && is_done();
   port_.hurry_receivers();
-  if (attachment_.facts().cores != shm::CoreSupply::kForAll) sched_yield();  // the caller is likely to loop
+  // The caller is likely to loop.
+  if (attachment_.facts().cores != shm::CoreSupply::kForAll) sched_yield();
   return false;
 }
 
@@ -217,7 +203,7 @@ void Engine::idle(FunctionRef<int()> receives_missing) {
     const os::Bell::Ticket ticket = board_.program_bell.arm();
     if (!has_news()) sleep_until(deadline, board_.program_bell, ticket);
   }
-  if (cores == shm::CoreSupply::kForRanks) board_.waits_on.store(0, std::memory_order_relaxed);
+  reclaim_core(board_);
   mutex().lock();
   --idle_threads_;
 }

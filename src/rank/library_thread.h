@@ -12,7 +12,8 @@ namespace sluice {
 // blocks all but those `allowed`. It may run on any of `cpus`, so that it need not wait for the one
 // core to which its rank is bound.
 template <class Body>
-std::thread start_library_thread(const char* name, std::initializer_list<int> allowed, const os::CpuSet& cpus, Body body) {
+std::thread start_library_thread(const char* name, std::initializer_list<int> allowed,
+                                 const os::CpuSet& cpus, Body body) {
   sigset_t all;
   sigset_t before;
   sigfillset(&all);

@@ -25,7 +25,8 @@ Watchdog::Watchdog(const Attachment& attachment, Engine& engine)
     : attachment_(attachment),
       engine_(engine),
       agent_is_parent_(getppid() == attachment.facts().agent_pid),
-      thread_(start_library_thread("sluice-watchdog", {}, attachment.facts().bound_to, [this] { run(); })) {
+      thread_(start_library_thread("sluice-watchdog", {}, attachment.facts().bound_to,
+                                   [this] { run(); })) {
   has_started_.wait(false);  // it must have its descriptors before the program can close them
 }
 

@@ -116,8 +116,9 @@ struct RankBoard {
 
   // One more than the index of a rank for which this one, being idle, would copy. Only a hint.
   alignas(2 * kCacheLine) std::atomic<std::int32_t> copies_for;
-  // One more than the processor on which this rank is waiting for news. Only a hint.
-  std::atomic<std::int32_t> waits_on;
+
+  // One more than the processor on which this rank is waiting, and which it would lend the agent.
+  alignas(2 * kCacheLine) std::atomic<std::int32_t> waits_on;
 
   alignas(2 * kCacheLine) Flag needs_attention;
   os::Bell background_bell;

@@ -1,5 +1,6 @@
 """Nobody waits for a rank that computes, nobody starves, and waiting is free (P2)."""
 
+import os
 import subprocess
 import time
 
@@ -30,14 +31,22 @@ class Progress(JobTest):
 
 class Idle(JobTest):
     def test_waiting_ranks_and_agents_use_under_one_percent_of_a_core(self):
+        self.check_idle(ranks=16, nodes=4)
+
+    def test_also_with_a_rank_on_every_core(self):
+        cores = sorted(os.sched_getaffinity(0))[:4]
+        self.check_idle(ranks=len(cores), nodes=2, cores=cores)
+
+    def check_idle(self, ranks, nodes, cores=None):
         pool, window = 256 * KIB, 4
         job = subprocess.Popen(
-            sluice_run("e2e_progress", "idle", pool, ranks=16, local_nodes=4, pool=pool),
-            cwd=self.scratch, stdin=subprocess.DEVNULL)
+            sluice_run("e2e_progress", "idle", pool, ranks=ranks, local_nodes=nodes, pool=pool),
+            cwd=self.scratch, stdin=subprocess.DEVNULL,
+            preexec_fn=lambda: os.sched_setaffinity(0, cores or os.sched_getaffinity(0)))
         processes.wait_until((self.scratch / "waiting").exists, 60, "the job to start")
         time.sleep(2)
         pids = [job.pid, *processes.descendants(job.pid)]
-        self.assertGreaterEqual(len(pids), 16 + 4)
+        self.assertGreaterEqual(len(pids), ranks + nodes)
         before = [processes.cpu_seconds(pid) for pid in pids]
         time.sleep(window)
         busiest = max(processes.cpu_seconds(pid) - start for pid, start in zip(pids, before))

@@ -21,8 +21,10 @@ struct Hwloc {
 
   void* library = dlopen("libhwloc.so.15", RTLD_NOW | RTLD_LOCAL);
   bool is_complete = true;
-#define SLUICE_FROM_HWLOC(name) decltype(&hwloc_##name) name = find<decltype(hwloc_##name)>("hwloc_" #name)
+#define SLUICE_FROM_HWLOC(name) \
+  decltype(&hwloc_##name) name = find<decltype(hwloc_##name)>("hwloc_" #name)
   SLUICE_FROM_HWLOC(topology_init);
+  SLUICE_FROM_HWLOC(topology_set_components);
   SLUICE_FROM_HWLOC(topology_load);
   SLUICE_FROM_HWLOC(topology_destroy);
   SLUICE_FROM_HWLOC(get_type_depth);
@@ -32,15 +34,15 @@ struct Hwloc {
 };
 
 std::vector<Processor> ask_hwloc(const os::CpuSet& cpus) {
-  // The plug-ins look for devices, and the x86 component visits every processor in turn, which is
-  // slow on a busy machine. The ranks' environment has been copied by now, so they see neither.
+  // The plug-ins only look for devices. The ranks' environment has been copied by now.
   setenv("HWLOC_PLUGINS_PATH", "", 0);
-  setenv("HWLOC_COMPONENTS", "-x86", 0);
   static const Hwloc hwloc;
   hwloc_topology_t topology = nullptr;
   if (!hwloc.is_complete || hwloc.topology_init(&topology) != 0) return {};
   const std::unique_ptr<hwloc_topology, decltype(hwloc.topology_destroy)> owner(
       topology, hwloc.topology_destroy);
+  // This component visits every processor in turn, which is slow on a busy machine.
+  hwloc.topology_set_components(topology, HWLOC_TOPOLOGY_COMPONENTS_FLAG_BLACKLIST, "x86");
   if (hwloc.topology_load(topology) != 0) return {};
 
   std::vector<Processor> processors;
@@ -49,7 +51,7 @@ std::vector<Processor> ask_hwloc(const os::CpuSet& cpus) {
        unit = unit->next_cousin) {
     const int cpu = static_cast<int>(unit->os_index);
     if (!cpus.contains(cpu)) continue;
-    const hwloc_obj_t core = unit->parent->type == HWLOC_OBJ_CORE ? unit->parent : unit;
+    const hwloc_obj* core = unit->parent->type == HWLOC_OBJ_CORE ? unit->parent : unit;
     processors.push_back({.cpu = cpu,
                           .core = hwloc.bitmap_first(core->cpuset),
                           .numa_node = hwloc.bitmap_first(unit->nodeset)});

@@ -21,7 +21,9 @@ constexpr Time kAtOnce{};
 constexpr Duration kSpawnSlice = 5ms;  // between two turns of the service
 constexpr Duration kSpawnRetry = 10ms;
 
-std::unique_ptr<NodeService> make_service(Library library, AgentSetup setup, std::span<const os::CpuSet> rank_cpus, os::EventLoop& loop) {
+std::unique_ptr<NodeService> make_service(Library library, AgentSetup setup,
+                                          std::span<const os::CpuSet> rank_cpus,
+                                          os::EventLoop& loop) {
   for (const os::CpuSet& cpus : rank_cpus) setup.bound_to.add(cpus);
   return library == Library::kSystem ? make_pmi_service(std::move(setup), loop)
                                      : make_agent_service(std::move(setup), loop);

@@ -48,7 +48,7 @@ pid_t spawn_rank(const Program& program, RankId rank, const RankStreams& streams
                                  streams.output.writer.get(), streams.error.writer.get()},
             .kept = inheritance.descriptors,
             .file_limit = original_file_limit(),
- .cpus = inheritance.cpus};
+            .cpus = inheritance.cpus};
   if (inheritance.handed_over) plan.kept.push_back(inheritance.handed_over.get());
   // A rank holds the reading ends of its own pipes. So even if all our processes are killed, it can
   // print without dying of SIGPIPE, and gets to handle the error.

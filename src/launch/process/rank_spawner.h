@@ -14,7 +14,7 @@ struct RankInheritance {
   std::vector<std::string> environment;  // NAME=VALUE
   std::vector<int> descriptors;          // under the same numbers
   os::FileDescriptor handed_over;        // likewise, but our copy is closed afterwards
-  os::CpuSet cpus;  // empty: the same as ours
+  os::CpuSet cpus;                       // empty: the same as ours
 };
 
 struct RankStreams {

@@ -1,0 +1,33 @@
+#include "rank/spinning.h"
+
+#include "os/clock.h"
+#include "os/scheduling.h"
+
+namespace sluice {
+namespace {
+
+// The agent polls this word, so it is written only when it changes.
+void show_core(shm::RankBoard& board, std::int32_t value) {
+  if (board.waits_on.load(std::memory_order_relaxed) == value) return;
+  board.waits_on.store(value, std::memory_order_relaxed);
+}
+
+}  // namespace
+
+bool spin_until(FunctionRef<bool()> has_news, shm::CoreSupply cores, shm::RankBoard& board) {
+  const bool lends_core = cores == shm::CoreSupply::kForRanks;
+  const int looks_per_clock_reading = lends_core ? 8 : 64;
+  os::Spin spin = lends_core ? os::Spin(Duration::zero()) : os::Spin();
+  while (true) {
+    for (int look = 0; look < looks_per_clock_reading; ++look) {
+      if (has_news()) return true;
+      os::pause_in_spin();
+    }
+    if (lends_core) show_core(board, sched_getcpu() + 1);
+    if (!spin.goes_on(os::now())) return false;
+  }
+}
+
+void reclaim_core(shm::RankBoard& board) { show_core(board, 0); }
+
+}  // namespace sluice

@@ -1,0 +1,73 @@
+"""--bind-to, and what ranks are bound to without it."""
+
+import os
+import unittest
+from pathlib import Path
+
+from harness import LaunchTest, subject
+
+CPUS = sorted(os.sched_getaffinity(0))[-4:]
+SAY_CPUS = ("python3", "-c",
+            "import os; print(os.environ['SLUICE_RANK'], *sorted(os.sched_getaffinity(0)))")
+
+
+@unittest.skipIf(len(CPUS) < 4, "it needs four processors")
+class Binding(LaunchTest):
+    def start_confined(self, *arguments, cores="core:4 pu:1", env=None):
+        """On CPUS, which hwloc is told to take for that topology."""
+        topology = f"{cores}(indexes={','.join(map(str, CPUS))})"
+        environment = {"HWLOC_SYNTHETIC": topology, "OMP_NUM_THREADS": "1", **(env or {})}
+        return self.start(*arguments, env=environment,
+                          preexec_fn=lambda: os.sched_setaffinity(0, CPUS))
+
+    def shares(self, options, **keywords):
+        """Each rank's processors, as in "01 23", counted within CPUS."""
+        run = self.start_confined(*options.split(), *SAY_CPUS, **keywords)
+        self.assert_succeeds(run)
+        return " ".join("".join(str(CPUS.index(int(cpu))) for cpu in line.split()[1:])
+                        for line in run.lines())
+
+    def test_by_default_only_a_rank_on_every_core_is_bound(self):
+        self.assertEqual(self.shares("-n 4"), "0 1 2 3")
+        self.assertEqual(self.shares("-n 4 --local-nodes 2"), "0 1 2 3")
+        self.assertEqual(self.shares("-n 2", cores="core:2 pu:2"), "01 23")
+        for ranks in (1, 2, 3, 5):
+            self.assertEqual(self.shares(f"-n {ranks}").split(), ["0123"] * ranks)
+
+    def test_ranks_with_threads_are_left_alone_by_default(self):
+        self.assertEqual(self.shares("-n 4 --env OMP_NUM_THREADS=2").split(), ["0123"] * 4)
+
+    def test_core_shares_out_every_core(self):
+        self.assertEqual(self.shares("-n 2 --bind-to core"), "01 23")
+        self.assertEqual(self.shares("-n 3 --bind-to core --local-nodes 2"), "0 1 23")
+        self.assertEqual(self.shares("-n 8 --bind-to core"), "0 0 1 1 2 2 3 3")
+        self.assertEqual(self.shares("-n 4 --bind-to core", cores="core:2 pu:2"), "0 1 2 3")
+
+    def test_numa(self):
+        two_nodes = "pack:2 [numa] core:2 pu:1"
+        self.assertEqual(self.shares("-n 4 --bind-to numa", cores=two_nodes), "01 01 23 23")
+        self.assertEqual(self.shares("-n 1 --bind-to numa", cores=two_nodes), "0123")
+
+    def test_none(self):
+        self.assertEqual(self.shares("-n 4 --bind-to none").split(), ["0123"] * 4)
+        self.assert_refused(self.start("-n", 4, "--bind-to", "board", "true"), "core, numa, none")
+
+    def test_without_hwloc_each_processor_counts_as_a_core(self):
+        (self.directory / "libhwloc.so.15").write_text("not a library")
+        broken = {"LD_LIBRARY_PATH": str(self.directory)}
+        self.assertEqual(self.shares("-n 3 --bind-to core", cores="core:2 pu:2", env=broken),
+                         "0 1 23")
+
+    def test_the_agent_and_the_librarys_threads_may_use_all_of_their_machines_cores(self):
+        run = self.start_confined("-n", 4, "--local-nodes", 2, subject(), "until", "go")
+        for rank, (pid, agent) in run.wait_ready(4).items():
+            machine = set(CPUS[:2] if rank < 2 else CPUS[2:])
+            self.assertEqual(os.sched_getaffinity(pid), {CPUS[rank]})
+            self.assertEqual(os.sched_getaffinity(agent), machine)
+            ours = [task for task in Path(f"/proc/{pid}/task").iterdir()
+                    if (task / "comm").read_text().startswith("sluice")]
+            self.assertGreaterEqual(len(ours), 2)
+            for task in ours:
+                self.assertEqual(os.sched_getaffinity(int(task.name)), machine)
+        (self.directory / "go").touch()
+        self.assert_succeeds(run)
