@@ -4,6 +4,7 @@
 #include <optional>
 #include <vector>
 
+#include "os/clock.h"
 #include "protocol/machine.h"
 #include "shm/segment.h"
 
@@ -18,6 +19,7 @@ class SharedRanks final : public LocalRanks {
   PoolPressure pool_pressure() const override;
   void set_stopped(bool stopped) override;
   void on_recovered(RankId rank) override;
+  Time read_clock() const override { return os::now(); }
   void on_job_started() override;
   void on_job_finalized() override;
   void on_job_failed(const Verdict& verdict) override;

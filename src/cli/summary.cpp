@@ -42,13 +42,37 @@ std::string name_machines(const Json& machines) {
 }
 
 std::string describe_recoveries(const Json& job) {
-  if (job.at("recoveries") == 0) return "none";
+  const std::uint64_t unconfirmed = job.value("recoveries_unconfirmed", std::uint64_t{0});
+  const std::string untimed =
+      fmt::format("{} that not every machine has confirmed yet", unconfirmed);
+  if (job.at("recoveries") == 0) return unconfirmed == 0 ? "none" : untimed;
   const Json& times = job.at("recovery_ms");
-  return fmt::format("{}, which stopped the job for {}; median {}, longest {}; {} over 100 ms",
+  return fmt::format("{}, which stopped the job for {}; median {}, longest {}; {} over 100 ms{}",
                      job.at("recoveries").get<std::uint64_t>(),
                      approximate_time(job.at("quiesced_ms")), approximate_time(times.at("p50")),
                      approximate_time(times.at("max")),
-                     job.at("recoveries_over_100ms").get<std::uint64_t>());
+                     job.at("recoveries_over_100ms").get<std::uint64_t>(),
+                     unconfirmed == 0 ? "" : "; and " + untimed);
+}
+
+// A report from before there were fences has neither of these.
+void add_fences(Lines& lines, const Json& job) {
+  if (!job.contains("strict_recovery_ms")) return;
+  if (const Json& times = job.at("strict_recovery_ms"); job.at("recoveries") != 0) {
+    lines.push_back(
+        {"Strict time",
+         fmt::format("median {}, longest {}; {} over 100 ms, counting machines that were frozen",
+                     approximate_time(times.at("p50")), approximate_time(times.at("max")),
+                     job.at("strict_recoveries_over_100ms").get<std::uint64_t>())});
+  }
+  if (job.at("machines_fenced") == 0 && job.at("links_fenced") == 0) return;
+  const std::string most = list_first(job.at("most_fenced_machines"), [](const Json& machine) {
+    return name_machine(machine) + " " + counted(machine.at("times"), "time", "times");
+  });
+  lines.push_back({"Fenced", fmt::format("{} and {} in all{}{}",
+                                         counted(job.at("machines_fenced"), "machine", "machines"),
+                                         counted(job.at("links_fenced"), "link", "links"),
+                                         most.empty() ? "" : ": ", most)});
 }
 
 void add_slowest_recovery(Lines& lines, const Json& job) {
@@ -77,9 +101,10 @@ void add_figures(Lines& lines, const Json& job) {
                                       job.at("overflow_episodes").get<std::uint64_t>(),
                                       counted(job.at("messages_rejected"), "message", "messages"),
                                       approximate_size(job.at("bytes_resent")))});
-  if (overflowed && job.contains("recoveries")) {
+  if (job.contains("recoveries") && (overflowed || job.value("recoveries_unconfirmed", 0) != 0)) {
     lines.push_back({"Recoveries", describe_recoveries(job)});
   }
+  add_fences(lines, job);
   lines.push_back({"Peaks", fmt::format("{} of --pool {}, {} of --send-limit {}",
                                         approximate_size(job.at("pool_peak_bytes")),
                                         format_size(job.at("pool_bytes")),

@@ -13,7 +13,7 @@ std::string version();
 
 // In the order of each enumeration.
 inline constexpr std::array<std::string_view, 3> kRoutingNames{"auto", "direct", "relayed"};
-inline constexpr std::array<std::string_view, 2> kRecoveryNames{"global", "local"};
+inline constexpr std::array<std::string_view, 3> kRecoveryNames{"global", "strict", "local"};
 inline constexpr std::array<std::string_view, 2> kLibraryNames{"sluice", "system"};
 inline constexpr std::array<std::string_view, 2> kOnDeadlockNames{"warn", "abort"};
 inline constexpr std::array<std::string_view, 3> kBindToNames{"core", "numa", "none"};

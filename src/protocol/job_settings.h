@@ -18,7 +18,8 @@ enum class Routing : std::uint8_t {
 };
 
 enum class RecoveryScope : std::uint8_t {
-  kGlobal,  // an overflow stops and drains the whole job
+  kGlobal,  // an overflow stops and drains the whole job, but for a few machines that stay silent
+  kStrict,  // the same, with no exceptions
   kLocal,   // only the rejected senders pause
 };
 

@@ -29,6 +29,8 @@ class LocalRanks {
   virtual void set_stopped(bool stopped) = 0;
   // The recovery that this rank asked for has resumed here.
   virtual void on_recovered(RankId rank) = 0;
+  // For timing the resume. Everything else is given the time with its events.
+  virtual Time read_clock() const = 0;
 
   virtual void on_job_started() = 0;    // MPI_Init may return
   virtual void on_job_finalized() = 0;  // MPI_Finalize may return

@@ -2,9 +2,10 @@
 
 #include <fmt/format.h>
 
+#include "base/mark.h"
 #include "protocol/control/lifecycle.h"
-#include "protocol/control/recovery.h"
 #include "protocol/fabric/inflows.h"
+#include "protocol/recovery/recovery.h"
 #include "protocol/status/pulse.h"
 #include "protocol/status/survey.h"
 
@@ -18,14 +19,17 @@ struct Machine::Parts final : LinkListener, Recovery::Traffic, Survey::Subject {
         tree(config.job, config.self),
         links({config.self, config.job.shape.nodes, config.key, config.counter_origin}, wire, *this,
               now),
-        outflows(config, grid, links),
+        recovery(config.job, config.recovery, config.self, links, *this, now),
+        outflows(config, grid, links, recovery.drain()),
         inflows(config, links, ranks, outflows),
-        recovery(tree, config.self, config.counter_origin, links, *this, now),
         lifecycle(config, tree, links, ranks, now),
         pulse(config.job.shape, config.self, tree, links, ranks, now),
         survey(config.job.shape, config.self, grid, links, *this) {
     if (!tree.is_root()) lifecycle.require_link(tree.parent(), LinkWatch::kAlways);
     for (const NodeId child : tree.children()) lifecycle.require_link(child, LinkWatch::kAlways);
+    for (const NodeId neighbour : recovery.neighbours()) {
+      lifecycle.require_link(neighbour, LinkWatch::kWhileInUse);
+    }
     for (const NodeId neighbour : grid.neighbours(config.self)) {
       lifecycle.require_link(neighbour, LinkWatch::kWhileInUse);
     }
@@ -55,18 +59,24 @@ struct Machine::Parts final : LinkListener, Recovery::Traffic, Survey::Subject {
     records = records.subspan(header.body_bytes);
     if (header.destination == config.self) return dispatch(peer, header, body, now);
 
-    // A relay keeps no state: the destination's credit has already bounded what it can be given.
+    // A relay never has to refuse a record: the destination's credit has already bounded what it
+    // can be given.
     require_of_peer(header.kind <= RecordKind::kCredit && header.origin == peer &&
                         grid.adjacent(config.self, header.destination),
                     "record that cannot be relayed");
     const Bytes room = links.append(header.destination, sizeof header + header.body_bytes);
     std::memcpy(room.data(), whole.data(), room.size());
+    if (header.kind == RecordKind::kData) recovery.drain().on_relayed(peer, header.destination);
   }
 
   void dispatch(NodeId peer, const RecordHeader& header, ConstBytes body, Time now) {
     switch (header.kind) {
       case RecordKind::kData: {
-        const auto data = take_value<DataBody>(body);
+        auto data = take_value<DataBody>(body);
+        if (data.epochs_ended < recovery.epochs_ended()) {
+          SLUICE_MARK("recovery: a fenced packet arrived after the resume");
+          data.packet.flags |= kLate;
+        }
         recovery.on_data(peer, now);
         return inflows.on_data(header.origin, peer, data, body);
       }
@@ -76,11 +86,12 @@ struct Machine::Parts final : LinkListener, Recovery::Traffic, Survey::Subject {
         const auto credit = take_value<CreditBody>(body);
         return outflows.on_credit(header.origin, credit, body);
       }
-      case RecordKind::kAlert:
       case RecordKind::kStop:
       case RecordKind::kDrained:
       case RecordKind::kResume:
-      case RecordKind::kResumed:
+      case RecordKind::kArrived:
+      case RecordKind::kTimesWanted:
+      case RecordKind::kTimes:
         return recovery.on_record(peer, header.kind, body, now);
       case RecordKind::kStageReached:
       case RecordKind::kStagePassed:
@@ -105,13 +116,16 @@ struct Machine::Parts final : LinkListener, Recovery::Traffic, Survey::Subject {
     lifecycle.on_link_lost(peer, what_happened, now);
   }
 
-  void set_stopped(bool stopped) override {
-    outflows.set_stopped(stopped);
-    ranks.set_stopped(stopped);
+  void on_stop() override {
+    outflows.stop();
+    ranks.set_stopped(true);
   }
-  std::uint64_t sent_minus_received() const override {
-    return outflows.packets_sent() - inflows.packets_received();
+  void on_resume() override {
+    outflows.resume();
+    ranks.set_stopped(false);
   }
+  void write_links(Time now) override { links.advance(now); }
+  Time read_clock() const override { return ranks.read_clock(); }
   void on_recovered(RankId rank) override { ranks.on_recovered(rank); }
 
   MachineStatus machine_status(Time now) const override {
@@ -138,9 +152,9 @@ struct Machine::Parts final : LinkListener, Recovery::Traffic, Survey::Subject {
   Grid grid;
   Tree tree;
   LinkSet links;
+  Recovery recovery;
   Outflows outflows;
   Inflows inflows;
-  Recovery recovery;
   Lifecycle lifecycle;
   Pulse pulse;
   Survey survey;
@@ -181,11 +195,12 @@ bool Machine::is_terminating() const { return parts_->lifecycle.is_terminating()
 void Machine::advance(Time now) {
   Parts& parts = *parts_;
   parts.lifecycle.watch_self(now);
+  // Resuming writes to the links, which may find one of them lost.
+  if (!parts.lifecycle.has_ended()) parts.recovery.advance(now);
   if (!parts.lifecycle.has_ended()) {
-    parts.recovery.advance(now);
     parts.inflows.advance(now);
     // Credit given now would be spent ahead of the stop, or ahead of the resume, and delay them.
-    if (!parts.recovery.wants_quiet()) parts.inflows.give_credit(now);
+    if (!parts.recovery.is_stopped()) parts.inflows.give_credit(now);
     parts.outflows.advance();
     parts.observe(now);
   }
@@ -204,9 +219,11 @@ Time Machine::deadline() const {
 
 const std::optional<Verdict>& Machine::verdict() const { return parts_->lifecycle.verdict(); }
 std::optional<std::int32_t> Machine::exit_code() const { return parts_->lifecycle.exit_code(); }
-PacketCounts Machine::traffic() const {
-  return {parts_->outflows.packets_sent(), parts_->inflows.packets_received()};
+FlowCounts Machine::traffic_with(NodeId peer) const {
+  return {parts_->outflows.packets_sent_to(peer), parts_->inflows.packets_received_from(peer),
+          parts_->outflows.next_hop_to(peer)};
 }
+const Fence& Machine::last_fence() const { return parts_->recovery.fence(); }
 JobTotals Machine::totals() const {
   return parts_->lifecycle.stage() > Stage::kFinalize ? parts_->lifecycle.totals()
                                                       : parts_->pulse.subtree_totals();

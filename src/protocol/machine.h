@@ -7,11 +7,12 @@
 #include <string>
 #include <vector>
 
-#include "protocol/control/recovery_log.h"
 #include "protocol/fabric/credit_limits.h"
 #include "protocol/job_settings.h"
 #include "protocol/link/link_set.h"
 #include "protocol/local_ranks.h"
+#include "protocol/recovery/recovery_limits.h"
+#include "protocol/recovery/recovery_log.h"
 #include "protocol/status/job_picture.h"
 #include "protocol/status/pool_history.h"
 
@@ -23,6 +24,7 @@ struct MachineConfig {
   JobKey key{};
   std::vector<std::string> host_names;  // by machine, for messages; may be empty
   CreditLimits credit;
+  RecoveryLimits recovery;
   std::uint64_t counter_origin = 0;  // tests start the counters near their wrap-around
   std::vector<RankId> world_ranks;   // by RankId, for messages; empty if they are the same
 
@@ -31,10 +33,11 @@ struct MachineConfig {
   }
 };
 
-// Ranks' packets that this machine has put on the network, and taken off it.
-struct PacketCounts {
+// Ranks' packets that this machine has exchanged with one other, for checking the drain.
+struct FlowCounts {
   std::uint64_t packets_sent = 0;
   std::uint64_t packets_received = 0;
+  NodeId next_hop = 0;  // of those that it has sent and that have not arrived
 };
 
 // Call advance() after any event, and at the deadline.
@@ -73,7 +76,9 @@ class Machine {
   // exited with 0. After a verdict, ranks may still be running here.
   std::optional<std::int32_t> exit_code() const;
 
-  PacketCounts traffic() const;
+  FlowCounts traffic_with(NodeId peer) const;
+  // What was fenced in the recovery from which this machine last resumed.
+  const Fence& last_fence() const;
   // At machine 0 these cover the whole job: as of a second ago, or after MPI_Finalize exactly.
   JobTotals totals() const;
   const RecoveryLog& recoveries() const;

@@ -3,6 +3,7 @@
 
 #include <cstring>
 #include <type_traits>
+#include <vector>
 
 #include "base/check.h"
 #include "protocol/link/link_set.h"
@@ -14,12 +15,14 @@ enum class RecordKind : std::uint32_t {
   kData,
   kWant,
   kCredit,
-  // Between parent and child in the tree.
-  kAlert,
+  // A recovery: down and up both trees, and back along every link that has carried data.
   kStop,
   kDrained,
   kResume,
-  kResumed,
+  kArrived,
+  // Between parent and child in the first tree.
+  kTimesWanted,
+  kTimes,
   kStageReached,
   kStagePassed,
   // On every link.
@@ -50,6 +53,32 @@ Value take_value(ConstBytes& bytes) {
   std::memcpy(&value, bytes.data(), sizeof value);
   bytes = bytes.subspan(sizeof value);
   return value;
+}
+
+// The part of a record whose length varies.
+using RecordBytes = std::vector<std::byte>;
+
+template <class Value>
+void put_value(RecordBytes& out, const Value& value) {
+  static_assert(std::has_unique_object_representations_v<Value>, "padding would leak memory");
+  const ConstBytes bytes = std::as_bytes(std::span(&value, 1));
+  out.insert(out.end(), bytes.begin(), bytes.end());
+}
+
+// A list is its length and then its values.
+template <class Value>
+void put_list(RecordBytes& out, const std::vector<Value>& values) {
+  put_value(out, static_cast<std::uint32_t>(values.size()));
+  for (const Value& value : values) put_value(out, value);
+}
+
+template <class Value>
+std::vector<Value> take_list(ConstBytes& bytes) {
+  std::vector<Value> values;
+  for (auto left = take_value<std::uint32_t>(bytes); left > 0; --left) {
+    values.push_back(take_value<Value>(bytes));
+  }
+  return values;
 }
 
 class RecordWriter {

@@ -128,6 +128,15 @@ CORNERS = {
     "starvation-matching": Scenario(Job(ranks=6, machines=3, program="matching")),
     "deep-backlog": Scenario(Job(ranks=6, machines=3, program="deep-backlog", pool=16 * KIB)),
     "buffering": Scenario(Job(ranks=20, machines=20, program="buffering", pool=128 * KIB)),
+    "buffering-strict": Scenario(
+        Job(
+            ranks=20,
+            machines=20,
+            program="buffering",
+            pool=128 * KIB,
+            options=("--recovery", "strict"),
+        )
+    ),
     "flood": Scenario(
         Job(ranks=4, machines=2, program="flood", pool=64 * MIB, send_limit=16 * MIB)
     ),

@@ -22,6 +22,7 @@ class Promises(unittest.TestCase):
             "deep-backlog",
             "many-patterns",
             "buffering",
+            "buffering-strict",
             "flood",
             "churn",
             "bad-arguments",

@@ -338,7 +338,7 @@ class Verdict:
             claims["constant rejection"] = report["messages_rejected"] >= self.steps / 2
         if job["overflows"] and job["program"] == "load":
             claims["constant overflow"] = report["overflow_episodes"] >= self.steps / 2
-        if job["overflows"] and report["recovery"] == "global":
+        if job["overflows"] and report["recovery"] != "local":
             claims["overflow"] = report["recoveries"] > 0 and report["messages_rejected"] > 0
         if not job["overflows"]:
             claims["a job without overflow"] = (
@@ -347,14 +347,18 @@ class Verdict:
         for record in self.records:
             if record["stalled"]:
                 # The first rejection may come a little after the sends have returned.
-                claims["a stalled recovery"] = (report["recovery_ms"]["max"] or 0) >= 800 * record[
-                    "stalled"
-                ]
-                named = [
-                    (recovery.get("stall") or {}).get("machine")
-                    for recovery in report["slow_recoveries"]
-                ]
-                claims["who stalled"] = record["rank"] in named
+                least_ms = 800 * record["stalled"]
+                # Only a strict recovery waits for the stalled machine. Any other must fence it.
+                is_strict = report["recovery"] == "strict"
+                times = report["recovery_ms" if is_strict else "strict_recovery_ms"]
+                claims["a stalled recovery"] = (times["max"] or 0) >= least_ms
+                claims["who stalled"] = any(
+                    (recovery.get("stall") or {}).get("machine") == record["rank"]
+                    and recovery["strict_ms"] >= least_ms
+                    and is_strict
+                    != (record["rank"] in [m["machine"] for m in recovery["fenced_machines"]])
+                    for recovery in report["latest_recoveries"]
+                )
         return claims
 
     def outcome(self):

@@ -87,9 +87,10 @@ class StalledRecovery(JobTest):
         return [path.name for path in self.scratch.glob(pattern)]
 
     def test_is_global_and_is_reported_in_full(self):
-        """A machine that has no part in the overflow stands still, so the recovery cannot end."""
+        """A machine that has no part in the overflow stands still, so a strict recovery cannot
+        end."""
         job = subprocess.Popen(
-            sluice_run("e2e_stalled", ranks=8, local_nodes=4, pool=256 * KIB, recovery="global",
+            sluice_run("e2e_stalled", ranks=8, local_nodes=4, pool=256 * KIB, recovery="strict",
                        report="report.json"),
             cwd=self.scratch, stdin=subprocess.DEVNULL)
         processes.wait_until(lambda: len(self.flags("ready-*")) == 8, 60, "the job to start")

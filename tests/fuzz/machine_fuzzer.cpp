@@ -78,6 +78,7 @@ struct Ranks : LocalRanks {
     SLUICE_CHECK(kShape.node_of(header.destination) == node && payload.size() <= kMaxPayload);
     return has_room;
   }
+  Time read_clock() const override { return now; }
   std::vector<RankId> closed_ranks() const override {
     std::vector<RankId> ranks;
     for (const int index : {0, 1}) {
@@ -141,7 +142,7 @@ class MachineScript {
     } while (board_.deliver(ranks_.now));
     machine_->deadline();
     machine_->totals();
-    machine_->recoveries().percentile(0.5);
+    machine_->recoveries().figures();
   }
 
   bool is_over() const { return machine_->exit_code().has_value(); }
@@ -167,6 +168,7 @@ class MachineScript {
     }
     if (kind == RecordKind::kData && bytes >= sizeof(DataBody) && byte() < 224) {
       const DataBody data{positions_[origin % kShape.nodes],
+                          byte() % 2U,
                           {.kind = PacketKind::kMessage,
                            .source = kShape.first_rank(origin),
                            .destination = kShape.first_rank(self_) + byte() % 2}};

@@ -42,6 +42,7 @@ class Host final : private LocalRanks, private Wire {
   PoolPressure pool_pressure() const override;
   void set_stopped(bool stopped) override;
   void on_recovered(RankId rank) override { find(rank)->on_recovered(); }
+  Time read_clock() const override { return now(); }
   void on_job_started() override;
   void on_job_finalized() override {}
   void on_job_failed(const Verdict& verdict) override { throw std::runtime_error(verdict.cause); }

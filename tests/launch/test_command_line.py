@@ -22,7 +22,7 @@ class BadInput(LaunchTest):
             ("-n 2 --pool -1 true", "--pool"),
             ("-n 2 --pool 1K true", "at least 16K"),
             ("-n 2 --grace soon true", "--grace"),
-            ("-n 2 --recovery never true", "global, local"),
+            ("-n 2 --recovery never true", "global, strict, local"),
             ("-n 2 --tree-radix 1 true", "--tree-radix"),
             ("-n 2 --env NAME true", "NAME=VALUE"),
             ("-n 2 --local-nodes 3 true", "raise -n"),

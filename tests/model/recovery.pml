@@ -1,194 +1,241 @@
-/* The global recovery of src/protocol/control/recovery.cpp, with the same names: alerts that
- * overlap in every phase, and the drain by counting. Records on a link of the tree keep their
- * order. Packets take other routes, so they may arrive at any time.
+/* The stop, the two fan-ins and the resume of src/protocol/recovery/recovery.cpp, with the same
+ * names. Overflows come at any moment, any machine may be slow for any length of time, and patience
+ * may run out at any moment. There are no packets here: drain.pml has those.
  *
- * Parameters: MACHINES, RADIX, OVERFLOWS and PACKETS (the last two for the whole job). */
+ * Parameters: MACHINES (3 or 4, with radix 2) and OVERFLOWS (for the whole job). With STRICT nobody
+ * is fenced. With FREEZE one machine may stop for ever, and the others must still resume. With
+ * GOSSIP a machine may hear of a stop from anyone, as it does from an acknowledgement. */
 
-#define me          _pid
-#define first_child (me * RADIX + 1)
-#define is_child(n) (n < MACHINES && n < first_child + RADIX)
-#define UNREPORTED  99
+#define me      _pid
+#define NOBODY  9
+#define UNDECIDED 255
+#define EPOCHS  (2 * OVERFLOWS + 1)
+#define EVERYONE ((1 << MACHINES) - 1)
+#define bit_of(m) (1 << (m))
 
-mtype = { Running, Stopped, Resuming, Alert, Stop, Drained, Resume, Resumed };
+/* The second tree's root is machine 2. A root's superior is the other root. */
+#define root_of(t)        (2 * (t))
+#define position(t, m)    (((m) + MACHINES - root_of(t)) % MACHINES)
+#define superior(t, m)    ((m) == root_of(t) -> root_of(1 - (t)) : \
+                           ((position(t, m) - 1) / 2 + root_of(t)) % MACHINES)
+#define is_child(t, m)    ((m) != root_of(t) && superior(t, m) == me)
+#define is_follower(m)    ((m) != me && (superior(0, m) == me || superior(1, m) == me))
+#define is_root           (me == 0 || me == 2)
+#define link(from, to)    links[(from) * MACHINES + (to)]
 
-chan up[MACHINES] = [PACKETS + 3] of { mtype, byte, short };  /* from machine n to its parent */
-chan down[MACHINES] = [2] of { mtype, byte };                 /* to machine n from its parent */
+/* Evidence is one byte: who has confirmed, and above that who has overflowed. */
+#define confirmed_in(e)   ((e) & 15)
+#define overflowed_in(e)  ((e) >> 4)
 
-mtype phase[MACHINES] = Running;
+mtype = { Stop, Drained, Resume };
+
+/* The fields are the kind, the epoch, the tree, and the evidence or the fence. */
+chan links[MACHINES * MACHINES] = [14] of { mtype, byte, bit, byte };
+
 byte epoch[MACHINES];
-short child_balance[MACHINES] = UNREPORTED;  /* what machine n's parent has heard from it */
+byte epochs_ended[MACHINES];
+bool has_overflow[MACHINES];
+byte overflows_left = OVERFLOWS;
+byte frozen = NOBODY;
 
-/* Only the checks read these. */
-byte on_the_way[MACHINES];
-bool awaits_recovery[MACHINES];
-bool served_an_overflow;
-byte overflows_left = OVERFLOWS, packets_left = PACKETS;
+#define is_stopped(m) (epoch[m] > epochs_ended[m])
+#define must_stop     (!is_stopped(me) && (newest_epoch > epoch[me] || has_overflow[me]))
+#define report(t, m)  reports[(t) * MACHINES + (m)]
+#define its_epoch(t, m) report_epochs[(t) * MACHINES + (m)]
 
-hidden byte n;
-hidden short sum;
+hidden byte n, t, kind, heard_epoch, tree, value, evidence, unheard, subtree;
+hidden byte gathered[2];
 
-inline tell_children(kind) {
-  n = first_child;
-  do
-  :: is_child(n) -> down[n] ! kind, epoch[me]; children_awaited++; n++
-  :: else -> break
-  od
+inline tell_followers(what, payload) {
+  for (n : 0 .. MACHINES - 1) {
+    if
+    :: is_follower(n) -> assert(nfull(link(me, n))); link(me, n) ! what, epoch[me], 0, payload
+    :: else
+    fi
+  }
 }
 
 inline stop() {
   epoch[me]++;
-  phase[me] = Stopped;
-  alert_due = false;
-  alert_sent = false;
-  reported_balance = UNREPORTED;
-  tell_children(Stop)
+  assert(epoch[me] < EPOCHS);
+  newest_epoch = (newest_epoch > epoch[me] -> newest_epoch : epoch[me]);
+  tell_followers(Stop, 0)
+}
+
+inline fan_in(is_impatient) {
+  gathered[t] = bit_of(me) | (has_overflow[me] -> bit_of(me) << 4 : 0);
+  subtree = bit_of(me);
+  for (n : 0 .. MACHINES - 1) {
+    if
+    :: n != root_of(t) && (is_child(t, n) || me == root_of(t)) -> subtree = subtree | bit_of(n)
+    :: else
+    fi;
+    if
+#ifdef BUG_old_report_counts
+    :: is_child(t, n) && its_epoch(t, n) > 0 -> gathered[t] = gathered[t] | report(t, n) | bit_of(n)
+#else
+    :: is_child(t, n) && its_epoch(t, n) == epoch[me] -> gathered[t] = gathered[t] | report(t, n)
+#endif
+    :: else
+    fi
+  }
+  if
+  :: gathered[t] == sent[t] || confirmed_in(sent[t]) == subtree
+#ifdef BUG_one_tree_only
+  :: t == 1
+#endif
+  :: else ->
+     if
+     :: is_impatient || confirmed_in(gathered[t]) == subtree ||
+        (superior_epoch[t] < epoch[me] && overflowed_in(gathered[t]) != 0) ->
+        assert(nfull(link(me, superior(t, me))));
+        link(me, superior(t, me)) ! Drained, epoch[me], t, gathered[t];
+        sent[t] = gathered[t];
+        superior_epoch[t] = epoch[me]
+     :: else -> has_patience_left = true
+     fi
+  fi
+}
+
+inline decide(is_impatient) {
+  evidence = gathered[me / 2];
+  if
+  :: its_epoch(1 - me / 2, 2 - me) == epoch[me] -> evidence = evidence | report(1 - me / 2, 2 - me)
+  :: else
+  fi;
+  unheard = EVERYONE & ~confirmed_in(evidence);
+  if
+  :: unheard == 0
+#ifndef STRICT
+#ifdef BUG_time_alone_resumes
+  :: unheard != 0 -> has_patience_left = true; unheard = (is_impatient -> 0 : UNDECIDED)
+#else
+  :: unheard != 0 && (unheard & (unheard - 1)) == 0 && overflowed_in(evidence) != 0 &&
+     (unheard & overflowed_in(evidence)) == 0 ->
+     if
+     :: is_impatient
+     :: else -> has_patience_left = true; unheard = UNDECIDED
+     fi
+#endif
+#endif
+  :: else -> unheard = UNDECIDED
+  fi;
+  if
+  :: unheard <= EVERYONE ->
+     /* The claim: every machine that is not fenced has stopped in this epoch. */
+     for (n : 0 .. MACHINES - 1) { assert((unheard & bit_of(n)) != 0 || epoch[n] >= epoch[me]) }
+     resumes_heard++;
+     fences[epoch[me]] = unheard
+  :: else
+  fi
 }
 
 inline resume() {
-  phase[me] = Resuming;
-  tell_children(Resume);
-  served_an_overflow = served_an_overflow || awaits_recovery[me];
-  awaits_recovery[me] = false
-}
-
-inline check_all_stopped_and_drained() {
-  for (n : 0 .. MACHINES - 1) {
-    assert(phase[n] == Stopped && epoch[n] == epoch[0]);
-    assert(on_the_way[n] == 0)
+  epochs_ended[me]++;
+  tell_followers(Resume, fences[epoch[me]]);
+#ifndef BUG_fenced_overflow_served
+  if
+  :: (fences[epoch[me]] & bit_of(me)) != 0
+  :: else ->
+#endif
+     /* An overflow is served only by a recovery that waited for its machine. */
+     assert(!has_overflow[me] || (fences[epoch[me]] & bit_of(me)) == 0);
+     has_overflow[me] = false
+#ifndef BUG_fenced_overflow_served
+  fi
+#endif
+  ;
+  /* What is out of date is forgotten, so that equal states are found equal. */
+  fences[epoch[me]] = 0;
+  sent[0] = 0;
+  sent[1] = 0;
+  for (n : 0 .. 2 * MACHINES - 1) {
+    if
+    :: report_epochs[n] <= epoch[me] -> reports[n] = 0
+    :: else
+    fi
   }
 }
 
-inline report_drain() {
-  sum = sent_minus_received;
-  n = first_child;
+inline advance(is_impatient) {
   do
-  :: is_child(n) -> sum = sum + child_balance[n]; n++
-  :: else -> break
-  od;
-  if
-#ifdef BUG_resume_without_counting
-  :: me == 0 ->
-#else
-  :: me == 0 && sum == 0 ->
-#endif
-     check_all_stopped_and_drained();
-     resume()
-#ifdef BUG_no_second_report
-  :: me != 0 && reported_balance == UNREPORTED ->
-#else
-  :: me != 0 && reported_balance != sum ->
-#endif
-     reported_balance = sum;
-     up[me] ! Drained, epoch[me], sum
-  :: else
-  fi
-}
-
-inline advance() {
-  if
-  :: phase[me] == Resuming && children_awaited == 0 ->
-     phase[me] = Running;
+  :: has_patience_left = false;
+     if :: must_stop -> stop() :: else fi;
      if
-     :: me == 0 -> assert(served_an_overflow); served_an_overflow = false
-     :: else -> up[me] ! Resumed, epoch[me], 0
+     :: is_stopped(me) && resumes_heard < epoch[me] && newest_epoch == epoch[me] ->
+        for (t : 0 .. 1) { fan_in(is_impatient) }
+        if :: is_root -> decide(is_impatient) :: else fi
+     :: else
+     fi;
+     if
+     :: is_stopped(me) && resumes_heard >= epoch[me] -> resume()
+     :: else -> break
      fi
-  :: else
-  fi;
-  if
-#ifdef BUG_stop_during_fan_out
-  :: alert_due && me == 0 && phase[me] != Stopped -> stop()
-#else
-  :: alert_due && me == 0 && phase[me] == Running -> stop()
-#endif
-  :: alert_due && me != 0 && !alert_sent -> alert_sent = true; up[me] ! Alert, epoch[me], 0
-  :: else
-  fi;
-  if
-  :: phase[me] == Stopped && children_awaited == 0 -> report_drain()
-  :: else
-  fi
+  od;
+  skip
 }
 
-inline on_record_from(child) {
-  up[child] ? kind, its_epoch, balance;
+inline on_record_from(from) {
+  link(from, me) ? kind, heard_epoch, tree, value;
   if
-  :: kind == Alert ->
-#if defined BUG_alert_lost_in_fan_out
-     alert_due = alert_due || phase[me] == Running
-#elif defined BUG_crossed_alert_kept
-     alert_due = true
-#else
-     alert_due = alert_due || phase[me] != Stopped
-#endif
-  :: kind == Drained ->
-     assert(its_epoch == epoch[me]);
+  :: kind == Drained && heard_epoch > epochs_ended[me] ->
+     its_epoch(tree, from) = heard_epoch;
+     report(tree, from) = value
+  :: kind == Resume ->
+     assert(heard_epoch <= resumes_heard + 1);
      if
-     :: phase[me] == Stopped ->
-        children_awaited = children_awaited - (child_balance[child] == UNREPORTED);
-        child_balance[child] = balance
+     :: heard_epoch > resumes_heard -> resumes_heard++; fences[heard_epoch] = value
      :: else
      fi
-  :: kind == Resumed ->
-     assert(phase[me] == Resuming && its_epoch == epoch[me] && child_balance[child] != UNREPORTED);
-     child_balance[child] = UNREPORTED;
-     children_awaited--
-  fi
+  :: else
+  fi;
+  newest_epoch = (newest_epoch > heard_epoch -> newest_epoch : heard_epoch);
+  for (t : 0 .. 1) {
+    if
+    :: superior(t, me) == from && superior_epoch[t] < heard_epoch -> superior_epoch[t] = heard_epoch
+    :: else
+    fi
+  }
+  advance(false)
 }
 
-inline on_record_from_parent() {
-  down[me] ? kind, its_epoch;
-  if
-  :: kind == Stop ->
-     assert(phase[me] == Running && its_epoch == epoch[me] + 1);
-     stop()
-  :: kind == Resume ->
-     assert(phase[me] == Stopped && reported_balance != UNREPORTED && its_epoch == epoch[me]);
-     resume()
-  fi
-}
-
-hidden byte kind, its_epoch;
-hidden short balance;
-
-#ifdef BUG_sends_while_stopped
-#define may_send (packets_left > 0)
-#else
-#define may_send (packets_left > 0 && phase[me] != Stopped)
-#endif
-#define has_record(child) is_child(child) && len(up[child]) > 0
-#define send_to(offset) d_step { may_send && offset < MACHINES -> packets_left--; \
-                                 sent_minus_received++; on_the_way[(me + offset) % MACHINES]++ }
+#define has_record(from) (frozen != me && from < MACHINES && len(link(from % MACHINES, me)) > 0)
 
 active [MACHINES] proctype Machine() {
-  bool alert_due, alert_sent;
-  bool had_event;  /* any number of events may come before the next advance() */
-  byte children_awaited;
-  short sent_minus_received, reported_balance = UNREPORTED;
+  byte newest_epoch, resumes_heard;
+  byte fences[EPOCHS];
+  byte reports[2 * MACHINES], report_epochs[2 * MACHINES];
+  byte sent[2], superior_epoch[2];
+  bool has_patience_left;
 end:
   do
-  :: d_step { overflows_left > 0 ->
-              overflows_left--;
-              awaits_recovery[me] = true;
-              alert_due = alert_due || phase[me] != Stopped;
-              had_event = true }
-  :: send_to(1)
-  :: send_to(2)
-  :: send_to(3)
-  :: d_step { on_the_way[me] > 0 -> on_the_way[me]--; sent_minus_received--; had_event = true }
-  :: d_step { len(down[me]) > 0 -> on_record_from_parent(); had_event = true }
-  :: d_step { has_record(first_child) -> on_record_from(first_child); had_event = true }
-  :: d_step { has_record(first_child + 1) -> on_record_from(first_child + 1); had_event = true }
-  /* A root with nobody to wait for needs a second turn: Recovery::deadline() asks for it. */
-  :: d_step { had_event -> advance(); had_event = (phase[me] == Resuming && children_awaited == 0) }
+  :: d_step { frozen != me && overflows_left > 0 && !has_overflow[me] ->
+              overflows_left--; has_overflow[me] = true; advance(false) }
+  :: d_step { has_record(0) -> on_record_from(0) }
+  :: d_step { has_record(1) -> on_record_from(1) }
+  :: d_step { has_record(2) -> on_record_from(2) }
+#if MACHINES > 3
+  :: d_step { has_record(3) -> on_record_from(3) }
+#endif
+  :: d_step { frozen != me && has_patience_left -> advance(true) }
+#ifdef GOSSIP
+  :: d_step { frozen != me && epoch[(me + 1) % MACHINES] > newest_epoch ->
+              newest_epoch = epoch[(me + 1) % MACHINES]; advance(false) }
+#endif
+#ifdef FREEZE
+  :: d_step { frozen == NOBODY -> frozen = me }
+#endif
   od
 }
 
-/* When nothing more can happen, the job is running and every overflow has had its recovery. */
+/* When nothing more can happen, every machine but a frozen one is running and has had its overflows
+ * recovered. Only a frozen machine that has overflowed may hold up the others. */
 active proctype AtRest() {
   timeout ->
   d_step {
     for (n : 0 .. MACHINES - 1) {
-      assert(phase[n] == Running && !awaits_recovery[n])
+      assert(n == frozen || (!is_stopped(n) && !has_overflow[n]) ||
+             (frozen != NOBODY && has_overflow[frozen % MACHINES]))
     }
     skip
   }

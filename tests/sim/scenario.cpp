@@ -155,6 +155,33 @@ void choose_faults(Scenario& scenario, Random& random) {
   }
 }
 
+// Simulated jobs are small and quick. With short patience and a wide fence, they meet as many
+// fences as a large job does, even without a fault.
+RecoveryLimits choose_recovery_limits(Random& random) {
+  if (random.percent(30)) return {};
+  const Duration unit = random.spread(2us, 2ms);
+  return {.drain_patience = random.up_to(4 * unit),
+          .patience_per_level = random.up_to(2 * unit),
+          .update_interval = 1us + random.up_to(unit),
+          .fence_patience = random.up_to(12 * unit),
+          .fenced_percent = random.one_of({2, 15, 30, 60})};
+}
+
+// Any machines, in any phase, and for long enough to miss several recoveries. Together they stay
+// far below the silence limit.
+void choose_freezes(Scenario& scenario, Random& random) {
+  const auto is_long = [](const Fault& fault) { return fault.kind >= Kind::kShortBlackHole; };
+  if (std::ranges::any_of(scenario.faults, is_long) || !random.percent(60)) return;
+  for (std::uint64_t count = random.spread(1, 8); count > 0; --count) {
+    const Kind kind = random.one_of({Kind::kMachinePause, Kind::kMachinePause, Kind::kAgentPause});
+    Fault freeze = choose_fault(kind, random.spread(1ms, 300ms), random);
+    if (freeze.milestone == Milestone::kStop || freeze.milestone == Milestone::kResume) {
+      freeze.occurrence = random.spread(1, 8 * scenario.job.shape.nodes);
+    }
+    scenario.faults.push_back(freeze);
+  }
+}
+
 }  // namespace
 
 Scenario choose_scenario(Random& random) {
@@ -174,6 +201,11 @@ Scenario choose_scenario(Random& random) {
   choose_timing(scenario, random);
   choose_faults(scenario, random);
   scenario.search = choose_search_limits(random);
+  scenario.recovery = choose_recovery_limits(random);
+  if (scenario.job.recovery == RecoveryScope::kGlobal && random.percent(15)) {
+    scenario.job.recovery = RecoveryScope::kStrict;
+  }
+  choose_freezes(scenario, random);
   return scenario;
 }
 
@@ -192,6 +224,7 @@ std::string describe(const Fault& fault) {
 
 std::string describe(const Scenario& scenario) {
   constexpr std::array kRoutings = {"automatic", "direct", "relayed"};
+  constexpr std::array kScopes = {"global", "strict", "local"};
   const JobSettings& job = scenario.job;
   const CreditLimits& credit = scenario.credit;
   std::string text = fmt::format(
@@ -199,11 +232,14 @@ std::string describe(const Scenario& scenario) {
       "pool {} slots, send area {} slots, payloads up to {}, inbox {}, outbox {}, sockets {}\n"
       "credit: standing {}, heavy {} for {} pairs after {}, lent {} ({} a link), queued {}",
       job.shape.ranks, job.shape.nodes, job.tree_radix, kRoutings[static_cast<int>(job.routing)],
-      job.recovery == RecoveryScope::kGlobal ? "global" : "local",
-      job.pool_bytes / SlotArena::kFootprint, job.send_limit_bytes / SlotArena::kFootprint,
-      scenario.max_payload, scenario.inbox_bytes, scenario.outbox_bytes, scenario.socket_bytes,
-      credit.standing_total, credit.standing_heavy, credit.heavy_pairs, credit.heavy_after,
-      credit.lent_total, credit.lent_per_link, credit.queued_total);
+      kScopes[static_cast<int>(job.recovery)], job.pool_bytes / SlotArena::kFootprint,
+      job.send_limit_bytes / SlotArena::kFootprint, scenario.max_payload, scenario.inbox_bytes,
+      scenario.outbox_bytes, scenario.socket_bytes, credit.standing_total, credit.standing_heavy,
+      credit.heavy_pairs, credit.heavy_after, credit.lent_total, credit.lent_per_link,
+      credit.queued_total);
+  text += fmt::format("\nrecovery: drain patience {:.3f} ms, fence after {:.3f} ms, of {}%",
+                      in_ms(scenario.recovery.drain_patience),
+                      in_ms(scenario.recovery.fence_patience), scenario.recovery.fenced_percent);
   for (const Fault& fault : scenario.faults) text += "\nfault: " + describe(fault);
   return text;
 }

@@ -8,6 +8,7 @@
 #include "protocol/channel/search_limits.h"
 #include "protocol/fabric/credit_limits.h"
 #include "protocol/job_settings.h"
+#include "protocol/recovery/recovery_limits.h"
 
 namespace sluice::sim {
 
@@ -67,6 +68,7 @@ struct Delay {
 struct Scenario {
   JobSettings job;
   CreditLimits credit;
+  RecoveryLimits recovery;
   std::size_t max_payload = 0;
   std::size_t inbox_bytes = 0;
   std::size_t outbox_bytes = 0;

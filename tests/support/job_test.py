@@ -56,7 +56,7 @@ def sluice_run(program, *arguments, **options):
 
 def overflows(report):
     """The tests also run under SLUICE_RECOVERY=local, where an overflow stops nobody else."""
-    return report["recoveries" if report["recovery"] == "global" else "overflow_episodes"]
+    return report["recoveries" if report["recovery"] != "local" else "overflow_episodes"]
 
 
 class JobTest(unittest.TestCase):
@@ -105,4 +105,4 @@ class JobTest(unittest.TestCase):
     def assert_overflowed(self, report):
         self.assertGreater(overflows(report), 0)
         self.assertGreater(report["held_ms"], 0)
-        self.assertEqual(report["quiesced_ms"] > 0, report["recovery"] == "global")
+        self.assertEqual(report["quiesced_ms"] > 0, report["recovery"] != "local")

@@ -73,10 +73,26 @@ std::vector<Json> recoveries_kept(const Json& report) {
 
 double total_of(const Json& recovery) { return recovery.at("total_ms"); }
 
+double strict_total_of(const Json& recovery) {
+  return recovery.value("strict_ms", total_of(recovery));
+}
+
 std::string tooltip_of(const Json& recovery) {
   std::string text =
       fmt::format("{} at {}, set off by rank {}", approximate_time(total_of(recovery)),
                   approximate_time(recovery.at("began_ms")), recovery.at("first_rank").get<int>());
+  if (const double strict = strict_total_of(recovery); strict > total_of(recovery)) {
+    text += "; strict time " + approximate_time(strict);
+  }
+  const char* separator = "; fenced: ";
+  for (const Json& machine : recovery.value("fenced_machines", Json::array())) {
+    text += fmt::format("{}machine {}", std::exchange(separator, ", "),
+                        machine.at("machine").get<int>());
+  }
+  for (const Json& link : recovery.value("fenced_links", Json::array())) {
+    text += fmt::format("{}the link from {} to {}", std::exchange(separator, ", "),
+                        link.at("from").get<int>(), link.at("to").get<int>());
+  }
   if (const Json& stall = recovery.at("stall"); !stall.is_null()) {
     text += fmt::format("; longest delay: machine {}, {}", stall.at("machine").get<int>(),
                         approximate_time(stall.at("ms")));
@@ -90,24 +106,27 @@ std::string timeline(const Json& report, const std::vector<Json>& recoveries) {
     return section(kTitle, report.value("recoveries", -1) == 0 ? "There were none."
                                                                : "Only machine 0 had the list.");
   }
-  const double longest = total_of(std::ranges::max(recoveries, {}, total_of));
+  const double longest = strict_total_of(std::ranges::max(recoveries, {}, strict_total_of));
   Chart chart(job_time(report), {longest, approximate_time});
   for (const Json& recovery : recoveries) {
+    const double waking = strict_total_of(recovery) - total_of(recovery);
+    const std::array<double, 4> phases{recovery.at("alert_ms"), recovery.at("drain_ms"),
+                                       recovery.at("resume_ms"), waking};
     double bottom = 0;
-    int colour = 0;
-    for (const char* phase : {"alert_ms", "drain_ms", "resume_ms"}) {
-      const double top = bottom + recovery.at(phase).get<double>();
+    for (std::size_t phase = 0; phase < (waking > 0 ? 4 : 3); ++phase) {
+      const double top = bottom + phases[phase];
       chart.add_bar(recovery.at("began_ms"), std::exchange(bottom, top), top,
-                    std::max<std::size_t>(recoveries.size(), 100), fmt::format("c{}", colour++),
+                    std::max<std::size_t>(recoveries.size(), 100), fmt::format("c{}", phase),
                     tooltip_of(recovery));
     }
   }
   if (longest > kBudgetMs) chart.add_level(kBudgetMs, "100 ms");
   const bool is_all = report.at("recoveries") == recoveries.size();
   return section(kTitle,
-                 fmt::format("{}, by when it began.{}{}{}",
+                 fmt::format("{}, by when it began.{}{}{}{}",
                              is_all ? "Each one" : "Each of the latest and the slowest",
-                             key(0, "alert"), key(1, "drain"), key(2, "resume")),
+                             key(0, "alert"), key(1, "drain"), key(2, "resume"),
+                             key(3, "until frozen machines woke (the strict time)")),
                  chart.svg(kTitle));
 }
 

@@ -98,7 +98,8 @@ void declare(CLI::App& app, Values& values) {
   shape(values.local_nodes, "--local-nodes", "N", "Play N machines here, linked over loopback");
   setting(values.pool, "--pool", "SIZE", "Each rank's room for unexpected messages (64M)");
   setting(values.send_limit, "--send-limit", "SIZE", "Each rank's room for sent copies (16M)");
-  setting(values.recovery, "--recovery", "global|local", "Who pauses at an overflow (global)");
+  setting(values.recovery, "--recovery", "global|strict|local",
+          "Who must pause at an overflow (global)");
   setting(values.bind_to, "--bind-to", "core|numa|none",
           "Where a rank runs (core, if ranks = cores)");
   setting(values.report, "--report", "FILE.json", "Where machine 0 writes the job's figures");

@@ -16,38 +16,64 @@ namespace {
 
 namespace fs = std::filesystem;
 
-Json describe(const Stall& stall, const std::vector<std::string>& host_names) {
+Json describe(const Stall& stall, const Report& report) {
   if (stall.kind == Stall::Kind::kNone) return nullptr;
-  const bool is_named = static_cast<std::size_t>(stall.node) < host_names.size();
-  return {{"machine", stall.node},
-          {"host", is_named ? host_names[stall.node] : ""},
-          {"kind", stall.kind == Stall::Kind::kTimer  ? "timer"
-                   : stall.kind == Stall::Kind::kLink ? "link"
-                                                      : "drain"},
-          {"ms", milliseconds(stall.length)}};
+  Json json = describe_machine(stall.node, report);
+  json["kind"] = stall.kind == Stall::Kind::kTimer  ? "timer"
+                 : stall.kind == Stall::Kind::kLink ? "link"
+                                                    : "drain";
+  json["ms"] = milliseconds(stall.length);
+  return json;
 }
 
-Json describe_each(const auto& recoveries, const Report& report) {
-  Json list = Json::array();
-  for (const RecoveryRecord& recovery : recoveries) {
-    list.push_back({{"began_ms", milliseconds(recovery.began)},
-                    {"total_ms", milliseconds(recovery.total())},
-                    {"alert_ms", milliseconds(recovery.alert)},
-                    {"drain_ms", milliseconds(recovery.drain)},
-                    {"resume_ms", milliseconds(recovery.resume)},
-                    {"first_rank", report.world_rank(recovery.first_rank)},
-                    {"stall", describe(recovery.stall, report.host_names)}});
+Json describe(const RecoveryRecord& recovery, const Report& report) {
+  Json links = Json::array();
+  for (const LinkName& link : recovery.fence.links) {
+    links.push_back({{"from", link.from}, {"to", link.to}});
   }
+  Json last_machine = describe_machine(recovery.last_machine, report);
+  last_machine["stall_ms"] = milliseconds(recovery.last_machine_stall);
+  return {{"began_ms", milliseconds(recovery.began)},
+          {"total_ms", milliseconds(recovery.total())},
+          {"strict_ms", milliseconds(recovery.strict_total())},
+          {"alert_ms", milliseconds(recovery.alert)},
+          {"drain_ms", milliseconds(recovery.drain)},
+          {"resume_ms", milliseconds(recovery.resume)},
+          {"first_rank", report.world_rank(recovery.first_rank)},
+          {"fenced_machines", describe_machines(recovery.fence.machines, report)},
+          {"fenced_links", links},
+          {"machines_excused", recovery.machines_excused},
+          {"last_machine", last_machine},
+          {"stall", describe(recovery.stall, report)}};
+}
+
+Json describe_each(const std::vector<RecoveryRecord>& recoveries, const Report& report) {
+  Json list = Json::array();
+  for (const RecoveryRecord& recovery : recoveries) list.push_back(describe(recovery, report));
   return list;
 }
 
-Json describe(const RecoveryFigures& log) {
+Json describe(const TimeFigures& time) {
+  return {{"p50", milliseconds(time.p50)},
+          {"p99", milliseconds(time.p99)},
+          {"max", milliseconds(time.longest)}};
+}
+
+Json describe(const RecoveryFigures& log, const Report& report) {
+  Json most_fenced = Json::array();
+  for (const auto [node, times] : log.most_fenced.entries()) {
+    most_fenced.push_back(describe_machine(static_cast<NodeId>(node), report));
+    most_fenced.back()["times"] = times;
+  }
   return {{"recoveries", log.count},
-          {"recovery_ms",
-           {{"p50", milliseconds(log.p50)},
-            {"p99", milliseconds(log.p99)},
-            {"max", milliseconds(log.longest)}}},
-          {"recoveries_over_100ms", log.over_budget},
+          {"recovery_ms", describe(log.time)},
+          {"recoveries_over_100ms", log.time.over_budget},
+          {"strict_recovery_ms", describe(log.strict_time)},
+          {"strict_recoveries_over_100ms", log.strict_time.over_budget},
+          {"recoveries_unconfirmed", log.unconfirmed},
+          {"machines_fenced", log.machines_fenced},
+          {"links_fenced", log.links_fenced},
+          {"most_fenced_machines", most_fenced},
           {"quiesced_ms", milliseconds(log.quiesced)}};
 }
 
@@ -141,6 +167,17 @@ double milliseconds(Duration duration) {
   return static_cast<double>(std::chrono::ceil<std::chrono::microseconds>(duration).count()) / 1e3;
 }
 
+Json describe_machine(NodeId node, const Report& report) {
+  const bool is_named = static_cast<std::size_t>(node) < report.host_names.size();
+  return {{"machine", node}, {"host", is_named ? report.host_names[node] : ""}};
+}
+
+Json describe_machines(const std::vector<NodeId>& nodes, const Report& report) {
+  Json list = Json::array();
+  for (const NodeId node : nodes) list.push_back(describe_machine(node, report));
+  return list;
+}
+
 Json report_fields(const Report& report) {
   Json json = {{"version", version()},
                {"ranks", report.job.shape.ranks},
@@ -155,7 +192,7 @@ Json report_fields(const Report& report) {
                {"fatal_error", report.verdict ? Json(report.verdict->cause) : Json(nullptr)}};
   if (!report.measurements) return json;
   const Measurements& measured = *report.measurements;
-  if (measured.recoveries) json.update(describe(measured.recoveries->figures));
+  if (measured.recoveries) json.update(describe(measured.recoveries->figures, report));
   json.update(describe(measured.totals, report));
   json["pool_history"] = describe(measured.pool_history, measured.totals.collectors, report);
   if (measured.recoveries) {

@@ -7,8 +7,8 @@
 #include <vector>
 
 #include "protocol/control/job_totals.h"
-#include "protocol/control/recovery_log.h"
 #include "protocol/control/verdict.h"
+#include "protocol/recovery/recovery_log.h"
 #include "protocol/status/pool_history.h"
 
 namespace sluice::launch {
@@ -38,6 +38,9 @@ struct Report {
 
 // Rounded up to a microsecond: a recovery's time is never understated.
 double milliseconds(Duration duration);
+
+Json describe_machine(NodeId node, const Report& report);
+Json describe_machines(const std::vector<NodeId>& nodes, const Report& report);
 
 Json report_fields(const Report& report);
 std::string report_json(const Report& report);

@@ -10,14 +10,6 @@
 namespace sluice::launch {
 namespace {
 
-Json describe_machines(const std::vector<NodeId>& nodes, const Report& report) {
-  Json list = Json::array();
-  for (const NodeId node : nodes) {
-    list.push_back({{"machine", node}, {"host", report.host_names[node]}});
-  }
-  return list;
-}
-
 Json ranks_where(const JobPicture& picture, const Report& report,
                  FunctionRef<bool(const EndpointStatus&)> holds) {
   Json list = Json::array();

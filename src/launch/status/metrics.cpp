@@ -30,10 +30,14 @@ std::string metrics_text(const Report& so_far) {
   add("elapsed_seconds", in_seconds(so_far.elapsed), "Time since the job was launched");
   add("failed", int{so_far.verdict.has_value()}, "1 after a job-fatal error");
   add("recoveries_total", log.count, "Recoveries that have ended");
-  add("slow_recoveries_total", log.over_budget, "Recoveries that took over 100 ms");
-  add("recovery_p50_seconds", in_seconds(log.p50), "Median time of a recovery");
-  add("recovery_p99_seconds", in_seconds(log.p99), "99th percentile of a recovery's time");
-  add("recovery_max_seconds", in_seconds(log.longest), "The longest recovery");
+  add("slow_recoveries_total", log.time.over_budget, "Recoveries that took over 100 ms");
+  add("recovery_p50_seconds", in_seconds(log.time.p50), "Median time of a recovery");
+  add("recovery_p99_seconds", in_seconds(log.time.p99), "99th percentile of a recovery's time");
+  add("recovery_max_seconds", in_seconds(log.time.longest), "The longest recovery");
+  add("strict_recovery_max_seconds", in_seconds(log.strict_time.longest),
+      "The longest recovery, counting frozen machines");
+  add("machines_fenced_total", log.machines_fenced, "Machines that a recovery did not wait for");
+  add("links_fenced_total", log.links_fenced, "Links that a recovery did not wait for");
   add("quiesced_seconds_total", in_seconds(log.quiesced), "Time that recoveries stopped the job");
   add("held_seconds_total", in_seconds(Duration(ranks.held_ns)), "Most time one rank held senders");
   add("overflow_episodes_total", ranks.overflow_episodes, "Times that a pool overflowed");

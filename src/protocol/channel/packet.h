@@ -38,6 +38,7 @@ enum PacketFlag : std::uint8_t {
   kWantsAck = 1 << 4,  // the sender's program is waiting; if granted or offered, no ack is needed
   kWithData = 1 << 5,  // ask: include a small message's data; offer, take: it was included
   kOneSend = 1 << 6,   // news: of this send only, and the next will be reported too
+  kLate = 1 << 7,  // it was fenced, and has arrived after the recovery that should have drained it
 };
 
 // Whom a packet's arrival must wake.

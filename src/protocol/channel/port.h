@@ -8,8 +8,8 @@
 
 namespace sluice {
 
-// Packets from one rank to another arrive exactly once and in order. The only thing that may
-// happen to one on the way is trimming (see packet.h).
+// Packets from one rank to another arrive exactly once and in order. On the way one may
+// only be trimmed, or be marked as late (see packet.h).
 class Port {
  public:
   virtual ~Port() = default;

@@ -11,7 +11,8 @@
 namespace sluice {
 
 struct DataBody {
-  std::uint64_t position = 0;  // where this packet starts
+  std::uint64_t position = 0;      // where this packet starts
+  std::uint64_t epochs_ended = 0;  // how many recoveries its machine had been through
   PacketHeader packet;
 };
 

@@ -53,7 +53,7 @@ void Inflows::on_data(NodeId origin, NodeId via, const DataBody& body, ConstByte
                       payload.size() <= kMaxPayload,
                   "misrouted packet");
   flow.arrived += credit;
-  ++packets_received_;
+  ++flow.packets;
   allowance_.on_arrival(credit);
   flow.weight += traffic_weight(body.packet, payload.size());
   if (!flow.heavy) consider_heavy(flow);

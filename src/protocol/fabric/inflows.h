@@ -22,7 +22,9 @@ class Inflows {
   void give_credit(Time now);
   Time deadline() const { return std::min(deadline_, inboxes_.deadline()); }
 
-  std::uint64_t packets_received() const { return packets_received_; }
+  std::uint64_t packets_received_from(NodeId node) const {
+    return flows_[node] ? flows_[node]->packets : 0;
+  }
 
  private:
   struct Entrance;
@@ -46,6 +48,7 @@ class Inflows {
   struct Flow {
     NodeId origin = 0;
     Entrance* entrance = nullptr;
+    std::uint64_t packets = 0;
     std::uint64_t arrived = 0;
     std::uint64_t delivered = 0;  // a count of bytes: a full inbox holds back only its own
     std::uint64_t limit = 0;
@@ -105,7 +108,6 @@ class Inflows {
   std::uint64_t notice_number_ = 0;  // 0 while it is empty
   std::uint64_t notices_made_ = 0;
   std::uint32_t heavy_flows_ = 0;
-  std::uint64_t packets_received_ = 0;
 };
 
 }  // namespace sluice

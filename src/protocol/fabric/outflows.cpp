@@ -4,10 +4,11 @@
 
 namespace sluice {
 
-Outflows::Outflows(const MachineConfig& config, const Grid& grid, LinkSet& links)
+Outflows::Outflows(const MachineConfig& config, const Grid& grid, LinkSet& links, Drain& drain)
     : config_(config),
       grid_(grid),
       links_(links),
+      drain_(drain),
       writer_(links, config.self),
       first_rank_(config.job.shape.first_rank(config.self)),
       parked_by_rank_(config.job.shape.ranks_on(config.self)),
@@ -122,10 +123,11 @@ bool Outflows::may_send(const Flow& flow, std::uint64_t credit) const {
 }
 
 void Outflows::transmit(Flow& flow, const PacketHeader& header, ConstBytes payload) {
-  writer_.send_via(flow.hop, flow.destination, RecordKind::kData, DataBody{flow.position, header},
-                   payload);
+  writer_.send_via(flow.hop, flow.destination, RecordKind::kData,
+                   DataBody{flow.position, epochs_ended_, header}, payload);
   flow.position += credit_for(payload.size());
-  ++packets_sent_;
+  ++flow.packets;
+  drain_.on_sent(flow.hop);
 }
 
 void Outflows::advance() {

@@ -10,12 +10,13 @@
 #include "protocol/fabric/grid.h"
 #include "protocol/fabric/rank_notice.h"
 #include "protocol/machine.h"
+#include "protocol/recovery/drain.h"
 
 namespace sluice {
 
 class Outflows {
  public:
-  Outflows(const MachineConfig& config, const Grid& grid, LinkSet& links);
+  Outflows(const MachineConfig& config, const Grid& grid, LinkSet& links, Drain& drain);
 
   bool accepts_from(RankId rank) const {
     return !stopped_ && parked_by_rank_[local(rank)] < quota_;
@@ -24,10 +25,17 @@ class Outflows {
 
   void on_credit(NodeId from, const CreditBody& credit, ConstBytes tail);
   void on_link_up(NodeId peer);
-  void set_stopped(bool stopped) { stopped_ = stopped; }
+  void stop() { stopped_ = true; }
+  void resume() {
+    stopped_ = false;
+    ++epochs_ended_;
+  }
   void advance();
 
-  std::uint64_t packets_sent() const { return packets_sent_; }
+  std::uint64_t packets_sent_to(NodeId node) const {
+    return flows_[node] ? flows_[node]->packets : 0;
+  }
+  NodeId next_hop_to(NodeId node) const { return flows_[node] ? flows_[node]->hop : node; }
   std::uint64_t weight_towards(NodeId node) const {
     return flows_[node] ? flows_[node]->weight : 0;
   }
@@ -40,6 +48,7 @@ class Outflows {
     NodeId hop = 0;
     Route route = Route::kSettled;
     bool heavy = false;
+    std::uint64_t packets = 0;
     std::uint64_t position = 0;
     std::uint64_t limit = 0;
     std::uint64_t standing = 0;
@@ -67,6 +76,7 @@ class Outflows {
   const MachineConfig& config_;
   const Grid& grid_;
   LinkSet& links_;
+  Drain& drain_;
   RecordWriter writer_;
   RankId first_rank_;
   std::vector<std::uint64_t> parked_by_rank_;
@@ -74,7 +84,7 @@ class Outflows {
   std::vector<std::unique_ptr<Flow>> flows_;
   IntrusiveList<Flow, &Flow::to_serve> to_serve_;
   bool stopped_ = false;
-  std::uint64_t packets_sent_ = 0;
+  std::uint64_t epochs_ended_ = 0;
 };
 
 }  // namespace sluice

@@ -1,5 +1,7 @@
 #include "protocol/status/job_picture.h"
 
+#include <set>
+
 #include "protocol/status/standstill.h"
 
 namespace sluice {
@@ -31,14 +33,13 @@ std::optional<Duration> JobPicture::recovery_age() const {
 
 std::vector<NodeId> JobPicture::recovery_waits_for() const {
   std::vector<NodeId> silent = silent_machines();
-  if (!silent.empty()) return silent;  // a recovery needs every machine
-  NodeId node = 0;
-  // A child's number is higher than its parent's, so this ends whatever the machines have said.
-  for (NodeId child = 0;
-       (child = machines[node]->recovery.awaited_child) > node && child < std::ssize(machines);) {
-    node = child;
+  if (!silent.empty()) return silent;
+  std::set<NodeId> awaited;
+  for (const std::optional<MachineStatus>& machine : machines) {
+    const NodeId node = machine->recovery.awaited;
+    if (node >= 0 && node < std::ssize(machines)) awaited.insert(node);
   }
-  return node == 0 ? std::vector<NodeId>{} : std::vector{node};
+  return {awaited.begin(), awaited.end()};
 }
 
 // Each status was read during the survey, and was at most kStatusLifetime old. So if each rank had

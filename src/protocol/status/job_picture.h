@@ -4,8 +4,8 @@
 #include <optional>
 #include <vector>
 
-#include "protocol/control/recovery_log.h"
 #include "protocol/control/stages.h"
+#include "protocol/recovery/recovery_log.h"
 #include "protocol/status/rank_status.h"
 
 namespace sluice {
@@ -28,7 +28,7 @@ struct JobPicture {
 
   // How long the recovery that is under way has lasted, as far as any machine has seen it.
   std::optional<Duration> recovery_age() const;
-  // The machines that it is waiting for. None if it waits for data that is on its way.
+  // The machines that are silent, or else those that have yet to acknowledge packets.
   std::vector<NodeId> recovery_waits_for() const;
 
   // Whether there was an instant at which every rank was blocked with nothing in flight.

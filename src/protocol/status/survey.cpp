@@ -1,40 +1,54 @@
 #include "protocol/status/survey.h"
 
+#include <tuple>
+
 namespace sluice {
 namespace {
 
 constexpr int kRounds = 3;
 constexpr Duration kRoundTime = std::chrono::milliseconds(400);
 constexpr RankId kRanksPerPart = 256;
-constexpr std::size_t kRecoveriesSent = 256;  // of each of the log's two lists
+constexpr std::size_t kBytesPerList = 24 * kKiB;  // of the recovery log's two lists
 
 static_assert(kRanksPerPart * sizeof(RankStatus) < 60 * kKiB);
-static_assert(2 * kRecoveriesSent * sizeof(RecoveryRecord) < 60 * kKiB);
 
-template <class Value>
-void put(std::vector<std::byte>& out, const Value& value) {
-  static_assert(std::has_unique_object_representations_v<Value>, "padding would leak memory");
-  const ConstBytes bytes = std::as_bytes(std::span(&value, 1));
-  out.insert(out.end(), bytes.begin(), bytes.end());
+template <class Record>
+auto fixed_fields(Record& record) {
+  return std::tie(record.began, record.alert, record.drain, record.resume, record.waking,
+                  record.first_rank, record.last_machine, record.last_machine_stall,
+                  record.machines_excused, record.stall);
 }
 
-std::vector<std::byte> pack(const RecoveryAccount& account) {
-  std::vector<std::byte> out;
-  put(out, account.figures);
-  for (const std::span list : {std::span(account.latest), std::span(account.slow)}) {
-    const std::span newest = list.last(std::min(list.size(), kRecoveriesSent));
-    put(out, std::uint64_t{newest.size()});
-    for (const RecoveryRecord& record : newest) put(out, record);
+// Of each list, as many of the newest recoveries as fit.
+RecordBytes pack(const RecoveryAccount& account) {
+  RecordBytes out;
+  put_value(out, account.figures);
+  for (const std::vector<RecoveryRecord>* list : {&account.latest, &account.slow}) {
+    RecordBytes records;
+    std::uint32_t count = 0;
+    for (; count < list->size() && records.size() < kBytesPerList; ++count) {
+      const RecoveryRecord& record = list->rbegin()[count];
+      std::apply([&](const auto&... field) { (put_value(records, field), ...); },
+                 fixed_fields(record));
+      record.fence.put(records);
+    }
+    put_value(out, count);
+    out.insert(out.end(), records.begin(), records.end());
   }
   return out;
 }
 
-RecoveryAccount unpack_account(ConstBytes bytes) {
+RecoveryAccount unpack_account(ConstBytes bytes, std::int32_t nodes) {
   RecoveryAccount account{.figures = take_value<RecoveryFigures>(bytes)};
   for (std::vector<RecoveryRecord>* list : {&account.latest, &account.slow}) {
-    for (auto left = take_value<std::uint64_t>(bytes); left > 0; --left) {
-      list->push_back(take_value<RecoveryRecord>(bytes));
+    for (auto left = take_value<std::uint32_t>(bytes); left > 0; --left) {
+      RecoveryRecord& record = list->emplace_back();
+      std::apply(
+          [&]<class... Field>(Field&... field) { ((field = take_value<Field>(bytes)), ...); },
+          fixed_fields(record));
+      record.fence = Fence::take(bytes, nodes);
     }
+    std::ranges::reverse(*list);
   }
   return account;
 }
@@ -106,15 +120,15 @@ void Survey::answer(Body body, Time now) {
   };
   const RankId end = shape_.first_rank(self_ + 1);
   for (RankId rank = shape_.first_rank(self_); rank < end;) {
-    std::vector<std::byte> ranks;
+    RecordBytes ranks;
     for (body.first_rank = rank; rank < std::min(end, body.first_rank + kRanksPerPart); ++rank) {
-      put(ranks, subject_.rank_status(rank, now));
+      put_value(ranks, subject_.rank_status(rank, now));
     }
     send_part(Part::kRanks, ranks);
   }
   if (self_ == 0) send_part(Part::kRecoveries, pack(subject_.recovery_log().account()));
-  std::vector<std::byte> machine;
-  put(machine, subject_.machine_status(now));
+  RecordBytes machine;
+  put_value(machine, subject_.machine_status(now));
   send_part(Part::kMachine, machine);
 }
 
@@ -130,7 +144,7 @@ void Survey::on_answer(const Body& body, ConstBytes tail) {
       }
       return;
     case Part::kRecoveries:
-      picture_->recoveries = unpack_account(tail);
+      picture_->recoveries = unpack_account(tail, shape_.nodes);
       return;
     case Part::kMachine:
       picture_->machines[node] = take_value<MachineStatus>(tail);

@@ -73,6 +73,7 @@ void PathCheck::on_delivered(const Packet& packet) {
     sent.header.flags |= kTrimmed;
     sent.payload.clear();
   }
+  if (packet.header.has(kLate)) sent.header.flags |= kLate;
   SIM_EXPECT(std::memcmp(&sent.header, &packet.header, sizeof(PacketHeader)) == 0 &&
                  sent.payload == packet.payload,
              "P1: {} arrived in place of {}", describe_packet(packet), describe_packet(sent));

@@ -1,4 +1,5 @@
-// What a Port promises: packets between two ranks arrive once, in order, and at worst trimmed.
+// What a Port promises: packets between two ranks arrive once, in order, and at worst trimmed or
+// marked as late.
 // A fault in the fabric or the links shows here, close to its cause.
 #pragma once
 

@@ -9,7 +9,7 @@ namespace sluice::sim {
 RecoveryCheck::RecoveryCheck(World& world)
     : world_(world),
       stops_(world.scenario.job.shape.nodes),
-      sent_at_stop_(world.scenario.job.shape.nodes),
+      stopped_at_(world.scenario.job.shape.nodes),
       alerts_(world.scenario.job.shape.ranks) {}
 
 RecoveryCheck::Phase RecoveryCheck::phase() const {
@@ -48,35 +48,88 @@ void RecoveryCheck::on_fault(bool fatal) const {
   }
 }
 
+std::vector<std::uint64_t> RecoveryCheck::packets_sent_by(NodeId node) const {
+  std::vector<std::uint64_t> sent(world_.scenario.job.shape.nodes);
+  for (NodeId peer = 0; peer < std::ssize(sent); ++peer) {
+    sent[peer] = world_.hosts[node].machine().traffic_with(peer).packets_sent;
+  }
+  return sent;
+}
+
 void RecoveryCheck::on_stop(NodeId node) {
   world_.outcome.on_activity();
-  SIM_EXPECT(world_.scenario.job.recovery == RecoveryScope::kGlobal,
+  SIM_EXPECT(world_.scenario.job.recovery != RecoveryScope::kLocal,
              "machine {} stopped, although recovery is local", node);
   if (stops_[node]++ == recoveries_.size()) {
-    recoveries_.push_back({.first_stop = world_.timeline.now()});
-    SIM_EXPECT(recoveries_.size() <= alert_count_, "P3: more recoveries than alerts");
+    recoveries_.emplace_back().sent_at_stop.resize(stops_.size());
+    // A machine that was fenced with an overflow has to ask again.
+    SIM_EXPECT(recoveries_.size() <= alert_count_ + fenced_count_,
+               "P3: more recoveries than alerts");
   }
-  ++recoveries_[stops_[node] - 1].stopped;
-  sent_at_stop_[node] = world_.hosts[node].machine().traffic().packets_sent;
+  if (stops_[node] + 1 < recoveries_.size())
+    SLUICE_MARK("sim: a machine missed several recoveries");
+  Recovery& recovery = recoveries_[stops_[node] - 1];
+  ++recovery.stopped;
+  recovery.sent_at_stop[node] = packets_sent_by(node);
+  stopped_at_[node] = world_.timeline.now();
 }
 
 void RecoveryCheck::on_resume(NodeId node) {
   world_.outcome.on_activity();
-  SIM_EXPECT(world_.hosts[node].machine().traffic().packets_sent == sent_at_stop_[node],
-             "P3: machine {} sent packets while it was stopped", node);
+  const Host& host = world_.hosts[node];
+  const Instant now = world_.timeline.now();
   Recovery& recovery = recoveries_[stops_[node] - 1];
-  recovery.last_resume = world_.timeline.now();
-  if (recovery.resumed++ > 0) return;
-  SIM_EXPECT(recovery.stopped == world_.scenario.job.shape.nodes,
-             "P3: machine {} resumed when only {} had stopped", node, recovery.stopped);
-  std::uint64_t sent = 0;
-  std::uint64_t received = 0;
-  for (const Host& host : world_.hosts) {
-    sent += host.machine().traffic().packets_sent;
-    received += host.machine().traffic().packets_received;
+  SIM_EXPECT(packets_sent_by(node) == recovery.sent_at_stop[node],
+             "P3: machine {} sent packets while it was stopped", node);
+
+  const Fence& fence = host.machine().last_fence();
+  if (std::ranges::find(recovery.fences, fence) == recovery.fences.end()) {
+    check_claim(recovery, fence, node);
+    recovery.fences.push_back(fence);
+    if (recovery.fences.size() == 2) SLUICE_MARK("sim: the roots chose different fences");
+    SIM_EXPECT(recovery.fences.size() <= 2, "P3: machine {} resumed with a third fence", node);
   }
-  SIM_EXPECT(sent == received, "P3: machine {} resumed with {} packets still on the network", node,
-             sent - received);
+  ++recovery.resumed;
+  recovery.last_resume = now;
+  if (!host.woke_at() || now - *host.woke_at() > 20ms) recovery.last_unexcused_resume = now;
+  if (!fence.has_machine(node)) {
+    recovery.began = std::min(recovery.began, stopped_at_[node]);
+  } else if (std::ranges::any_of(host.ranks(),
+                                 [&](RankId id) { return alerts_[id].has_value(); })) {
+    ++fenced_count_;
+  }
+}
+
+// Every machine that is not fenced has stopped, and what it sent before that has arrived, except on
+// flows that cross a fenced machine or link.
+void RecoveryCheck::check_claim(const Recovery& recovery, const Fence& fence,
+                                NodeId resumer) const {
+  const JobSettings& job = world_.scenario.job;
+  const int allowed =
+      job.recovery == RecoveryScope::kStrict
+          ? 0
+          : std::max(1, job.shape.nodes * world_.scenario.recovery.fenced_percent / 100);
+  SIM_EXPECT(std::cmp_less_equal(fence.size(), allowed), "P3: {} names were fenced, of {} allowed",
+             fence.size(), allowed);
+  const auto is_fenced = [&](NodeId from, NodeId to) {
+    return fence.has_machine(from) || fence.has_machine(to) ||
+           std::ranges::count(fence.links, LinkName{from, to}) > 0;
+  };
+  for (NodeId source = 0; source < job.shape.nodes; ++source) {
+    if (fence.has_machine(source)) continue;
+    const std::vector<std::uint64_t>& sent = recovery.sent_at_stop[source];
+    SIM_EXPECT(!sent.empty(), "P3: machine {} resumed, but {} had neither stopped nor been fenced",
+               resumer, source);
+    for (NodeId destination = 0; destination < job.shape.nodes; ++destination) {
+      const FlowCounts arrivals = world_.hosts[destination].machine().traffic_with(source);
+      if (arrivals.packets_received >= sent[destination]) continue;
+      const NodeId hop = world_.hosts[source].machine().traffic_with(destination).next_hop;
+      SIM_EXPECT(is_fenced(source, hop) || (hop != destination && is_fenced(hop, destination)),
+                 "P3: machine {} resumed with packets from {} to {} still on the network", resumer,
+                 source, destination);
+      SLUICE_MARK("sim: a fenced flow had packets in flight at the resume");
+    }
+  }
 }
 
 void RecoveryCheck::on_recovered(RankId rank, NodeId node) {
@@ -84,29 +137,44 @@ void RecoveryCheck::on_recovered(RankId rank, NodeId node) {
   const Instant rejected = *std::exchange(alerts_[rank], std::nullopt);
   if (world_.scenario.job.recovery == RecoveryScope::kLocal) return;
   SIM_EXPECT(stops_[node] > 0, "P3: rank {} recovered without a stop", rank);
-  std::optional<Instant>& first = recoveries_[stops_[node] - 1].first_rejection;
-  first = std::min(first.value_or(rejected), rejected);
+  SIM_EXPECT(!world_.hosts[node].machine().last_fence().has_machine(node),
+             "P3: rank {} was served by a recovery that had fenced its machine", rank);
+  Recovery& recovery = recoveries_[stops_[node] - 1];
+  recovery.began = std::min(recovery.began, rejected);
+  recovery.last_unexcused_resume = world_.timeline.now();  // however long it was frozen
 }
 
 void RecoveryCheck::finish(const RecoveryLog& log) const {
   std::uint64_t episodes = 0;
   for (const Rank& rank : world_.ranks) episodes += rank.counters().overflow_episodes;
-  SIM_EXPECT(recoveries_.size() <= episodes, "P3: {} recoveries for {} episodes",
+  SIM_EXPECT(recoveries_.size() <= episodes + fenced_count_, "P3: {} recoveries for {} episodes",
              recoveries_.size(), episodes);
   SIM_EXPECT(log.count() == recoveries_.size(), "P3: {} recoveries were reported, of {}",
              log.count(), recoveries_.size());
   std::size_t number = recoveries_.size() - log.latest().size();
+  const RecoveryFigures figures = log.figures();
   for (const RecoveryRecord& record : log.latest()) {
-    const Recovery& recovery = recoveries_[number++];
-    SIM_EXPECT(recovery.resumed == world_.scenario.job.shape.nodes,
-               "P3: recovery {} never ended everywhere", number);
-    const Instant began =
-        std::min(recovery.first_rejection.value_or(recovery.first_stop), recovery.first_stop);
-    SIM_EXPECT(record.total() >= recovery.last_resume - began,
-               "P3: recovery {} took {} ms, but was reported as {} ms", number,
-               in_ms(recovery.last_resume - began), in_ms(record.total()));
-    SIM_EXPECT(log.longest() >= record.total(), "P3: the longest recovery is understated");
+    check_record(record, ++number);
+    SIM_EXPECT(figures.time.longest >= record.total() &&
+                   figures.strict_time.longest >= record.strict_total(),
+               "P3: the longest recovery is understated");
   }
+}
+
+void RecoveryCheck::check_record(const RecoveryRecord& record, std::size_t number) const {
+  const Recovery& recovery = recoveries_[number - 1];
+  SIM_EXPECT(recovery.resumed == world_.scenario.job.shape.nodes,
+             "P3: recovery {} never ended everywhere", number);
+  const Duration time = recovery.last_unexcused_resume - recovery.began;
+  SIM_EXPECT(record.total() >= time, "P3: recovery {} took {} ms, but was reported as {} ms",
+             number, in_ms(time), in_ms(record.total()));
+  const Duration strict_time = recovery.last_resume - recovery.began;
+  SIM_EXPECT(record.strict_total() >= strict_time,
+             "P3: recovery {} strictly took {} ms, but was reported as {} ms", number,
+             in_ms(strict_time), in_ms(record.strict_total()));
+  Fence named;
+  for (const Fence& fence : recovery.fences) named.merge(fence);
+  SIM_EXPECT(record.fence == named, "P3: recovery {} does not name what it fenced", number);
 }
 
 }  // namespace sluice::sim

@@ -1,11 +1,14 @@
-// P3: follows every recovery by true time, from the machines' stops and resumes alone.
+// P3: follows every recovery by true time, and holds what the machines claim against it.
+//
+// It sees only the machines' stops and resumes, the fence with which each resumed, and how many
+// packets each flow has sent and received. It knows nothing of the trees or of acknowledgements.
 #pragma once
 
 #include <optional>
 #include <vector>
 
 #include "engine/timeline.h"
-#include "protocol/control/recovery_log.h"
+#include "protocol/recovery/recovery_log.h"
 
 namespace sluice::sim {
 
@@ -30,21 +33,28 @@ class RecoveryCheck {
   enum class Phase : std::uint8_t { kCalm, kAlerting, kStopping, kDraining, kResuming };
 
   struct Recovery {
-    Instant first_stop{};
-    Instant last_resume{};
+    // By machine, once it has stopped: how many packets it had sent to each other machine.
+    std::vector<std::vector<std::uint64_t>> sent_at_stop;
+    std::vector<Fence> fences;  // with which machines have resumed: one for each root at most
     NodeId stopped = 0;
     NodeId resumed = 0;
-    std::optional<Instant> first_rejection;  // of those that it answered
+    Instant began = kForever;  // its first rejection, or the first stop of a machine not fenced
+    Instant last_resume{};
+    Instant last_unexcused_resume{};
   };
 
   Phase phase() const;
+  std::vector<std::uint64_t> packets_sent_by(NodeId node) const;
+  void check_claim(const Recovery& recovery, const Fence& fence, NodeId resumer) const;
+  void check_record(const RecoveryRecord& record, std::size_t number) const;
 
   World& world_;
   std::vector<Recovery> recoveries_;
   std::vector<std::size_t> stops_;              // by machine
-  std::vector<std::uint64_t> sent_at_stop_;     // by machine
+  std::vector<Instant> stopped_at_;             // by machine
   std::vector<std::optional<Instant>> alerts_;  // by rank, while unanswered
   std::uint64_t alert_count_ = 0;
+  std::uint64_t fenced_count_ = 0;
 };
 
 }  // namespace sluice::sim

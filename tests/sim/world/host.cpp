@@ -21,6 +21,7 @@ MachineConfig Host::machine_config() const {
   MachineConfig config{.job = world_.scenario.job,
                        .self = self_,
                        .credit = world_.scenario.credit,
+                       .recovery = world_.scenario.recovery,
                        .counter_origin = world_.scenario.machine_origin};
   Random(world_.seed).fill(config.key);
   return config;
@@ -43,6 +44,8 @@ void Host::tell(std::function<void(Machine&, Time)> event) {
 
 void Host::run() {
   if (gone_) return;
+  const Instant previous_run = std::exchange(last_run_, world_.timeline.now());
+  if (previous_run < paused_until_ && last_run_ - previous_run > 20ms) woke_at_ = last_run_;
   const Time now = clock(world_.timeline.now());
   // A process can be held up anywhere: after it has read the clock, or before it has read what is
   // waiting.
@@ -146,6 +149,8 @@ void Host::on_recovered(RankId rank) {
   world_.recoveries.on_recovered(rank, self_);
   world_.ranks[rank].on_recovered();
 }
+
+Time Host::read_clock() const { return clock(world_.timeline.now()); }
 
 void Host::announce(bool& event) {
   event = true;

@@ -35,6 +35,8 @@ class Host final : private LocalRanks {
   void pause(Duration length);
   void crash();
   bool is_gone() const { return gone_; }
+  // When the agent first ran after its latest pause that was long enough to count as a freeze.
+  std::optional<Instant> woke_at() const { return woke_at_; }
 
  private:
   bool deliver(const PacketHeader& header, ConstBytes payload) override;
@@ -42,6 +44,7 @@ class Host final : private LocalRanks {
   PoolPressure pool_pressure() const override;
   void set_stopped(bool stopped) override;
   void on_recovered(RankId rank) override;
+  Time read_clock() const override;
   void on_job_started() override;
   void on_job_finalized() override;
   void on_job_failed(const Verdict& verdict) override;
@@ -65,6 +68,8 @@ class Host final : private LocalRanks {
   Instant last_event_{};
   Instant timer_ = kForever;
   Instant paused_until_{};
+  Instant last_run_{};
+  std::optional<Instant> woke_at_;
   int reaped_ = 0;
   bool woken_ = false;
   bool wants_room_ = false;

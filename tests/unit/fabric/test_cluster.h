@@ -35,6 +35,7 @@ class TestCluster {
     PoolPressure pool_pressure() const override { return pressure; }
     void set_stopped(bool) override {}
     void on_recovered(RankId) override {}
+    Time read_clock() const override { return cluster_.now; }
     void on_job_started() override {}
     void on_job_finalized() override {}
     void on_job_failed(const Verdict& verdict) override { ADD_FAILURE() << verdict.cause; }

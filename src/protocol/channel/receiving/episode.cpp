@@ -23,7 +23,7 @@ void Episode::on_held(Channel& channel, bool out_of_slots) {
     return;
   }
   ++counters_.overflow_episodes;
-  if (scope_ == RecoveryScope::kGlobal && !std::exchange(awaiting_recovery_, true)) {
+  if (scope_ != RecoveryScope::kLocal && !std::exchange(awaiting_recovery_, true)) {
     port_.raise_alert(port_.now());
   }
 }

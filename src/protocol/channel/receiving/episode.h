@@ -13,7 +13,8 @@ class Episode {
   Episode(RecoveryScope scope, Port& port, RankCounters& counters)
       : scope_(scope), port_(port), counters_(counters) {}
 
-  // A channel is also held if its packet was trimmed on stale news; that is no overflow.
+  // A channel is also held if its packet was trimmed on stale news, or was fenced and comes too
+  // late for the last recovery. Neither is a new overflow.
   void on_held(Channel& channel, bool out_of_slots);
   void on_reopened(Channel& channel);
   void on_recovered() { awaiting_recovery_ = false; }

@@ -191,7 +191,7 @@ void Receiver::reject(Channel& channel, const PacketHeader& header, ConstBytes p
   in.backlog_slots = in.oldest_slots = pool_slots(header);
   channels_.note_output(channel);
   demand_.begin_shortage(matcher_.pool().used());
-  episode_.on_held(channel, !header.has(kTrimmed));
+  episode_.on_held(channel, !header.has(kTrimmed) && !header.has(kLate));
   grants_.enqueue(channel);
   search_.on_held(channel);
   publish_closed();

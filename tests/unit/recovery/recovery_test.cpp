@@ -1,5 +1,5 @@
 // A recovery's reported time, held against the true one, when one step of it stalls.
-#include "protocol/control/recovery.h"
+#include "protocol/recovery/recovery.h"
 
 #include <gtest/gtest.h>
 
@@ -12,9 +12,7 @@ using namespace std::chrono_literals;
 
 struct Member final : Recovery::Traffic {
   explicit Member(FakeNetwork::Host& on)
-      : host(on),
-        tree({.shape = {.ranks = 2, .nodes = 2}}, on.self),
-        recovery(tree, on.self, 0, on.links, *this, on.network.now) {
+      : host(on), recovery(job, limits, on.self, on.links, *this, on.network.now) {
     host.records.reader = [this](ConstBytes records) {
       while (!records.empty()) {
         const auto header = take_value<RecordHeader>(records);
@@ -26,14 +24,15 @@ struct Member final : Recovery::Traffic {
 
   Time clock() const { return host.network.now - suspended_for; }
 
-  void set_stopped(bool stopped) override {
-    (stopped ? stopped_at : resumed_at) = host.network.now;
-  }
-  std::uint64_t sent_minus_received() const override { return 0; }
+  void on_stop() override { stopped_at = host.network.now; }
+  void on_resume() override { resumed_at = host.network.now; }
+  void write_links(Time) override {}
+  Time read_clock() const override { return clock(); }
   void on_recovered(RankId) override {}
 
   FakeNetwork::Host& host;
-  Tree tree;
+  JobSettings job{.shape = {.ranks = 2, .nodes = 2}, .recovery = RecoveryScope::kStrict};
+  RecoveryLimits limits;
   Recovery recovery;
   Duration suspended_for{};
   std::optional<Time> stopped_at;

@@ -1,0 +1,43 @@
+// Notices that this machine's agent has been frozen, by a timer that fires late.
+//
+// The timer has to run all the time, not only during a recovery: a machine that freezes before the
+// stop reaches it has no other way to know. It costs nothing while the agent is busy anyway.
+#pragma once
+
+#include "base/types.h"
+
+namespace sluice {
+
+class FreezeWatch {
+ public:
+  static constexpr Duration kTick = std::chrono::milliseconds(20);
+  static constexpr Duration kShortestFreeze = std::chrono::milliseconds(20);
+  // A machine that resumes later than this after waking was slow for some other reason too.
+  static constexpr Duration kWakingTime = std::chrono::milliseconds(20);
+
+  explicit FreezeWatch(Time now) : last_awake_(now) {}
+
+  // Returns by how much the timer was missed, or zero.
+  Duration observe(Time now) {
+    const Duration lateness = std::max(now - deadline(), Duration{});
+    last_awake_ = now;
+    if (lateness > kShortestFreeze) {
+      woke_at_ = now;
+      last_freeze_ = lateness;
+    }
+    return lateness;
+  }
+  Time deadline() const { return last_awake_ + kTick; }
+
+  // The length of the freeze from which the machine has just woken, or zero.
+  Duration freeze_just_ended() const {
+    return last_awake_ - woke_at_ <= kWakingTime ? last_freeze_ : Duration{};
+  }
+
+ private:
+  Time last_awake_;
+  Time woke_at_{};
+  Duration last_freeze_{};
+};
+
+}  // namespace sluice
