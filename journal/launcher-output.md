@@ -42,3 +42,20 @@ results are in other files because its log was lost. So the job runs on, and onl
 loss is often known only after the ranks have exited and the report is written, because the forwarder lags
 behind them. Making the job's end wait for the forwarder would let a stalled reader hold up every machine,
 so the report is corrected afterwards instead.
+
+## Prompts
+
+Forwarding whole lines hid `printf("Continue? "); fflush(stdout)` until the user had answered it. MPICH passes on every
+piece as it comes, and so mixes the ranks' lines. We first thought of showing any rank's unfinished line after a pause.
+But a program in which every rank prints "Step 7... " and, a minute later, "done" would then have every line
+split. Only rank 0 can read an answer, so only its lines are shown early. While such a line is open, the forwarder
+waits up to 2 s for its end before it writes another rank's. It waits once for each line: otherwise a row of
+progress dots would hold up all other output again and again.
+
+## `ulimit -f`
+
+A limit on file sizes killed `sluice run` with SIGXFSZ before any rank had started, because the memfd of the shared memory
+counts as a file. Raising the limit for a moment does not work, since a shell's `ulimit` lowers the hard limit too.
+Many small memfds would need hundreds of descriptors under a limit of 1 MiB. System V shared memory is not a file, so we
+use it when the limit is too low. We do not use it always, because a rank in a container with its own IPC namespace cannot reach
+it. The launcher also blocks SIGXFSZ now, so output or a report past the limit gives an error line.

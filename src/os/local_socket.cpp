@@ -75,9 +75,10 @@ bool shares_our_pids(pid_t process) {
                                      "/proc/self/ns/pid", ignored);
 }
 
-bool send_descriptors(int socket, std::span<const int> descriptors) {
+bool send_descriptors(int socket, std::span<const int> descriptors, char note) {
   SLUICE_CHECK(descriptors.size() <= kMostDescriptors);
   Parcel parcel;
+  parcel.byte = note;
   cmsghdr* header = CMSG_FIRSTHDR(&parcel.message);
   *header = {CMSG_LEN(descriptors.size_bytes()), SOL_SOCKET, SCM_RIGHTS};
   std::ranges::copy(std::as_bytes(descriptors), reinterpret_cast<std::byte*>(CMSG_DATA(header)));
@@ -86,9 +87,10 @@ bool send_descriptors(int socket, std::span<const int> descriptors) {
   return sendmsg(socket, &parcel.message, MSG_NOSIGNAL) == 1;
 }
 
-std::vector<FileDescriptor> receive_descriptors(int socket) {
+std::vector<FileDescriptor> receive_descriptors(int socket, char* note) {
   Parcel parcel;
   if (TEMP_FAILURE_RETRY(recvmsg(socket, &parcel.message, MSG_CMSG_CLOEXEC)) != 1) return {};
+  if (note) *note = parcel.byte;
   const cmsghdr* header = CMSG_FIRSTHDR(&parcel.message);
   if (!header || header->cmsg_type != SCM_RIGHTS) return {};
   std::vector<FileDescriptor> descriptors;

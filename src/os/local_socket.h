@@ -36,7 +36,10 @@ struct Peer {
 Peer peer_of(int socket);
 bool shares_our_pids(pid_t process);
 
-bool send_descriptors(int socket, std::span<const int> descriptors);  // or sets errno
-std::vector<FileDescriptor> receive_descriptors(int socket);          // none after a hang-up
+// One byte travels with the descriptors, which the two sides may use as a note.
+bool send_descriptors(int socket, std::span<const int> descriptors,
+                      char note = 0);  // or sets errno
+std::vector<FileDescriptor> receive_descriptors(int socket,
+                                                char* note = nullptr);  // none after a hang-up
 
 }  // namespace sluice::os

@@ -2,31 +2,50 @@
 
 #include <malloc.h>
 #include <sys/mman.h>
+#include <sys/resource.h>
+#include <sys/shm.h>
 #include <sys/stat.h>
 
 #include <cstdlib>
 #include <filesystem>
 
 namespace sluice::os {
+namespace {
+
+// A memfd is a file, so `ulimit -f` bounds its size, and growing it further raises SIGXFSZ. System
+// V memory is not a file. The memfd then stays empty and only carries the segment's id, as its file
+// offset, which needs no write and which every copy of the descriptor shares.
+void use_system_v_memory(int memfd, std::size_t bytes) {
+  const int id = checked(shmget(IPC_PRIVATE, bytes, SHM_NORESERVE | S_IRUSR | S_IWUSR),
+                         "creating shared memory of more than `ulimit -f`");
+  // Once removed, it lasts as long as somebody is attached, and Linux still lets others attach. So
+  // this process stays attached until it ends.
+  const bool is_attached = shmat(id, nullptr, SHM_RDONLY) != MAP_FAILED;
+  shmctl(id, IPC_RMID, nullptr);
+  checked(is_attached ? lseek(memfd, off_t{id} + 1, SEEK_SET) : -1, "mapping memory");
+}
+
+}  // namespace
 
 std::size_t whole_pages(std::size_t bytes) {
   const auto page = static_cast<std::size_t>(sysconf(_SC_PAGESIZE));
   return (bytes + page - 1) / page * page;
 }
 
-Mapping::Mapping(std::size_t bytes, int flags, int fd) {
+Mapping::Mapping(std::size_t bytes) {
   if (bytes == 0) return;
   const std::size_t guard = whole_pages(1);
   void* area = mmap(nullptr, bytes + 2 * guard, PROT_NONE,
                     MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
   checked(area == MAP_FAILED ? -1 : 0, "mapping memory");
   bytes_ = {static_cast<std::byte*>(area) + guard, bytes};
-  if (mmap(bytes_.data(), bytes, PROT_READ | PROT_WRITE, flags | MAP_FIXED | MAP_NORESERVE, fd,
-           0) == MAP_FAILED) {
-    const int error = errno;
-    munmap(area, bytes + 2 * guard);
-    throw std::system_error(error, std::generic_category(), "mapping memory");
-  }
+}
+
+Mapping::Mapping(std::size_t bytes, int flags, int fd) : Mapping(bytes) {
+  if (bytes == 0) return;
+  void* start =
+      mmap(bytes_.data(), bytes, PROT_READ | PROT_WRITE, flags | MAP_FIXED | MAP_NORESERVE, fd, 0);
+  checked(start == MAP_FAILED ? -1 : 0, "mapping memory");
 }
 
 Mapping::~Mapping() {
@@ -45,7 +64,14 @@ Mapping Mapping::private_memory(std::size_t bytes) {
 Mapping Mapping::shared(int fd) {
   struct stat status {};
   checked(fstat(fd, &status), "opening shared memory");
-  return Mapping(static_cast<std::size_t>(status.st_size), MAP_SHARED, fd);
+  if (status.st_size > 0) return Mapping(static_cast<std::size_t>(status.st_size), MAP_SHARED, fd);
+
+  const auto id = static_cast<int>(lseek(fd, 0, SEEK_CUR) - 1);  // see use_system_v_memory()
+  shmid_ds segment{};
+  checked(shmctl(id, IPC_STAT, &segment), "opening shared memory");
+  Mapping mapping(segment.shm_segsz);
+  checked(shmat(id, mapping.bytes_.data(), SHM_REMAP) == MAP_FAILED ? -1 : 0, "mapping memory");
+  return mapping;
 }
 
 void keep_freed_memory() {
@@ -57,7 +83,13 @@ void keep_freed_memory() {
 FileDescriptor create_shared_memory(std::size_t bytes) {
   FileDescriptor memory(checked(memfd_create("sluice", MFD_CLOEXEC), "creating shared memory"));
   checked(fchmod(memory.get(), S_IRUSR | S_IWUSR), "protecting shared memory");
-  checked(ftruncate(memory.get(), static_cast<off_t>(bytes)), "sizing shared memory");
+  rlimit file_size{};
+  getrlimit(RLIMIT_FSIZE, &file_size);
+  if (bytes <= file_size.rlim_cur) {
+    checked(ftruncate(memory.get(), static_cast<off_t>(bytes)), "sizing shared memory");
+  } else {
+    use_system_v_memory(memory.get(), bytes);
+  }
   return memory;
 }
 

@@ -21,13 +21,14 @@ class Mapping {
   void make_read_only(std::size_t first_bytes) const;  // a whole number of pages
 
  private:
+  explicit Mapping(std::size_t bytes);  // only reserves the addresses
   Mapping(std::size_t bytes, int flags, int fd);
 
   Bytes bytes_;
 };
 
-// Zeroed memory with no name: only a process that is given the descriptor can reach it, and it goes
-// when the last of them does.
+// Zeroed memory with no name: other users cannot reach it, and it goes when the last process that
+// has it does.
 FileDescriptor create_shared_memory(std::size_t bytes);
 // Whether this process holds a descriptor that create_shared_memory() has made.
 bool has_inherited_shared_memory();

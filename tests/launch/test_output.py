@@ -56,6 +56,29 @@ class Output(LaunchTest):
         self.assert_succeeds(run)
         self.assertEqual(run.out, "\0" * 5000000)
 
+    def test_a_prompt_is_shown_before_its_answer(self):
+        script = '[ $SLUICE_RANK = 0 ] || exit 0; printf "Name: "; read name; printf "Age: " >&2; ' \
+                 'read age; echo "$name $age"'
+        for options in ([], ["--local-nodes", 2]):
+            run = self.start("-n", 2, *options, "sh", "-c", script, stdin=subprocess.PIPE)
+            for text, prompt in ((lambda: run.out, "Name: "), (lambda: run.err, "Age: ")):
+                wait_until(lambda: text() == prompt, "the prompt")
+                run.process.stdin.write(b"x\n")
+                run.process.stdin.flush()
+            run.process.stdin.close()
+            self.assertEqual((run.code, run.out), (0, "Name: x x\n"))
+
+    def test_other_lines_wait_briefly_for_a_line_that_has_been_shown_in_part(self):
+        script = ('await() { until [ -e $1 ]; do sleep 0.02; done; }; if [ $SLUICE_RANK = 0 ]; then '
+                  'printf "Loading... "; await said; sleep 0.2; echo done; printf "More? "; await end; '
+                  'else await shown; echo first; touch said; await asked; echo second; fi')
+        run = self.start("-n", 2, "sh", "-c", script)
+        for ending, file in (("Loading... ", "shown"), ("More? ", "asked"), ("second\n", "end")):
+            wait_until(lambda: run.out.endswith(ending), ending)
+            (self.directory / file).touch()
+        self.assert_succeeds(run)
+        self.assertEqual(run.out, "Loading... done\nfirst\nMore? \nsecond\n")
+
     def test_a_closed_output_does_not_end_the_job_but_fails_the_run(self):
         run = self.start("-n", 4, "--local-nodes", 2, "sh", "-c", "seq 200000 && touch finished.$$",
                          stdout=subprocess.PIPE)

@@ -98,13 +98,13 @@ void NodeSupervisor::fail_to_start(RankId rank, std::string_view why) {
 }
 
 bool NodeSupervisor::start_next_rank() {
-  const RankStreams streams;
+  const RankStreams streams{.has_input = next_rank_ == 0, .output = Pipe(), .error = Pipe()};
   if (!launch_.console.adopt(streams)) return false;
   RankInheritance inheritance = service_->prepare(next_rank_);
   if (!rank_cpus_.empty()) inheritance.cpus = rank_cpus_[next_rank_ - first_rank_];
   if (trap_) std::ranges::move(trap_->environment(), std::back_inserter(inheritance.environment));
-  const pid_t child = spawn_rank(launch_.program, next_rank_, streams, inheritance,
-                                 exec_errors_[next_rank_ - first_rank_]);
+  const pid_t child =
+      spawn_rank(launch_.program, streams, inheritance, exec_errors_[next_rank_ - first_rank_]);
   running_[child] = next_rank_++;
   return true;
 }

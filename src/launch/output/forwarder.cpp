@@ -7,9 +7,11 @@
 
 #include <csignal>
 #include <cstring>
+#include <map>
 #include <unordered_map>
 
 #include "launch/process/file_limit.h"
+#include "os/clock.h"
 #include "os/event_loop.h"
 #include "os/exit_status.h"
 #include "os/local_socket.h"
@@ -18,6 +20,8 @@ namespace sluice::launch {
 namespace {
 
 constexpr std::size_t kSpareDescriptors = 16;
+constexpr Duration kPromptDelay = std::chrono::milliseconds(100);
+constexpr Duration kPromptPatience = std::chrono::seconds(2);
 
 class Forwarder {
  public:
@@ -28,10 +32,15 @@ class Forwarder {
 
   // Returns nothing, except in a forked successor: there it returns the intake.
   os::FileDescriptor run() {
+    Time show_prompts_at = kNever;
     while (intake_ || !streams_.empty()) {
-      loop_.run_once(kNever);
+      loop_.run_once(show_prompts_at);
+      show_prompts_at = show_prompts();
       if (intake_ && is_full()) {
         loop_.remove(intake_.get());
+        // A successor would not wait for the end of a line that we have begun.
+        for (const int pipe : prompting_pipes()) let_prompt_finish(pipe);
+        prompts_.clear();
         if (os::checked(fork(), "making a process") == 0) {
           prctl(PR_SET_PDEATHSIG, SIGKILL);
           return std::move(intake_);
@@ -58,50 +67,122 @@ class Forwarder {
     std::string unfinished;
   };
 
+  // What we have shown of a stream's present line.
+  enum class Line : std::uint8_t {
+    kNothing,
+    kOpen,
+    kBroken,  // another rank's line has come in between, so nobody waits for this one again
+  };
+  struct Prompt {
+    void on_shown(std::string_view text) {
+      show_at = kNever;
+      if (text.ends_with('\n')) {
+        line = Line::kNothing;
+      } else if (line == Line::kNothing) {
+        line = Line::kOpen;
+      }
+    }
+
+    Time show_at = kNever;
+    Line line = Line::kNothing;
+  };
+
   // The hard limit on open files may be lower than two for each rank.
   bool is_full() const { return streams_.size() + kSpareDescriptors > file_limit_; }
 
   void take_pipes() {
     while (!is_full() && os::wait_for_input(intake_.get(), Time{})) {
-      std::vector<os::FileDescriptor> pipes = os::receive_descriptors(intake_.get());
+      char has_input = 0;
+      std::vector<os::FileDescriptor> pipes = os::receive_descriptors(intake_.get(), &has_input);
       if (pipes.empty()) {
         loop_.remove(intake_.get());
         intake_ = {};
         return;
       }
-      add_stream(pipes.at(0).release(), STDOUT_FILENO);
-      add_stream(pipes.at(1).release(), STDERR_FILENO);
+      add_stream(pipes.at(0).release(), STDOUT_FILENO, has_input != 0);
+      add_stream(pipes.at(1).release(), STDERR_FILENO, has_input != 0);
     }
   }
 
-  void add_stream(int pipe, int destination) {
+  void add_stream(int pipe, int destination, bool may_prompt) {
+    fcntl(pipe, F_SETFL, O_NONBLOCK);  // let_prompt_finish() may read it ahead of the loop
     Stream& stream = streams_[pipe] = {os::FileDescriptor(pipe), destination, ++last_author_};
     loop_.add(pipe, EPOLLIN, [this, &stream](std::uint32_t) { copy_from(stream); });
+    if (may_prompt) prompts_[pipe] = {};
   }
 
   void copy_from(Stream& stream) {
     const int pipe = stream.pipe.get();
     const ssize_t count = read(pipe, chunk_.data(), chunk_.size());
+    if (count < 0 && errno == EAGAIN) return;
     if (count <= 0) {
-      flush(stream);
+      flush(stream, stream.unfinished.size());
       loop_.remove(pipe);
+      prompts_.erase(pipe);
       streams_.erase(pipe);
       return;
     }
     const std::string_view text(chunk_.data(), count);
     const std::size_t whole_lines = text.rfind('\n') + 1;  // 0 if there is none
-    if (whole_lines > 0) {
-      stream.unfinished += text.substr(0, whole_lines);
-      flush(stream);
+    stream.unfinished += text;
+    if (whole_lines > 0) flush(stream, stream.unfinished.size() - (text.size() - whole_lines));
+    if (stream.unfinished.size() > kLongestLine) flush(stream, stream.unfinished.size());
+    if (const auto prompt = prompts_.find(pipe);
+        prompt != prompts_.end() && !stream.unfinished.empty()) {
+      prompt->second.show_at = std::min(prompt->second.show_at, os::now() + kPromptDelay);
     }
-    stream.unfinished += text.substr(whole_lines);
-    if (stream.unfinished.size() > kLongestLine) flush(stream);
   }
 
-  void flush(Stream& stream) {
-    LineSink& sink = stream.destination == STDOUT_FILENO ? output_ : error_;
-    const int error =
-        sink.write(stream.destination, stream.author, std::exchange(stream.unfinished, {}));
+  // Returns when to call it again.
+  Time show_prompts() {
+    Time next = kNever;
+    for (const int pipe : prompting_pipes()) {
+      if (prompts_.contains(pipe) && prompts_.at(pipe).show_at <= os::now()) {
+        flush(streams_.at(pipe), streams_.at(pipe).unfinished.size());
+      }
+    }
+    for (const auto& [pipe, prompt] : prompts_) next = std::min(next, prompt.show_at);
+    return next;
+  }
+
+  // A copy, because waiting for a line can meet the end of its stream.
+  std::vector<int> prompting_pipes() const {
+    std::vector<int> pipes;
+    for (const auto& [pipe, prompt] : prompts_) pipes.push_back(pipe);
+    return pipes;
+  }
+
+  void let_prompt_finish(int pipe) {
+    const auto is_open = [&] {
+      return prompts_.contains(pipe) && prompts_.at(pipe).line == Line::kOpen;
+    };
+    if (!is_open()) return;
+    const Time deadline = os::now() + kPromptPatience;
+    while (is_open() && os::now() < deadline && os::wait_for_input(pipe, deadline)) {
+      copy_from(streams_.at(pipe));
+    }
+    if (is_open()) prompts_.at(pipe).line = Line::kBroken;
+  }
+
+  LineSink& sink_of(const Stream& stream) const {
+    return stream.destination == STDOUT_FILENO ? output_ : error_;
+  }
+
+  void flush(Stream& stream, std::size_t bytes) {
+    if (bytes == 0) return;
+    LineSink& sink = sink_of(stream);
+    for (const int pipe : prompting_pipes()) {
+      if (pipe != stream.pipe.get() && prompts_.contains(pipe) &&
+          &sink_of(streams_.at(pipe)) == &sink) {
+        let_prompt_finish(pipe);
+      }
+    }
+    const std::string_view text(stream.unfinished.data(), bytes);
+    const int error = sink.write(stream.destination, stream.author, text);
+    if (const auto prompt = prompts_.find(stream.pipe.get()); prompt != prompts_.end()) {
+      prompt->second.on_shown(text);
+    }
+    stream.unfinished.erase(0, bytes);
     stream.unfinished.shrink_to_fit();
     if (error != 0 && !std::exchange(has_warned_, true)) {
       error_.write(
@@ -118,6 +199,7 @@ class Forwarder {
   LineSink::Author last_author_ = static_cast<LineSink::Author>(getpid()) << 32;
   bool has_warned_ = false;
   std::unordered_map<int, Stream> streams_;
+  std::map<int, Prompt> prompts_;  // for the two streams of the rank with input
   std::array<char, 64 * kKiB> chunk_;
 };
 
@@ -129,7 +211,7 @@ void forward_output(os::FileDescriptor intake, LineSink& output, LineSink& error
 
 bool send_to_forwarder(int intake, const RankStreams& streams) {
   const std::array pipes{streams.output.reader.get(), streams.error.reader.get()};
-  if (os::send_descriptors(intake, pipes)) return true;
+  if (os::send_descriptors(intake, pipes, static_cast<char>(streams.has_input))) return true;
   if (errno == EAGAIN || errno == ETOOMANYREFS) return false;
   throw std::system_error(errno, std::generic_category(), "reaching the output process");
 }

@@ -1,4 +1,8 @@
 // The process that copies every rank's output to ours, line by line.
+//
+// A prompt has no newline, yet must be seen before it can be answered. So the unfinished line of
+// the rank that reads our standard input is shown after a moment. Other ranks' lines then wait
+// briefly for its end, so that it stays whole if it was only being written in pieces.
 #pragma once
 
 #include <array>

@@ -34,7 +34,7 @@ struct Plan {
 
 }  // namespace
 
-pid_t spawn_rank(const Program& program, RankId rank, const RankStreams& streams,
+pid_t spawn_rank(const Program& program, const RankStreams& streams,
                  const RankInheritance& inheritance, ExecError& exec_error) {
   std::vector<std::string> environment = program.environment;
   for (const std::string& entry : inheritance.environment) set_variable(environment, entry);
@@ -44,7 +44,7 @@ pid_t spawn_rank(const Program& program, RankId rank, const RankStreams& streams
   Plan plan{.path = program.path.c_str(),
             .arguments = os::pointers_to(program.arguments),
             .environment = os::pointers_to(environment),
-            .standard_streams = {rank == 0 ? STDIN_FILENO : nothing.get(),
+            .standard_streams = {streams.has_input ? STDIN_FILENO : nothing.get(),
                                  streams.output.writer.get(), streams.error.writer.get()},
             .kept = inheritance.descriptors,
             .file_limit = original_file_limit(),

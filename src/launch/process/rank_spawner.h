@@ -18,6 +18,7 @@ struct RankInheritance {
 };
 
 struct RankStreams {
+  bool has_input = false;  // it reads our standard input, so it may print prompts
   Pipe output;
   Pipe error;
 };
@@ -25,9 +26,9 @@ struct RankStreams {
 // Lives in shared memory. If the exec fails, the child leaves errno here and exits.
 using ExecError = std::atomic<int>;
 
-// Returns without waiting for the exec. Only rank 0 reads our standard input. Throws
+// Returns without waiting for the exec. Throws
 // std::system_error if no process can be made.
-pid_t spawn_rank(const Program& program, RankId rank, const RankStreams& streams,
+pid_t spawn_rank(const Program& program, const RankStreams& streams,
                  const RankInheritance& inheritance, ExecError& exec_error);
 
 }  // namespace sluice::launch

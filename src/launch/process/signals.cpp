@@ -48,7 +48,8 @@ void disregard_user_signals() {
 
 void hold_signals() {
   std::signal(SIGCHLD, SIG_DFL);  // ignored, it would take the children's exit codes with it
-  const sigset_t signals = set_of({SIGPIPE}, watched_signals());
+  // With these two blocked, a write that would raise them fails with an error instead.
+  const sigset_t signals = set_of({SIGPIPE, SIGXFSZ}, watched_signals());
   sigprocmask(SIG_BLOCK, &signals, nullptr);
   // One that came during the join would kill the new ranks before they could set a handler.
   const sigset_t stale = set_of({SIGUSR1, SIGUSR2});
