@@ -20,6 +20,7 @@ The *starting design* is the sketch on paper from which the project began.
 | [a-thousand-machines](a-thousand-machines.md) | the large run: what it showed, and what went wrong |
 | [routing-and-radix](routing-and-radix.md) | relays or direct links, the tree's radix, global or local recovery |
 | [status](status.md) | seeing into a job with silent machines, and proving a deadlock |
+| [silence-limit](silence-limit.md) | debuggers and Ctrl-Z, and giving the cause exactly once |
 | [watchdog](watchdog.md) | a heartbeat that never waits for the program, and descriptors that the program may close |
 | [pool-advice](pool-advice.md) | estimating the pool that would have avoided overflow |
 

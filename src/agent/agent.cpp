@@ -169,8 +169,9 @@ void Agent::expect_ranks_to_have_joined() {
   const std::optional<RankId> rank = parts_->ranks.find_unjoined();
   if (!rank || machine().verdict()) return;
   const int world_rank = machine().config().world_rank(*rank);
-  machine().fail(fmt::format("rank {} has been stopped for more than 10 s", world_rank), 1,
-                 os::now());
+  machine().fail(fmt::format("rank {} has been stopped for more than {}", world_rank,
+                             machine().config().job.silence_limit.text()),
+                 1, os::now());
 }
 
 pid_t Agent::wrapped_program(RankId rank) const { return parts_->crashes.wrapped_program(rank); }

@@ -43,7 +43,8 @@ class Agent {
   // For a rank that is not our child: it has finalized, or died in a way that only its parent
   // knows.
   void on_rank_left(RankId rank);
-  // For ranks that were all well into MPI_Init 10 s ago: one that has not joined has stopped there.
+  // For ranks that were all well into MPI_Init a silence limit ago: one that has not joined has
+  // stopped there.
   void expect_ranks_to_have_joined();
   // The MPI program below the rank's wrapper script. 0 if there is none, or it has ended.
   pid_t wrapped_program(RankId rank) const;

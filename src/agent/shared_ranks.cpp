@@ -133,11 +133,12 @@ std::optional<RankId> SharedRanks::find_unjoined() const {
 void SharedRanks::read_news(Machine& machine, Time now) {
   shm::MachineBoard& shared = segment_.machine();
   if (shared.has_failed() && !machine.verdict()) {  // only a rank that gave up on us does that
-    machine.fail(segment_.failure_is_stray()
-                     ? segment_.failure_cause()
-                     : fmt::format("the agent of machine {} was silent for more than 10 s",
-                                   segment_.facts().node),
-                 1, now);
+    machine.fail(
+        segment_.failure_is_stray()
+            ? segment_.failure_cause()
+            : fmt::format("the agent of machine {} was silent for more than {}",
+                          segment_.facts().node, segment_.facts().job.silence_limit.text()),
+        1, now);
   }
   if (!shared.has_news.load() || !shared.has_news.exchange(false)) return;
   closed_ranks_.clear();

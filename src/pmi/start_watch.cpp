@@ -19,13 +19,17 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// Two looks prove that a stop has lasted at least so long, so this needs no slack.
-constexpr Duration kStopLimit = 10s;
 // A rank that ends may have said why, or its launcher may be about to. They go first.
 constexpr Duration kEndLimit = 10s;
 // Every waiting rank looks at every other, so a crowded host looks less often.
 constexpr Duration kIntervalForEachRank = 5ms;
 constexpr Duration kLongestInterval = 4s;
+
+// A bad value is the agent's to report.
+SilenceLimit silence_limit() {
+  const char* text = std::getenv("SLUICE_SILENCE_LIMIT");
+  return SilenceLimit::parse(text ? text : "").value_or(SilenceLimit{});
+}
 
 std::ifstream file_of(pid_t process, const char* name) {
   return std::ifstream(fmt::format("/proc/{}/{}", process, name));
@@ -120,9 +124,10 @@ Duration StartWatch::look() {
     const auto earlier = stops_.find(process);
     const bool has_lasted = earlier != stops_.end() && earlier->second.switches == *switches;
     const Stop& stop = stops[process] = {*switches, has_lasted ? earlier->second.since : os::now()};
-    if (began - stop.since <= kStopLimit) continue;
+    // Two looks prove that a stop has lasted at least so long, so this needs no slack.
+    if (began - stop.since <= silence_limit().chosen) continue;
     if (const std::string who = name_of(process); !who.empty()) {
-      blame(who + " has been stopped for more than 10 s");
+      blame(who + " has been stopped for more than " + silence_limit().text());
     }
   }
   stops_ = std::move(stops);

@@ -5,6 +5,7 @@
 
 #include "base/types.h"
 #include "protocol/job_shape.h"
+#include "protocol/liveness.h"
 
 namespace sluice {
 
@@ -32,6 +33,7 @@ struct JobSettings {
   std::int32_t tree_radix = 16;
   Routing routing = Routing::kAutomatic;
   RecoveryScope recovery = RecoveryScope::kGlobal;
+  SilenceLimit silence_limit{};
 
   bool operator==(const JobSettings&) const = default;
 };

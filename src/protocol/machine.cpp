@@ -17,8 +17,9 @@ struct Machine::Parts final : LinkListener, Recovery::Traffic, Survey::Subject {
         ranks(local_ranks),
         grid(config.job),
         tree(config.job, config.self),
-        links({config.self, config.job.shape.nodes, config.key, config.counter_origin}, wire, *this,
-              now),
+        links({config.self, config.job.shape.nodes, config.key, config.counter_origin,
+               config.job.silence_limit},
+              wire, *this, now),
         recovery(config.job, config.recovery, config.self, links, *this, now),
         outflows(config, grid, links, recovery.drain()),
         inflows(config, links, ranks, outflows),
@@ -38,7 +39,7 @@ struct Machine::Parts final : LinkListener, Recovery::Traffic, Survey::Subject {
   void on_records(NodeId peer, ConstBytes records, Time now) override {
     lifecycle.watch_self(now);
     try {
-      while (!records.empty() && !lifecycle.has_ended()) on_record(peer, records, now);
+      while (!records.empty()) on_record(peer, records, now);
     } catch (const ProtocolViolation& violation) {
       lifecycle.fail(
           fmt::format("{} broke the protocol: {}", lifecycle.name_of(peer), violation.what()), 1,
@@ -57,6 +58,7 @@ struct Machine::Parts final : LinkListener, Recovery::Traffic, Survey::Subject {
         "malformed record");
     const ConstBytes body = records.first(header.body_bytes);
     records = records.subspan(header.body_bytes);
+    if (lifecycle.has_ended() && header.kind != RecordKind::kVerdict) return;
     if (header.destination == config.self) return dispatch(peer, header, body, now);
 
     // A relay never has to refuse a record: the destination's credit has already bounded what it
@@ -218,6 +220,9 @@ Time Machine::deadline() const {
 }
 
 const std::optional<Verdict>& Machine::verdict() const { return parts_->lifecycle.verdict(); }
+const std::optional<Verdict>& Machine::deputys_verdict() const {
+  return parts_->lifecycle.deputys_verdict();
+}
 std::optional<std::int32_t> Machine::exit_code() const { return parts_->lifecycle.exit_code(); }
 FlowCounts Machine::traffic_with(NodeId peer) const {
   return {parts_->outflows.packets_sent_to(peer), parts_->inflows.packets_received_from(peer),

@@ -72,6 +72,8 @@ class Machine {
   Time deadline() const;
 
   const std::optional<Verdict>& verdict() const;
+  // At machine 0: the verdict that machine 1 holds, once it has been heard. The two may differ.
+  const std::optional<Verdict>& deputys_verdict() const;
   // Set once this machine has nothing more to do for the others: to 0 only if every rank of the job
   // exited with 0. After a verdict, ranks may still be running here.
   std::optional<std::int32_t> exit_code() const;

@@ -10,7 +10,7 @@
 
 namespace sluice {
 
-// Everything here but has_failed() and abort() needs the mutex.
+// Everything here needs the mutex, but for abort() and what concerns failure.
 class Engine {
  public:
   explicit Engine(const Attachment& attachment);
@@ -19,10 +19,14 @@ class Engine {
   Endpoint& endpoint() { return endpoint_; }
   // Once true it stays so, whatever is written to shared memory: pending requests may be gone.
   bool has_failed() const {
-    if (attachment_.machine().has_failed()) [[unlikely]]
-      has_failed_.store(true);
-    return has_failed_.load();
+    if (has_failed_.load()) return true;
+    if (!attachment_.machine().has_failed()) [[likely]]
+      return false;
+    const std::unique_lock hold = hold_back_failure();
+    return has_failed_ = true;
   }
+  // While this is held, a thread that is about to learn of a failure waits.
+  std::unique_lock<std::mutex> hold_back_failure() const { return std::unique_lock(failure_gate_); }
 
   void start(Task& task);
 
@@ -68,6 +72,7 @@ class Engine {
   SharedPort port_;
   Endpoint endpoint_;
   Tasks tasks_;
+  mutable std::mutex failure_gate_;
   mutable std::atomic<bool> has_failed_ = false;
   bool in_background_ = false;
   SelfPortrait portrait_;

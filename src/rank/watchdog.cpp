@@ -13,6 +13,13 @@ namespace {
 
 constexpr unsigned kTicksPerRenewal = 8;
 
+// If this rank has been stopped too, as by Ctrl-Z, the agent is probably about to wake up. It then
+// gives the true cause.
+constexpr Duration kTimeToWake = std::chrono::seconds(5);
+// Under another launcher, the machines that watch this one must have announced its loss before a
+// rank here exits, or the launcher may kill them first.
+constexpr Duration kOtherMachinesHeadStart = 3 * kHeartbeatInterval;
+
 // With the agent gone, nobody may be reading; and this thread has yet to end the process.
 bool can_print_at_once() {
   pollfd error{.fd = STDERR_FILENO, .events = POLLOUT};
@@ -100,19 +107,19 @@ void Watchdog::tick(Time now) {
 
 void Watchdog::watch_agent(Time now) {
   const shm::MachineFacts& facts = attachment_.facts();
-  const Duration silence = now - attachment_.agent().heartbeat.load();
-  bool has_died = agent_is_parent_ && getppid() != facts.agent_pid;
-  if (const std::optional<AgentLine>& line = attachment_.agent_line()) {
-    if (!has_lost_agent(*line, silence)) return;
-    has_died = silence <= kSilenceLimit;
-    line->kill_agent();
-  } else if (!has_died && silence <= kSilenceLimit) {
-    return;
-  }
+  if (now - std::exchange(last_look_, now) > 2 * kHeartbeatInterval) awake_since_ = now;
+  // If the agent comes back now and fails the job, this process must not exit between claiming the
+  // announcement and making it.
+  const std::unique_lock hold = engine_.hold_back_failure();
+  const Loss loss = look_at_agent(now);
+  if (loss == Loss::kNone) return;
+  if (const std::optional<AgentLine>& line = attachment_.agent_line()) line->kill_agent();
 
-  const std::string cause = fmt::format(
-      "the agent of machine {} {}; seen by rank {}", facts.node,
-      has_died ? "has died" : "has been silent for more than 10 s", attachment_.world_rank());
+  const std::string how = loss == Loss::kDied
+                              ? "has died"
+                              : "has been silent for more than " + facts.job.silence_limit.text();
+  const std::string cause = fmt::format("the agent of machine {} {}; seen by rank {}", facts.node,
+                                        how, attachment_.world_rank());
   // A failure may end this process at once, so the line comes first. If another rank is printing
   // it, that one gets a tick in which to finish.
   const bool is_first_sight = give_up_at_ == kNever;
@@ -124,15 +131,24 @@ void Watchdog::watch_agent(Time now) {
   if (now >= give_up_at_) kill(getpid(), SIGKILL);
 }
 
-// If other machines watch this one, they must have announced the loss before a rank here exits, or
-// the launcher may kill them first. An agent that was paused along with us gets to speak too.
-bool Watchdog::has_lost_agent(const AgentLine& line, Duration silence) {
-  constexpr int kExtraTicks = 3;
-  const AgentLine::State state = line.state();
-  if (state == AgentLine::State::kFinished) return false;
-  if (state == AgentLine::State::kBroken && !attachment_.facts().agent_is_supervised) return true;
-  ticks_past_limit_ = silence > kSilenceLimit ? ticks_past_limit_ + 1 : 0;
-  return ticks_past_limit_ > kExtraTicks;
+Watchdog::Loss Watchdog::look_at_agent(Time now) {
+  const shm::MachineFacts& facts = attachment_.facts();
+  const std::optional<AgentLine>& line = attachment_.agent_line();
+  if (line) {
+    const AgentLine::State state = line->state();
+    if (state == AgentLine::State::kFinished) return Loss::kNone;
+    if (state == AgentLine::State::kBroken && !facts.agent_is_supervised) return Loss::kDied;
+  } else if (agent_is_parent_ && getppid() != facts.agent_pid) {
+    return Loss::kDied;
+  }
+
+  if (now - attachment_.agent().heartbeat.load() <= facts.job.silence_limit.with_slack()) {
+    silence_counts_at_ = kNever;
+  } else if (silence_counts_at_ == kNever) {
+    silence_counts_at_ =
+        std::max(now + (line ? kOtherMachinesHeadStart : Duration{}), awake_since_ + kTimeToWake);
+  }
+  return now >= silence_counts_at_ ? Loss::kFellSilent : Loss::kNone;
 }
 
 bool Watchdog::announce(const std::string& cause) const {

@@ -22,19 +22,23 @@ class Watchdog {
   void take_leave();
 
  private:
+  enum class Loss : std::uint8_t { kNone, kDied, kFellSilent };
+
   void run();
   void keep_descriptors() const;
   void rest(Duration at_most);
   void tick(Time now);
   void watch_agent(Time now);
-  bool has_lost_agent(const AgentLine& line, Duration silence);
+  Loss look_at_agent(Time now);
   bool announce(const std::string& cause) const;
 
   const Attachment& attachment_;
   Engine& engine_;
   bool agent_is_parent_;
   unsigned ticks_ = 0;
-  int ticks_past_limit_ = 0;
+  Time last_look_{};
+  Time awake_since_{};
+  Time silence_counts_at_ = kNever;
   Time give_up_at_ = kNever;
   std::atomic<bool> has_started_ = false;
   std::atomic<bool> is_leaving_ = false;

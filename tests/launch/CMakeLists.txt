@@ -4,6 +4,9 @@ sluice_test_program(scribbler scribbler.cpp)
 target_include_directories(scribbler PRIVATE ${PROJECT_SOURCE_DIR}/src)
 
 file(GLOB suites CONFIGURE_DEPENDS test_*.py)
+# Each of these mostly waits, so they are tests of their own.
+list(FILTER suites EXCLUDE REGEX "test_silence_limit.py$")
+sluice_job_tests(silence_limit SilenceLimit 1)
 foreach(suite ${suites})
   get_filename_component(module ${suite} NAME_WE)
   string(REPLACE "test_" "launch." name ${module})

@@ -71,7 +71,7 @@ struct Values {
   Value ranks, local_nodes, pool, send_limit, recovery, report, grace, library;
   Value nodes, node_id, join, secret_file, join_timeout, interface;
   Value routing, tree_radix;
-  Value on_deadlock, bind_to, metrics;
+  Value silence_limit, on_deadlock, bind_to, metrics;
   std::vector<std::string> environment;
 };
 
@@ -107,6 +107,8 @@ void declare(CLI::App& app, Values& values) {
           "Where machine 0 serves Prometheus's counters");
   setting(values.on_deadlock, "--on-deadlock", "warn|abort", "What a deadlock leads to (warn)");
   setting(values.grace, "--grace", "SECONDS", "For ranks after SIGTERM or a fatal error (10)");
+  setting(values.silence_limit, "--silence-limit", "SECONDS|off",
+          "How long a process may be stopped (10)");
   setting(values.library, "--library", "sluice|system", "Run on Sluice, or on the system's MPICH");
   app.add_option("--env", values.environment, "Set a variable for the ranks; may be repeated")
       ->type_name("NAME=VALUE")
@@ -155,6 +157,11 @@ JobSettings read_settings(const Values& values) {
   }
   if (values.send_limit) job.send_limit_bytes = values.send_limit.size();
   if (values.recovery) job.recovery = values.recovery.choice<RecoveryScope>(kRecoveryNames);
+  if (values.silence_limit) {
+    const std::optional<SilenceLimit> limit = SilenceLimit::parse(*values.silence_limit.text);
+    if (!limit) values.silence_limit.refuse_as("off, or a time of at least 10 s, such as 60 or 5m");
+    job.silence_limit = *limit;
+  }
   if (values.routing) job.routing = values.routing.choice<Routing>(kRoutingNames);
   if (values.tree_radix) job.tree_radix = values.tree_radix.number(2, 1024);
   return job;

@@ -12,6 +12,7 @@ namespace {
 
 // When one agent ends, the launcher may stop listening to all of them.
 constexpr Duration kAnnouncersHeadStart = std::chrono::milliseconds(250);
+constexpr Duration kPatienceWithDeputy = std::chrono::seconds(5);
 // After a failure, survivors wait no longer than this for the report, and for the line.
 constexpr Duration kWritersHeadStart = std::chrono::seconds(2);
 constexpr Duration kLongestPause = std::chrono::milliseconds(10);  // between turns of the agent
@@ -38,7 +39,8 @@ HostedSupervisor::HostedSupervisor(const RunOptions& options, AgentSetup setup, 
 void HostedSupervisor::run() {
   ranks_.welcome(agent_.inherited_descriptors(), loop_,
                  [this](RankId rank) { agent_.on_rank_left(rank); });
-  Time joined_by = os::now() + kSilenceLimit;  // a rank's heartbeat counts only once it has joined
+  // A rank's heartbeat counts only once it has joined.
+  Time joined_by = os::now() + options_.job.silence_limit.with_slack();
   do {
     agent_.turn(std::min({joined_by, kill_at_, leave_at_}));
     if (joined_by != kNever && os::now() >= joined_by) {
@@ -59,11 +61,12 @@ void HostedSupervisor::run() {
 void HostedSupervisor::notice_verdict() {
   const std::optional<Verdict>& verdict = agent_.machine().verdict();
   if (failed_ || !verdict) return;
+  const std::optional<bool> speaks = is_announcer(*verdict);
+  if (!speaks) return;
   failed_ = true;
   begin_report();
   if (const auto trouble = wait_for_report(os::now() + kWritersHeadStart)) say(*trouble);
-  // All machines share one standard error, so only one speaks.
-  if (announcer_of(*verdict, options_.job.shape) != place_.self) {
+  if (!*speaks) {
     stay_until_ = os::now() + kAnnouncersHeadStart;
   } else if (agent_.claim_announcement()) {
     say(os::fatal_line(verdict->cause));
@@ -73,7 +76,22 @@ void HostedSupervisor::notice_verdict() {
   kill_at_ = os::now() + options_.grace;
 }
 
+// All machines share one standard error, so only one speaks. If machine 0 blames itself, that is
+// normally machine 1. But when the whole job has been suspended, every machine blames itself. So
+// machine 0 waits to hear what machine 1 thinks, and until then there is no answer. A machine 1
+// that has given us up sends nothing, and has spoken.
+std::optional<bool> HostedSupervisor::is_announcer(const Verdict& verdict) {
+  const NodeId announcer = announcer_of(verdict, options_.job.shape);
+  if (place_.self != 0 || announcer == 0 || verdict.judge != 0) return announcer == place_.self;
+  if (const std::optional<Verdict>& deputys = agent_.machine().deputys_verdict()) {
+    return announcer_of(*deputys, options_.job.shape) == 0;
+  }
+  deputy_heard_by_ = std::min(deputy_heard_by_, os::now() + kPatienceWithDeputy);
+  return os::now() >= deputy_heard_by_ ? std::optional(false) : std::nullopt;
+}
+
 bool HostedSupervisor::is_over() {
+  if (agent_.machine().verdict() && !failed_) return false;
   if (kill_at_ != kNever && os::now() >= kill_at_) {
     ranks_.kill_the_rest();
     kill_at_ = kNever;

@@ -23,6 +23,7 @@ class HostedSupervisor {
 
  private:
   void notice_verdict();
+  std::optional<bool> is_announcer(const Verdict& verdict);
   bool is_over();
   void say(const std::string& line);
   void begin_report();
@@ -40,6 +41,7 @@ class HostedSupervisor {
   std::optional<std::string> report_trouble_;  // belongs to the errand while that runs
   Errands reporting_;
   bool failed_ = false;
+  Time deputy_heard_by_ = kNever;
   Time stay_until_{};
   Time kill_at_ = kNever;
   Time leave_at_ = kNever;

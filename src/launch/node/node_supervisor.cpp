@@ -132,7 +132,8 @@ void NodeSupervisor::on_child_stopped_or_continued(pid_t child, bool is_stopped)
   if (rank == running_.end()) return;
   stopped_.erase(rank->second);
   if (!is_stopped) return;
-  const Time limit = stopped_[rank->second] = os::now() + kSilenceLimit;
+  const Time limit = stopped_[rank->second] =
+      os::now() + launch_.options.job.silence_limit.with_slack();
   check_stopped_at_ = std::min(check_stopped_at_, limit);
 }
 
@@ -144,7 +145,9 @@ void NodeSupervisor::check_stopped_ranks() {
     if (limit > now) {
       check_stopped_at_ = std::min(check_stopped_at_, limit);
     } else {
-      fail(fmt::format("rank {} has been stopped for more than 10 s", rank), kExitFailure);
+      fail(fmt::format("rank {} has been stopped for more than {}", rank,
+                       launch_.options.job.silence_limit.text()),
+           kExitFailure);
     }
   }
 }

@@ -9,13 +9,15 @@ namespace {
 
 // Machine 0 hears from everyone, so these are rarer than on our own links.
 constexpr Duration kHeartbeat = std::chrono::seconds(1);
-constexpr Duration kSilence = kSilenceLimit + kHeartbeat;
 
 }  // namespace
 
 // A machine's first message is its number. A null message is a heartbeat.
 Star::Star(AgentSetup& setup, os::EventLoop& loop, Handlers handlers)
-    : self_(setup.self), handlers_(std::move(handlers)), next_heartbeat_(os::now() + kHeartbeat) {
+    : self_(setup.self),
+      silence_limit_(setup.job.silence_limit),
+      handlers_(std::move(handlers)),
+      next_heartbeat_(os::now() + kHeartbeat) {
   const Time lost_at = os::now() + kFirstContactLimit;
   if (self_ != 0) {
     uplink_.emplace(loop, start_connecting(setup.addresses[0]), SecureConnection::Role::kCaller,
@@ -69,7 +71,7 @@ void Star::advance(Time now) {
   }
   for (const NodeId node : silent) {
     peers_.erase(node);
-    handlers_.on_lost(node, "has been silent for over 10 s");
+    handlers_.on_lost(node, "has been silent for over " + silence_limit_.text());
   }
 }
 
@@ -84,7 +86,7 @@ void Star::on_caller_message(Door::Caller caller, const Message& message) {
 
 void Star::on_message(NodeId peer, const Message& message) {
   if (!peers_.contains(peer)) return;
-  peers_[peer].lost_at = os::now() + kSilence;
+  peers_[peer].lost_at = os::now() + silence_limit_.with_slack() + kHeartbeat;
   if (!message.is_null()) (self_ == 0 ? handlers_.on_report : handlers_.on_announcement)(message);
 }
 

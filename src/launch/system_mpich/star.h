@@ -41,6 +41,7 @@ class Star {
   void on_closed(NodeId peer);
 
   const NodeId self_;
+  const SilenceLimit silence_limit_;
   const Handlers handlers_;
   std::map<NodeId, Peer> peers_;  // those not lost or dismissed yet
   std::map<Door::Caller, NodeId> node_of_;

@@ -61,8 +61,10 @@ void Lifecycle::on_record(NodeId from, RecordKind kind, ConstBytes body, Time no
   }
   const auto heard = take_value<VerdictBody>(body);
   require_of_peer(heard.exit_code % 256 != 0 && body.size() <= kMaxCauseBytes, "malformed verdict");
-  adopt({heard.judge, heard.exit_code, {reinterpret_cast<const char*>(body.data()), body.size()}},
-        now);
+  const Verdict verdict{
+      heard.judge, heard.exit_code, {reinterpret_cast<const char*>(body.data()), body.size()}};
+  if (from == 1) deputys_verdict_ = verdict;
+  adopt(verdict, now);
 }
 
 void Lifecycle::begin_termination(NodeId from) {
@@ -108,18 +110,21 @@ void Lifecycle::send_verdict(NodeId peer) {
 void Lifecycle::watch_self(Time now) {
   const Duration pause = now - std::exchange(last_awake_, now);
   if (has_ended() && pause > 2 * kHeartbeatInterval) leave_by_ += pause;  // it could not speak
-  if (pause <= kSilenceLimit) return;
+  if (pause <= config_.job.silence_limit.with_slack()) return;
   SLUICE_MARK("failure: a machine found that it had been stopped");
-  fail(fmt::format("{} was stopped for {:.1f} s", name_of(config_.self), in_seconds(pause)), 1,
-       now);
+  fail(fmt::format("{} was stopped for {:.1f} s, which is longer than --silence-limit",
+                   name_of(config_.self), in_seconds(pause)),
+       1, now);
 }
 
 void Lifecycle::watch_ranks(Time now) {
   next_watch_ = now + kHeartbeatInterval;
   if (stages_.current() > Stage::kFinalize) return;
-  if (const std::optional<RankId> rank = roster_.find_silent(ranks_, now)) {
-    fail(fmt::format("rank {} has been stopped for more than 10 s", config_.world_rank(*rank)), 1,
-         now);
+  const SilenceLimit& limit = config_.job.silence_limit;
+  if (const std::optional<RankId> rank = roster_.find_silent(ranks_, limit.with_slack(), now)) {
+    fail(fmt::format("rank {} has been stopped for more than {}", config_.world_rank(*rank),
+                     limit.text()),
+         1, now);
   }
 }
 
@@ -148,7 +153,7 @@ void Lifecycle::on_stage_passed(const StageSummary& job, Time now) {
   if (job.stage == Stage::kFinalize) return ranks_.on_job_finalized();
   exit_code_ = job.exit_code;
   links_.begin_closing();
-  leave_by_ = now + kSilenceLimit;
+  leave_by_ = now + kDefaultSilenceLimit;
 }
 
 bool Lifecycle::last_word_is_delivered() const {

@@ -35,6 +35,7 @@ class Lifecycle {
   Time deadline() const { return std::min(next_watch_, has_left_ ? kNever : leave_by_); }
 
   const std::optional<Verdict>& verdict() const { return verdict_; }
+  const std::optional<Verdict>& deputys_verdict() const { return deputys_verdict_; }
   // By a verdict or the last stage. Nothing is sent after the last word: its hearer may have left.
   bool has_ended() const { return leave_by_ != kNever; }
   std::optional<std::int32_t> exit_code() const;
@@ -65,6 +66,7 @@ class Lifecycle {
   Time last_awake_;
   Time next_watch_;
   std::optional<Verdict> verdict_;
+  std::optional<Verdict> deputys_verdict_;
   std::int32_t exit_code_ = 0;
   Time leave_by_ = kNever;
   bool has_left_ = false;

@@ -1,7 +1,5 @@
 #include "protocol/control/roster.h"
 
-#include "protocol/liveness.h"
-
 namespace sluice {
 
 void Roster::move_up(RankId rank, State state) {
@@ -33,11 +31,11 @@ bool Roster::has_reached(Stage stage) const {
   return stage != Stage::kOver && at_least_[static_cast<std::size_t>(stage) + 1] == states_.size();
 }
 
-std::optional<RankId> Roster::find_silent(const LocalRanks& ranks, Time now) const {
+std::optional<RankId> Roster::find_silent(const LocalRanks& ranks, Duration limit, Time now) const {
   for (std::size_t index = 0; index < states_.size(); ++index) {
     if (states_[index] == State::kStarting || states_[index] == State::kExited) continue;
     const RankId rank = first_rank_ + static_cast<RankId>(index);
-    if (now - ranks.last_heartbeat(rank) > kSilenceLimit) return rank;
+    if (now - ranks.last_heartbeat(rank) > limit) return rank;
   }
   return std::nullopt;
 }

@@ -22,7 +22,7 @@ class Roster {
   bool has_reached(Stage stage) const;
   const StageSummary& summary() const { return summary_; }
 
-  std::optional<RankId> find_silent(const LocalRanks& ranks, Time now) const;
+  std::optional<RankId> find_silent(const LocalRanks& ranks, Duration limit, Time now) const;
 
  private:
   enum class State : std::uint8_t { kStarting, kJoined, kFinalizing, kExited };

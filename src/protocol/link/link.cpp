@@ -113,9 +113,10 @@ bool Link::is_last_chance() const { return fruitless_reconnects_ >= kHopelessRec
 
 // A deadline of its own: once the other end has given up, no further reconnect will come.
 Time Link::hopeless_due() const {
-  return is_lost_ || !is_last_chance() ? kNever
-                                       : std::max(first_fruitless_reconnect_ + kHopelessAfter,
-                                                  last_chance_.reaches(kSilenceLimit));
+  return is_lost_ || !is_last_chance()
+             ? kNever
+             : std::max(first_fruitless_reconnect_ + kHopelessAfter,
+                        last_chance_.reaches(context_.config.silence_limit.with_slack()));
 }
 
 bool Link::is_stuck() const {
@@ -149,7 +150,8 @@ void Link::on_own_pause(Duration length, Time now) {
   if (is_up()) silence_.excuse(length);
   last_chance_.excuse(length);
   // The peer has given us up, unless it was stopped as well. The outcome must not depend on that.
-  if (watch_ == LinkWatch::kAlways && is_up() && length >= kSilenceLimit) {
+  if (watch_ == LinkWatch::kAlways && is_up() &&
+      length >= context_.config.silence_limit.with_slack()) {
     SLUICE_MARK("link: lost to our own pause");
     lose(fmt::format("was out of reach while this machine stood still for {:.1f} s",
                      in_seconds(length)),

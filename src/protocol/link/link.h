@@ -68,7 +68,9 @@ class Link {
 
   // link.cpp
   void drop_connection(Time now);
-  Duration silence_limit() const { return is_up() ? kSilenceLimit : kFirstContactLimit; }
+  Duration silence_limit() const {
+    return is_up() ? context_.config.silence_limit.with_slack() : kFirstContactLimit;
+  }
   Time loss_due() const;
   Time overdue_from() const;
   Time dial_due() const;

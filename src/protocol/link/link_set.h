@@ -15,6 +15,7 @@ struct LinkConfig {
   std::int32_t nodes = 1;
   JobKey key{};
   std::uint64_t counter_origin = 0;  // tests start the counters near their wrap-around
+  SilenceLimit silence_limit{};
 };
 
 enum class LinkWatch : std::uint8_t {

@@ -23,7 +23,9 @@ class Silence {
 
   // This machine was not listening for so long. The cap keeps a machine that stalls again and again
   // from putting its verdict off for ever.
-  void excuse(Duration own_pause) { excused_ = std::min(excused_ + own_pause, kSilenceLimit); }
+  void excuse(Duration own_pause) {
+    excused_ = std::min(excused_ + own_pause, kDefaultSilenceLimit);
+  }
 
   bool is_counting() const { return since_ != kNever; }
   Time reaches(Duration length) const {
