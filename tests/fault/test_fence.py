@@ -1,0 +1,214 @@
+"""P3: a recovery goes on without one frozen machine and names it, but waits for more than that.
+
+What the job does meanwhile is judged by its own ranks' observations, and not by Sluice's report.
+"""
+
+import time
+from signal import SIGCONT, SIGKILL, SIGSTOP
+
+from check_record import ERROR_DEADLINE_S
+from job_test import JobTest
+from network import Network
+from puppet_job import POOL, SEND_LIMIT, PuppetJob
+
+# With 64 machines the grid is 8 by 8, and a recovery may fence one machine or link. The collector is
+# machine 63, so each row's traffic for it is relayed by the last machine of that row.
+MACHINES = 64
+FIRST_ROOT, SECOND_ROOT = 0, 32
+FIRST_PARENT, SECOND_PARENT = 3, 35  # the collector's, in each tree
+RELAY, ITS_ROW = 23, range(16, 24)
+LEAF = 42
+AN_EIGHTH = range(48, 56)  # all leaves, so the stop reaches everyone else
+FREEZE_S = 2
+# The others may take this long to go on, on a busy host. With what follows, it stays a mere pause.
+PATIENCE_S = 7.5
+
+
+def fenced(recovery):
+    return [each["machine"] for each in recovery["fenced_machines"]]
+
+
+class FenceTest(JobTest):
+    def assert_goes_on(self, job, since, frozen, held_up=()):
+        """Returns a time by which the recovery was over for all the others."""
+        job.await_collection(job.machines - {*frozen, *held_up}, since + PATIENCE_S)
+        job.await_play(job.machines - {*frozen}, since + PATIENCE_S)
+        self.assertFalse(any(map(job.is_collected, frozen)), "it was not frozen")
+        return time.monotonic()
+
+    def wake(self, job, machines, frozen_at, known_at):
+        """Returns, in ms, how much of the freeze came after `known_at`."""
+        time.sleep(max(frozen_at + FREEZE_S - time.monotonic(), 1))
+        remainder = time.monotonic() - known_at
+        job.signal(machines, SIGCONT)
+        return remainder * 1e3
+
+    def assert_ends_right(self, job):
+        """The ranks check every byte, and their order. Returns the report's recoveries, oldest first."""
+        job.await_collection(job.machines, time.monotonic() + 60)
+        codes, report = job.finish()
+        self.assertFalse(any(codes), job.output())
+        self.assert_sound_report(report, len(job.rows), len(job.machines), POOL, SEND_LIMIT)
+        recoveries = sorted(report["latest_recoveries"], key=lambda each: each["began_ms"])
+        print(self.id(), *recoveries, sep="\n")
+        self.assertEqual(len(recoveries), report["recoveries"])
+        self.assertGreater(len(recoveries), 0)
+        self.assertEqual(report["machines_fenced"], sum(len(fenced(each)) for each in recoveries))
+        self.assertEqual(report["links_fenced"], sum(len(each["fenced_links"]) for each in recoveries))
+        for each in recoveries:
+            self.assertLessEqual(len(fenced(each)) + len(each["fenced_links"]), 1, "fenced too much")
+            self.assertNotIn(job.collector, fenced(each))
+            self.assertLessEqual(each["total_ms"], each["strict_ms"])
+            self.assertLessEqual(each["strict_ms"], report["strict_recovery_ms"]["max"])
+        return recoveries
+
+    def fence(self, job, machine):
+        frozen_at = job.signal([machine], SIGSTOP)
+        job.order_burst()
+        self.assert_goes_on(job, frozen_at, [machine])
+        return frozen_at
+
+    def assert_all_fail(self, job, victim, since):
+        job.await_machines(job.machines - {victim},
+                           lambda machine: all(row.has_failed for row in job.pair(machine)),
+                           since + ERROR_DEADLINE_S, "to be told of the failure")
+        for machine, launcher in enumerate(job.launchers):
+            if machine != victim:
+                self.assertNotEqual(launcher.wait(60), 0)
+        self.assertRegex(job.output(), rf"\b(machine {victim}|rank ({2 * victim}|{2 * victim + 1}))\b")
+
+
+class GoesOn(FenceTest):
+    def freeze(self, machine, held_up=()):
+        job = PuppetJob(self.scratch, MACHINES)
+        frozen_at = job.signal([machine], SIGSTOP)
+        job.order_burst()
+        over_at = self.assert_goes_on(job, frozen_at, [machine], held_up)
+        remainder_ms = self.wake(job, [machine], frozen_at, over_at)
+        first, *_ = self.assert_ends_right(job)
+        self.assertEqual(fenced(first), [machine])
+        self.assertGreaterEqual(first["strict_ms"], remainder_ms)
+
+    def test_without_the_first_root(self):
+        self.freeze(FIRST_ROOT)
+
+    def test_without_the_second_root(self):
+        self.freeze(SECOND_ROOT)
+
+    def test_without_an_interior_machine_of_the_first_tree(self):
+        self.freeze(FIRST_PARENT)
+
+    def test_without_an_interior_machine_of_the_second_tree(self):
+        self.freeze(SECOND_PARENT)
+
+    def test_without_a_relay(self):
+        self.freeze(RELAY, held_up=ITS_ROW)
+
+    def test_without_a_leaf(self):
+        self.freeze(LEAF)
+
+    def freeze_across_three(self, machine):
+        job = PuppetJob(self.scratch, MACHINES)
+        frozen_at = job.signal([machine], SIGSTOP)
+        over_at = []
+        for _ in range(3):
+            job.order_burst()
+            over_at.append(self.assert_goes_on(job, frozen_at, [machine]))
+            time.sleep(0.2)  # for the overflow to end, so that the next has its own recovery
+        woken_at = over_at[0] + self.wake(job, [machine], frozen_at, over_at[0]) / 1e3
+        recoveries = self.assert_ends_right(job)
+        self.assertEqual([fenced(each) for each in recoveries[:3]], [[machine]] * 3)
+        for recovery, at in zip(recoveries, over_at):
+            self.assertGreaterEqual(recovery["strict_ms"], (woken_at - at) * 1e3)
+
+    def test_several_times_without_a_leaf(self):
+        self.freeze_across_three(LEAF)
+
+    def test_several_times_without_the_first_root(self):
+        self.freeze_across_three(FIRST_ROOT)
+
+
+class Waits(FenceTest):
+    def stop_with(self, job, frozen):
+        frozen_at = job.signal(frozen, SIGSTOP)
+        job.order_burst()
+        return job.await_stop(job.machines - {*frozen}, frozen_at + PATIENCE_S - FREEZE_S)
+
+    def assert_waits_for(self, frozen, **options):
+        job = PuppetJob(self.scratch, MACHINES, **options)
+        balls = self.stop_with(job, frozen)
+        time.sleep(FREEZE_S)
+        self.assertEqual(job.balls(balls), balls, "a machine resumed")
+        job.signal(frozen, SIGCONT)
+        recoveries = self.assert_ends_right(job)
+        # The machines that were running waited too, so nothing excuses the time.
+        self.assertGreaterEqual(recoveries[0]["total_ms"], FREEZE_S * 1e3)
+        return recoveries
+
+    def test_for_an_eighth_of_the_machines(self):
+        self.assert_waits_for(AN_EIGHTH)
+
+    def test_for_one_machine_more_than_it_may_fence(self):
+        self.assert_waits_for([LEAF, LEAF + 1])
+
+    def test_for_one_machine_under_the_strict_rule(self):
+        for recovery in self.assert_waits_for([LEAF], recovery="strict"):
+            self.assertEqual((fenced(recovery), recovery["fenced_links"]), ([], []))
+
+    def test_for_a_collector_that_froze_before_the_burst(self):
+        job = PuppetJob(self.scratch, MACHINES)
+        job.signal([job.collector], SIGSTOP)
+        job.order_burst()
+        time.sleep(FREEZE_S)
+        self.assertFalse(any(map(job.is_collected, job.machines)))
+        job.signal([job.collector], SIGCONT)
+        self.assert_ends_right(job)
+
+    def test_for_a_collector_that_froze_in_the_recovery(self):
+        """Other frozen machines hold the recovery open until the collector has been frozen as well."""
+        job = PuppetJob(self.scratch, MACHINES)
+        self.stop_with(job, AN_EIGHTH)
+        stopped_at = time.monotonic()
+        job.signal([job.collector], SIGSTOP)
+        job.signal(AN_EIGHTH, SIGCONT)
+        remainder_ms = self.wake(job, [job.collector], time.monotonic(), stopped_at)
+        first, *_ = self.assert_ends_right(job)
+        self.assertGreaterEqual(first["total_ms"], remainder_ms, "the collector was excused")
+
+
+class Fatal(FenceTest):
+    def test_a_fenced_machine_is_killed(self):
+        job = PuppetJob(self.scratch, MACHINES)
+        self.fence(job, LEAF)
+        self.assert_all_fail(job, LEAF, job.signal([LEAF], SIGKILL))
+
+    def test_a_fenced_machine_never_wakes(self):
+        job = PuppetJob(self.scratch, MACHINES, grace=1)
+        self.assert_all_fail(job, LEAF, self.fence(job, LEAF))
+
+
+class OnTheNetwork(FenceTest):
+    """Eight machines with a launcher each. The roots are 0 and 4, and the collector is on 7."""
+
+    SENDER = 2
+
+    def setUp(self):
+        super().setUp()
+        self.network = Network(8)
+        self.job = PuppetJob(self.scratch, 8, self.network)
+
+    def test_a_delayed_link_is_named(self):
+        """The two ends are not neighbours in either tree, so both machines answer the recovery."""
+        job = self.job
+        cut_at = time.monotonic()
+        self.network.cut([self.SENDER], PATIENCE_S, inward=False, others=[job.collector])
+        job.order_burst(head_start=[self.SENDER])
+        self.assert_goes_on(job, cut_at, [], held_up=[self.SENDER])
+        self.assertFalse(job.is_collected(self.SENDER), "the link was not delayed")
+        first, *_ = self.assert_ends_right(job)
+        self.assertEqual(first["fenced_links"], [{"from": self.SENDER, "to": job.collector}])
+
+    def test_a_fenced_machine_is_killed(self):
+        """No launcher is left to see it die, so the others must find out over the network."""
+        self.fence(self.job, self.SENDER)
+        self.assert_all_fail(self.job, self.SENDER, self.job.signal([self.SENDER], SIGKILL))
