@@ -46,6 +46,7 @@ struct Process : Port {
     return reserved;
   }
   void commit(const PacketHeader& header) override { sent.push_back({header, reserved}); }
+  bool is_local(RankId) const override { return has_neighbours; }
   bool is_closed(RankId) const override { return has_neighbours; }
   void set_closed(bool) override {}
   void raise_alert(Time) override {}

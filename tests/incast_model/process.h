@@ -46,6 +46,7 @@ class Process final : private Port {
  private:
   std::optional<Bytes> reserve(RankId destination, std::size_t payload_bytes) override;
   void commit(const PacketHeader& header) override;
+  bool is_local(RankId) const override { return false; }  // no memory is read here
   bool is_closed(RankId destination) const override;
   void set_closed(bool closed) override { closed_ = closed; }
   void raise_alert(Time rejected_at) override;

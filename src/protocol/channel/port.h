@@ -19,6 +19,7 @@ class Port {
   virtual std::optional<Bytes> reserve(RankId destination, std::size_t payload_bytes) = 0;
   virtual void commit(const PacketHeader& header) = 0;
 
+  virtual bool is_local(RankId rank) const = 0;  // on this machine
   // Whether a rank on this machine is closed. False for others: their packets are trimmed later.
   virtual bool is_closed(RankId destination) const = 0;
   // Tells senders that unsolicited messages to this rank are being rejected.

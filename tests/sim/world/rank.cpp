@@ -266,6 +266,9 @@ void Rank::commit(const PacketHeader& header) {
     packet.header.urgency = Urgency::kNormal;
     unhurried_.push_back(header.destination);
   }
+  SIM_EXPECT(is_local(header.destination) || !header.has(kEnvelopeOnly) ||
+                 packet.payload == ByteString(packet.payload.size()),
+             "P7: rank {} sent the address of a buffer to another machine", self_);
   SIM_TRACE(world_.timeline, "rank {} sends {}", self_, describe_packet(packet));
   world_.paths.on_sent(packet);
   world_.faults.on(Milestone::kPacket, host_.node());

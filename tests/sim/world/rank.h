@@ -60,6 +60,7 @@ class Rank final : private Port {
  private:
   std::optional<Bytes> reserve(RankId destination, std::size_t payload_bytes) override;
   void commit(const PacketHeader& header) override;
+  bool is_local(RankId other) const override;
   bool is_closed(RankId destination) const override;
   void set_closed(bool closed) override;
   void raise_alert(Time rejected_at) override;
@@ -67,7 +68,6 @@ class Rank final : private Port {
   Time now() const override;
 
   EndpointConfig endpoint_config();
-  bool is_local(RankId other) const;
   void when_running(Duration delay, void (Rank::*action)());
   void join();
   void wake();

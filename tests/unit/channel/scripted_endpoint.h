@@ -62,6 +62,7 @@ class ScriptedEndpoint : public ::testing::Test, private Port {
     return Bytes(payload_).first(bytes);
   }
   void commit(const PacketHeader& header) override { sent.push_back(header); }
+  bool is_local(RankId) const override { return false; }
   bool is_closed(RankId) const override { return false; }
   void set_closed(bool) override {}
   void raise_alert(Time) override { ++alerts; }

@@ -31,6 +31,7 @@ class Side : private Port {
     asks += header.kind == PacketKind::kAsk;
     sent_.emplace_back(header, payload_);
   }
+  bool is_local(RankId) const override { return false; }
   bool is_closed(RankId) const override { return false; }
   void set_closed(bool) override {}
   void raise_alert(Time) override {}

@@ -59,19 +59,19 @@ class TestJob::Rank final : public Port {
   void set_closed(bool) override {}
   void raise_alert(Time) override { job_.alerted_ = true; }
   bool read_memory(RankId owner, std::uint64_t address, Bytes out) override {
-    if (!shares_machine_with(owner)) return false;
+    if (!is_local(owner)) return false;
     std::copy_n(reinterpret_cast<const std::byte*>(address), out.size(), out.data());
     return true;
   }
   Time now() const override { return {}; }
 
-  bool shares_machine_with(RankId other) const {
+  bool is_local(RankId other) const override {
     return job_.plan_.shape.node_of(other) == job_.plan_.shape.node_of(self_);
   }
   void count(const PacketHeader& header) {
     Traffic& traffic = job_.traffic_;
     ++traffic.messages;
-    if (shares_machine_with(header.destination)) return;
+    if (is_local(header.destination)) return;
     ++traffic.messages_between_machines;
     traffic.bytes_into_machine[job_.plan_.shape.node_of(header.destination)] += header.amount;
   }

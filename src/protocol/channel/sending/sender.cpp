@@ -100,8 +100,10 @@ bool Sender::send_message(Channel& channel, OutgoingMessage& message, PacketHead
   }
   header.flags |= kEnvelopeOnly;
   header.id = kept_.give_id(channel, message);
-  // Only a message that is never copied stays at its address.
-  const bool readable = message.envelope_only && !message.request->data.layout;
+  // Only a message that is never copied stays at its address. Another machine has no use for the
+  // address, and on the network it would show an eavesdropper how this process is laid out.
+  const bool readable =
+      message.envelope_only && !message.request->data.layout && port_.is_local(channel.peer);
   const auto address = readable ? reinterpret_cast<std::uint64_t>(message.request->data.base) : 0;
   return channels_.send(channel, header, sizeof address, [&](Bytes payload) {
     std::memcpy(payload.data(), &address, sizeof address);
