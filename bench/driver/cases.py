@@ -55,6 +55,9 @@ PING_PONG = (
     Row("ping-pong of 8 KiB", "pingpong_8k_us", "µs", target=1 / 1.5),
 )
 STREAM = (Row("streaming 1 MiB", "stream_1m_mb_s", "MB/s", higher_is_better=True, target=0.8),)
+ALL_STREAMS = (
+    Row("eight streams of 1 MiB", "all_streams_1m_mb_s", "MB/s", higher_is_better=True, target=0.85),
+)
 SMALL_COLLECTIVES = (
     Row("allreduce of 8 B", "allreduce_8b_us", "µs", target=2),
     Row("barrier", "barrier_us", "µs", target=2),
@@ -113,6 +116,7 @@ CASES = (
     Case("pingpong-tcp", 2, 2, "micro pingpong", PING_PONG),
     Case("stream-shm", 2, 1, "micro stream", STREAM),
     Case("stream-tcp", 2, 2, "micro stream", STREAM),
+    Case("eight-streams", 16, 2, "micro all-streams --seconds 1", ALL_STREAMS, cores=16),
     Case("small-collectives", 512, 64, "micro small-collectives --seconds 1", SMALL_COLLECTIVES),
     Case("large-collectives", 32, 4, "micro large-collectives --seconds 0.3", LARGE_COLLECTIVES),
     Case("idle", 8, 4, "micro idle --seconds 2", IDLE),

@@ -9,6 +9,9 @@ namespace bench {
 double ping_pong_one_way_seconds(const Trial& trial, std::size_t bytes);
 double stream_bytes_per_second(const Trial& trial, std::size_t bytes);
 
+// Each rank of the first half streams to one of the second. The sum of all the streams.
+double all_streams_bytes_per_second(const Trial& trial, std::size_t bytes);
+
 // Back to back.
 double small_allreduce_seconds(const Trial& trial);
 double barrier_seconds(const Trial& trial);

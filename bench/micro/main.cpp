@@ -32,6 +32,9 @@ const std::map<std::string, Benchmark> kBenchmarks{
     {"stream", [](const Trial& trial) -> Figures {
        return {{"stream_1m_mb_s", stream_bytes_per_second(trial, kMebibyte) / 1e6}};
      }},
+    {"all-streams", [](const Trial& trial) -> Figures {
+       return {{"all_streams_1m_mb_s", all_streams_bytes_per_second(trial, kMebibyte) / 1e6}};
+     }},
     {"large-sizes", large_sizes},
     {"small-collectives", [](const Trial& trial) -> Figures {
        return {{"allreduce_8b_us", small_allreduce_seconds(trial) * 1e6},

@@ -5,6 +5,11 @@
 #include "micro/benchmarks.h"
 
 namespace bench {
+namespace {
+
+constexpr int kWindow = 32;
+
+}  // namespace
 
 double ping_pong_one_way_seconds(const Trial& trial, std::size_t bytes) {
   const Group& group = trial.group;
@@ -30,7 +35,6 @@ double ping_pong_one_way_seconds(const Trial& trial, std::size_t bytes) {
 
 // A window of messages at a time, timed from when the receiver is ready until it has them all.
 double stream_bytes_per_second(const Trial& trial, std::size_t bytes) {
-  constexpr int kWindow = 32;
   const Group& group = trial.group;
   const int last = group.size - 1;
   const int count = static_cast<int>(bytes);
@@ -65,6 +69,38 @@ double stream_bytes_per_second(const Trial& trial, std::size_t bytes) {
     if (group.rank == last) receive_window(key);
   });
   return static_cast<double>(kWindow * bytes) / seconds;
+}
+
+// The barriers make the windows coincide, so that the streams really share the machines.
+double all_streams_bytes_per_second(const Trial& trial, std::size_t bytes) {
+  const Group& group = trial.group;
+  const int streams = group.size / 2;
+  const int count = static_cast<int>(bytes);
+  const bool sends = group.rank < streams;
+  const int peer = sends ? group.rank + streams : group.rank - streams;
+  const int window = group.rank < 2 * streams ? kWindow : 0;
+  std::vector buffers(window, std::vector<std::byte>(bytes));
+  std::vector<MPI_Request> requests(window);
+
+  const double seconds = seconds_per_round(trial, [&](std::uint64_t key, Stopwatch& stopwatch) {
+    const auto key_of = [&](int i) { return derive(key, sends ? group.rank : peer, i); };
+    for (int i = 0; i < window; ++i) {
+      if (sends) fill_payload(buffers[i], key_of(i));
+      if (!sends) MPI_Irecv(buffers[i].data(), count, MPI_BYTE, peer, 0, group.comm, &requests[i]);
+    }
+    MPI_Barrier(group.comm);
+    stopwatch.time([&] {
+      for (int i = 0; i < window && sends; ++i) {
+        MPI_Isend(buffers[i].data(), count, MPI_BYTE, peer, 0, group.comm, &requests[i]);
+      }
+      MPI_Waitall(window, requests.data(), MPI_STATUSES_IGNORE);
+      MPI_Barrier(group.comm);
+    });
+    for (int i = 0; i < window && !sends; ++i) {
+      if (!check_payload(buffers[i], key_of(i))) wrong_answer("message {} is altered", i);
+    }
+  });
+  return static_cast<double>(streams) * static_cast<double>(kWindow * bytes) / seconds;
 }
 
 }  // namespace bench
