@@ -8,6 +8,7 @@
 #include "agent/crash_watch.h"
 #include "agent/network.h"
 #include "agent/shared_ranks.h"
+#include "agent/socket_exchange.h"
 #include "os/clock.h"
 #include "os/cpu_quota.h"
 #include "os/exit_status.h"
@@ -36,7 +37,8 @@ shm::MachineFacts facts_of(const AgentSetup& setup) {
           .cores = load_of(setup).supply(),
           .bound_to = setup.bound_to,
           .grace = setup.grace,
-          .agent_is_supervised = setup.is_supervised};
+          .agent_is_supervised = setup.is_supervised,
+          .switchboard_name = SocketExchange::make_name()};
 }
 
 }  // namespace
@@ -50,6 +52,7 @@ struct Agent::Parts {
         ranks(segment, !setup.owner_fails_ranks),
         crashes(segment, setup.rank_pids),
         network(loop, std::move(setup.listener), std::move(setup.addresses)),
+        sockets(loop, segment, network),
         machine({.job = setup.job,
                  .self = setup.self,
                  .key = setup.key,
@@ -61,6 +64,7 @@ struct Agent::Parts {
     os::mark_as_ours(bell.get());
     segment.agent().heartbeat.store(os::now());
     network.serve(machine.links());
+    sockets.serve(machine.open_switchboard(sockets));
     // Edge-triggered, so that it never has to be read.
     loop.add(bell.get(), EPOLLIN | EPOLLET, [](std::uint32_t) {});
     // Among --local-nodes, only our own ranks can tell us when their cores are free.
@@ -134,6 +138,7 @@ struct Agent::Parts {
   SharedRanks ranks;
   CrashWatch crashes;
   Network network;
+  SocketExchange sockets;
   Machine machine;
   Time last_turn{};
   Time next_audit{};

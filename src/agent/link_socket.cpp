@@ -55,6 +55,25 @@ void prepare_link_socket(int socket) {
   setsockopt(socket, IPPROTO_TCP, TCP_CONGESTION, kReno.data(), kReno.size());
 }
 
+void prepare_rank_socket(int socket) {
+  // A recovery waits for whatever the socket has accepted, so it accepts little that it cannot
+  // send.
+  constexpr int kMostUnsentBytes = 128 * kKiB;
+  set_option(socket, IPPROTO_TCP, TCP_NOTSENT_LOWAT, kMostUnsentBytes);
+  // If this connection's path fails and the links' does not, a recovery must still end. Its ranks
+  // cannot fall back during the stop, so the kernel gives the connection up for them.
+  constexpr int kLongestSilenceMilliseconds = 1500;
+  set_option(socket, IPPROTO_TCP, TCP_USER_TIMEOUT, kLongestSilenceMilliseconds);
+  // For a rank that is paused, the kernel acknowledges after this long. Since Linux 6.15, which
+  // accepts no less than two ticks of its clock.
+  constexpr int kTcpDelackMaxUs = 46;
+  for (const int microseconds : {20'000, 8'000, 2'000}) {
+    set_option(socket, IPPROTO_TCP, kTcpDelackMaxUs, microseconds);
+  }
+  const linger reset_on_close{.l_onoff = 1, .l_linger = 0};
+  setsockopt(socket, SOL_SOCKET, SO_LINGER, &reset_on_close, sizeof reset_on_close);
+}
+
 os::FileDescriptor start_connecting(const os::SocketAddress& address) {
   os::FileDescriptor fd(
       socket(address.any.sa_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));

@@ -10,6 +10,8 @@ namespace sluice {
 // Makes a listening socket non-blocking, and sets what the connections that it accepts inherit.
 void prepare_link_listener(int listener);
 void prepare_link_socket(int socket);
+// On top of that, for a socket that is about to be given to a rank.
+void prepare_rank_socket(int socket);
 
 // A non-blocking socket whose connect is under way, or none, with the reason in errno.
 os::FileDescriptor start_connecting(const os::SocketAddress& address);

@@ -107,11 +107,11 @@ bool Network::Parts::read_once(ConnectionId id) {
   const Socket* socket = find(id);
   if (!socket) return false;
   const Bytes place = links->place_for_next_bytes(id);
-  iovec pieces[] = {{place.data(), place.size()}, {read_buffer.get(), kReadBufferBytes}};
+  const std::size_t room = links->most_bytes_to_read(id).value_or(kReadBufferBytes);
+  iovec pieces[] = {{place.data(), place.size()}, {read_buffer.get(), room}};
   msghdr message{.msg_iov = pieces, .msg_iovlen = std::size(pieces)};
-  const ssize_t result = place.empty()
-                             ? recv(socket->fd.get(), read_buffer.get(), kReadBufferBytes, 0)
-                             : recvmsg(socket->fd.get(), &message, 0);
+  const ssize_t result = place.empty() ? recv(socket->fd.get(), read_buffer.get(), room, 0)
+                                       : recvmsg(socket->fd.get(), &message, 0);
   if (result <= 0) {
     if (result == 0 || !would_block(errno)) on_broken(id);
     return false;
@@ -185,6 +185,13 @@ void Network::serve(LinkSet& links) {
   parts->spare_descriptor =
       os::FileDescriptor(fcntl(parts->failed_dials_event.get(), F_DUPFD_CLOEXEC, 0));
   parts->loop.add(parts->listener.get(), EPOLLIN, [parts](std::uint32_t) { parts->accept_some(); });
+}
+
+os::FileDescriptor Network::give_away(ConnectionId connection) {
+  auto entry = parts_->sockets.extract(connection);
+  SLUICE_CHECK(entry);
+  parts_->loop.remove(entry.mapped().fd.get());
+  return std::move(entry.mapped().fd);
 }
 
 ConnectionId Network::dial(NodeId peer) {

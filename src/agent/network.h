@@ -20,6 +20,9 @@ class Network : public Wire {
   // Starts passing the sockets' events on.
   void serve(LinkSet& links);
 
+  // The links and their guests hear no more of this connection.
+  os::FileDescriptor give_away(ConnectionId connection);
+
   ConnectionId dial(NodeId peer) override;
   std::size_t write(ConnectionId connection, std::span<const ConstBytes> pieces) override;
   Headway headway(ConnectionId connection) override;

@@ -14,10 +14,11 @@ namespace {
 
 constexpr std::size_t kMostDescriptors = 4;
 
-// One byte, with room for descriptors beside it.
+// A message, with room for descriptors beside it.
 struct Parcel {
-  char byte = 0;
-  iovec data{&byte, 1};
+  explicit Parcel(ConstBytes bytes) : data{const_cast<std::byte*>(bytes.data()), bytes.size()} {}
+
+  iovec data;
   alignas(cmsghdr) char control[CMSG_SPACE(kMostDescriptors * sizeof(int))] = {};
   msghdr message{
       .msg_iov = &data, .msg_iovlen = 1, .msg_control = control, .msg_controllen = sizeof control};
@@ -54,8 +55,8 @@ FileDescriptor listen_locally(const std::string& name) {
   return fd;
 }
 
-FileDescriptor connect_locally(const std::string& name) {
-  FileDescriptor fd = open_socket(0);
+FileDescriptor connect_locally(const std::string& name, int socket_flags) {
+  FileDescriptor fd = open_socket(socket_flags);
   const AbstractAddress address(name);
   checked(TEMP_FAILURE_RETRY(connect(fd.get(), address.any(), address.length)),
           "calling this machine's agent");
@@ -76,30 +77,40 @@ bool shares_our_pids(pid_t process) {
 }
 
 bool send_descriptors(int socket, std::span<const int> descriptors, char note) {
+  return send_with_descriptors(socket, std::as_bytes(std::span(&note, 1)), descriptors);
+}
+
+std::vector<FileDescriptor> receive_descriptors(int socket, char* note) {
+  char unwanted = 0;
+  std::vector<FileDescriptor> descriptors;
+  receive_with_descriptors(socket, std::as_writable_bytes(std::span(note ? note : &unwanted, 1)),
+                           descriptors);
+  return descriptors;
+}
+
+bool send_with_descriptors(int socket, ConstBytes message, std::span<const int> descriptors) {
   SLUICE_CHECK(descriptors.size() <= kMostDescriptors);
-  Parcel parcel;
-  parcel.byte = note;
+  Parcel parcel(message);
   cmsghdr* header = CMSG_FIRSTHDR(&parcel.message);
   *header = {CMSG_LEN(descriptors.size_bytes()), SOL_SOCKET, SCM_RIGHTS};
   std::ranges::copy(std::as_bytes(descriptors), reinterpret_cast<std::byte*>(CMSG_DATA(header)));
   parcel.message.msg_controllen = CMSG_SPACE(descriptors.size_bytes());
   if (descriptors.empty()) parcel.message.msg_controllen = 0;
-  return sendmsg(socket, &parcel.message, MSG_NOSIGNAL) == 1;
+  return sendmsg(socket, &parcel.message, MSG_NOSIGNAL) == std::ssize(message);
 }
 
-std::vector<FileDescriptor> receive_descriptors(int socket, char* note) {
-  Parcel parcel;
-  if (TEMP_FAILURE_RETRY(recvmsg(socket, &parcel.message, MSG_CMSG_CLOEXEC)) != 1) return {};
-  if (note) *note = parcel.byte;
-  const cmsghdr* header = CMSG_FIRSTHDR(&parcel.message);
-  if (!header || header->cmsg_type != SCM_RIGHTS) return {};
-  std::vector<FileDescriptor> descriptors;
+ssize_t receive_with_descriptors(int socket, Bytes message,
+                                 std::vector<FileDescriptor>& descriptors) {
+  Parcel parcel(message);
+  const ssize_t bytes = TEMP_FAILURE_RETRY(recvmsg(socket, &parcel.message, MSG_CMSG_CLOEXEC));
+  const cmsghdr* header = bytes > 0 ? CMSG_FIRSTHDR(&parcel.message) : nullptr;
+  if (!header || header->cmsg_type != SCM_RIGHTS) return bytes;
   for (std::size_t at = 0; CMSG_LEN(at) < header->cmsg_len; at += sizeof(int)) {
     int fd = -1;
     std::memcpy(&fd, CMSG_DATA(header) + at, sizeof fd);
     descriptors.emplace_back(fd);
   }
-  return descriptors;
+  return bytes;
 }
 
 }  // namespace sluice::os

@@ -26,7 +26,7 @@ bool wait_for_input(int fd, Time deadline);
 
 // These throw std::system_error.
 FileDescriptor listen_locally(const std::string& name);  // nonblocking
-FileDescriptor connect_locally(const std::string& name);
+FileDescriptor connect_locally(const std::string& name, int socket_flags = 0);
 
 // The process at the other end, as the kernel knows it.
 struct Peer {
@@ -41,5 +41,9 @@ bool send_descriptors(int socket, std::span<const int> descriptors,
                       char note = 0);  // or sets errno
 std::vector<FileDescriptor> receive_descriptors(int socket,
                                                 char* note = nullptr);  // none after a hang-up
+// The same, beside a longer message. Receiving returns what recvmsg() does.
+bool send_with_descriptors(int socket, ConstBytes message, std::span<const int> descriptors);
+ssize_t receive_with_descriptors(int socket, Bytes message,
+                                 std::vector<FileDescriptor>& descriptors);
 
 }  // namespace sluice::os

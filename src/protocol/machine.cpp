@@ -12,8 +12,9 @@
 namespace sluice {
 
 struct Machine::Parts final : LinkListener, Recovery::Traffic, Survey::Subject {
-  Parts(const MachineConfig& machine_config, Wire& wire, LocalRanks& local_ranks, Time now)
+  Parts(const MachineConfig& machine_config, Wire& machine_wire, LocalRanks& local_ranks, Time now)
       : config(machine_config),
+        wire(machine_wire),
         ranks(local_ranks),
         grid(config.job),
         tree(config.job, config.self),
@@ -121,10 +122,15 @@ struct Machine::Parts final : LinkListener, Recovery::Traffic, Survey::Subject {
   void on_stop() override {
     outflows.stop();
     ranks.set_stopped(true);
+    if (switchboard) switchboard->begin_drain(ranks.read_clock());
   }
   void on_resume() override {
     outflows.resume();
+    if (switchboard) switchboard->end_drain();
     ranks.set_stopped(false);
+  }
+  std::vector<NodeId> undrained_machines() const override {
+    return switchboard ? switchboard->undrained_machines() : std::vector<NodeId>();
   }
   void write_links(Time now) override { links.advance(now); }
   Time read_clock() const override { return ranks.read_clock(); }
@@ -150,6 +156,7 @@ struct Machine::Parts final : LinkListener, Recovery::Traffic, Survey::Subject {
   }
 
   const MachineConfig config;
+  Wire& wire;
   LocalRanks& ranks;
   Grid grid;
   Tree tree;
@@ -160,6 +167,7 @@ struct Machine::Parts final : LinkListener, Recovery::Traffic, Survey::Subject {
   Lifecycle lifecycle;
   Pulse pulse;
   Survey survey;
+  std::optional<Switchboard> switchboard;
   std::unique_ptr<JobPicture> picture;
   bool deadlock_is_proved = false;
 };
@@ -171,6 +179,14 @@ Machine::~Machine() = default;
 
 const MachineConfig& Machine::config() const { return parts_->config; }
 LinkSet& Machine::links() { return parts_->links; }
+
+Switchboard& Machine::open_switchboard(RankSockets& sockets) {
+  const MachineConfig& config = parts_->config;
+  Switchboard& switchboard =
+      parts_->switchboard.emplace(config.job.shape, config.self, config.key, parts_->wire, sockets);
+  parts_->links.share_port_with(switchboard);
+  return switchboard;
+}
 
 bool Machine::accepts_from(RankId rank) const {
   return parts_->outflows.accepts_from(rank) && !parts_->lifecycle.has_ended();
@@ -197,6 +213,7 @@ bool Machine::is_terminating() const { return parts_->lifecycle.is_terminating()
 void Machine::advance(Time now) {
   Parts& parts = *parts_;
   parts.lifecycle.watch_self(now);
+  if (parts.switchboard) parts.switchboard->advance(now);
   // Resuming writes to the links, which may find one of them lost.
   if (!parts.lifecycle.has_ended()) parts.recovery.advance(now);
   if (!parts.lifecycle.has_ended()) {
@@ -213,6 +230,7 @@ void Machine::advance(Time now) {
 
 Time Machine::deadline() const {
   return std::min({parts_->links.deadline(), parts_->lifecycle.deadline(),
+                   parts_->switchboard ? parts_->switchboard->deadline() : kNever,
                    parts_->lifecycle.has_ended()
                        ? kNever
                        : std::min({parts_->recovery.deadline(), parts_->inflows.deadline(),

@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "protocol/connection/switchboard.h"
 #include "protocol/fabric/credit_limits.h"
 #include "protocol/job_settings.h"
 #include "protocol/link/link_set.h"
@@ -49,6 +50,8 @@ class Machine {
   const MachineConfig& config() const;
   // Takes the network's events.
   LinkSet& links();
+  // From now on the machine makes connections for its ranks. This takes their requests.
+  Switchboard& open_switchboard(RankSockets& sockets);
 
   // Packets from a rank here to one elsewhere. Submit only while the machine accepts them; that can
   // change with any advance().

@@ -64,6 +64,12 @@ int Attachment::world_rank() const {
   return static_cast<int>(std::ranges::find(world_order_, rank()) - world_order_.begin());
 }
 
+bool Attachment::must_await_resume() const {
+  if (!agent().stopped.load()) return false;
+  board().awaits_resume.store(true);
+  return agent().stopped.load();
+}
+
 void Attachment::wake_agent() const {
   shm::Flag& asleep = machine().agent_asleep;
   if (!asleep.load() || !asleep.exchange(false) || ring_agent_bell()) return;

@@ -33,6 +33,8 @@ class Attachment {
   int world_rank() const;
   pid_t common_ancestor() const { return common_ancestor_; }
 
+  // Whether the job is stopped. If so, this rank is woken when it resumes.
+  bool must_await_resume() const;
   void wake_agent() const;
   // After a change on this rank's board.
   void tell_agent() const;

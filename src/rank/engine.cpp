@@ -35,11 +35,13 @@ Engine::Engine(const Attachment& attachment)
       pool_(os::Mapping::private_memory(attachment.facts().job.pool_bytes)),
       send_area_(os::Mapping::private_memory(attachment.facts().job.send_limit_bytes)),
       port_(attachment),
+      connections_(attachment),
       endpoint_({.self = attachment.rank(),
                  .ranks = attachment.facts().job.shape.ranks,
                  .recovery = attachment.facts().job.recovery,
                  .pool = pool_.bytes(),
-                 .send_area = send_area_.bytes()},
+                 .send_area = send_area_.bytes(),
+                 .connections = &connections_},
                 port_) {}
 
 void Engine::start(Task& task) {
@@ -61,6 +63,7 @@ bool Engine::wait(FunctionRef<bool()> done, FunctionRef<int()> receives_missing)
       return true;
     }
     portrait_.show_call(call);
+    connections_.take_watch();
     if (progress(is_done)) continue;
     port_.offer_to_copy();
     port_.hurry_receivers();
@@ -85,7 +88,10 @@ void Engine::leave_call() {
   const auto can_wait = [&] {
     return !tasks_.has_unfinished() && inbox_.next_kind() == PacketKind::kMessage;
   };
-  if (!has_failed()) progress(can_wait);
+  if (!has_failed()) {
+    progress(can_wait);
+    connections_.leave_watch();
+  }
   stir_waiters();
   // Releasing the mutex also orders this store before the load that follows.
   board_.is_in_call.store(mutex_.threads_in_calls() > 1, std::memory_order_relaxed);
@@ -98,6 +104,7 @@ void Engine::serve() {
   if (has_failed()) return board_.needs_attention.store(false);
   in_background_ = true;
   progress([] { return false; });
+  connections_.leave_watch();
   in_background_ = false;
 }
 
@@ -114,9 +121,10 @@ bool Engine::progress(FunctionRef<bool()> has_enough) {
   } else {
     progressed = read_inbox(has_enough);
   }
-  progressed |= endpoint_.pump();
+  connections_.look();
+  progressed |= pump();
   while (tasks_.has_unfinished() && tasks_.run(in_background_)) {
-    endpoint_.pump();
+    pump();
     publish_tasks();
     progressed = true;
   }
@@ -126,6 +134,14 @@ bool Engine::progress(FunctionRef<bool()> has_enough) {
     stir_waiters();
   }
   return progressed;
+}
+
+bool Engine::pump() {
+  try {
+    return endpoint_.pump();
+  } catch (const ProtocolViolation& violation) {
+    abort(1, fmt::format("found that another rank broke the protocol: {}", violation.what()));
+  }
 }
 
 // A program that is in a call is probably about to free slots.
@@ -187,9 +203,10 @@ void Engine::renew_hints() {
 // Returns, with the mutex, when there may be something new.
 void Engine::idle(FunctionRef<int()> receives_missing) {
   const std::uint32_t stirs_seen = stirs_.load();
+  const SocketConnections::Vigil vigil(connections_);
   const auto has_news = [&] {
     return inbox_.has_packet() || board_.needs_attention.load() || stirs_.load() != stirs_seen ||
-           has_failed();
+           has_failed() || vigil.has_news();
   };
   const shm::CoreSupply cores = attachment_.facts().cores;
   if (cores == shm::CoreSupply::kShort) {
@@ -200,6 +217,7 @@ void Engine::idle(FunctionRef<int()> receives_missing) {
   ++idle_threads_;
   mutex().unlock();
   if (cores == shm::CoreSupply::kShort || !spin_until(has_news, cores, board_)) {
+    vigil.before_sleep();
     const os::Bell::Ticket ticket = board_.program_bell.arm();
     if (!has_news()) sleep_until(deadline, board_.program_bell, ticket);
   }
@@ -218,6 +236,7 @@ void Engine::publish_status() {
                                             .endpoint = endpoint_.status(idle_threads_ > 0),
                                             .pool_peak_bytes = endpoint_.take_recent_pool_peak(),
                                             .waiting_threads = idle_threads_,
+                                            .socket_watchers = connections_.thread_count(),
                                             .is_in_call = mutex().threads_in_calls() > 0,
                                             .has_unread_news = has_unread_news})});
 }

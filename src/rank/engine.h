@@ -7,6 +7,7 @@
 #include "rank/runtime.h"
 #include "rank/self_portrait.h"
 #include "rank/shared_port.h"
+#include "rank/socket_connections.h"
 
 namespace sluice {
 
@@ -41,6 +42,8 @@ class Engine {
   // Handles everything that is there.
   void serve();
 
+  void close_connections() { connections_.shut_down(); }
+
   SelfPortrait& portrait() { return portrait_; }
   void publish_status();
   // Without the mutex: has whoever holds it publish, when it next makes progress.
@@ -56,6 +59,7 @@ class Engine {
  private:
   bool progress(FunctionRef<bool()> has_enough);
   bool read_inbox(FunctionRef<bool()> has_enough);
+  bool pump();
   void report_damage(std::string_view part) const;
   void publish_pressure();
   void publish_tasks();
@@ -70,6 +74,7 @@ class Engine {
   os::Mapping pool_;
   os::Mapping send_area_;
   SharedPort port_;
+  SocketConnections connections_;
   Endpoint endpoint_;
   Tasks tasks_;
   mutable std::mutex failure_gate_;

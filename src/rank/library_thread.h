@@ -1,6 +1,7 @@
 #pragma once
 
 #include <csignal>
+#include <memory>
 #include <thread>
 
 #include "os/cpu_set.h"
@@ -19,14 +20,14 @@ std::thread start_library_thread(const char* name, std::initializer_list<int> al
   sigfillset(&all);
   for (const int signal : allowed) sigdelset(&all, signal);
   pthread_sigmask(SIG_SETMASK, &all, &before);
-  std::thread thread([name, cpus, body] {
+  const auto restore = [](const sigset_t* mask) { pthread_sigmask(SIG_SETMASK, mask, nullptr); };
+  const std::unique_ptr<sigset_t, decltype(restore)> even_if_it_throws(&before, restore);
+  return std::thread([name, cpus, body] {
     cpus.confine_calling_thread();
     pthread_setname_np(pthread_self(), name);
     os::prefer_prompt_wakeups();
     body();
   });
-  pthread_sigmask(SIG_SETMASK, &before, nullptr);
-  return thread;
 }
 
 }  // namespace sluice

@@ -70,6 +70,7 @@ bool Runtime::finalize() {
   }
   parts_->background.reset();
   parts_->watchdog.reset();
+  parts_->engine.close_connections();
   return true;
 }
 

@@ -25,7 +25,8 @@ Activity SelfPortrait::activity_in(const Look& look) const {
   const bool is_still = !has_called && !look.has_unread_news && !look.endpoint.has_work &&
                         look.endpoint.packets_sent == last_.endpoint.packets_sent &&
                         look.endpoint.packets_received == last_.endpoint.packets_received;
-  return is_still && (!any_thread_may_call_ || program_threads() == look.waiting_threads)
+  return is_still && (!any_thread_may_call_ ||
+                      program_threads() - look.socket_watchers == look.waiting_threads)
              ? Activity::kBlocked
              : Activity::kWaiting;
 }

@@ -6,7 +6,8 @@ namespace sluice {
 
 std::optional<Bytes> SharedPort::reserve(RankId destination, std::size_t payload_bytes) {
   const std::optional<std::int32_t> index = local_index(destination);
-  if (index && is_stopped()) return std::nullopt;
+  // The outbox needs no such test: the agent leaves it alone until the job resumes.
+  if (index && attachment_.must_await_resume()) return std::nullopt;
   // Filling the cell may take any time, and the agent's audit must not take it for a damaged one.
   show_writing_to(segment_.number_of(index ? segment_.inbox(*index) : attachment_.outbox()));
   const auto room = index ? segment_.reserve_in_inbox(*index, attachment_.index(), payload_bytes)
@@ -17,13 +18,6 @@ std::optional<Bytes> SharedPort::reserve(RankId destination, std::size_t payload
   }
   reserved_ = *room;
   return room->payload;
-}
-
-// The outbox needs no such test: the agent leaves it alone until the job resumes.
-bool SharedPort::is_stopped() const {
-  if (!segment_.agent().stopped.load()) return false;
-  attachment_.board().awaits_resume.store(true);
-  return segment_.agent().stopped.load();
 }
 
 std::optional<shm::PacketRing::Reservation> SharedPort::reserve_in_outbox(

@@ -48,7 +48,6 @@ class SharedPort final : public Port {
   void show_writing_to(std::uint32_t ring) const {
     attachment_.board().writes_to.store(ring, std::memory_order_release);
   }
-  bool is_stopped() const;
   bool can_wait_for_its_sender(const PacketHeader& header) const;
   bool takes_offer_of(std::int32_t sender) const;
 

@@ -35,6 +35,8 @@ enum class CoreSupply : std::uint8_t {
   kShort,
 };
 
+using SocketName = std::array<char, 48>;  // ends in a zero
+
 // Written once, before any rank starts.
 struct MachineFacts {
   JobSettings job;
@@ -44,6 +46,7 @@ struct MachineFacts {
   os::CpuSet bound_to;  // the processors of all the ranks, if `sluice run` has bound them
   Duration grace{};
   bool agent_is_supervised = false;  // if not, a rank tells the user that the agent has failed
+  SocketName switchboard_name{};     // see switchboard_line.h
 };
 
 struct Text {
@@ -126,6 +129,8 @@ struct RankBoard {
   // For the agent.
   alignas(2 * kCacheLine) Flag awaits_resume;
   Flag awaits_outbox_room;
+  // The connection to another rank that it is writing to, or 0. It holds a drain up only briefly.
+  std::atomic<std::uint64_t> busy_connection;
   Scrambled<RankPhase> phase;
   Scrambled<Time> rejected_at;  // of its latest alert; each change is a new one
 

@@ -55,7 +55,7 @@ struct Outbound {
   MessageList in_flight;  // transmitted, and neither acknowledged nor rejected yet
   MessageList streaming;  // pulled, in the order of their pulls
   std::uint64_t unsent_slots = 0;
-  std::uint64_t streamed_bytes = 0;  // of the first streaming message
+  std::uint64_t releases_to_come = 0;  // for sends that a path has completed already
   std::uint64_t next_sequence = 0;
   std::uint64_t era = 1;  // each rejection starts a new one
 
@@ -102,6 +102,7 @@ struct Inbound {
   WantList wants;  // those that name this peer
   PullList pulls_due;
   PullList pulls_running;
+  std::uint64_t fetches_running = 0;  // on a path for large messages
   std::uint64_t next_sequence = 0;
   std::uint64_t unacknowledged_slots = 0;
   std::optional<Urgency> ack_due;

@@ -1,19 +1,35 @@
 #include "protocol/channel/endpoint.h"
 
+#include "protocol/bulk/memory_path.h"
+#include "protocol/bulk/tcp_path.h"
 #include "protocol/channel/receiving/receiver.h"
 #include "protocol/channel/sending/sender.h"
 
 namespace sluice {
 
-struct Endpoint::Parts {
+struct Endpoint::Parts final : BulkPath::Owner {
   Parts(const EndpointConfig& config, Port& port)
       : ranks(config.ranks),
         channels(config, port),
-        sender(config, port, channels),
-        receiver(config, port, channels) {}
+        sender(config, port, channels, paths),
+        receiver(config, port, channels, paths) {
+    paths.add(std::make_unique<MemoryPath>(port, *this));
+    if (config.connections) {
+      paths.add(std::make_unique<TcpPath>(config.bulk, config.max_payload, port,
+                                          *config.connections, *this, path_counters));
+    }
+  }
+
+  void on_fetch_ended(ReceiveRequest& receive) override { receiver.on_fetch_ended(receive); }
+  SendRequest* find_exposed(RankId peer, std::uint32_t id) override {
+    return sender.kept().find_exposed(peer, id);
+  }
+  void on_fetched(SendRequest& send) override { sender.on_fetched(send); }
 
   std::int32_t ranks;
   Channels channels;
+  RankCounters path_counters;
+  BulkPaths paths;
   Sender sender;
   Receiver receiver;
   std::uint64_t bytes_sent = 0;
@@ -76,7 +92,7 @@ void Endpoint::on_packet(const PacketHeader& header, ConstBytes payload) {
       sender.on_take(channel, header.id, header.has(kWithData));
       break;
     case PacketKind::kPull:
-      sender.on_pull(channel, header.id, header.amount);
+      sender.on_pull(channel, header.id, payload.empty() ? 0 : word_in(payload), header.amount);
       break;
     case PacketKind::kWithdrawn:
       sender.on_withdrawn(channel, header.id, header.amount != 0);
@@ -94,6 +110,7 @@ bool Endpoint::pump() {
   Parts& parts = *parts_;
   const std::uint64_t sent_before = parts.channels.packets_sent();
   bool progressed = parts.receiver.plan();
+  progressed |= parts.paths.advance();
   Channels::OutputQueue& queue = parts.channels.with_output();
   std::size_t failures = 0;
   while (queue.size() > failures && failures < kFailuresPerPump) {
@@ -111,7 +128,9 @@ bool Endpoint::pump() {
 
 bool Endpoint::has_output() const { return !parts_->channels.with_output().empty(); }
 
-Time Endpoint::deadline() const { return parts_->receiver.deadline(); }
+Time Endpoint::deadline() const {
+  return std::min(parts_->receiver.deadline(), parts_->paths.deadline());
+}
 
 PoolPressure Endpoint::pressure(bool program_is_away) const {
   return parts_->receiver.pressure(program_is_away);
@@ -120,6 +139,7 @@ PoolPressure Endpoint::pressure(bool program_is_away) const {
 RankCounters Endpoint::counters() const {
   RankCounters counters = parts_->receiver.counters();
   counters.send_copy_peak_bytes = parts_->sender.kept().peak_bytes();
+  counters.merge(parts_->path_counters);
   counters.bytes_sent = parts_->bytes_sent;
   return counters;
 }

@@ -4,6 +4,7 @@
 #include <memory>
 #include <optional>
 
+#include "protocol/bulk/bulk_limits.h"
 #include "protocol/channel/endpoint_status.h"
 #include "protocol/channel/port.h"
 #include "protocol/channel/rank_counters.h"
@@ -23,6 +24,8 @@ struct EndpointConfig {
   std::size_t max_payload = kMaxPayload;  // the eager limit, and the size of a chunk
   std::uint32_t counter_origin = 0;       // tests start the counters near their wrap-around
   SearchLimits search{};
+  RankConnections* connections = nullptr;  // without them, large messages cross machines in chunks
+  BulkLimits bulk{};
 };
 
 // Calls and packets go in; call pump() after any of them. Nothing here blocks or is thread-safe.
@@ -54,6 +57,7 @@ class Endpoint {
 
   // Sends what is due, as far as the port has room, which may complete requests and answer
   // probes. True if it did anything: a waiting caller must then look again before it sleeps.
+  // Throws ProtocolViolation.
   bool pump();
   bool has_output() const;
   // When pump() is due even if nothing has arrived, so that a frozen sender is not waited for.

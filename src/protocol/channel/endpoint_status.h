@@ -34,7 +34,7 @@ struct EndpointStatus {
   std::uint64_t pool_used_bytes = 0;
   std::int32_t held_channels = 0;
   bool pool_is_full = false;
-  bool has_work = false;  // it has packets to send, or awaits a recovery
+  bool has_work = false;  // it has packets to send, awaits a recovery, or fetches a message
   std::uint16_t unused = 0;
   PeerSample receives;
   PeerSample sends;  // those that meet the obstacle

@@ -26,7 +26,7 @@ enum class PacketKind : std::uint8_t {
   kGrant,      // `amount` slots are reserved for the oldest held messages, or one envelope
   kAsk,        // which is the earliest held message that fits (context, tag)?
   kTake,       // message `id` is matched and leaves the backlog
-  kPull,       // send the first `amount` bytes of message `id`
+  kPull,       // send message `id` up to byte `amount`, from the offset in the payload, if any
   kWithdrawn,  // message `id` is forgotten here; `amount` is 1 if it was in the pool
 };
 

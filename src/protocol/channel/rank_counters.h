@@ -17,6 +17,10 @@ struct RankCounters {
   std::uint64_t pool_peak_bytes = 0;
   std::uint64_t pool_wanted_bytes = 0;  // enough to have held all that any overflow kept out
   std::uint64_t send_copy_peak_bytes = 0;
+  // The payload of large messages from other machines, by the way that it came.
+  std::uint64_t bulk_bytes_by_agent = 0;
+  std::uint64_t bulk_bytes_by_tcp = 0;
+  std::uint64_t bulk_connections_lost = 0;  // in the middle of a message
 
   void merge(const RankCounters& other) {
     messages_delivered += other.messages_delivered;
@@ -29,6 +33,9 @@ struct RankCounters {
     pool_peak_bytes = std::max(pool_peak_bytes, other.pool_peak_bytes);
     pool_wanted_bytes = std::max(pool_wanted_bytes, other.pool_wanted_bytes);
     send_copy_peak_bytes = std::max(send_copy_peak_bytes, other.send_copy_peak_bytes);
+    bulk_bytes_by_agent += other.bulk_bytes_by_agent;
+    bulk_bytes_by_tcp += other.bulk_bytes_by_tcp;
+    bulk_connections_lost += other.bulk_connections_lost;
   }
 };
 

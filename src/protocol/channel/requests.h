@@ -10,6 +10,7 @@
 
 namespace sluice {
 
+class BulkPath;
 struct SendRequest;
 struct ReceiveRequest;
 
@@ -112,6 +113,11 @@ struct SendRequest {
   OutgoingMessage message;
   ListHook<SendRequest> waiting_for_copy;
   ListHook<SendRequest> withdrawing;
+  // Of a message that its receiver pulls.
+  BulkPath* exposed_on = nullptr;
+  std::uint64_t bulk_key = 0;
+  std::uint64_t streamed_bytes = 0;
+  ListHook<SendRequest> serving;  // the path's own
 };
 
 struct ReceiveRequest {
@@ -125,7 +131,7 @@ struct ReceiveRequest {
 
   // The endpoint's own.
   Want want;
-  ListHook<ReceiveRequest> pulling;
+  ListHook<ReceiveRequest> pulling;  // a path's own, while that has the request
   std::uint32_t id = 0;
   std::uint64_t pulled_bytes = 0;
   std::uint64_t arrived_bytes = 0;

@@ -19,6 +19,7 @@ struct Context {
   ConnectionTable connections{wire};
   ProbeBudget probes{};
   LinkCounters counters{};
+  LinkGuests* guests = nullptr;
   bool closing = false;
 };
 

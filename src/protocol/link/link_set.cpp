@@ -90,6 +90,8 @@ void LinkSet::begin_closing() {
   if (!std::exchange(parts_->context.closing, true)) parts_->links.touch_all([](link::Link&) {});
 }
 
+void LinkSet::share_port_with(LinkGuests& guests) { parts_->context.guests = &guests; }
+
 void LinkSet::on_accepted(ConnectionId id, Time now) {
   parts_->observe(now);
   parts_->doorkeeper.on_accepted(id, now);
@@ -98,11 +100,14 @@ void LinkSet::on_accepted(ConnectionId id, Time now) {
 void LinkSet::on_connected(ConnectionId id, Time now) {
   if (Connection* connection = parts_->on_event(id, now)) {
     parts_->doorkeeper.on_connected(*connection);
+  } else if (LinkGuests* guests = parts_->context.guests) {
+    guests->on_connected(id);
   }
 }
 
 void LinkSet::on_bytes(ConnectionId id, ConstBytes bytes, Time now) {
   Connection* connection = parts_->on_event(id, now);
+  if (!connection && parts_->context.guests) parts_->context.guests->on_bytes(id, bytes);
   if (!connection) return;
   if (!is_established(*connection) && !parts_->doorkeeper.on_bytes(*connection, bytes, now)) return;
   if (!bytes.empty()) parts_->links.touch(connection->link->peer()).on_bytes(bytes, now);
@@ -110,6 +115,7 @@ void LinkSet::on_bytes(ConnectionId id, ConstBytes bytes, Time now) {
 
 void LinkSet::on_writable(ConnectionId id, Time now) {
   Connection* connection = parts_->on_event(id, now);
+  if (!connection && parts_->context.guests) parts_->context.guests->on_writable(id);
   if (!connection) return;
   if (!is_established(*connection)) return parts_->doorkeeper.on_writable(*connection);
   connection->blocked = false;
@@ -119,12 +125,18 @@ void LinkSet::on_writable(ConnectionId id, Time now) {
 void LinkSet::on_closed(ConnectionId id, Time now) {
   if (Connection* connection = parts_->on_event(id, now)) {
     parts_->doorkeeper.on_closed(*connection, now);
+  } else if (LinkGuests* guests = parts_->context.guests) {
+    guests->on_closed(id);
   }
 }
 
 Bytes LinkSet::place_for_next_bytes(ConnectionId id) {
   Connection* connection = parts_->context.connections.find(id);
   return connection && connection->session ? connection->session->reader.missing_part() : Bytes();
+}
+
+std::optional<std::size_t> LinkSet::most_bytes_to_read(ConnectionId id) const {
+  return parts_->context.guests ? parts_->context.guests->most_bytes_to_read(id) : std::nullopt;
 }
 
 bool LinkSet::drop_a_stranger(Time now) {

@@ -49,6 +49,9 @@ class LinkSet {
   // The job is ending: from now on, acknowledge at once.
   void begin_closing();
 
+  // The events of connections that are not the links' own go to them.
+  void share_port_with(LinkGuests& guests);
+
   // From below. Those that take the time may call the listener.
   void on_accepted(ConnectionId connection, Time now);
   void on_connected(ConnectionId connection, Time now);
@@ -57,6 +60,8 @@ class LinkSet {
   void on_closed(ConnectionId connection, Time now);
   // Optional, and often empty. Bytes that are read to here before on_bytes() need not be copied.
   Bytes place_for_next_bytes(ConnectionId connection);
+  // Mostly there is no limit. If there is, further bytes must stay in the connection.
+  std::optional<std::size_t> most_bytes_to_read(ConnectionId connection) const;
   // For a wire that is out of descriptors: closes the oldest unidentified connection, if any.
   bool drop_a_stranger(Time now);
 

@@ -1,6 +1,7 @@
 // The two sides of the link layer: byte streams below it, and whole records above it.
 #pragma once
 
+#include <optional>
 #include <string_view>
 
 #include "base/types.h"
@@ -29,6 +30,20 @@ class Wire {
   // Frames that are not across yet may be dropped.
   virtual void close(ConnectionId connection) = 0;
   virtual void fill_random(Bytes out) = 0;
+};
+
+// Connections that share the links' wire and port, but belong to no link. A call about a connection
+// that is not one of theirs does nothing.
+class LinkGuests {
+ public:
+  virtual ~LinkGuests() = default;
+  // A caller has said hello. False if that is not an authentic hello of a guest.
+  virtual bool adopt(ConnectionId connection, ConstBytes hello, Time now) = 0;
+  virtual void on_connected(ConnectionId connection) = 0;
+  virtual void on_bytes(ConnectionId connection, ConstBytes bytes) = 0;
+  virtual void on_writable(ConnectionId connection) = 0;
+  virtual void on_closed(ConnectionId connection) = 0;
+  virtual std::optional<std::size_t> most_bytes_to_read(ConnectionId connection) const = 0;
 };
 
 // These may call LinkSet::open and append.

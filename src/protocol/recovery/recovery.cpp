@@ -161,10 +161,18 @@ void Recovery::stop(Time now) {
   timing_.on_stop_sent(now);
 }
 
+std::vector<LinkName> Recovery::open_links() const {
+  std::vector<LinkName> open = drain_.open_links();
+  for (const NodeId peer : traffic_.undrained_machines()) {
+    if (std::ranges::count(open, LinkName{self_, peer}) == 0) open.push_back({self_, peer});
+  }
+  return open;
+}
+
 Evidence Recovery::own_evidence(Time now) {
   Evidence own(job_.shape.nodes);
   if (!overflows_.empty()) own.overflowed.add(self_);
-  const std::vector<LinkName> open = drain_.open_links();
+  const std::vector<LinkName> open = open_links();
   if (!drain_.has_reported()) {
     if (!open.empty() && now < stopped_at_ + limits_.drain_patience) return own;
     drain_.commit_to_report();
@@ -269,7 +277,7 @@ RecoveryProgress Recovery::progress(Time now) const {
   if (!is_stopped()) return {};
   Time since = stopped_at_;
   for (const Overflow& overflow : overflows_) since = std::min(since, overflow.rejected_at);
-  const std::vector<LinkName> open = drain_.open_links();
+  const std::vector<LinkName> open = open_links();
   return {.is_under_way = 1, .awaited = open.empty() ? -1 : open.front().to, .age = now - since};
 }
 

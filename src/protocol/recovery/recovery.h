@@ -31,6 +31,9 @@ class Recovery {
     virtual ~Traffic() = default;
     virtual void on_stop() = 0;
     virtual void on_resume() = 0;
+    // The machines to which its ranks' own connections still have bytes in flight. During a stop
+    // the list only shrinks.
+    virtual std::vector<NodeId> undrained_machines() const { return {}; }
     // This rank may now ask for what it rejected.
     virtual void on_recovered(RankId rank) = 0;
     // Writes the records that have been appended, ahead of whatever else the machine has to do.
@@ -80,6 +83,7 @@ class Recovery {
     return !is_stopped() && (newest_epoch_ > epoch_ || !overflows_.empty());
   }
   void stop(Time now);
+  std::vector<LinkName> open_links() const;
   Evidence own_evidence(Time now);
   void gather_and_decide(Time now);
   void resume(Time now);

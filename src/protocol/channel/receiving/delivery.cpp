@@ -4,11 +4,11 @@
 
 namespace sluice {
 
-std::uint64_t address_in(ConstBytes payload) {
-  std::uint64_t address = 0;
-  require_of_peer(payload.size() == sizeof address, "envelope of the wrong size");
-  std::memcpy(&address, payload.data(), sizeof address);
-  return address;
+std::uint64_t word_in(ConstBytes payload) {
+  std::uint64_t word = 0;
+  require_of_peer(payload.size() == sizeof word, "packet of the wrong size");
+  std::memcpy(&word, payload.data(), sizeof word);
+  return word;
 }
 
 void Delivery::from_packet(ReceiveRequest& receive, const Envelope& envelope, ConstBytes data) {
@@ -21,12 +21,16 @@ void Delivery::from_sender(ReceiveRequest& receive, const Envelope& envelope, st
   receive.matched = envelope;
   receive.id = id;
   receive.pulled_bytes = std::min(envelope.bytes, receive.buffer.bytes);
-  if (address != 0 && !receive.buffer.layout &&
-      port_.read_memory(envelope.source, address, {receive.buffer.base, receive.pulled_bytes})) {
-    SLUICE_MARK("delivery: read from the sender's memory");
-    receive.pulled_bytes = 0;  // a pull of nothing releases the sender
-  }
-  Channel& channel = channels_.get(envelope.source, lane_of(envelope.context));
+  ++fetches_running_;
+  ++channels_.get(envelope.source, lane_of(envelope.context)).in.fetches_running;
+  if (!paths_.fetch(receive, address)) on_fetch_ended(receive);
+}
+
+// The rest of the message is pulled in chunks. If there is no rest, the pull releases the sender.
+void Delivery::on_fetch_ended(ReceiveRequest& receive) {
+  Channel& channel = channels_.get(receive.matched.source, lane_of(receive.matched.context));
+  --fetches_running_;
+  --channel.in.fetches_running;
   channel.in.pulls_due.push_back(receive);
   channels_.note_output(channel);
 }
@@ -40,12 +44,18 @@ void Delivery::complete(ReceiveRequest& receive, const Envelope& envelope) {
 
 bool Delivery::send_pulls(Channel& channel) {
   while (ReceiveRequest* receive = channel.in.pulls_due.front()) {
-    const bool needs_data = receive->pulled_bytes > 0;
+    const std::uint64_t offset = receive->arrived_bytes;
+    const bool needs_data = offset < receive->pulled_bytes;
+    const bool resumes = needs_data && offset > 0;
     const PacketHeader header{.kind = PacketKind::kPull,
                               .urgency = needs_data ? Urgency::kUrgent : Urgency::kNormal,
                               .id = receive->id,
-                              .amount = receive->pulled_bytes};
-    if (!channels_.send(channel, header)) return false;
+                              .amount = needs_data ? receive->pulled_bytes : 0};
+    const auto fill = [&](Bytes payload) {
+      if (resumes) std::memcpy(payload.data(), &offset, sizeof offset);
+    };
+    if (!channels_.send(channel, header, resumes ? sizeof offset : 0, fill)) return false;
+    if (resumes) SLUICE_MARK("delivery: chunks took over in the middle of a message");
     channel.in.pulls_due.erase(*receive);
     if (needs_data) {
       channel.in.pulls_running.push_back(*receive);
@@ -63,6 +73,9 @@ void Delivery::on_chunk(Channel& channel, const PacketHeader& header, ConstBytes
                   "chunk out of order");
   receive->buffer.write(receive->arrived_bytes, data);
   receive->arrived_bytes += data.size();
+  if (receive->matched.bytes > eager_bytes_ && !port_.is_local(channel.peer)) {
+    counters_.bulk_bytes_by_agent += data.size();
+  }
   if (receive->arrived_bytes == receive->pulled_bytes) {
     complete(channel.in.pulls_running.pop_front(), receive->matched);
   }

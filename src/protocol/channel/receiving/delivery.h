@@ -1,31 +1,42 @@
 // Getting a matched message's bytes into its receive, wherever they are. None of it uses the pool.
 #pragma once
 
+#include "protocol/bulk/bulk_paths.h"
 #include "protocol/channel/channels.h"
 
 namespace sluice {
 
 class Delivery {
  public:
-  Delivery(Port& port, Channels& channels, RankCounters& counters)
-      : port_(port), channels_(channels), counters_(counters) {}
+  Delivery(const EndpointConfig& config, Port& port, Channels& channels, const BulkPaths& paths,
+           RankCounters& counters)
+      : eager_bytes_(config.max_payload),
+        port_(port),
+        channels_(channels),
+        paths_(paths),
+        counters_(counters) {}
 
   void from_packet(ReceiveRequest& receive, const Envelope& envelope, ConstBytes data);
-  // The data is still with the sender. It is read from there, or else pulled in chunks.
+  // The data is still with the sender. One of the paths fetches it, or else it is pulled in chunks.
   void from_sender(ReceiveRequest& receive, const Envelope& envelope, std::uint32_t id,
                    std::uint64_t address);
+  void on_fetch_ended(ReceiveRequest& receive);
+  bool is_fetching() const { return fetches_running_ > 0; }
   void complete(ReceiveRequest& receive, const Envelope& envelope);
 
   void on_chunk(Channel& channel, const PacketHeader& header, ConstBytes data);
   bool send_pulls(Channel& channel);
 
  private:
+  std::size_t eager_bytes_;
   Port& port_;
   Channels& channels_;
+  const BulkPaths& paths_;
   RankCounters& counters_;
+  std::uint64_t fetches_running_ = 0;
 };
 
-// The payload of a packet with kEnvelopeOnly.
-std::uint64_t address_in(ConstBytes payload);
+// The payload of a packet with kEnvelopeOnly, or of a pull that has an offset.
+std::uint64_t word_in(ConstBytes payload);
 
 }  // namespace sluice

@@ -23,11 +23,12 @@ bool is_stand_in(const ArrivedMessage& message) {
 
 }  // namespace
 
-Receiver::Receiver(const EndpointConfig& config, Port& port, Channels& channels)
+Receiver::Receiver(const EndpointConfig& config, Port& port, Channels& channels,
+                   const BulkPaths& paths)
     : port_(port),
       channels_(channels),
       matcher_(config.pool, channels),
-      delivery_(port, channels, counters_),
+      delivery_(config, port, channels, paths, counters_),
       episode_(config.recovery, port, counters_),
       demand_(port),
       grants_(matcher_.pool(), channels),
@@ -162,7 +163,7 @@ void Receiver::accept(Channel& channel, const PacketHeader& header, ConstBytes p
   const Envelope envelope = envelope_of(header);
   const bool has_data = !header.has(kEnvelopeOnly);
   require_of_peer(!has_data || payload.size() == envelope.bytes, "message of the wrong size");
-  const std::uint64_t address = has_data ? 0 : address_in(payload);
+  const std::uint64_t address = has_data ? 0 : word_in(payload);
   const std::uint64_t sequence = channel.in.next_sequence++;
 
   if (!receive) {
@@ -302,11 +303,12 @@ void Receiver::describe(EndpointStatus& status, bool with_peers) const {
   status.pool_used_bytes = matcher_.pool().used() * SlotArena::kFootprint;
   status.held_channels = static_cast<std::int32_t>(episode_.held_count());
   status.pool_is_full = episode_.is_running();
-  status.has_work |= episode_.awaits_recovery();
+  status.has_work |= episode_.awaits_recovery() || delivery_.is_fetching();
   if (!with_peers) return;
   for (const Channel* channel : channels_.in_use()) {
     const Inbound& in = channel->in;
-    if (!in.wants.empty() || !in.pulls_running.empty()) status.receives.add(channel->peer);
+    if (!in.wants.empty() || !in.pulls_running.empty() || in.fetches_running > 0)
+      status.receives.add(channel->peer);
   }
   for (const Lane lane : {Lane::kProgram, Lane::kCollective}) {
     if (!matcher_.wildcard_wants(lane).empty()) status.receives = {kAnySource, 1};

@@ -8,7 +8,7 @@ namespace sluice {
 
 class Receiver {
  public:
-  Receiver(const EndpointConfig& config, Port& port, Channels& channels);
+  Receiver(const EndpointConfig& config, Port& port, Channels& channels, const BulkPaths& paths);
 
   void start(ReceiveRequest& receive);
   void start(ReceiveRequest& receive, const ClaimedMessage& message);
@@ -17,6 +17,7 @@ class Receiver {
   std::optional<ClaimedMessage> claim(const Pattern& pattern, Patience patience);
 
   void on_packet(Channel& channel, const PacketHeader& header, ConstBytes payload);
+  void on_fetch_ended(ReceiveRequest& receive) { delivery_.on_fetch_ended(receive); }
   void on_recovered() { episode_.on_recovered(); }
   void on_collective() { demand_.on_collective(); }
 

@@ -89,7 +89,7 @@ void Search::on_offer(Channel& channel, const PacketHeader& header, ConstBytes p
                .envelope = envelope,
                .id = header.id,
                .can_be_fetched = has_data || (!in.ask.with_data && envelope.bytes <= max_payload_),
-               .address = has_data ? 0 : address_in(payload)};
+               .address = has_data ? 0 : word_in(payload)};
     if (in.ask_is_for_probe) answer_probe(in.ask.pattern, *in.answer);
     if (has_data && use_answer(channel, payload)) return;
   }

@@ -95,10 +95,17 @@ OutgoingMessage* KeptMessages::find(const Channel& channel, std::uint32_t id) co
                                                                     : nullptr;
 }
 
+SendRequest* KeptMessages::find_exposed(RankId peer, std::uint32_t id) const {
+  const auto found = by_id_.find(id);
+  SendRequest* send = found == by_id_.end() ? nullptr : found->second.message->request;
+  return send && send->destination == peer && send->exposed_on ? send : nullptr;
+}
+
 void KeptMessages::finish(Channel& channel, OutgoingMessage& message) {
   SLUICE_CHECK(!MessageList::is_linked(message));
   if (message.id != 0) by_id_.erase(message.id);
   if (!message.request) return arena_.release(message.copy);
+  BulkPaths::conceal(*message.request);
   waiting_.exclude(*message.request);
   channel.out.withdrawals.exclude(*message.request);
   mark_done(*message.request);

@@ -4,6 +4,7 @@
 
 #include <unordered_map>
 
+#include "protocol/bulk/bulk_paths.h"
 #include "protocol/channel/channels.h"
 
 namespace sluice {
@@ -33,6 +34,7 @@ class KeptMessages {
 
   std::uint32_t give_id(Channel& channel, OutgoingMessage& message);
   OutgoingMessage* find(const Channel& channel, std::uint32_t id) const;
+  SendRequest* find_exposed(RankId peer, std::uint32_t id) const;
 
   // The message, already out of its list, will never be needed again.
   void finish(Channel& channel, OutgoingMessage& message);

@@ -4,8 +4,12 @@
 
 namespace sluice {
 
-Sender::Sender(const EndpointConfig& config, Port& port, Channels& channels)
-    : port_(port), channels_(channels), max_payload_(config.max_payload), kept_(config, channels) {}
+Sender::Sender(const EndpointConfig& config, Port& port, Channels& channels, const BulkPaths& paths)
+    : port_(port),
+      channels_(channels),
+      paths_(paths),
+      max_payload_(config.max_payload),
+      kept_(config, channels) {}
 
 void Sender::start(SendRequest& send) {
   Channel& channel = channels_.get(send.destination, lane_of(send.context));
@@ -16,6 +20,8 @@ void Sender::start(SendRequest& send) {
   message.tag = send.tag;
   message.bytes = send.data.bytes;
   message.envelope_only = send.mode == SendMode::kSynchronous || message.bytes > max_payload_;
+  // Only a message that is never copied stays in its buffer.
+  if (message.envelope_only) paths_.expose(send);
   out.unsent.push_back(message);
   out.unsent_slots += pool_slots(message);
   if (out.news_left > 0) note_news(out, message);
@@ -100,14 +106,9 @@ bool Sender::send_message(Channel& channel, OutgoingMessage& message, PacketHead
   }
   header.flags |= kEnvelopeOnly;
   header.id = kept_.give_id(channel, message);
-  // Only a message that is never copied stays at its address. Another machine has no use for the
-  // address, and on the network it would show an eavesdropper how this process is laid out.
-  const bool readable =
-      message.envelope_only && !message.request->data.layout && port_.is_local(channel.peer);
-  const auto address = readable ? reinterpret_cast<std::uint64_t>(message.request->data.base) : 0;
-  return channels_.send(channel, header, sizeof address, [&](Bytes payload) {
-    std::memcpy(payload.data(), &address, sizeof address);
-  });
+  const std::uint64_t key = message.request ? message.request->bulk_key : 0;
+  return channels_.send(channel, header, sizeof key,
+                        [&](Bytes payload) { std::memcpy(payload.data(), &key, sizeof key); });
 }
 
 void Sender::on_ack(Channel& channel, std::uint32_t next_expected) {
@@ -128,32 +129,55 @@ void Sender::on_accepted(Channel& channel, OutgoingMessage& message) {
   if (send && std::exchange(send->cancelling, false)) cancel(*send);
 }
 
-void Sender::on_pull(Channel& channel, std::uint32_t id, std::uint64_t bytes) {
+void Sender::on_pull(Channel& channel, std::uint32_t id, std::uint64_t offset, std::uint64_t end) {
   OutgoingMessage* message = kept_.find(channel, id);
+  if (!message && end == 0 && channel.out.releases_to_come > 0) {
+    --channel.out.releases_to_come;
+    return;
+  }
   require_of_peer(message && message->place == Place::kAwaitingPull && message->accepted &&
-                      bytes <= message->bytes,
+                      end <= message->bytes,
                   "pull of a message that is not awaiting one");
-  if (bytes == 0) return kept_.finish(channel, *message);
-  if (message->request) kept_.stop_waiting(*message->request);
+  if (end == 0) return kept_.finish(channel, *message);
+  require_of_peer(offset == 0 || (offset < end && message->envelope_only), "pull from nowhere");
+  if (SendRequest* send = message->request) {
+    kept_.stop_waiting(*send);
+    BulkPaths::conceal(*send);
+    send->streamed_bytes = offset;
+  }
   message->place = Place::kStreaming;
-  message->pulled_bytes = bytes;
+  message->pulled_bytes = end;
   channel.out.streaming.push_back(*message);
   channels_.note_output(channel);
+}
+
+// This news has come another way than the channel's packets, and may have overtaken some of them.
+void Sender::on_fetched(SendRequest& send) {
+  Channel& channel = channels_.get(send.destination, lane_of(send.context));
+  OutgoingMessage& message = send.message;
+  // Its receiver has evidently accepted it, and so everything before it.
+  if (message.place == Place::kInFlight)
+    on_ack(channel, on_wire(message.transmission.sequence + 1));
+  if (message.place == Place::kAwaitingPull && message.accepted) {
+    ++channel.out.releases_to_come;
+    return kept_.finish(channel, message);
+  }
+  SLUICE_MARK("bulk: a message was fetched before its sender had read the take");
 }
 
 bool Sender::stream_chunks(Channel& channel) {
   Outbound& out = channel.out;
   while (OutgoingMessage* message = out.streaming.front()) {
-    const std::size_t bytes =
-        std::min<std::uint64_t>(message->pulled_bytes - out.streamed_bytes, max_payload_);
-    const PacketHeader header{
-        .kind = PacketKind::kChunk, .id = message->id, .amount = out.streamed_bytes};
-    const auto fill = [&](Bytes payload) { kept_.read(*message, out.streamed_bytes, payload); };
+    SendRequest* send = message->request;
+    const std::uint64_t offset = send ? send->streamed_bytes : 0;  // a copy fits in one chunk
+    const std::size_t bytes = std::min<std::uint64_t>(message->pulled_bytes - offset, max_payload_);
+    const PacketHeader header{.kind = PacketKind::kChunk, .id = message->id, .amount = offset};
+    const auto fill = [&](Bytes payload) { kept_.read(*message, offset, payload); };
     if (!channels_.send(channel, header, bytes, fill)) return false;
-    out.streamed_bytes += bytes;
-    if (out.streamed_bytes == message->pulled_bytes) {
-      out.streamed_bytes = 0;
+    if (offset + bytes == message->pulled_bytes) {
       kept_.finish(channel, out.streaming.pop_front());
+    } else {
+      send->streamed_bytes += bytes;
     }
   }
   return true;

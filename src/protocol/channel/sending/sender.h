@@ -8,7 +8,7 @@ namespace sluice {
 
 class Sender {
  public:
-  Sender(const EndpointConfig& config, Port& port, Channels& channels);
+  Sender(const EndpointConfig& config, Port& port, Channels& channels, const BulkPaths& paths);
 
   void start(SendRequest& send);
   void cancel(SendRequest& send);
@@ -19,7 +19,8 @@ class Sender {
   void on_grant(Channel& channel, const Grant& grant);
   void on_ask(Channel& channel, const Ask& ask);
   void on_take(Channel& channel, std::uint32_t id, bool had_data);
-  void on_pull(Channel& channel, std::uint32_t id, std::uint64_t bytes);
+  void on_pull(Channel& channel, std::uint32_t id, std::uint64_t offset, std::uint64_t end);
+  void on_fetched(SendRequest& send);
   void on_withdrawn(Channel& channel, std::uint32_t id, bool was_in_pool);
 
   // Sends all that the channel has due. False if the path filled first, as with each step below.
@@ -50,6 +51,7 @@ class Sender {
 
   Port& port_;
   Channels& channels_;
+  const BulkPaths& paths_;
   std::size_t max_payload_;
   KeptMessages kept_;
   IntrusiveList<Channel, &Channel::unacknowledged> unacknowledged_;

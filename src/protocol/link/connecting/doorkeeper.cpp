@@ -55,6 +55,12 @@ bool Doorkeeper::on_bytes(Connection& connection, ConstBytes& bytes, Time now) {
     bytes = bytes.subspan(count);
     if (connection.incoming.size() < size) break;
 
+    // Nothing may follow a hello before it has been answered.
+    if (connection.stage == Stage::kAwaitingHello && bytes.empty() && context_.guests &&
+        context_.guests->adopt(connection.id, connection.incoming.bytes(), now)) {
+      context_.connections.forget(connection);
+      return false;
+    }
     const Outcome outcome = on_message(connection, now);
     if (outcome == Outcome::kGoesOn) continue;
     drop(connection, outcome == Outcome::kStranger, now);

@@ -11,7 +11,7 @@ class Doorkeeper {
 
   void on_accepted(ConnectionId id, Time now);
   void on_connected(Connection& connection);
-  // Takes the handshake's part off the front of `bytes`. False if the connection was dropped.
+  // Takes the handshake's part off the front of `bytes`. False if it was dropped, or is a guest's.
   bool on_bytes(Connection& connection, ConstBytes& bytes, Time now);
   void on_writable(Connection& connection);
   void on_closed(Connection& connection, Time now);

@@ -11,20 +11,24 @@ constexpr std::size_t kLongFrameBytes = 2 * kKiB;
 const unsigned char* raw(const void* bytes) { return static_cast<const unsigned char*>(bytes); }
 unsigned char* raw(void* bytes) { return static_cast<unsigned char*>(bytes); }
 
-FrameTag tag_for(ConstBytes frame, const Key& key) {
-  const ConstBytes message = frame.first(frame.size() - kTagBytes);
-  return frame.size() >= kLongFrameBytes ? gmac(key, message) : poly1305(key, message);
-}
-
 }  // namespace
 
+FrameTag FrameMac::tag(ConstBytes message) {
+  const bool is_long = message.size() + kTagBytes >= kLongFrameBytes;
+  return is_long ? gmac(next_key(), message) : poly1305(next_key(), message);
+}
+
+bool FrameMac::verify(ConstBytes message, ConstBytes claimed_tag) {
+  return crypto_verify_16(raw(tag(message).data()), raw(claimed_tag.data())) == 0;
+}
+
 void FrameMac::seal(Bytes frame) {
-  std::memcpy(frame.last(kTagBytes).data(), tag_for(frame, next_key()).data(), kTagBytes);
+  const FrameTag made = tag(frame.first(frame.size() - kTagBytes));
+  std::memcpy(frame.last(kTagBytes).data(), made.data(), kTagBytes);
 }
 
 bool FrameMac::verify(ConstBytes frame) {
-  const FrameTag expected = tag_for(frame, next_key());
-  return crypto_verify_16(raw(expected.data()), raw(frame.last(kTagBytes).data())) == 0;
+  return verify(frame.first(frame.size() - kTagBytes), frame.last(kTagBytes));
 }
 
 const Key& FrameMac::next_key() {

@@ -16,6 +16,9 @@ class FrameMac {
   // Both take a whole frame, whose last bytes are the tag.
   void seal(Bytes frame);
   bool verify(ConstBytes frame);
+  // For a message whose tag lies elsewhere.
+  FrameTag tag(ConstBytes message);
+  bool verify(ConstBytes message, ConstBytes claimed_tag);
 
  private:
   static constexpr std::size_t kKeysPerBatch = 16;  // what ChaCha20's vector code makes at once

@@ -1,15 +1,17 @@
 #include "protocol/link/framing/one_time_tags.h"
 
-#include <openssl/evp.h>
+#include <openssl/params.h>
 #include <sodium.h>
 #ifdef SLUICE_HAS_IPSEC_MB
 #include <intel-ipsec-mb.h>
 #endif
 
+#include <atomic>
 #include <memory>
 #include <optional>
 
 #include "base/check.h"
+#include "protocol/link/framing/openssl.h"
 
 namespace sluice::link {
 namespace {
@@ -21,11 +23,15 @@ unsigned char* raw(void* bytes) { return static_cast<unsigned char*>(bytes); }
 
 using MacContext = std::unique_ptr<EVP_MAC_CTX, decltype(&EVP_MAC_CTX_free)>;
 
+std::atomic<bool> tags_many_short_messages = false;
+
 // Null where OpenSSL is configured without it.
 MacContext openssl_context(const char* algorithm) {
-  EVP_MAC* mac = EVP_MAC_fetch(nullptr, algorithm, nullptr);
-  MacContext context(mac ? EVP_MAC_CTX_new(mac) : nullptr, EVP_MAC_CTX_free);
-  EVP_MAC_free(mac);
+  SLUICE_CHECK(load_openssl());
+  const OpenSsl& openssl = *load_openssl();
+  EVP_MAC* mac = openssl.fetch_mac(nullptr, algorithm, nullptr);
+  MacContext context(mac ? openssl.new_context(mac) : nullptr, openssl.free_context);
+  openssl.free_mac(mac);
   return context;
 }
 
@@ -38,9 +44,9 @@ EVP_MAC_CTX* openssl_gmac() {
   thread_local const MacContext context = [] {
     MacContext made = openssl_context("GMAC");
     char cipher[] = "AES-256-GCM";
-    const OSSL_PARAM settings[] = {OSSL_PARAM_construct_utf8_string("cipher", cipher, 0),
-                                   OSSL_PARAM_construct_end()};
-    SLUICE_CHECK(made && EVP_MAC_CTX_set_params(made.get(), settings));
+    const OSSL_PARAM settings[] = {OSSL_PARAM_utf8_string("cipher", cipher, sizeof cipher - 1),
+                                   OSSL_PARAM_END};
+    SLUICE_CHECK(made && load_openssl()->set_parameters(made.get(), settings));
     return made;
   }();
   return context.get();
@@ -48,11 +54,12 @@ EVP_MAC_CTX* openssl_gmac() {
 
 FrameTag openssl_tag(EVP_MAC_CTX* context, const Key& key, const OSSL_PARAM* settings,
                      ConstBytes message) {
+  const OpenSsl& openssl = *load_openssl();
   FrameTag tag;
   std::size_t tag_bytes = 0;
-  SLUICE_CHECK(EVP_MAC_init(context, raw(key.data()), key.size(), settings));
-  SLUICE_CHECK(EVP_MAC_update(context, raw(message.data()), message.size()));
-  SLUICE_CHECK(EVP_MAC_final(context, raw(tag.data()), &tag_bytes, tag.size()));
+  SLUICE_CHECK(openssl.init(context, raw(key.data()), key.size(), settings));
+  SLUICE_CHECK(openssl.update(context, raw(message.data()), message.size()));
+  SLUICE_CHECK(openssl.finish(context, raw(tag.data()), &tag_bytes, tag.size()));
   return tag;
 }
 
@@ -79,14 +86,24 @@ const std::optional<IntelGcm>& intel_gcm() {
 
 void prepare_cryptography() {
   SLUICE_CHECK(sodium_init() >= 0);
-  openssl_poly1305();
+  tags_many_short_messages.store(load_openssl() != nullptr);
+  poly1305(Key{}, std::array<std::byte, kKiB>{});
   gmac(Key{}, Key{});
+}
+
+bool can_make_tags() {
+#ifdef SLUICE_HAS_IPSEC_MB
+  if (intel_gcm()) return true;
+#endif
+  return load_openssl() != nullptr;
 }
 
 FrameTag poly1305(const Key& key, ConstBytes message) {
   // libsodium starts sooner and OpenSSL runs three times as fast.
   constexpr std::size_t kLongMessageBytes = 384;
-  EVP_MAC_CTX* context = message.size() >= kLongMessageBytes ? openssl_poly1305() : nullptr;
+  const bool prefers_openssl =
+      message.size() >= kLongMessageBytes && tags_many_short_messages.load();
+  EVP_MAC_CTX* context = prefers_openssl ? openssl_poly1305() : nullptr;
   if (context) return openssl_tag(context, key, nullptr, message);
   FrameTag tag;
   crypto_onetimeauth_poly1305(raw(tag.data()), raw(message.data()), message.size(),
@@ -111,9 +128,8 @@ FrameTag gmac(const Key& key, ConstBytes message) {
 
 FrameTag portable_gmac(const Key& key, ConstBytes message) {
   std::array nonce = kZeroNonce;
-  const OSSL_PARAM settings[] = {
-      OSSL_PARAM_construct_octet_string("iv", nonce.data(), nonce.size()),
-      OSSL_PARAM_construct_end()};
+  const OSSL_PARAM settings[] = {OSSL_PARAM_octet_string("iv", nonce.data(), nonce.size()),
+                                 OSSL_PARAM_END};
   return openssl_tag(openssl_gmac(), key, settings, message);
 }
 

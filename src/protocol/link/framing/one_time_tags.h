@@ -13,6 +13,8 @@ using FrameTag = std::array<std::byte, kTagBytes>;
 
 // Readies the cryptographic libraries, so that the first frame does not pay for it.
 void prepare_cryptography();
+// A rank calls this instead, which loads OpenSSL only if there is no other GMAC.
+bool can_make_tags();
 
 FrameTag poly1305(const Key& key, ConstBytes message);
 

@@ -1,0 +1,140 @@
+#include "agent/socket_exchange.h"
+
+#include <fmt/format.h>
+#include <linux/sockios.h>
+#include <poll.h>
+#include <sys/epoll.h>
+#include <sys/ioctl.h>
+#include <sys/random.h>
+
+#include "agent/link_socket.h"
+#include "os/clock.h"
+#include "os/local_socket.h"
+#include "shm/switchboard_line.h"
+
+namespace sluice {
+
+shm::SocketName SocketExchange::make_name() {
+  std::array<std::uint64_t, 2> random{};
+  os::checked(getrandom(random.data(), sizeof random, 0), "getrandom");
+  shm::SocketName name{};
+  fmt::format_to_n(name.data(), name.size() - 1, "sluice-ranks-{:016x}{:016x}", random[0],
+                   random[1]);
+  return name;
+}
+
+SocketExchange::SocketExchange(os::EventLoop& loop, const shm::Segment& segment, Network& network)
+    : loop_(loop),
+      segment_(segment),
+      network_(network),
+      // The job cannot do without its links, so they must never run short because of us.
+      most_descriptors_(static_cast<std::size_t>(sysconf(_SC_OPEN_MAX)) / 4),
+      line_by_index_(segment.rank_count(), -1) {}
+
+SocketExchange::~SocketExchange() {
+  for (const auto& [fd, line] : lines_) loop_.remove(fd);
+  if (listener_) loop_.remove(listener_.get());
+}
+
+void SocketExchange::serve(Switchboard& switchboard) {
+  switchboard_ = &switchboard;
+  if (segment_.facts().job.shape.nodes == 1) return;
+  listener_ = os::listen_locally(segment_.facts().switchboard_name.data());
+  // Edge-triggered, so that a caller for whom there is no descriptor does not keep us awake.
+  loop_.add(listener_.get(), EPOLLIN | EPOLLET, [this](std::uint32_t) { accept_line(); });
+}
+
+// Any user can call a socket with an abstract name, so the kernel is asked who it is.
+void SocketExchange::accept_line() {
+  os::FileDescriptor socket(
+      accept4(listener_.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
+  if (!socket) return;
+  loop_.change(listener_.get(), EPOLLIN | EPOLLET);  // reports the next caller, if there is one
+  if (!os::peer_of(socket.get()).is_own_user) return;
+  if (lines_.size() + copies_.size() >= most_descriptors_) return;
+  const int fd = socket.get();
+  lines_[fd] = {std::move(socket)};
+  loop_.add(fd, EPOLLIN, [this, fd](std::uint32_t) { read_line(fd); });
+  read_line(fd);
+}
+
+void SocketExchange::read_line(int fd) {
+  using Kind = shm::LineRequest::Kind;
+  shm::LineRequest request;
+  const ssize_t bytes = recv(fd, &request, sizeof request, 0);
+  if (bytes < 0 && (errno == EAGAIN || errno == EINTR)) return;
+  std::optional<RankId>& rank = lines_.at(fd).rank;
+  if (bytes != sizeof request || rank.has_value() == (request.kind == Kind::kIntroduce)) {
+    return drop_line(fd);
+  }
+  if (request.kind == Kind::kDial) return switchboard_->dial(*rank, request.rank, os::now());
+  if (request.kind == Kind::kRelease) return release(request.connection);
+
+  const std::int64_t index = std::int64_t{request.rank} - segment_.first_rank();
+  if (index < 0 || index >= segment_.rank_count() || line_by_index_[index] >= 0) {
+    return drop_line(fd);
+  }
+  rank = request.rank;
+  line_by_index_[index] = fd;
+}
+
+// The rank has ended, or its program has closed the library's descriptors.
+void SocketExchange::drop_line(int fd) {
+  if (const std::optional<RankId> rank = lines_.at(fd).rank) {
+    line_by_index_[*rank - segment_.first_rank()] = -1;
+    std::vector<ConnectionId> its_own;
+    for (const auto& [id, copy] : copies_) {
+      if (copy.rank == *rank) its_own.push_back(id);
+    }
+    for (const ConnectionId id : its_own) release(id);
+  }
+  loop_.remove(fd);
+  lines_.erase(fd);
+}
+
+void SocketExchange::release(ConnectionId id) {
+  copies_.erase(id);
+  switchboard_->on_released(id);
+}
+
+bool SocketExchange::can_connect(RankId rank) const {
+  return line_of(rank) >= 0 && lines_.size() + copies_.size() < most_descriptors_;
+}
+
+bool SocketExchange::hand_over(RankId rank, const RankConnection& connection) {
+  os::FileDescriptor socket = network_.give_away(connection.id);
+  prepare_rank_socket(socket.get());
+  const int fd = socket.get();
+  if (!os::send_with_descriptors(line_of(rank), std::as_bytes(std::span(&connection, 1)),
+                                 {&fd, 1})) {
+    return false;
+  }
+  copies_[connection.id] = {std::move(socket), rank};
+  return true;
+}
+
+void SocketExchange::report_failed_dial(RankId rank, RankId peer) {
+  const RankConnection failure{.peer = peer, .is_dialer = true};
+  // A rank has few dials at a time, so its line has room for this, unless it has closed.
+  send(line_of(rank), &failure, sizeof failure, MSG_NOSIGNAL);
+}
+
+Backlog SocketExchange::backlog(ConnectionId id) {
+  const Copy& copy = copies_.at(id);
+  // In this order, a write that ends in between is seen by one or the other.
+  const bool is_being_written =
+      segment_.board(copy.rank - segment_.first_rank()).busy_connection.load() == id;
+  int unsent = 0;
+  int unacknowledged = 0;
+  ioctl(copy.socket.get(), SIOCOUTQ, &unacknowledged);
+  if (unacknowledged == 0) return {.is_being_written = is_being_written};
+  ioctl(copy.socket.get(), SIOCOUTQNSD, &unsent);
+  // After a reset the kernel goes on counting the bytes that it has thrown away.
+  pollfd state{.fd = copy.socket.get()};
+  if (poll(&state, 1, 0) > 0) return {};
+  return {.bytes_in_flight = static_cast<std::uint64_t>(std::max(unacknowledged - unsent, 0)),
+          .bytes_unsent = static_cast<std::uint64_t>(unsent),
+          .is_being_written = is_being_written};
+}
+
+}  // namespace sluice

@@ -1,0 +1,60 @@
+// Gives the sockets of authenticated connections to the ranks, and keeps a copy of each.
+//
+// A rank holds the kernel's lock on a socket for as long as a page fault in its buffer takes. So
+// the agent does nothing with its copies that needs that lock: it only reads the size of their
+// queues.
+#pragma once
+
+#include <string>
+#include <unordered_map>
+
+#include "agent/network.h"
+#include "protocol/connection/switchboard.h"
+#include "shm/segment.h"
+
+namespace sluice {
+
+class SocketExchange final : public RankSockets {
+ public:
+  // A name for the local socket that no other process can have guessed.
+  static shm::SocketName make_name();
+
+  SocketExchange(os::EventLoop& loop, const shm::Segment& segment, Network& network);
+  ~SocketExchange() override;
+
+  // Starts passing the ranks' requests on.
+  void serve(Switchboard& switchboard);
+
+  bool can_connect(RankId rank) const override;
+  bool hand_over(RankId rank, const RankConnection& connection) override;
+  void report_failed_dial(RankId rank, RankId peer) override;
+  Backlog backlog(ConnectionId id) override;
+
+ private:
+  struct Line {
+    os::FileDescriptor socket;
+    std::optional<RankId> rank;
+  };
+  struct Copy {
+    os::FileDescriptor socket;
+    RankId rank = 0;
+  };
+
+  void accept_line();
+  void read_line(int fd);
+  void drop_line(int fd);
+  void release(ConnectionId id);
+  int line_of(RankId rank) const { return line_by_index_[rank - segment_.first_rank()]; }
+
+  os::EventLoop& loop_;
+  const shm::Segment& segment_;
+  Network& network_;
+  Switchboard* switchboard_ = nullptr;
+  os::FileDescriptor listener_;
+  std::size_t most_descriptors_;
+  std::unordered_map<int, Line> lines_;  // by descriptor
+  std::vector<int> line_by_index_;       // -1 for a rank that has not called
+  std::unordered_map<ConnectionId, Copy> copies_;
+};
+
+}  // namespace sluice

@@ -1,0 +1,24 @@
+// The numbers behind large messages on connections. Only tests depart from the defaults.
+#pragma once
+
+#include "protocol/connection/rank_connections.h"
+
+namespace sluice {
+
+struct BulkLimits {
+  // A frame is tagged and then copied, so it should stay in the core's own cache between the two.
+  std::size_t frame_bytes = 256 * kKiB;
+  // A peer must have sent this much in large messages to be worth a dial.
+  std::uint64_t bytes_worth_a_dial = kMiB;
+  std::size_t most_connections = kMostConnectionsEachWay;
+  // A receive waits this long for a dial, and then this long for each frame.
+  Duration dial_patience = std::chrono::milliseconds(250);
+  Duration frame_patience = std::chrono::seconds(1);
+  // A rank with no room for another connection closes those that have been idle for this long.
+  Duration idle_lifetime = std::chrono::seconds(2);
+  // A peer that could not be reached is left alone for a time, which doubles with each failure.
+  Duration first_retry = std::chrono::seconds(1);
+  Duration longest_retry = std::chrono::seconds(64);
+};
+
+}  // namespace sluice

@@ -1,0 +1,49 @@
+#include "protocol/bulk/tcp_path.h"
+
+namespace sluice {
+
+std::optional<std::uint64_t> TcpPath::expose(SendRequest& send) {
+  if (send.data.bytes <= eager_bytes_ || port_.is_local(send.destination) ||
+      !connections_.listen()) {
+    return std::nullopt;
+  }
+  ++exposed_sends_;
+  is_active_ = true;
+  return 0;  // the message's id is all that its receiver needs
+}
+
+void TcpPath::conceal(SendRequest& send) {
+  --exposed_sends_;
+  sender_.stop_serving(send);
+}
+
+bool TcpPath::fetch(ReceiveRequest& receive, std::uint64_t) {
+  if (receive.pulled_bytes <= eager_bytes_ || port_.is_local(receive.matched.source) ||
+      !receiver_.fetch(receive, port_.now())) {
+    return false;
+  }
+  is_active_ = true;
+  return true;
+}
+
+bool TcpPath::advance() {
+  const bool has_news = connections_.take_stir() || is_active_;
+  if (!has_news && (deadline_ == kNever || port_.now() < deadline_)) return false;
+  const Time now = port_.now();
+  bool progressed = false;
+  while (const std::optional<RankConnection> news = connections_.take_news()) {
+    news->is_dialer ? receiver_.on_dial_ended(*news, now) : sender_.on_call(*news, now);
+    progressed = true;
+  }
+  RankConnections::Outlook outlook;
+  // The receiver goes first, so that in an exchange its pulls do not wait behind a frame's copy.
+  progressed |= receiver_.advance(now, outlook);
+  progressed |= sender_.advance(now, outlook);
+  outlook.is_waiting |= exposed_sends_ > 0;
+  deadline_ = std::min(receiver_.deadline(), sender_.deadline());
+  is_active_ = outlook.is_waiting || outlook.can_go_on;
+  connections_.expect(outlook);
+  return progressed;
+}
+
+}  // namespace sluice

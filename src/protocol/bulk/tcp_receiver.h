@@ -1,0 +1,81 @@
+// The receiving end of large messages on connections: which peers to dial, what to pull from each,
+// and when to give up and leave the rest of a message to chunks.
+#pragma once
+
+#include <list>
+#include <unordered_map>
+#include <vector>
+
+#include "protocol/bulk/bulk_limits.h"
+#include "protocol/bulk/bulk_path.h"
+#include "protocol/bulk/frames.h"
+#include "protocol/channel/rank_counters.h"
+
+namespace sluice::bulk {
+
+class TcpReceiver {
+ public:
+  TcpReceiver(const BulkLimits& limits, RankConnections& connections, BulkPath::Owner& owner,
+              RankCounters& counters)
+      : limits_(limits), connections_(connections), owner_(owner), counters_(counters) {}
+
+  bool fetch(ReceiveRequest& receive, Time now);
+  void on_dial_ended(const RankConnection& connection, Time now);
+  // Reads at most one frame from each peer. True if anything happened.
+  bool advance(Time now, RankConnections::Outlook& outlook);
+  Time deadline() const;
+
+ private:
+  using ReceiveList = IntrusiveList<ReceiveRequest, &ReceiveRequest::pulling>;
+
+  struct Stream {
+    Stream(RankConnections& connections, const RankConnection& connection)
+        : id(connection.id), reader(connections, connection), writer(connections, connection) {}
+
+    ConnectionId id;
+    FrameReader reader;
+    FrameWriter writer;
+    bool has_delivered = false;
+  };
+  // A peer that is being dialled, or is connected.
+  struct Source {
+    RankId peer = 0;
+    std::optional<Stream> stream;
+    ReceiveList unpulled;
+    ReceiveList pulled;              // in the order in which their data will come
+    Time last_progress{};            // the dial, the last frame, or the end of an idle time
+    std::vector<std::byte> scratch;  // one frame, for a buffer that is not contiguous
+
+    bool is_busy() const { return !unpulled.empty() || !pulled.empty(); }
+  };
+  // What is remembered of a peer, connected or not.
+  struct Record {
+    std::uint64_t bytes_unconnected = 0;
+    Time retry_at{};
+    Duration retry_after{};
+  };
+  enum class Turn : std::uint8_t { kNothing, kMoved, kCanGoOn, kLost };
+
+  Source* find(RankId peer);
+  Source* dial(const ReceiveRequest& receive, Time now);
+  Turn take_turn(Source& source, Time now);
+  Turn read_frame(Source& source, Time now);
+  void on_header(Source& source);
+  void on_payload(Source& source, Time now);
+  Turn write_pulls(Source& source);
+  // These return whether the source is to be kept.
+  bool on_lost(Source& source, Time now);
+  bool on_deadline(Source& source, Time now);
+  Time deadline_of(const Source& source) const;
+  void disconnect(Source& source);
+  void give_up(Source& source, Time now);
+
+  const BulkLimits& limits_;
+  RankConnections& connections_;
+  BulkPath::Owner& owner_;
+  RankCounters& counters_;
+  std::list<Source> sources_;
+  std::unordered_map<RankId, Record> records_;
+};
+
+}  // namespace sluice::bulk

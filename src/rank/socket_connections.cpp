@@ -1,0 +1,232 @@
+#include "rank/socket_connections.h"
+
+#include <netinet/in.h>
+#include <netinet/tcp.h>
+#include <poll.h>
+#include <pthread.h>
+#include <sys/epoll.h>
+
+#include "base/check.h"
+#include "os/local_socket.h"
+
+namespace sluice {
+namespace {
+
+constexpr ConnectionId kTheLine = 0;
+constexpr std::size_t kMostPieces = 4;
+
+std::atomic<SocketConnections*> connections_of_this_process = nullptr;
+
+template <class Piece>
+msghdr message_of(std::span<const Piece> pieces, std::array<iovec, kMostPieces>& vectors) {
+  SLUICE_CHECK(pieces.size() <= vectors.size());
+  for (std::size_t i = 0; i < pieces.size(); ++i) {
+    vectors[i] = {const_cast<std::byte*>(pieces[i].data()), pieces[i].size()};
+  }
+  return {.msg_iov = vectors.data(), .msg_iovlen = pieces.size()};
+}
+
+}  // namespace
+
+SocketConnections::~SocketConnections() { shut_down(); }
+
+void SocketConnections::shut_down() {
+  if (has_started_) connections_of_this_process.store(nullptr);
+  has_started_ = true;
+  abandon();
+  watcher_.reset();
+  epoll_ = {};
+}
+
+bool SocketConnections::listen() {
+  if (std::exchange(has_started_, true) || !link::can_make_tags()) return is_usable_;
+  try {
+    start();
+    is_usable_ = ask({shm::LineRequest::Kind::kIntroduce, attachment_.rank()});
+  } catch (const std::system_error&) {
+    // Out of descriptors or threads, or in a network namespace apart from the agent's.
+    abandon();
+  }
+  return is_usable_;
+}
+
+void SocketConnections::start() {
+  line_ = os::KeptDescriptor(
+      os::connect_locally(attachment_.facts().switchboard_name.data(), SOCK_NONBLOCK));
+  if (!os::peer_of(line_.get()).is_own_user)
+    throw std::system_error(EPERM, std::generic_category());
+  epoll_ = os::KeptDescriptor(
+      os::FileDescriptor(os::checked(epoll_create1(EPOLL_CLOEXEC), "epoll_create1")));
+  epoll_event input{.events = EPOLLIN | EPOLLET, .data = {.u64 = kTheLine}};
+  os::checked(epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, line_.get(), &input), "epoll_ctl");
+  watcher_ = std::make_unique<SocketWatcher>(attachment_, epoll_);
+  connections_of_this_process.store(this);
+  pthread_atfork(nullptr, nullptr, close_in_child);
+}
+
+// A child that never calls exec would otherwise keep the connections open after this rank has
+// closed them, or has ended.
+void SocketConnections::close_in_child() {
+  const SocketConnections* connections = connections_of_this_process.exchange(nullptr);
+  if (!connections) return;
+  for (const Socket& socket : connections->sockets_) ::close(socket.fd.get());
+  ::close(connections->line_.get());
+  ::close(connections->epoll_.get());
+  connections->watcher_->close_in_child();
+}
+
+// The agent sees the line close, and lets go of the sockets too, which resets them.
+void SocketConnections::abandon() {
+  is_usable_ = line_is_readable_ = false;
+  is_stirred_ = true;
+  outlook_ = {};
+  attachment_.board().needs_attention.store(true);  // so that the loss is noticed
+  if (watcher_) watcher_->switch_off();
+  line_ = {};
+  for (Socket& socket : sockets_) {
+    if (socket.id == 0) continue;
+    socket = {.id = socket.id, .is_readable = true, .is_writable = true};  // each use now fails
+  }
+}
+
+bool SocketConnections::ask(const shm::LineRequest& request) {
+  if (send(line_.get(), &request, sizeof request, MSG_NOSIGNAL) == sizeof request) return true;
+  abandon();
+  return false;
+}
+
+bool SocketConnections::dial(RankId peer) {
+  if (is_usable_ && !watcher_->is_intact()) abandon();
+  return listen() && ask({shm::LineRequest::Kind::kDial, peer});
+}
+
+void SocketConnections::take_events() {
+  if (!is_usable_) return;
+  std::array<epoll_event, 2 * kMostConnectionsEachWay + 1> events;
+  const int count = epoll_wait(epoll_.get(), events.data(), events.size(), 0);
+  if (count < 0 && errno != EINTR) return abandon();
+  for (const epoll_event& event : std::span(events).first(std::max(count, 0))) {
+    is_stirred_ = true;
+    line_is_readable_ |= event.data.u64 == kTheLine;
+    for (Socket& socket : sockets_) {
+      if (socket.id == 0 || socket.id != event.data.u64) continue;
+      socket.is_readable |= (event.events & ~EPOLLOUT) != 0;
+      socket.is_writable |= (event.events & ~EPOLLIN) != 0;
+    }
+  }
+}
+
+std::optional<RankConnection> SocketConnections::take_news() {
+  while (line_is_readable_) {
+    RankConnection connection;
+    std::vector<os::FileDescriptor> given;
+    const ssize_t bytes = os::receive_with_descriptors(
+        line_.get(), std::as_writable_bytes(std::span(&connection, 1)), given);
+    if (bytes < 0 && errno == EAGAIN) break;
+    if (bytes != sizeof connection) {
+      abandon();
+    } else if (connection.id == 0 || (given.size() == 1 && add(connection, std::move(given[0])))) {
+      return connection;
+    } else {  // the program has no descriptor to spare
+      ask({.kind = shm::LineRequest::Kind::kRelease, .connection = connection.id});
+      if (connection.is_dialer) return RankConnection{.peer = connection.peer, .is_dialer = true};
+    }
+  }
+  line_is_readable_ = false;
+  return std::nullopt;
+}
+
+bool SocketConnections::add(const RankConnection& connection, os::FileDescriptor fd) {
+  Socket& socket = socket_of(0);
+  try {
+    socket.fd = os::KeptDescriptor(std::move(fd));
+    epoll_event any{.events = EPOLLIN | EPOLLOUT | EPOLLET, .data = {.u64 = connection.id}};
+    os::checked(epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, socket.fd.get(), &any), "epoll_ctl");
+  } catch (const std::system_error&) {
+    socket = {};
+    return false;
+  }
+  socket.id = connection.id;
+  socket.is_readable = socket.is_writable = true;
+  return true;
+}
+
+SocketConnections::Socket& SocketConnections::socket_of(ConnectionId id) {
+  const auto found = std::ranges::find(sockets_, id, &Socket::id);
+  SLUICE_CHECK(found != sockets_.end());
+  return *found;
+}
+
+std::optional<std::size_t> SocketConnections::read(ConnectionId id, std::span<const Bytes> pieces) {
+  Socket& socket = socket_of(id);
+  if (!socket.is_readable) return 0;
+  std::array<iovec, kMostPieces> vectors;
+  msghdr message = message_of(pieces, vectors);
+  const ssize_t bytes = recvmsg(socket.fd.get(), &message, MSG_DONTWAIT);
+  if (bytes > 0) {
+    socket.owes_acknowledgement = true;
+    return bytes;
+  }
+  if (bytes == 0 || errno != EAGAIN) return std::nullopt;
+  socket.is_readable = false;
+  if (std::exchange(socket.owes_acknowledgement, false)) {
+    // TCP would wait up to 40 ms for a reply to carry it, and a recovery would wait with it.
+    const int on = 1;
+    setsockopt(socket.fd.get(), IPPROTO_TCP, TCP_QUICKACK, &on, sizeof on);
+  }
+  return 0;
+}
+
+std::optional<std::size_t> SocketConnections::write(ConnectionId id,
+                                                    std::span<const ConstBytes> pieces) {
+  Socket& socket = socket_of(id);
+  if (!socket.is_writable) return 0;
+  // Either the agent that stops the job sees this, or this thread sees the stop.
+  std::atomic<ConnectionId>& busy_connection = attachment_.board().busy_connection;
+  busy_connection.store(id);
+  if (attachment_.must_await_resume()) {
+    busy_connection.store(0);
+    return 0;
+  }
+  std::array<iovec, kMostPieces> vectors;
+  const msghdr message = message_of(pieces, vectors);
+  const ssize_t bytes = sendmsg(socket.fd.get(), &message, MSG_DONTWAIT | MSG_NOSIGNAL);
+  const int error = errno;
+  busy_connection.store(0);
+  if (job_is_stopped()) attachment_.wake_agent();  // its drain is waiting for this
+  if (bytes >= 0) {
+    socket.owes_acknowledgement = false;
+    return bytes;
+  }
+  if (error != EAGAIN) return std::nullopt;
+  socket.is_writable = false;
+  return 0;
+}
+
+void SocketConnections::close(ConnectionId id) {
+  Socket& socket = socket_of(id);
+  // The agent's copy keeps the socket open, and so in the epoll set, until the agent has read this.
+  epoll_ctl(epoll_.get(), EPOLL_CTL_DEL, socket.fd.get(), nullptr);
+  socket = {};
+  if (is_usable_) ask({.kind = shm::LineRequest::Kind::kRelease, .connection = id});
+}
+
+SocketConnections::Vigil::Vigil(SocketConnections& connections) {
+  if (connections.outlook_.is_waiting) {
+    polled_ = &connections;
+  } else if (connections.is_usable_) {
+    connections.watcher_->switch_on();
+  }
+}
+
+bool SocketConnections::Vigil::has_news() const {
+  if (!polled_) return false;
+  pollfd events{.fd = polled_->epoll_.get(), .events = POLLIN};
+  return poll(&events, 1, 0) > 0;
+}
+
+void SocketConnections::Vigil::before_sleep() const {
+  if (polled_) polled_->watcher_->switch_on();
+}
+
+}  // namespace sluice

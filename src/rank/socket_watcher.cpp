@@ -1,0 +1,58 @@
+#include "rank/socket_watcher.h"
+
+#include <sys/epoll.h>
+#include <sys/eventfd.h>
+
+#include "rank/library_thread.h"
+
+namespace sluice {
+
+SocketWatcher::SocketWatcher(const Attachment& attachment, const os::KeptDescriptor& sockets)
+    : board_(attachment.board()),
+      sockets_(sockets),
+      epoll_(os::FileDescriptor(os::checked(epoll_create1(EPOLL_CLOEXEC), "epoll_create1"))),
+      quit_(os::FileDescriptor(os::checked(eventfd(0, EFD_CLOEXEC), "eventfd"))) {
+  epoll_event never{};
+  epoll_event input{.events = EPOLLIN};
+  os::checked(epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, sockets_.get(), &never), "epoll_ctl");
+  os::checked(epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, quit_.get(), &input), "epoll_ctl");
+  thread_ = start_library_thread("sluice-sockets", {}, attachment.facts().bound_to, [this] {
+    run();
+    has_ended_.store(true);
+  });
+}
+
+SocketWatcher::~SocketWatcher() {
+  must_quit_.store(true);
+  eventfd_write(quit_.get(), 1);
+  thread_.join();
+}
+
+void SocketWatcher::set(bool on) {
+  const std::lock_guard lock(mutex_);
+  is_on_.store(on);
+  epoll_event wanted{.events = on ? EPOLLIN | EPOLLONESHOT : 0};
+  epoll_ctl(epoll_.get(), EPOLL_CTL_MOD, sockets_.get(), &wanted);
+}
+
+void SocketWatcher::run() {
+  constexpr int kTickMilliseconds = 1000;  // in case the program has closed `quit_`
+  while (!must_quit_.load()) {
+    epoll_event event{};
+    const int events = epoll_wait(epoll_.get(), &event, 1, kTickMilliseconds);
+    if (events < 0 && errno != EINTR) return;
+    if (events <= 0 || must_quit_.load()) continue;
+    {
+      const std::lock_guard lock(mutex_);
+      is_on_.store(false);
+    }
+    board_.demand_attention();
+  }
+}
+
+void SocketWatcher::close_in_child() const {
+  close(epoll_.get());
+  close(quit_.get());
+}
+
+}  // namespace sluice
