@@ -102,3 +102,9 @@ These tests asserted behaviour of `sluice run` that was changed on purpose.
 |---|---|---|
 | L1 | In `launch/test_output.py`, a full disk and a closed pipe must now give a line and a failing exit code. Both tests had demanded 0. The second also checks that the ranks still ran to their end | Not yet reviewed. |
 | L2 | In `launch/test_ending.py`, the case that SIGTERM ends a job without a grace now sends SIGHUP, since SIGTERM must give the grace. `launch/test_signals.py` checks that the grace's end and a second SIGTERM each end the same stubborn ranks | Not yet reviewed. |
+
+## Changes made with the connections between ranks
+
+| | Change | Verdict |
+|---|---|---|
+| B1 | The simulator lets an agent act on an old reading of its clock. That reading can no longer come from the middle of a fatal pause of that agent. One seed took it 10.88 s into a pause of 15.5 s, so the agent saw two pauses that were each only delay, and rightly finished, while the checker demanded a failure. A paused process reads no clock. Readings from before a pause, and all those around shorter pauses, are as they were | Not yet reviewed. |

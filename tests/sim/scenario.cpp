@@ -64,6 +64,21 @@ SearchLimits choose_search_limits(Random& random) {
           .leads = random.spread(1, 16)};
 }
 
+void choose_connections(Scenario& scenario, Random& random) {
+  scenario.has_connections = random.percent(70);
+  scenario.refused_connection_percent = random.one_of({0, 0, 0, 10});
+  BulkLimits& bulk = scenario.bulk;
+  bulk.frame_bytes = random.spread(scenario.max_payload / 4, 4 * scenario.max_payload);
+  bulk.bytes_worth_a_dial = random.percent(70) ? 0 : random.spread(1, 8 * scenario.max_payload);
+  if (random.percent(30)) bulk.most_connections = random.between(1, 3);
+  if (random.percent(50)) return;
+  // Timers this short go off in the middle of healthy transfers.
+  bulk.dial_patience = random.spread(100us, 100ms);
+  bulk.frame_patience = random.spread(20us, 100ms);
+  bulk.idle_lifetime = random.spread(20us, 10ms);
+  bulk.first_retry = bulk.longest_retry = random.spread(1us, 10ms);
+}
+
 void choose_timing(Scenario& scenario, Random& random) {
   scenario.network = {random.spread(2us, 500us)};
   scenario.agent = {random.spread(1us, 200us)};
@@ -206,6 +221,7 @@ Scenario choose_scenario(Random& random) {
     scenario.job.recovery = RecoveryScope::kStrict;
   }
   choose_freezes(scenario, random);
+  choose_connections(scenario, random);
   return scenario;
 }
 
@@ -240,6 +256,10 @@ std::string describe(const Scenario& scenario) {
   text += fmt::format("\nrecovery: drain patience {:.3f} ms, fence after {:.3f} ms, of {}%",
                       in_ms(scenario.recovery.drain_patience),
                       in_ms(scenario.recovery.fence_patience), scenario.recovery.fenced_percent);
+  if (scenario.has_connections) {
+    text += fmt::format("\nconnections between ranks: at most {}, frames of {}",
+                        scenario.bulk.most_connections, scenario.bulk.frame_bytes);
+  }
   for (const Fault& fault : scenario.faults) text += "\nfault: " + describe(fault);
   return text;
 }

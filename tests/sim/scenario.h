@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "engine/timeline.h"
+#include "protocol/bulk/bulk_limits.h"
 #include "protocol/channel/search_limits.h"
 #include "protocol/fabric/credit_limits.h"
 #include "protocol/job_settings.h"
@@ -78,6 +79,9 @@ struct Scenario {
   bool lost_acks_stall = false;  // a one-way cut soon silences the other direction too
   bool memory_is_readable = false;
   SearchLimits search;
+  bool has_connections = false;  // between ranks, for large messages
+  int refused_connection_percent = 0;
+  BulkLimits bulk;
   std::uint32_t channel_origin = 0;
   std::uint64_t machine_origin = 0;
 

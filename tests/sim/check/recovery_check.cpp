@@ -130,6 +130,12 @@ void RecoveryCheck::check_claim(const Recovery& recovery, const Fence& fence,
       SLUICE_MARK("sim: a fenced flow had packets in flight at the resume");
     }
   }
+  for (const auto& [from, to] : world_.network.paths_with_rank_bytes(stops_[resumer])) {
+    SIM_EXPECT(is_fenced(from, to),
+               "P3: machine {} resumed with a rank's bytes in flight from {} to {}", resumer, from,
+               to);
+    SLUICE_MARK("sim: a fenced connection had bytes in flight at the resume");
+  }
 }
 
 void RecoveryCheck::on_recovered(RankId rank, NodeId node) {

@@ -19,6 +19,7 @@ class RecoveryCheck {
   explicit RecoveryCheck(World& world);
 
   void on_alert(RankId rank);
+  std::uint64_t stops_of(NodeId node) const { return stops_[node]; }
   void on_stop(NodeId node);
   void on_resume(NodeId node);
   void on_recovered(RankId rank, NodeId node);

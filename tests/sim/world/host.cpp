@@ -13,7 +13,9 @@ Host::Host(World& world, NodeId self)
       random_(world.random.fork()),
       boot_(random_.spread(1ms, 10'000h)),
       delay_{world.scenario.agent.typical * random_.one_of({1, 1, 1, 4})},
-      machine_(machine_config(), world.network.wire(self), *this, boot_) {
+      machine_(machine_config(), world.network.wire(self), *this, boot_),
+      sockets_(world, random_.fork()),
+      switchboard_(machine_.open_switchboard(sockets_)) {
   wake();
 }
 
@@ -49,7 +51,9 @@ void Host::run() {
   const Time now = clock(world_.timeline.now());
   // A process can be held up anywhere: after it has read the clock, or before it has read what is
   // waiting.
-  const Time earlier = random_.percent(20) ? clock(last_event_) : now;
+  // But a reading from the middle of a fatal pause would make two harmless ones of it.
+  const bool splits_pause = last_event_ > fatal_pause_.first && last_event_ < fatal_pause_.second;
+  const Time earlier = random_.percent(20) && !splits_pause ? clock(last_event_) : now;
   if (random_.percent(20)) machine_.advance(earlier);
   world_.network.poll(self_, machine_.links(), earlier);
   for (const auto& event : std::exchange(events_, {})) event(machine_, now);
@@ -98,6 +102,8 @@ void Host::on_inbox_room() {
 }
 
 void Host::pause(Duration length) {
+  if (length > kLongestDelay)
+    fatal_pause_ = {world_.timeline.now(), world_.timeline.now() + length};
   paused_until_ = std::max(paused_until_, world_.timeline.now() + length);
 }
 

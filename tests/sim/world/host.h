@@ -6,6 +6,7 @@
 
 #include "protocol/machine.h"
 #include "scenario.h"
+#include "world/connections.h"
 
 namespace sluice::sim {
 
@@ -19,6 +20,8 @@ class Host final : private LocalRanks {
   Time clock(Instant instant) const { return boot_ + instant; }
   auto ranks() const { return std::views::iota(first_rank_, end_rank_); }
   const Machine& machine() const { return machine_; }
+
+  Switchboard& switchboard() { return switchboard_; }
 
   // What its ranks see in shared memory.
   bool is_stopped() const { return stopped_; }
@@ -70,6 +73,7 @@ class Host final : private LocalRanks {
   Instant paused_until_{};
   Instant last_run_{};
   std::optional<Instant> woke_at_;
+  std::pair<Instant, Instant> fatal_pause_;  // its start and its end
   int reaped_ = 0;
   bool woken_ = false;
   bool wants_room_ = false;
@@ -79,6 +83,8 @@ class Host final : private LocalRanks {
   bool failed_ = false;
   bool gone_ = false;
   Machine machine_;
+  AgentSide sockets_;
+  Switchboard& switchboard_;
 };
 
 }  // namespace sluice::sim

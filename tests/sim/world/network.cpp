@@ -70,6 +70,7 @@ void Network::raise(ConnectionId id, bool Socket::*event) {
   Socket& socket = sockets_[id];
   if (!socket.open) return;
   if (event) socket.*event = true;
+  if (socket.owner) return world_.ranks[*socket.owner].connections().on_socket_event();
   if (!std::exchange(socket.listed, true)) interfaces_[socket.node]->ready.push_back(id);
   world_.hosts[socket.node].wake();
 }
@@ -214,7 +215,9 @@ void Network::poll(NodeId node, LinkSet& links, Time now) {
 
 void Network::dispatch(ConnectionId id, LinkSet& links, Time now) {
   Socket& socket = sockets_[id];
-  const auto has = [&](bool& event) { return socket.open && std::exchange(event, false); };
+  const auto has = [&](bool& event) {
+    return socket.open && !socket.owner && std::exchange(event, false);
+  };
   socket.listed = false;
   if (has(socket.accepted)) links.on_accepted(id, now);
   if (has(socket.connected)) links.on_connected(id, now);
@@ -229,16 +232,82 @@ void Network::dispatch(ConnectionId id, LinkSet& links, Time now) {
 
 void Network::read(ConnectionId id, LinkSet& links, Time now) {
   Socket& socket = sockets_[id];
-  if (!socket.open || socket.readable.empty()) return;
+  if (!socket.open || socket.owner || socket.readable.empty()) return;
   ByteString bytes = std::exchange(socket.readable, {});
-  if (bytes.size() > 1 && random_.percent(scenario_.split_read_percent)) {
-    const auto length = random_.between<std::ptrdiff_t>(1, std::ssize(bytes) - 1);
+  auto length = static_cast<std::ptrdiff_t>(
+      std::min(bytes.size(), links.most_bytes_to_read(id).value_or(bytes.size())));
+  if (length > 1 && random_.percent(scenario_.split_read_percent)) {
+    length = random_.between<std::ptrdiff_t>(1, length - 1);
+  }
+  if (length < std::ssize(bytes)) {
     socket.readable.assign(bytes.begin() + length, bytes.end());
     bytes.resize(length);
     raise(id, nullptr);
   }
   make_room(socket, bytes.size());
   links.on_bytes(id, bytes, now);
+}
+
+std::optional<std::size_t> Network::read_as_rank(ConnectionId id, std::span<const Bytes> pieces) {
+  Socket& socket = sockets_[id];
+  if (!socket.open || (socket.readable.empty() && socket.ended)) return std::nullopt;
+  std::size_t offered = socket.readable.size();
+  if (offered > 1 && random_.percent(scenario_.split_read_percent)) {
+    offered = random_.between<std::size_t>(1, offered - 1);
+  }
+  std::size_t taken = 0;
+  for (const Bytes piece : pieces) {
+    const std::size_t bytes = std::min(piece.size(), offered - taken);
+    std::copy_n(socket.readable.data() + taken, bytes, piece.data());
+    taken += bytes;
+  }
+  socket.readable.erase(socket.readable.begin(),
+                        socket.readable.begin() + static_cast<std::ptrdiff_t>(taken));
+  if (taken > 0) make_room(socket, taken);
+  return taken;
+}
+
+std::optional<std::size_t> Network::write_as_rank(ConnectionId id,
+                                                  std::span<const ConstBytes> pieces) {
+  if (!sockets_[id].open || sockets_[id].ended) return std::nullopt;
+  const std::size_t taken = write(id, pieces);
+  Socket& peer = sockets_[sockets_[id].peer];
+  if (taken > 0 && peer.open) {
+    peer.arriving.back().stops_before = world_.recoveries.stops_of(peer.peer_node);
+  }
+  return taken;
+}
+
+void Network::reset_as_rank(ConnectionId id) {
+  if (sockets_[id].open) sockets_[sockets_[id].peer].arriving.clear();
+  close(id);
+}
+
+Backlog Network::backlog(ConnectionId id) {
+  constexpr Duration kKernelGivesUpAfter = 1500ms;
+  Socket& peer = sockets_[sockets_[id].peer];
+  if (!peer.arriving.empty() && timeline_.now() > peer.arriving.front().due + kKernelGivesUpAfter) {
+    SLUICE_MARK("sim: a kernel gave up a rank's connection during a drain");
+    raise(id, &Socket::ended);
+    reset_as_rank(id);
+  }
+  if (!sockets_[id].open) return {};
+  Backlog backlog{.bytes_unsent = peer.writer_waits};  // a real kernel would hold some back
+  for (const Segment& segment : peer.arriving) backlog.bytes_in_flight += segment.bytes.size();
+  return backlog;
+}
+
+std::vector<std::pair<NodeId, NodeId>> Network::paths_with_rank_bytes(std::uint64_t stop) const {
+  const auto is_older = [&](const Segment& segment) {
+    return segment.stops_before.value_or(stop) < stop;
+  };
+  std::vector<std::pair<NodeId, NodeId>> paths;
+  for (const Socket& socket : sockets_) {
+    if (std::ranges::any_of(socket.arriving, is_older)) {
+      paths.emplace_back(socket.peer_node, socket.node);
+    }
+  }
+  return paths;
 }
 
 // The writer learns of the room from an acknowledgement, which a cut holds back too.

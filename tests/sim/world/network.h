@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "program/user_memory.h"
+#include "protocol/connection/switchboard.h"
 #include "protocol/link/link_set.h"
 #include "scenario.h"
 
@@ -24,6 +25,16 @@ class Network {
   // The agent's process has ended, and its kernel closes its sockets.
   void close_all(NodeId node);
 
+  // For connections between ranks. From then on a socket's events go to the rank.
+  void give_away(ConnectionId id, RankId rank) { sockets_[id].owner = rank; }
+  std::optional<std::size_t> read_as_rank(ConnectionId id, std::span<const Bytes> pieces);
+  std::optional<std::size_t> write_as_rank(ConnectionId id, std::span<const ConstBytes> pieces);
+  void reset_as_rank(ConnectionId id);
+  Backlog backlog(ConnectionId id);
+  // The pairs of machines, from and to, between which bytes are in flight that a rank wrote before
+  // its machine's stop of this number.
+  std::vector<std::pair<NodeId, NodeId>> paths_with_rank_bytes(std::uint64_t stop) const;
+
   // Drops packets from the machines on one side to all others, or both ways.
   void cut(const std::vector<bool>& side, bool both_ways, Duration length);
   void cut(NodeId from, NodeId to, Duration length);
@@ -39,7 +50,8 @@ class Network {
 
   struct Segment {
     Instant due;
-    ByteString bytes;  // empty: the end of the stream
+    ByteString bytes;                           // empty: the end of the stream
+    std::optional<std::uint64_t> stops_before;  // of its machine, if a rank wrote it
   };
 
   // One end of a connection, with all that is on its way to it.
@@ -47,6 +59,7 @@ class Network {
     NodeId node = 0;
     NodeId peer_node = 0;
     ConnectionId peer = 0;  // 0: none yet, or a stranger
+    std::optional<RankId> owner;
     bool open = true;
     std::deque<Segment> arriving;
     ByteString readable;

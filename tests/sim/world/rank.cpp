@@ -15,6 +15,7 @@ Rank::Rank(World& world, RankId self)
       random_(world.random.fork()),
       inbox_(world.scenario.inbox_bytes),
       outbox_(world.scenario.outbox_bytes),
+      connections_(world, self),
       program_(std::make_unique<Program>(world, *this, self)),
       endpoint_(endpoint_config(), *this),
       routine_(program_->run()),
@@ -37,7 +38,9 @@ EndpointConfig Rank::endpoint_config() {
           .send_area = allocate(send_area_, scenario.job.send_limit_bytes),
           .max_payload = scenario.max_payload,
           .counter_origin = scenario.channel_origin,
-          .search = scenario.search};
+          .search = scenario.search,
+          .connections = scenario.has_connections ? &connections_ : nullptr,
+          .bulk = scenario.bulk};
 }
 
 void Rank::when_running(Duration delay, void (Rank::*action)()) {
@@ -97,7 +100,10 @@ void Rank::serve() {
     in_call_ = true;
     resume_program();
   }
-  while (needs_attention_) make_progress([] { return false; });
+  while (needs_attention_) {
+    make_progress([] { return false; });
+    needs_attention_ |= connections_.can_go_on();
+  }
 }
 
 // Like the real engine, it leaves packets in the inbox unless somebody is waiting for them.
@@ -121,12 +127,14 @@ bool Rank::make_progress(FunctionRef<bool()> has_enough) {
 }
 
 void Rank::set_timer() {
-  if (endpoint_.deadline() == kNever || std::exchange(timer_is_set_, true)) return;
-  when_running(std::max<Duration>(endpoint_.deadline() - now(), 0s), &Rank::on_timer);
+  if (endpoint_.deadline() >= timer_) return;
+  timer_ = endpoint_.deadline();
+  when_running(std::max<Duration>(timer_ - now(), 0s), &Rank::on_timer);
 }
 
 void Rank::on_timer() {
-  timer_is_set_ = false;
+  if (now() < timer_) return;  // it was set again for an earlier time, and has gone off then
+  timer_ = kNever;
   if (state_ == State::kFailed) return;
   endpoint_.deadline() <= now() ? demand_attention() : set_timer();
 }
@@ -170,6 +178,7 @@ Endpoint& Rank::endpoint() {
 void Rank::end_call() {
   if (!std::exchange(in_call_, false)) return;
   make_progress([this] { return inbox_.front().header.kind == PacketKind::kMessage; });
+  if (connections_.can_go_on()) demand_attention();
 }
 
 bool Rank::test(FunctionRef<bool()> done) {
@@ -321,6 +330,7 @@ void Rank::exit(int code, const char* how) {
   SIM_TRACE(world_.timeline, "rank {} {}", self_, how);
   pause(kForever);
   state_ = State::kGone;
+  connections_.close_all();
   world_.faults.on(Milestone::kExit, host_.node());
   host_.tell([=, this](Machine& machine, Time now) {
     machine.on_rank_exited(self_, code, how, now);

@@ -10,6 +10,7 @@
 #include "engine/routine.h"
 #include "protocol/channel/endpoint.h"
 #include "scenario.h"
+#include "world/connections.h"
 #include "world/ring.h"
 
 namespace sluice::sim {
@@ -45,6 +46,9 @@ class Rank final : private Port {
   bool closed() const { return closed_; }
   Instant last_heartbeat() const;
   RankCounters counters() const { return endpoint_.counters(); }
+  RankSide& connections() { return connections_; }
+  void demand_attention();
+  void await(Obstacle obstacle) { obstacles_[obstacle] = true; }
   void on_cleared(Obstacle obstacle);
   void on_recovered();
   void on_job_event();
@@ -77,7 +81,6 @@ class Rank final : private Port {
   bool make_progress(FunctionRef<bool()> has_enough);
   void set_timer();
   void on_timer();
-  void demand_attention();
   void hurry_receivers();
   void resume_program();
   void continue_after_compute();
@@ -92,6 +95,7 @@ class Rank final : private Port {
   Ring inbox_;
   Ring outbox_;
   std::optional<Packet> reserved_;
+  RankSide connections_;
   std::unique_ptr<Program> program_;  // owns requests, and so outlives the endpoint
   Endpoint endpoint_;
   Routine routine_;
@@ -101,7 +105,7 @@ class Rank final : private Port {
   State state_ = State::kUnborn;
   bool closed_ = false;
   bool woken_ = false;
-  bool timer_is_set_ = false;
+  Time timer_ = kNever;
   std::vector<RankId> unhurried_;  // have had an envelope, for which this rank has yet to wait
   bool needs_attention_ = false;
   std::array<bool, 3> obstacles_{};
