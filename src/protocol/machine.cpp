@@ -116,7 +116,7 @@ struct Machine::Parts final : LinkListener, Recovery::Traffic, Survey::Subject {
   }
   void on_link_lost(NodeId peer, std::string_view what_happened, Time now) override {
     lifecycle.watch_self(now);
-    lifecycle.on_link_lost(peer, what_happened, now);
+    lifecycle.on_link_lost(peer, what_happened, recovery.is_idle(), now);
   }
 
   void on_stop() override {

@@ -36,11 +36,13 @@ void Lifecycle::on_link_up(NodeId peer) {
   if (verdict_) send_verdict(peer);
 }
 
-void Lifecycle::on_link_lost(NodeId peer, std::string_view what_happened, Time now) {
+void Lifecycle::on_link_lost(NodeId peer, std::string_view what_happened, bool recovery_is_idle,
+                             Time now) {
   links_up_.erase(peer);
-  // Once all ranks have finalized, machines leave, and only the tree still has work to do.
+  // Once all ranks have finalized, machines leave, and only the tree still has work to do. But
+  // none leaves while a recovery is unfinished here, and that may be waiting for any link.
   const bool in_tree = peer == tree_.parent() || std::ranges::count(tree_.children(), peer) > 0;
-  if (stages_.current() > Stage::kFinalize && !in_tree) return;
+  if (stages_.current() > Stage::kFinalize && !in_tree && recovery_is_idle) return;
   fail(fmt::format("{} {}", name_of(peer), what_happened), 1, now);
 }
 
