@@ -108,3 +108,12 @@ These tests asserted behaviour of `sluice run` that was changed on purpose.
 | | Change | Verdict |
 |---|---|---|
 | B1 | The simulator lets an agent act on an old reading of its clock. That reading can no longer come from the middle of a fatal pause of that agent. One seed took it 10.88 s into a pause of 15.5 s, so the agent saw two pauses that were each only delay, and rightly finished, while the checker demanded a failure. A paused process reads no clock. Readings from before a pause, and all those around shorter pauses, are as they were | Not yet reviewed. |
+
+## Changes made with the checks of shared memory and `--silence-limit`
+
+No assertion changed. These follow a changed interface.
+
+| | Change | Verdict |
+|---|---|---|
+| S1 | `packet_ring_test.cpp` passes the packet from `front()` to `pop()`. `segment_test.cpp` sets `is_in_call` where it took the engine's mutex, which has left the shared memory | not yet reviewed |
+| S2 | The planted bug `silent_rank_unnoticed` removes the same line, in which the limit is now a parameter | not yet reviewed |

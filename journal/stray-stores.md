@@ -50,6 +50,22 @@ program is in a call, which is now a hint.
 the failure word and cleared it again before the agent looked. A rank had by then failed its calls, and freed
 its requests, in a job that went on. A rank now remembers a failure privately.
 
+## What it costs
+
+`micro` on an otherwise idle 32-core EPYC, at 3cc05f9 and 18034b8, in µs. These are medians of seven runs, and the
+ranges overlap in every row.
+
+| | Before | After |
+|---|---|---|
+| 8 B between two ranks of a machine | 0.47 | 0.49 |
+| 8 KiB likewise | 2.61 | 2.61 |
+| 8 B between two local nodes | 8.6 | 9.3 |
+| 8 B allreduce on 8 ranks | 3.07 | 3.37 |
+
+The first row depends on whether the two cores share a cache. In the runs where they appear to, the cost is
+plain: 0.31 µs became 0.35. Our guess was that the reader takes the cell's cache line back while the writer
+computes the checksum. Computing it before the first store changed nothing, so that was dropped.
+
 ## What is not covered
 
 A store into the data of a message that lies in a ring changes that message, as a store into the program's own

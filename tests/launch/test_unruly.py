@@ -1,8 +1,10 @@
 """Programs that close the library's descriptors, or whose memory takes long to answer."""
 
+import unittest
+
 import hosted
 import hydra
-from job_test import BUILD
+from job_test import BUILD, SANITIZERS
 
 UNRULY = BUILD / "tests" / "unruly"
 NOT_SUPPORTED = 77
@@ -12,6 +14,7 @@ class Descriptors(hosted.Hosted, hydra.HydraTest):
     def assert_files_are_empty(self):
         self.assertEqual({file.stat().st_size for file in self.directory.glob("data.*")}, {0})
 
+    @unittest.skipIf(SANITIZERS == "thread", "TSan takes all threads to share one descriptor table")
     def test_closing_them_all_after_init_does_no_harm(self):
         for kind in ("files", "eventfds", "sockets"):
             with self.subTest(kind):
