@@ -78,11 +78,18 @@ static void check_that_all_are_open_and_empty(void) {
   }
 }
 
-/* The pauses let the agent fall asleep, so that each send has to wake it. */
+/* The pauses let the agent fall asleep, so that each send has to wake it. The large messages make
+ * ranks on different machines connect to each other. */
 static void exchange_slowly(void) {
-  for (int step = 0; step < 40; ++step) {
+  static char sent[1 << 20], received[sizeof sent];
+  const int partner = size - 1 - rank;
+  for (int step = 0; step < 20; ++step) {
     usleep(20000);
     MPI_Barrier(MPI_COMM_WORLD);
+    memset(sent, step, sizeof sent);
+    MPI_Sendrecv(sent, sizeof sent, MPI_BYTE, partner, 0, received, sizeof sent, MPI_BYTE, partner,
+                 0, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
+    require(memcmp(sent, received, sizeof sent) == 0, "a message differs");
   }
 }
 
@@ -205,6 +212,7 @@ int main(int argc, char** argv) {
   check_that_a_pipe_closes(pipe_ends);
 
   if (strcmp(mode, "reopen") == 0) {
+    exchange_slowly();
     close_all_but_the_standard_three();
     open_many(argv[2]);
     exchange_slowly();
