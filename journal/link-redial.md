@@ -108,3 +108,23 @@ alone the job lived, but had not made ten steps after a minute, which is hardly 
 data then trickled through the fault, so that the job neither failed nor finished in time. That change was taken out.
 The first test on real processes passed on the old code: it dropped only packets of over 1,200 bytes, and cut off another
 machine than the collector's. A fault of 6 s passed too, presumably because a retransmission fell into the gap.
+
+## Bytes that nobody has vouched for
+
+**Problem.** Each KiB of an unfinished frame used to end a silence. Someone on the path could send a header
+that announces 264 KiB and then a KiB now and again, and so hide a dead machine for many minutes.
+`TrickledBytesCannotPutOffTheVerdictForLong` still had no verdict when it gave up after 100 s.
+
+**Options.** Counting only whole frames, or allowing a frame a fixed time, kills a slow but honest link: the
+test of a frame that takes 33 s would fail under any allowance that keeps P6's 30 s. A tag after every few KiB
+would cost every fast link, since tags are cheapest over long frames. Cutting frames shorter on slow links
+does not help, because one record can be 65 KiB. None of these was built.
+
+**Choice.** The peer's own stream is blocked by the frame, but a second connection is not. After 2 s of
+unchecked bytes the receiver dials. The welcome is signed over a fresh nonce, so it shows that the peer is alive,
+and the receiver hangs up and keeps the old connection, as it already did for a peer that was merely slow. No
+new message was needed. Unchecked bytes still count for 5 s, because otherwise a cut of 9.5 s that began just
+before the next proof would look like one of 11.5 s. The trickle now ends in a verdict after 15.9 s.
+
+**Left open.** Someone who delays genuine frames more and more builds up a stock of them, and can play it out
+after their sender has died. Telling that from a slow path would take an echo of the receiver's clock in each frame.

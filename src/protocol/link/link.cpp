@@ -28,6 +28,12 @@ constexpr Duration kStuckCheckInterval = 500ms;
 constexpr Duration kStuckChecksLast = 9500ms;
 constexpr std::size_t kProgressBytes = kKiB;
 
+// On a slow path one frame takes long, and until its tag has come, its bytes may be anybody's. So
+// the peer must meanwhile prove that it is there, by answering a dial. The bytes alone put the
+// verdict off only for as long as it takes to ask and be answered.
+constexpr Duration kProofWantedAfter = 2s;
+constexpr Duration kBenefitOfTheDoubt = 5s;
+
 }  // namespace
 
 Link::Link(Context& context, NodeId peer)
@@ -63,6 +69,15 @@ bool Link::has_working_connection(Time now) const {
   return connection_ && now < overdue_from() && !(was_stuck_ && is_stuck());
 }
 
+void Link::on_needless_welcome(Time now) {
+  if (unproven_.is_counting()) unproven_.restart(now);
+}
+
+void Link::on_authentic(Time now) {
+  silence_.restart(now);
+  unproven_ = {};
+}
+
 bool Link::prefers(const Connection& connection) const {
   return precedence_of(connection.transcript.hello) > precedence_;
 }
@@ -78,7 +93,7 @@ void Link::adopt(Connection& connection, const Greeting& from_peer, Time now) {
   connection_ = &connection;
   const bool dials_crossed = connection.transcript.hello.generation == generation_of(precedence_);
   precedence_ = precedence_of(connection.transcript.hello);
-  silence_.restart(now);
+  on_authentic(now);
   was_stuck_ = false;
   next_stuck_check_ = now + kStuckCheckInterval;
   must_speak_ = true;  // the last acknowledgement may have gone down with the old connection
@@ -148,6 +163,7 @@ void Link::on_gone(Connection& connection, Time now) {
 void Link::on_own_pause(Duration length, Time now) {
   // The wait for a first contact has room for a pause already.
   if (is_up()) silence_.excuse(length);
+  unproven_.excuse(length);
   last_chance_.excuse(length);
   // The peer has given us up, unless it was stopped as well. The outcome must not depend on that.
   if (watch_ == LinkWatch::kAlways && is_up() &&
@@ -166,6 +182,7 @@ void Link::advance(Time now) {
     if (is_delivered()) dialer_.give_way(now);  // but never keep records waiting
   }
   silence_.expect(watch_ == LinkWatch::kAlways || !is_up() || !is_delivered(), now);
+  if (!silence_.is_counting()) unproven_ = {};
   if (now >= hopeless_due()) {
     SLUICE_MARK("link: lost to hopeless reconnects");
     lose(fmt::format("accepted connections but no data for {:.1f} s",
@@ -175,7 +192,7 @@ void Link::advance(Time now) {
   if (now >= loss_due()) {
     SLUICE_MARK("link: lost to silence");
     lose(fmt::format("{} for {:.1f} s", is_up() ? "was silent" : "could not be reached",
-                     in_seconds(silence_.length(now))),
+                     in_seconds((unproven_.is_counting() ? unproven_ : silence_).length(now))),
          now);
   }
   if (was_stuck_ || now >= stuck_check_due()) {
@@ -185,7 +202,7 @@ void Link::advance(Time now) {
   }
   if (now >= dial_due()) {
     dialer_.dial(now).link = this;
-  } else if (dialer_.is_dialing() && has_working_connection(now)) {
+  } else if (dialer_.is_dialing() && has_working_connection(now) && !wants_proof()) {
     SLUICE_MARK("link: overdue connection spoke again");
     dialer_.stop(now);
   }
@@ -197,7 +214,15 @@ Time Link::deadline() const {
   return std::min({loss_due(), hopeless_due(), stuck_check_due(), dial_due(), empty_frame_due()});
 }
 
-Time Link::loss_due() const { return is_lost_ ? kNever : silence_.reaches(silence_limit()); }
+Time Link::loss_due() const {
+  if (is_lost_) return kNever;
+  const Duration limit = silence_limit();
+  return std::min(silence_.reaches(limit), unproven_.reaches(limit + kBenefitOfTheDoubt));
+}
+
+bool Link::wants_proof() const {
+  return unproven_.is_counting() && silence_.reaches({}) >= unproven_.reaches(kProofWantedAfter);
+}
 
 Time Link::overdue_from() const {
   return silence_.reaches(is_last_chance() ? kLastChanceOverdueAfter : kOverdueAfter);
@@ -206,7 +231,9 @@ Time Link::overdue_from() const {
 Time Link::dial_due() const {
   if (is_lost_ || !silence_.is_counting()) return kNever;
   const Time allowed = dialer_.next_dial(loss_due() - kUrgentBeforeLimit);
-  return connection_ && !was_stuck_ ? std::max(allowed, overdue_from()) : allowed;
+  if (!connection_ || was_stuck_) return allowed;
+  return std::min(std::max(allowed, overdue_from()),
+                  wants_proof() ? dialer_.next_unhurried_dial() : kNever);
 }
 
 // The link stops dialling but goes on working, so that a peer that comes back is told the verdict.

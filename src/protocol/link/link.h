@@ -47,6 +47,8 @@ class Link {
   bool recognises(const Greeting& from_peer) const;
   bool on_hello(const Greeting& hello, Time now);
   bool has_working_connection(Time now) const;
+  // The peer has answered a dial, although the link keeps the connection that it has.
+  void on_needless_welcome(Time now);
   bool prefers(const Connection& connection) const;
   void adopt(Connection& connection, const Greeting& from_peer, Time now);
 
@@ -68,12 +70,14 @@ class Link {
   Time empty_frame_due() const;
 
   // link.cpp
+  void on_authentic(Time now);
   void drop_connection(Time now);
   Duration silence_limit() const {
     return is_up() ? context_.config.silence_limit.with_slack() : kFirstContactLimit;
   }
   Time loss_due() const;
   Time overdue_from() const;
+  bool wants_proof() const;
   Time dial_due() const;
   void count_fruitless_reconnect(Time now);
   bool is_last_chance() const;
@@ -93,6 +97,7 @@ class Link {
   std::uint64_t precedence_ = 0;  // of the last connection adopted
   Dialer dialer_;
   Silence silence_;
+  Silence unproven_;  // the silence as it would be without the bytes of an unfinished frame
   int fruitless_reconnects_ = 0;  // since the peer last gave what was awaited
   Time first_fruitless_reconnect_;
   Silence last_chance_;  // since the latest of them, or the one given the long wait

@@ -35,13 +35,14 @@ void Link::on_bytes(ConstBytes bytes, Time now) {
     drop_connection(now);
   } else if (reader.unfinished_bytes() / kSignOfLifeBytes > steps_before) {
     // On a slow path one frame takes seconds. If either end redialled, it would start all over.
+    if (!unproven_.is_counting()) unproven_ = silence_;
     silence_.restart(now);
     owe_acknowledgement(0, now);
   }
 }
 
 bool Link::on_frame(const FrameHeader& header, ConstBytes records, Time now) {
-  silence_.restart(now);
+  on_authentic(now);
   if (header.acknowledged != outgoing_.acknowledged()) {
     if (!outgoing_.acknowledge(header.acknowledged)) return false;
     fruitless_reconnects_ = 0;

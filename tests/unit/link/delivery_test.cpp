@@ -168,6 +168,35 @@ TEST_F(LinkDelivery, AFrameThatTakesHalfAMinuteStillArrives) {
   EXPECT_EQ(a->links.counters().reconnects, 0u);
 }
 
+TEST_F(LinkDelivery, ASlowFrameOnAWatchedLinkSurvivesACutAtAnyMoment) {
+  for (Duration before_cut = 500ms; before_cut < 8s; before_cut += 370ms) {
+    FakeNetwork network;
+    network.open_both(LinkWatch::kAlways);
+    network.run(1s);
+    network.window = 200;
+    network.delay = 100ms;
+    network.a->send(kMaxRecordBytes);
+    network.run(before_cut);
+    network.a->is_cut = network.b->is_cut = true;
+    network.run(9s);
+    network.a->is_cut = network.b->is_cut = false;
+    network.run(45s);
+    EXPECT_EQ(network.b->received(), 1u);
+    EXPECT_FALSE(network.lost_anything()) << before_cut.count();
+  }
+}
+
+TEST_F(LinkDelivery, AFrameThatTakesMinutesKeepsItsConnectionOnAWatchedLink) {
+  connect(LinkWatch::kAlways);
+  window = 200;
+  delay = 100ms;
+  for (int record = 0; record < 7; ++record) a->send(kMaxRecordBytes);
+  run(300s);
+  EXPECT_TRUE(b->got_all_from(*a));
+  EXPECT_FALSE(lost_anything());
+  EXPECT_EQ(a->links.counters().reconnects, 0u);
+}
+
 void suffer_random_faults(FakeNetwork& network) {
   auto& random = network.random;
   network.tamper = [&](NodeId, std::size_t position, Blob& bytes) {

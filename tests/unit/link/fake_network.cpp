@@ -94,6 +94,10 @@ std::size_t FakeNetwork::open_ends(NodeId host) const {
   return std::ranges::count_if(ends_, [&](const auto& entry) { return entry.second.host == host; });
 }
 
+ConnectionId FakeNetwork::first_end_at(NodeId host) const {
+  return std::ranges::find(ends_, host, [](const auto& entry) { return entry.second.host; })->first;
+}
+
 ConnectionId FakeNetwork::intrude(Host& host) {
   const ConnectionId id = std::exchange(next_id_, next_id_ + 2);
   ends_.emplace(id, End{host.self});

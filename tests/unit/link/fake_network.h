@@ -52,6 +52,7 @@ class FakeNetwork {
   void reset_connections();
   void restart(const LinkConfig& config);
   std::size_t open_ends(NodeId host) const;
+  ConnectionId first_end_at(NodeId host) const;
   bool lost_anything() const { return !a->records.losses.empty() || !b->records.losses.empty(); }
 
   // A connection to `host` from nobody in the job.

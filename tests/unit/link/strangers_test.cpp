@@ -101,6 +101,27 @@ TEST_F(LinkStrangers, AFloodOfReplayedHellosCannotLockARedialOut) {
   EXPECT_TRUE(b->got_all_from(*a));
 }
 
+// Someone on the path hides that machine 0 is gone, by feeding its connection a frame without end.
+TEST_F(LinkStrangers, TrickledBytesCannotPutOffTheVerdictForLong) {
+  for (const Duration first_bytes_after : {0ms, 900ms, 10'000ms}) {
+    FakeNetwork network;
+    network.open_both(LinkWatch::kAlways);
+    network.run(1s);
+    const ConnectionId connection = network.first_end_at(1);
+    network.a->is_paused = network.a->is_cut = true;
+    const Time cut_at = network.now;
+    network.run(first_bytes_after);
+
+    const link::FrameHeader header = link::header_for(256 * kKiB, 0);
+    network.b->links.on_bytes(connection, std::as_bytes(std::span(&header, 1)), network.now);
+    while (!network.lost_anything() && network.now - cut_at < 100s) {
+      network.b->links.on_bytes(connection, Blob(kKiB), network.now);
+      network.run(500ms);
+    }
+    EXPECT_LE(in_seconds(network.now - cut_at), 16.5);
+  }
+}
+
 TEST_F(LinkStrangers, ARestartedMachineOrAnotherJobCannotTakeAPeersPlace) {
   for (const bool has_the_key : {true, false}) {
     LinkConfig config = config_of(0);

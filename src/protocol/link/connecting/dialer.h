@@ -26,6 +26,8 @@ class Dialer {
 
   // When to dial, if a connection is wanted. `urgent_from` is when the link nears its limit.
   Time next_dial(Time urgent_from) const;
+  // The same for a link that can wait: one dial at a time, which the kernel repeats by itself.
+  Time next_unhurried_dial() const { return attempts_.empty() ? not_before_ : kNever; }
   Connection& dial(Time now);
 
   // Both ends are likely to want a connection now. One of them waits a moment.

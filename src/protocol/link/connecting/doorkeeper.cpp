@@ -119,6 +119,7 @@ Doorkeeper::Outcome Doorkeeper::on_welcome(Connection& connection, Time now) {
   }
   if (connection.link->has_working_connection(now)) {
     SLUICE_MARK("link: a slow peer spoke just ahead of its welcome");
+    connection.link->on_needless_welcome(now);
     return Outcome::kSuperseded;
   }
   // The link writes this, together with its first frames.
