@@ -27,6 +27,7 @@ The *starting design* is the sketch on paper from which the project began.
 | Links | |
 |---|---|
 | [link-redial](link-redial.md) | when to dial again, and how delay is told from death |
+| [cold-start](cold-start.md) | starting on a network that is slow to open its paths |
 | [link-mac](link-mac.md) | what authenticates a frame, and what that costs |
 | [link-tcp-settings](link-tcp-settings.md) | congestion control and the least timeout |
 

@@ -58,7 +58,8 @@ struct Agent::Parts {
                  .key = setup.key,
                  .host_names = std::move(setup.host_names),
                  .credit = CreditLimits::for_pool(setup.job.pool_bytes),
-                 .world_ranks = std::move(setup.world_ranks)},
+                 .world_ranks = std::move(setup.world_ranks),
+                 .start_timeout = setup.start_timeout},
                 network, ranks, os::now()) {
     os::mark_as_ours(segment_fd.get());
     os::mark_as_ours(bell.get());

@@ -26,6 +26,7 @@ struct AgentSetup {
   std::vector<RankId> world_ranks;  // by RankId; empty if they are the same
   std::vector<pid_t> rank_pids;     // this machine's, if another launcher has started them
   os::CpuSet bound_to;              // the processors of all our ranks, if the owner binds them
+  Duration start_timeout = default_start_timeout(job.shape.nodes);  // for the links to come up
 };
 
 // The owner starts the ranks, reports their exits, and calls turn() until the machine has an exit

@@ -83,6 +83,13 @@ os::FileDescriptor start_connecting(const os::SocketAddress& address) {
   return fd;
 }
 
+int pending_error(int socket) {
+  int error = 0;
+  socklen_t length = sizeof error;
+  getsockopt(socket, SOL_SOCKET, SO_ERROR, &error, &length);
+  return error;
+}
+
 Headway headway_of(int socket) {
   tcp_info info{};
   socklen_t length = sizeof info;

@@ -15,6 +15,8 @@ void prepare_rank_socket(int socket);
 
 // A non-blocking socket whose connect is under way, or none, with the reason in errno.
 os::FileDescriptor start_connecting(const os::SocketAddress& address);
+// Why that failed later, as an errno value.
+int pending_error(int socket);
 
 // None, where the kernel does not tell.
 Headway headway_of(int socket);

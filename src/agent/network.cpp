@@ -61,6 +61,11 @@ struct Network::Parts {
     links->on_closed(id, os::now());
   }
 
+  void on_dial_failed(ConnectionId id, int error) {
+    remove(id);
+    error == ECONNREFUSED ? links->on_refused(id, os::now()) : links->on_closed(id, os::now());
+  }
+
   void on_ready(ConnectionId id, std::uint32_t events);
   bool read_once(ConnectionId id);
   void accept_some();
@@ -87,7 +92,7 @@ void Network::Parts::on_ready(ConnectionId id, std::uint32_t events) {
   if (events != EPOLLIN) {
     Socket& socket = *find(id);
     if (std::exchange(socket.is_connecting, false)) {
-      if (events & (EPOLLERR | EPOLLHUP)) return on_broken(id);
+      if (events & (EPOLLERR | EPOLLHUP)) return on_dial_failed(id, pending_error(socket.fd.get()));
       loop.change(socket.fd.get(), EPOLLIN);
       return links->on_connected(id, os::now());
     }
@@ -157,7 +162,7 @@ void Network::Parts::report_failed_dials() {
       while (links->drop_a_stranger(os::now())) {
       }
     }
-    links->on_closed(dial.id, os::now());
+    on_dial_failed(dial.id, dial.error);
   }
 }
 

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "protocol/job_settings.h"
+#include "protocol/start_timeout.h"
 
 namespace sluice::launch {
 
@@ -44,7 +45,6 @@ struct JoinOptions {
   std::uint16_t port = 0;  // 0: machine 0 takes any that is free
   NodeId self = 0;
   std::string secret;
-  Duration timeout = std::chrono::seconds(60);
   std::vector<std::string> other_hosts;  // more addresses of machine 0, to be tried in turn
   bool is_by_invitation = false;         // through another launcher; the user gave no --join
 };
@@ -62,6 +62,12 @@ struct RunOptions {
   std::optional<HostAndPort> metrics;
   OnDeadlock on_deadlock = OnDeadlock::kWarn;
   std::optional<BindTo> bind_to;  // by default it depends on whether the ranks fill the cores
+  std::optional<Duration> join_timeout;
+
+  // The limit for the join, and then once more for the links.
+  Duration start_timeout() const {
+    return join_timeout.value_or(default_start_timeout(job.shape.nodes));
+  }
 };
 
 }  // namespace sluice::launch

@@ -10,6 +10,7 @@
 #include "base/quantity.h"
 #include "os/clock.h"
 #include "os/local_socket.h"
+#include "protocol/start_timeout.h"
 
 namespace sluice::pmi {
 namespace {
@@ -52,9 +53,9 @@ std::optional<int> number_in(const char* variable) {
   return number;
 }
 
-Duration start_timeout() {
+Duration start_timeout(std::int32_t machines) {
   const char* text = std::getenv("SLUICE_JOIN_TIMEOUT");
-  if (!text) return std::chrono::seconds(60);
+  if (!text) return default_start_timeout(machines);
   if (const auto timeout = parse_duration(text)) return *timeout;
   throw std::runtime_error(
       fmt::format("SLUICE_JOIN_TIMEOUT must be a time such as 10, 2.5s or 500ms, not '{}'", text));
@@ -129,7 +130,7 @@ std::string Client::get(const std::string& key) {
       fmt::format("the launcher has no {}; do all ranks have Sluice in LD_LIBRARY_PATH?", key));
 }
 
-void Client::barrier() { ask("barrier_in", start_timeout()); }
+void Client::barrier(Duration patience) { ask("barrier_in", patience); }
 
 void Client::finalize() {
   ask("finalize", kAnswerLimit);

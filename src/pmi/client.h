@@ -17,7 +17,7 @@ inline constexpr const char* kSocketVariable = "PMI_FD";
 std::optional<int> number_in(const char* variable);
 
 // How long the processes of a job wait for each other to start: SLUICE_JOIN_TIMEOUT.
-Duration start_timeout();
+Duration start_timeout(std::int32_t machines);
 
 // It reads nothing beyond an answer, so a rank can lend its socket to the agent that it starts.
 // Every call throws std::exception with a line for the user.
@@ -37,7 +37,7 @@ class Client {
   void put(const std::string& key, const std::string& value);
   std::string get(const std::string& key);
   std::optional<std::string> find(const std::string& key);
-  void barrier();
+  void barrier(Duration patience);
   void finalize();  // closes the socket
 
   // Asks the launcher to kill the job. Never throws.

@@ -31,7 +31,4 @@ struct SilenceLimit {
 // For waits that do not grow with the user's limit.
 inline constexpr Duration kDefaultSilenceLimit = SilenceLimit{}.with_slack();
 
-// How long a machine waits for a neighbour that it has never heard from.
-inline constexpr Duration kFirstContactLimit = std::chrono::seconds(25);
-
 }  // namespace sluice

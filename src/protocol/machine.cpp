@@ -253,6 +253,7 @@ JobTotals Machine::totals() const {
 }
 const RecoveryLog& Machine::recoveries() const { return parts_->recovery.log(); }
 const PoolHistory& Machine::pool_history() const { return parts_->pulse.history(); }
+StartProgress Machine::start_progress(Time now) const { return parts_->pulse.start_progress(now); }
 
 void Machine::survey(Time now) {
   if (!has_ended()) parts_->survey.begin(now);

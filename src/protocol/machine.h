@@ -14,8 +14,10 @@
 #include "protocol/local_ranks.h"
 #include "protocol/recovery/recovery_limits.h"
 #include "protocol/recovery/recovery_log.h"
+#include "protocol/start_timeout.h"
 #include "protocol/status/job_picture.h"
 #include "protocol/status/pool_history.h"
+#include "protocol/status/start_progress.h"
 
 namespace sluice {
 
@@ -28,6 +30,7 @@ struct MachineConfig {
   RecoveryLimits recovery;
   std::uint64_t counter_origin = 0;  // tests start the counters near their wrap-around
   std::vector<RankId> world_ranks;   // by RankId, for messages; empty if they are the same
+  Duration start_timeout = default_start_timeout(job.shape.nodes);  // for the links to come up
 
   int world_rank(RankId rank) const {
     return static_cast<std::size_t>(rank) < world_ranks.size() ? world_ranks[rank] : rank;
@@ -88,6 +91,8 @@ class Machine {
   JobTotals totals() const;
   const RecoveryLog& recoveries() const;
   const PoolHistory& pool_history() const;
+  // At machine 0 it covers all that it can hear from. It names no waits once the job runs.
+  StartProgress start_progress(Time now) const;
 
   // Asks every machine for its status. Unless the job ends first, a picture follows within 1.2 s.
   void survey(Time now);

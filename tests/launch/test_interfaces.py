@@ -68,5 +68,5 @@ class Interfaces(LaunchTest):
 
     def test_an_unreachable_peer_fails_the_start_and_is_named(self):
         self.ip(1, "route add blackhole 198.51.100.3\n")
-        for run in self.join(network.address(0), "--interface", "ib0"):
+        for run in self.join(network.address(0), "--interface", "ib0", "--join-timeout", 10):
             self.assert_fatal(run, "machine 1 (", "machine 2 (", "could not be reached")

@@ -119,7 +119,7 @@ void declare(CLI::App& app, Values& values) {
   shape(values.node_id, "--node-id", "I", "Which of them this is, from 0");
   shape(values.join, "--join", "HOST:PORT", "Machine 0. Links use the next free ports above PORT");
   setting(values.secret_file, "--secret-file", "FILE", "Holds the secret that all machines share");
-  setting(values.join_timeout, "--join-timeout", "SECONDS", "How long to wait for the rest (60)");
+  setting(values.join_timeout, "--join-timeout", "SECONDS", "The wait for the rest (60 + N/4)");
   setting(values.interface, "--interface", "NAME", "For the links (the one that reaches HOST)");
 
   group = "Advanced";
@@ -177,7 +177,6 @@ JoinOptions read_join(const Values& values, const JobShape& shape, std::string s
   }
   join.port = Value{"the port of --join", address.substr(colon + 1)}.number(1, 65534);
   join.self = values.node_id.number(0, shape.nodes - 1);
-  if (values.join_timeout) join.timeout = values.join_timeout.duration();
   join.secret = values.secret_file ? read_secret_file(*values.secret_file.text) : std::move(secret);
   if (join.secret.empty()) {
     refuse_usage(
@@ -215,6 +214,7 @@ RunOptions read_options(const Values& values, std::vector<std::string> command,
   if (values.bind_to) options.bind_to = values.bind_to.choice<BindTo>(kBindToNames);
   options.interface = values.interface.text.value_or("");
   if (values.grace) options.grace = values.grace.duration();
+  if (values.join_timeout) options.join_timeout = values.join_timeout.duration();
   if (values.library) options.library = values.library.choice<Library>(kLibraryNames);
   if (values.join) options.join = read_join(values, options.job.shape, std::move(secret));
   return options;

@@ -48,9 +48,9 @@ class HostedMachine {
     if (self_ == 0 && options_.metrics) listen_for_metrics(*options_.metrics);  // only to try
     launcher_.put(pmi::agent_key(self_), ranks_.socket_name());
     offer_host(launcher_, self_);
-    launcher_.barrier();
+    launcher_.barrier(options_.start_timeout());
     AgentSetup setup = placement_.shape.nodes == 1 ? only_machine(options_) : join();
-    ranks_.gather(pmi::start_timeout());
+    ranks_.gather(options_.start_timeout());
     ranks_.share_their_cores();
     setup.rank_pids = ranks_.pids();
     // Not from /proc: reading a process's command line waits for its page faults.
@@ -64,7 +64,7 @@ class HostedMachine {
  private:
   AgentSetup join() {
     if (self_ != 0) {
-      launcher_.barrier();
+      launcher_.barrier(options_.start_timeout());
       options_.join = read_invitation(launcher_, self_);
       return join_as_guest(options_, loop_);
     }
@@ -72,7 +72,7 @@ class HostedMachine {
     options_.join = invitation.own_options();
     host_.emplace(options_, loop_);
     invitation.send(host_->port());
-    launcher_.barrier();
+    launcher_.barrier(options_.start_timeout());
     return host_->gather();
   }
 

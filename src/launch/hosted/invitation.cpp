@@ -46,10 +46,7 @@ Invitation::Invitation(pmi::Client& launcher, const RunOptions& options)
     : launcher_(launcher), hosts_(hosts_to_offer(launcher, options)), secret_(random_text()) {}
 
 JoinOptions Invitation::own_options() const {
-  return {.host = hosts_.front(),
-          .secret = secret_,
-          .timeout = pmi::start_timeout(),
-          .is_by_invitation = true};
+  return {.host = hosts_.front(), .secret = secret_, .is_by_invitation = true};
 }
 
 void Invitation::send(std::uint16_t port) const {
@@ -58,7 +55,7 @@ void Invitation::send(std::uint16_t port) const {
 
 JoinOptions read_invitation(pmi::Client& launcher, NodeId self) {
   std::istringstream invitation(launcher.get(kInvitationKey));
-  JoinOptions join{.self = self, .timeout = pmi::start_timeout(), .is_by_invitation = true};
+  JoinOptions join{.self = self, .is_by_invitation = true};
   std::getline(invitation, join.secret, ',') >> join.port;
   std::getline(invitation.ignore(), join.host, ',');
   for (std::string host; std::getline(invitation, host, ',');) join.other_hosts.push_back(host);

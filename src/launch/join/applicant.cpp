@@ -96,7 +96,8 @@ AgentSetup Applicant::take_place_in(const JoinRoster& roster) {
                    .listener = std::move(link_listener),
                    .host_names = roster.host_names,
                    .nodes_on_host = roster.nodes_on_host.at(application.node),
-                   .grace = options.grace};
+                   .grace = options.grace,
+                   .start_timeout = options.start_timeout()};
   for (NodeId node = 0; node < options.job.shape.nodes; ++node) {
     const std::uint16_t port = roster.link_ports.at(node);
     const os::SocketAddress seen = resolve(roster.hosts.at(node), port);

@@ -8,6 +8,7 @@
 #include "launch/join/applicant.h"
 #include "launch/net/sockets.h"
 #include "launch/option_values.h"
+#include "launch/start_notice.h"
 #include "os/clock.h"
 #include "os/host_name.h"
 
@@ -16,7 +17,6 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr Duration kGreetingLimit = 5s;
 // Machine 0 knows who is missing, so once we have reached it, its time limit should end the join.
 constexpr Duration kAnswerAllowance = 2s;
 
@@ -28,6 +28,12 @@ Duration pause_before_call(int failed_calls, std::int32_t nodes) {
   return pause / 2 + pause * randombytes_uniform(500) / 1000;
 }
 
+// A call that goes unanswered may be to the wrong address, so the first ones are short. But it may
+// also be queued behind a thousand others, and hanging up would only put it at the back again.
+Duration greeting_limit(std::size_t unanswered_calls, std::size_t addresses) {
+  return 5s * (1 << std::min<std::size_t>(unanswered_calls / addresses, 2));
+}
+
 class Guest {
  public:
   Guest(const RunOptions& options, os::EventLoop& loop)
@@ -35,12 +41,14 @@ class Guest {
         loop_(loop),
         applicant_(options),
         where_(fmt::format("{}:{}", options.join->host, options.join->port)),
-        deadline_(os::now() + options.join->timeout) {}
+        notice_(options),
+        deadline_(os::now() + options.start_timeout()) {}
 
   AgentSetup join() {
     for (int failed_calls = 0; call(), !roster_; ++failed_calls) {
       if (refusal_) throw LaunchError(*refusal_);
       if (os::now() >= deadline_) throw LaunchError(timeout_line());
+      consider_notice();
       if (!reached_) turn_to_address(failed_calls + 1);
       std::this_thread::sleep_for(pause_before_call(failed_calls, options_.job.shape.nodes));
     }
@@ -48,6 +56,13 @@ class Guest {
   }
 
  private:
+  // Once machine 0 is reached, it speaks for all. So it does under another launcher, where all
+  // machines share one standard error.
+  void consider_notice() {
+    if (!notice_.take_turn(os::now()) || reached_ || options_.join->is_by_invitation) return;
+    notice_.print(fmt::format("the join waits for machine 0 at {} ({})", where_, trouble_));
+  }
+
   void turn_to_address(std::size_t turn) {
     const JoinOptions& join = *options_.join;
     if (join.other_hosts.empty()) return;
@@ -71,17 +86,20 @@ class Guest {
                                 SecureConnection::Role::kCaller, applicant_.key,
                                 {[this](const Message& answer) { on_answer(answer); }, on_closed});
     connection.send(applicant_.application);
-    const Time greeting_due = os::now() + kGreetingLimit;
+    const Time greeting_due =
+        os::now() + greeting_limit(unanswered_calls_, options_.join->other_hosts.size() + 1);
     while (!closed && !roster_ && !refusal_) {
       if (connection.was_greeted() && !std::exchange(reached_, true)) {
-        deadline_ = os::now() + options_.join->timeout + kAnswerAllowance;
+        deadline_ = os::now() + options_.start_timeout() + kAnswerAllowance;
       }
       const Time until = connection.was_greeted() ? deadline_ : std::min(deadline_, greeting_due);
       if (os::now() >= until) {
         if (connection.was_greeted()) trouble_ = "it still waits for other machines";
+        ++unanswered_calls_;
         return;
       }
-      loop_.run_once(until);
+      consider_notice();
+      loop_.run_once(std::min(until, notice_.due()));
     }
   } catch (const std::system_error& error) {
     trouble_ = error.code().message();
@@ -96,7 +114,7 @@ class Guest {
   }
 
   std::string timeout_line() const {
-    const std::string timeout = format_duration(options_.join->timeout);
+    const std::string timeout = format_duration(options_.start_timeout());
     if (reached_) {
       return fmt::format(
           "the join timed out after {}: machine 0 at {} did not start the job ({}); its output "
@@ -119,7 +137,9 @@ class Guest {
   os::EventLoop& loop_;
   Applicant applicant_;
   const std::string where_;
+  StartNotice notice_;
   Time deadline_;
+  std::size_t unanswered_calls_ = 0;
   bool reached_ = false;
   std::string trouble_ = "no answer";
   std::optional<std::string> refusal_;

@@ -5,6 +5,7 @@
 #include "launch/net/sockets.h"
 #include "launch/option_values.h"
 #include "launch/process/file_limit.h"
+#include "launch/start_notice.h"
 #include "launch/status/status_request.h"
 #include "os/clock.h"
 
@@ -56,7 +57,7 @@ JoinHost::JoinHost(const RunOptions& options, os::EventLoop& loop)
     : options_(options),
       loop_(loop),
       own_(options),
-      timeout_at_(os::now() + options.join->timeout),
+      timeout_at_(os::now() + options.start_timeout()),
       seats_{{0, Seat{own_.application, host_of(loopback_address())}}},
       door_(loop, listen_for_guests(own_), own_.key, options.job.shape.nodes,
             {[this](Door::Caller caller, const Message& message) {
@@ -66,13 +67,17 @@ JoinHost::JoinHost(const RunOptions& options, os::EventLoop& loop)
              [this](Door::Caller caller) { on_closed(caller); }}) {}
 
 AgentSetup JoinHost::gather() {
+  StartNotice notice(options_);
   while (std::ssize(seats_) < options_.job.shape.nodes) {
     if (os::now() >= deadline()) {
       const std::string line = failure_line();
       answer_everyone({{kRefusalKey, line}});
       throw LaunchError(line);
     }
-    loop_.run_once(deadline());
+    if (notice.take_turn(os::now())) {
+      notice.print("the join waits for " + name_machines(missing_machines()));
+    }
+    loop_.run_once(std::min(deadline(), notice.due()));
   }
   const JoinRoster roster = make_roster();
   answer_everyone({{kRosterKey, roster}});
@@ -185,7 +190,7 @@ std::string JoinHost::failure_line() const {
                          door_.wrong_key_from());
   }
   return fmt::format("the join timed out after {}: {} {} missing; {}",
-                     format_duration(options_.join->timeout), name_machines(missing),
+                     format_duration(options_.start_timeout()), name_machines(missing),
                      missing.size() == 1 ? "is" : "are", advice);
 }
 

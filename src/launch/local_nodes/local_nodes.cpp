@@ -37,7 +37,8 @@ Ending serve_as_agent(const Launch& launch, LocalBoard& board, NodeId self,
                              .host_names = std::vector(job.shape.nodes, os::host_name()),
                              .nodes_on_host = job.shape.nodes,
                              .grace = launch.options.grace,
-                             .is_supervised = job.shape.nodes > 1},
+                             .is_supervised = job.shape.nodes > 1,
+                             .start_timeout = launch.options.start_timeout()},
                             loop, on_verdict);
   board.watch_alarm(loop, [&](const Verdict& why) { supervisor.fail(why.cause, why.exit_code); });
   if (std::optional<Observatory>& observatory = supervisor.observatory();

@@ -25,7 +25,7 @@ const char* name_of_stage(const JobPicture& picture) {
   for (const std::optional<MachineStatus>& machine : picture.machines) {
     if (machine) latest = std::max(latest, machine->stage);
   }
-  if (latest == Stage::kStart) return "starting";
+  if (latest <= Stage::kWatch) return "starting";
   return latest == Stage::kFinalize ? "running" : "ending";
 }
 

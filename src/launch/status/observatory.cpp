@@ -38,6 +38,7 @@ void Observatory::on_request(Door& door, Door::Caller caller, const Message& req
 }
 
 void Observatory::turn() {
+  if (place_.self == 0 && start_notice_.take_turn(os::now())) announce_awaited_links();
   if (last_figures_ && os::now() >= figures_due_) {
     last_figures_->store(machine_.totals(), machine_.recoveries().figures());
     figures_due_ = os::now() + std::chrono::seconds(1);
@@ -95,6 +96,25 @@ void Observatory::answer(const Request& request, Json status) const {
   SecureConnection& connection = request.door->connection(request.caller);
   connection.send({{kStatusTextKey, status.dump(-1, ' ', false, Json::error_handler_t::replace)}});
   connection.hang_up();
+}
+
+void Observatory::announce_awaited_links() {
+  constexpr std::size_t kMostNamed = 4;
+  const StartProgress progress = machine_.start_progress(os::now());
+  const auto name = [&](NodeId node) {
+    const bool is_known = static_cast<std::size_t>(node) < place_.host_names.size();
+    return fmt::format("machine {} ({})", node, is_known ? place_.host_names[node] : "?");
+  };
+  std::vector<std::string> waits;
+  for (const Leaders::Entry& entry : progress.longest_waits.entries()) {
+    if (waits.size() == kMostNamed) break;
+    const StartProgress::Wait wait = StartProgress::wait_in(entry);
+    waits.push_back(fmt::format("{} waits for {}", name(wait.machine), name(wait.peer)));
+  }
+  if (waits.empty() || machine_.has_ended()) return;
+  say_(start_notice_.line(fmt::format("{} of {} machines have all their links; {}",
+                                      progress.machines_linked, options_.job.shape.nodes,
+                                      fmt::join(waits, ", "))));
 }
 
 void Observatory::announce_deadlock(const JobPicture& picture) {

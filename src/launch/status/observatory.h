@@ -1,10 +1,11 @@
 // All that lets people see into a running job from one of its machines: the answers to `sluice
-// status`, and at machine 0 the metrics and the deadlock notice.
+// status`, and at machine 0 the metrics and the notices of a slow start and of a deadlock.
 #pragma once
 
 #include "agent/agent.h"
 #include "launch/launch.h"
 #include "launch/net/door.h"
+#include "launch/start_notice.h"
 #include "launch/status/last_figures.h"
 #include "launch/status/metrics.h"
 #include "launch/status/status_request.h"
@@ -44,6 +45,7 @@ class Observatory {
   Json status_from(const JobPicture& picture, StatusDetail detail) const;
   Json status_without_survey() const;
   void answer(const Request& request, Json status) const;
+  void announce_awaited_links();
   void announce_deadlock(const JobPicture& picture);
 
   const RunOptions& options_;
@@ -51,6 +53,7 @@ class Observatory {
   const Place& place_;
   Machine& machine_;
   const Time began_;
+  StartNotice start_notice_{options_};
   std::optional<Door> local_door_;
   std::optional<MetricsServer> metrics_;
   std::vector<Request> waiting_;

@@ -18,7 +18,7 @@ Star::Star(AgentSetup& setup, os::EventLoop& loop, Handlers handlers)
       silence_limit_(setup.job.silence_limit),
       handlers_(std::move(handlers)),
       next_heartbeat_(os::now() + kHeartbeat) {
-  const Time lost_at = os::now() + kFirstContactLimit;
+  const Time lost_at = os::now() + setup.start_timeout;
   if (self_ != 0) {
     uplink_.emplace(loop, start_connecting(setup.addresses[0]), SecureConnection::Role::kCaller,
                     setup.key,

@@ -23,7 +23,9 @@ Lifecycle::Lifecycle(const MachineConfig& config, const Tree& tree, LinkSet& lin
       stages_(tree, config.self, links),
       started_at_(now),
       last_awake_(now),
-      next_watch_(now) {}
+      next_watch_(now) {
+  links_.begin_start(now + config.start_timeout);
+}
 
 void Lifecycle::require_link(NodeId peer, LinkWatch watch) {
   links_awaited_.insert(peer);
@@ -38,12 +40,16 @@ void Lifecycle::on_link_up(NodeId peer) {
 
 void Lifecycle::on_link_lost(NodeId peer, std::string_view what_happened, bool recovery_is_idle,
                              Time now) {
-  links_up_.erase(peer);
+  const bool had_verdict = verdict_.has_value();
   // Once all ranks have finalized, machines leave, and only the tree still has work to do. But
   // none leaves while a recovery is unfinished here, and that may be waiting for any link.
   const bool in_tree = peer == tree_.parent() || std::ranges::count(tree_.children(), peer) > 0;
-  if (stages_.current() > Stage::kFinalize && !in_tree && recovery_is_idle) return;
-  fail(fmt::format("{} {}", name_of(peer), what_happened), 1, now);
+  if (stages_.current() <= Stage::kFinalize || in_tree || !recovery_is_idle) {
+    fail(fmt::format("{} {}", name_of(peer), what_happened), 1, now);
+  }
+  // The peer has been sent the verdict too, since it may still hear us. We do not stay for its
+  // answer, unless the job had failed before: then the link was lost to our own pause.
+  if (!had_verdict) links_up_.erase(peer);
 }
 
 void Lifecycle::on_rank_exited(RankId rank, std::int32_t exit_code, std::string_view how,
@@ -151,7 +157,10 @@ void Lifecycle::on_stage_passed(const StageSummary& job, Time now) {
                             config_.world_rank(job.an_absent_rank)),
                 1, now);
   }
-  if (job.stage == Stage::kStart) return ranks_.on_job_started();
+  // No rank runs while any machine is still as patient as a start needs it to be. Cut off at that
+  // moment, such a machine would take minutes to fail.
+  if (job.stage == Stage::kStart) return links_.end_start(now);
+  if (job.stage == Stage::kWatch) return ranks_.on_job_started();
   if (job.stage == Stage::kFinalize) return ranks_.on_job_finalized();
   exit_code_ = job.exit_code;
   links_.begin_closing();

@@ -28,7 +28,10 @@ bool Roster::on_exited(RankId rank, std::int32_t exit_code, Stage job_stage) {
 }
 
 bool Roster::has_reached(Stage stage) const {
-  return stage != Stage::kOver && at_least_[static_cast<std::size_t>(stage) + 1] == states_.size();
+  const State needed = stage <= Stage::kWatch      ? State::kJoined
+                       : stage == Stage::kFinalize ? State::kFinalizing
+                                                   : State::kExited;
+  return stage != Stage::kOver && at_least_[static_cast<std::size_t>(needed)] == states_.size();
 }
 
 std::optional<RankId> Roster::find_silent(const LocalRanks& ranks, Duration limit, Time now) const {

@@ -1,4 +1,4 @@
-// The three points that a job passes as a whole. Each is a fan-in and a fan-out on the tree.
+// The four points that a job passes as a whole. Each is a fan-in and a fan-out on the tree.
 #pragma once
 
 #include <optional>
@@ -10,7 +10,8 @@
 namespace sluice {
 
 enum class Stage : std::int32_t {
-  kStart,     // every rank has called MPI_Init, or none ever will
+  kStart,     // all links are up, and every rank has called MPI_Init, or none ever will
+  kWatch,     // every machine knows that, and so holds its links to the silence limit
   kFinalize,  // every rank has called MPI_Finalize
   kExit,      // every rank has exited
   kOver,

@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 
 #include "base/mark.h"
+#include "protocol/start_timeout.h"
 
 namespace sluice::link {
 namespace {
@@ -13,6 +14,15 @@ using namespace std::chrono_literals;
 // From then on the connection is suspect: TCP's back-off may keep it silent long after a cut heals.
 constexpr Duration kOverdueAfter = 1s;
 constexpr Duration kUrgentBeforeLimit = 2s;
+// An idle link has missed a keep-alive. That is never held against the peer, but a new connection
+// keeps the path in use, and spares the link's next record a wait for the old one.
+constexpr Duration kIdleOverdueAfter = kKeepAliveInterval + 3s;
+
+// A machine listens from before the job's start until its agent ends, so a slow network does not
+// explain refusals. A firewall's may pass, and get as long as any other fault.
+constexpr Duration kRefusalLimit = kDefaultSilenceLimit;
+// Near its deadline, a start dials as a running job does.
+constexpr Duration kUrgentBeforeStartDeadline = 11s;
 
 // A path that passes handshakes but no data (one that drops large packets, say) is a cut too. But a
 // peer that is short of processor time looks the same, if each connection is replaced before its
@@ -50,6 +60,31 @@ void Link::open(LinkWatch watch) {
   }
 }
 
+bool Link::allow_first_dial(Time now) {
+  if (may_dial()) return false;
+  first_dial_ = now;
+  return true;
+}
+
+std::optional<Duration> Link::time_awaited(Time now) const {
+  if (!is_open_) return std::nullopt;
+  if (!is_up()) return now - std::min(now, first_dial_);
+  if (now < silence_.reaches(kStartNoticeInterval)) return std::nullopt;
+  return silence_.length(now);
+}
+
+// What the peer was forgiven during the start does not count against it afterwards.
+void Link::on_job_started(Time now) {
+  if (silence_.is_counting()) silence_.restart(now);
+  unproven_ = {};
+  fruitless_reconnects_ = 0;
+}
+
+void Link::on_dial_refused(Time now) {
+  has_found_path_ = true;
+  refused_since_ = std::min(refused_since_, now);
+}
+
 bool Link::recognises(const Greeting& from_peer) const {
   return !peer_incarnation_ || *peer_incarnation_ == from_peer.incarnation;
 }
@@ -58,6 +93,8 @@ bool Link::recognises(const Greeting& from_peer) const {
 // welcome, and the old connection stays.
 bool Link::on_hello(const Greeting& hello, Time now) {
   if (!dialer_.on_hello(hello, !is_up(), now)) return false;
+  has_found_path_ = true;
+  if (unheard_.is_counting()) unheard_.restart(now);  // the peer is seeing to the connection
   if (connection_) {
     if (acknowledgement_due_ != kNever) must_speak_ = true;
     flush(now);
@@ -75,7 +112,9 @@ void Link::on_needless_welcome(Time now) {
 
 void Link::on_authentic(Time now) {
   silence_.restart(now);
+  unheard_.restart(now);
   unproven_ = {};
+  refused_since_ = kNever;
 }
 
 bool Link::prefers(const Connection& connection) const {
@@ -90,6 +129,7 @@ void Link::adopt(Connection& connection, const Greeting& from_peer, Time now) {
   dialer_.on_handshake(now - (connection.expires - kHandshakeLimit));
   dialer_.forget(connection);
   dialer_.stop(now);
+  has_found_path_ = true;
   connection_ = &connection;
   const bool dials_crossed = connection.transcript.hello.generation == generation_of(precedence_);
   precedence_ = precedence_of(connection.transcript.hello);
@@ -128,10 +168,9 @@ bool Link::is_last_chance() const { return fruitless_reconnects_ >= kHopelessRec
 
 // A deadline of its own: once the other end has given up, no further reconnect will come.
 Time Link::hopeless_due() const {
-  return is_lost_ || !is_last_chance()
-             ? kNever
-             : std::max(first_fruitless_reconnect_ + kHopelessAfter,
-                        last_chance_.reaches(context_.config.silence_limit.with_slack()));
+  if (is_lost_ || !is_last_chance()) return kNever;
+  return start_deadline_or(
+      std::max(first_fruitless_reconnect_ + kHopelessAfter, last_chance_.reaches(silence_limit())));
 }
 
 bool Link::is_stuck() const {
@@ -161,8 +200,8 @@ void Link::on_gone(Connection& connection, Time now) {
 }
 
 void Link::on_own_pause(Duration length, Time now) {
-  // The wait for a first contact has room for a pause already.
-  if (is_up()) silence_.excuse(length);
+  silence_.excuse(length);
+  unheard_.excuse(length);
   unproven_.excuse(length);
   last_chance_.excuse(length);
   // The peer has given us up, unless it was stopped as well. The outcome must not depend on that.
@@ -189,6 +228,10 @@ void Link::advance(Time now) {
                      in_seconds(now - first_fruitless_reconnect_)),
          now);
   }
+  if (now >= refusals_end_start()) {
+    SLUICE_MARK("link: lost to refusals at the start");
+    lose(fmt::format("refused connections for {:.1f} s", in_seconds(now - refused_since_)), now);
+  }
   if (now >= loss_due()) {
     SLUICE_MARK("link: lost to silence");
     lose(fmt::format("{} for {:.1f} s", is_up() ? "was silent" : "could not be reached",
@@ -211,13 +254,28 @@ void Link::advance(Time now) {
 
 Time Link::deadline() const {
   if (!is_open_) return kNever;
-  return std::min({loss_due(), hopeless_due(), stuck_check_due(), dial_due(), empty_frame_due()});
+  return std::min({loss_due(), refusals_end_start(), hopeless_due(), stuck_check_due(), dial_due(),
+                   empty_frame_due()});
+}
+
+// Whichever is later.
+Time Link::start_deadline_or(Time due) const {
+  return std::max(due, context_.start_deadline.value_or(due));
 }
 
 Time Link::loss_due() const {
   if (is_lost_) return kNever;
+  // A link that is opened after the start is only a short cut, and nothing waits for it. And a
+  // failed start should name a peer that was tried, not one whose turn never came.
+  if (!is_up()) return may_dial() ? context_.start_deadline.value_or(kNever) : kNever;
   const Duration limit = silence_limit();
-  return std::min(silence_.reaches(limit), unproven_.reaches(limit + kBenefitOfTheDoubt));
+  return start_deadline_or(
+      std::min(silence_.reaches(limit), unproven_.reaches(limit + kBenefitOfTheDoubt)));
+}
+
+Time Link::refusals_end_start() const {
+  const bool counts = context_.start_deadline && refused_since_ != kNever && !is_lost_;
+  return counts ? refused_since_ + kRefusalLimit : kNever;
 }
 
 bool Link::wants_proof() const {
@@ -225,15 +283,27 @@ bool Link::wants_proof() const {
 }
 
 Time Link::overdue_from() const {
-  return silence_.reaches(is_last_chance() ? kLastChanceOverdueAfter : kOverdueAfter);
+  return std::min(silence_.reaches(is_last_chance() ? kLastChanceOverdueAfter : kOverdueAfter),
+                  unheard_.reaches(kIdleOverdueAfter));
 }
 
 Time Link::dial_due() const {
-  if (is_lost_ || !silence_.is_counting()) return kNever;
-  const Time allowed = dialer_.next_dial(loss_due() - kUrgentBeforeLimit);
-  if (!connection_ || was_stuck_) return allowed;
-  return std::min(std::max(allowed, overdue_from()),
-                  wants_proof() ? dialer_.next_unhurried_dial() : kNever);
+  if (is_lost_ || !may_dial()) return kNever;
+  const bool is_idle = !silence_.is_counting();
+  if (is_idle && context_.closing) return kNever;
+  const bool wants_one_now = !is_idle && (!connection_ || was_stuck_);
+  const Time wanted = wants_one_now ? Time::min() : overdue_from();
+  const Time unhurried = dialer_.next_unhurried_dial();
+  const Time due = std::max(wanted, std::min(unhurried, urgent_dial_due()));
+  return wants_proof() ? std::min(due, unhurried) : due;
+}
+
+// Many dials are worth their cost only if the silence is about to end the job.
+Time Link::urgent_dial_due() const {
+  if (!is_up() || !silence_.is_counting()) return kNever;
+  const Time due = dialer_.next_dial(loss_due() - kUrgentBeforeLimit);
+  if (!context_.start_deadline) return due;
+  return std::max(due, *context_.start_deadline - kUrgentBeforeStartDeadline);
 }
 
 // The link stops dialling but goes on working, so that a peer that comes back is told the verdict.

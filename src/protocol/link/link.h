@@ -10,6 +10,9 @@
 
 namespace sluice::link {
 
+// Some networks forget a path that is not used for half a minute, and are slow to find it again.
+inline constexpr Duration kKeepAliveInterval = std::chrono::seconds(12);
+
 // What all links of a machine share.
 struct Context {
   const LinkConfig config;
@@ -20,6 +23,7 @@ struct Context {
   ProbeBudget probes{};
   LinkCounters counters{};
   LinkGuests* guests = nullptr;
+  std::optional<Time> start_deadline{};  // only while the job is starting
   bool closing = false;
 };
 
@@ -43,7 +47,17 @@ class Link {
     return !connection_ || (!connection_->blocked && unacknowledged_bytes_ == 0);
   }
 
+  // The first contact. A link does not dial until it is allowed to, or its peer has called.
+  // Returns whether that sets the link looking for a path.
+  bool allow_first_dial(Time now);
+  bool has_found_path() const { return has_found_path_; }
+  // For how long this link has held up the job's start, if it does.
+  std::optional<Duration> time_awaited(Time now) const;
+  void on_job_started(Time now);
+
   // From handshakes.
+  void on_dial_answered() { has_found_path_ = true; }
+  void on_dial_refused(Time now);
   bool recognises(const Greeting& from_peer) const;
   bool on_hello(const Greeting& hello, Time now);
   bool has_working_connection(Time now) const;
@@ -72,13 +86,15 @@ class Link {
   // link.cpp
   void on_authentic(Time now);
   void drop_connection(Time now);
-  Duration silence_limit() const {
-    return is_up() ? context_.config.silence_limit.with_slack() : kFirstContactLimit;
-  }
+  Duration silence_limit() const { return context_.config.silence_limit.with_slack(); }
+  bool may_dial() const { return has_found_path_ || first_dial_ != kNever; }
+  Time start_deadline_or(Time due) const;
   Time loss_due() const;
+  Time refusals_end_start() const;
   Time overdue_from() const;
   bool wants_proof() const;
   Time dial_due() const;
+  Time urgent_dial_due() const;
   void count_fruitless_reconnect(Time now);
   bool is_last_chance() const;
   Time hopeless_due() const;
@@ -96,6 +112,10 @@ class Link {
   Connection* connection_ = nullptr;
   std::uint64_t precedence_ = 0;  // of the last connection adopted
   Dialer dialer_;
+  Time first_dial_ = kNever;
+  bool has_found_path_ = false;  // something has come from the peer's machine
+  Time refused_since_ = kNever;  // in a starting job
+  Silence unheard_;              // as the next, but counted on an idle link too
   Silence silence_;
   Silence unproven_;  // the silence as it would be without the bytes of an unfinished frame
   int fruitless_reconnects_ = 0;  // since the peer last gave what was awaited

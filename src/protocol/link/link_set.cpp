@@ -2,6 +2,7 @@
 
 #include "base/mark.h"
 #include "protocol/link/connecting/doorkeeper.h"
+#include "protocol/link/first_dials.h"
 
 namespace sluice {
 namespace {
@@ -24,7 +25,9 @@ struct LinkSet::Parts {
       : context{config, wire, listener}, last_seen(now) {}
 
   Time deadline() const {
-    return links.has_touched() ? last_seen : std::min(links.next_timer(), doorkeeper.deadline());
+    if (links.has_touched()) return last_seen;
+    return std::min(
+        {links.next_timer(), doorkeeper.deadline(), std::max(first_dials.deadline(), last_seen)});
   }
 
   void observe(Time now) {
@@ -47,6 +50,7 @@ struct LinkSet::Parts {
   link::Context context;
   link::LinkTable links{context};
   link::Doorkeeper doorkeeper{context, links};
+  link::FirstDials first_dials{context.config, links};
   Time last_seen;
 };
 
@@ -57,12 +61,33 @@ LinkSet::LinkSet(const LinkConfig& config, Wire& wire, LinkListener& listener, T
 
 LinkSet::~LinkSet() = default;
 
+void LinkSet::begin_start(Time deadline) {
+  parts_->context.start_deadline = deadline;
+  parts_->links.touch_all([](link::Link&) {});
+}
+
+void LinkSet::end_start(Time now) {
+  parts_->context.start_deadline.reset();
+  parts_->links.touch_all([&](link::Link& link) { link.on_job_started(now); });
+}
+
+bool LinkSet::is_starting() const { return parts_->context.start_deadline.has_value(); }
+
+std::vector<AwaitedLink> LinkSet::awaited(Time now) const {
+  std::vector<AwaitedLink> awaited;
+  parts_->links.for_each([&](const link::Link& link) {
+    if (const auto waited = link.time_awaited(now)) awaited.push_back({link.peer(), *waited});
+  });
+  return awaited;
+}
+
 void LinkSet::open(NodeId peer, LinkWatch watch) {
   const LinkConfig& config = parts_->context.config;
   SLUICE_CHECK(peer >= 0 && peer < config.nodes && peer != config.self);
   link::Link& link = parts_->links.touch(peer);
   link.open(watch);
   link.await_first_contact(parts_->last_seen);
+  if (!link.has_found_path()) parts_->first_dials.enqueue(peer, watch);
 }
 
 bool LinkSet::is_up(NodeId peer) const {
@@ -130,6 +155,12 @@ void LinkSet::on_closed(ConnectionId id, Time now) {
   }
 }
 
+void LinkSet::on_refused(ConnectionId id, Time now) {
+  const Connection* connection = parts_->on_event(id, now);
+  if (connection && connection->link) connection->link->on_dial_refused(now);
+  on_closed(id, now);
+}
+
 Bytes LinkSet::place_for_next_bytes(ConnectionId id) {
   Connection* connection = parts_->context.connections.find(id);
   return connection && connection->session ? connection->session->reader.missing_part() : Bytes();
@@ -147,6 +178,7 @@ bool LinkSet::drop_a_stranger(Time now) {
 void LinkSet::advance(Time now) {
   parts_->observe(now);
   parts_->doorkeeper.expire(now);
+  parts_->first_dials.advance(now);
   parts_->links.advance(now);
 }
 

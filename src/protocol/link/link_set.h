@@ -2,6 +2,7 @@
 #pragma once
 
 #include <memory>
+#include <vector>
 
 #include "protocol/job_settings.h"
 #include "protocol/link/wire.h"
@@ -31,10 +32,24 @@ struct LinkCounters {
   std::uint64_t buffer_bytes = 0;  // held now, for replay and for unfinished frames
 };
 
+struct AwaitedLink {
+  NodeId peer = 0;
+  Duration waited{};  // zero while its turn to dial has not come
+};
+
 class LinkSet {
  public:
   LinkSet(const LinkConfig& config, Wire& wire, LinkListener& listener, Time now);
   ~LinkSet();
+
+  // While a job starts, its network may be far slower than later. Between these calls no link is
+  // lost for its silence before the deadline, and one that has not come up by then is lost. At any
+  // other time a link may take as long as it likes to come up.
+  void begin_start(Time deadline);
+  void end_start(Time now);
+  bool is_starting() const;
+  // Those that are not up, or have long been silent.
+  std::vector<AwaitedLink> awaited(Time now) const;
 
   // From above. A link that the peer opened needs no open() here. Calling it again is harmless.
   void open(NodeId peer, LinkWatch watch);
@@ -58,6 +73,8 @@ class LinkSet {
   void on_bytes(ConnectionId connection, ConstBytes bytes, Time now);
   void on_writable(ConnectionId connection, Time now);
   void on_closed(ConnectionId connection, Time now);
+  // In place of on_closed(), for a dial that found nothing listening at the peer's port.
+  void on_refused(ConnectionId connection, Time now);
   // Optional, and often empty. Bytes that are read to here before on_bytes() need not be copied.
   Bytes place_for_next_bytes(ConnectionId connection);
   // Mostly there is no limit. If there is, further bytes must stay in the connection.

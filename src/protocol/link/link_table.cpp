@@ -17,6 +17,10 @@ Link& LinkTable::touch(NodeId peer) {
   return entry->link;
 }
 
+void LinkTable::for_each(FunctionRef<void(const Link&)> look) const {
+  for (const Entry& entry : entries_) look(entry.link);
+}
+
 void LinkTable::touch_all(FunctionRef<void(Link&)> change) {
   // By index, because the listener may open more links meanwhile.
   for (std::size_t i = 0; i < entries_.size(); ++i) {

@@ -16,6 +16,7 @@ class LinkTable {
   const Link* find(NodeId peer) const;
   // For changing a link, which is made if need be. The next advance() attends to it.
   Link& touch(NodeId peer);
+  void for_each(FunctionRef<void(const Link&)> look) const;
   void touch_all(FunctionRef<void(Link&)> change);
 
   void advance(Time now);

@@ -12,7 +12,6 @@ constexpr Duration kAcknowledgeAfter = 200ms;
 // Until this one comes, the peer counts the reconnect as fruitless.
 constexpr Duration kAcknowledgeReconnectAfter = 10ms;
 constexpr std::size_t kAcknowledgeBytes = 384 * kKiB;
-constexpr Duration kKeepAliveInterval = 12s;  // some networks forget a path that is not used
 constexpr std::size_t kSignOfLifeBytes = kKiB;
 constexpr std::size_t kPiecesPerWrite = 8;
 
@@ -37,6 +36,7 @@ void Link::on_bytes(ConstBytes bytes, Time now) {
     // On a slow path one frame takes seconds. If either end redialled, it would start all over.
     if (!unproven_.is_counting()) unproven_ = silence_;
     silence_.restart(now);
+    unheard_.restart(now);
     owe_acknowledgement(0, now);
   }
 }

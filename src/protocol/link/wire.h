@@ -22,7 +22,7 @@ struct Headway {
 class Wire {
  public:
   virtual ~Wire() = default;
-  // Answered later by LinkSet::on_connected or on_closed, or never.
+  // Answered later by LinkSet::on_connected, on_refused or on_closed, or never.
   virtual ConnectionId dial(NodeId peer) = 0;
   // Returns how much was taken. After a short write, LinkSet::on_writable follows.
   virtual std::size_t write(ConnectionId connection, std::span<const ConstBytes> pieces) = 0;

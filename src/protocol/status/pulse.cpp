@@ -46,7 +46,7 @@ std::optional<Standstill> Pulse::advance(Time now) {
 }
 
 Pulse::Digest Pulse::gather(Time now) const {
-  Digest digest{.totals = subtree_totals()};
+  Digest digest{.totals = subtree_totals(), .start = start_progress(now)};
   for (RankId rank = shape_.first_rank(self_); rank < shape_.first_rank(self_ + 1); ++rank) {
     const RankStatus status = ranks_.status_of(rank, now);
     digest.fullest_pools.add({rank, status.recent_pool_peak_bytes});
@@ -57,6 +57,15 @@ Pulse::Digest Pulse::gather(Time now) const {
     digest.standstill.merge(child.digest.standstill);
   }
   return digest;
+}
+
+StartProgress Pulse::start_progress(Time now) const {
+  if (!links_.is_starting()) return {};
+  const std::vector<AwaitedLink> awaited = links_.awaited(now);
+  StartProgress progress{.machines_linked = awaited.empty() ? 1U : 0U};
+  for (const AwaitedLink& link : awaited) progress.add({self_, link.peer}, link.waited);
+  for (const Child& child : children_) progress.merge(child.digest.start);
+  return progress;
 }
 
 JobTotals Pulse::subtree_totals() const {

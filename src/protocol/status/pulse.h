@@ -8,6 +8,7 @@
 #include "protocol/local_ranks.h"
 #include "protocol/status/pool_history.h"
 #include "protocol/status/standstill.h"
+#include "protocol/status/start_progress.h"
 
 namespace sluice {
 
@@ -17,6 +18,7 @@ class Pulse {
     JobTotals totals;
     Leaders fullest_pools;  // in the last second
     Standstill standstill;
+    StartProgress start;
   };
 
   Pulse(const JobShape& shape, NodeId self, const Tree& tree, LinkSet& links,
@@ -28,6 +30,7 @@ class Pulse {
   std::optional<Standstill> advance(Time now);
 
   JobTotals subtree_totals() const;
+  StartProgress start_progress(Time now) const;            // of the subtree
   const PoolHistory& history() const { return history_; }  // at the root
 
  private:

@@ -57,7 +57,9 @@ struct AgentLost : std::runtime_error {
 };
 
 os::FileDescriptor call_agent(pmi::Client& launcher, const JobShape& shape, NodeId node) {
-  for (int barrier = 0; barrier < pmi::barrier_count(shape); ++barrier) launcher.barrier();
+  for (int barrier = 0; barrier < pmi::barrier_count(shape); ++barrier) {
+    launcher.barrier(pmi::start_timeout(shape.nodes));
+  }
   os::FileDescriptor socket = os::connect_locally(launcher.get(pmi::agent_key(node)));
   if (!os::peer_of(socket.get()).is_own_user) {
     throw std::runtime_error("this machine's agent belongs to another user");
@@ -82,8 +84,8 @@ Admission meet_agent(pmi::Client& launcher) {
   const JobShape& shape = placement.shape;
   const RankId id = placement.ids.at(launcher.rank());
   const NodeId node = shape.node_of(id);
-  // Two barriers and the join, each of which the agent gives up on first.
-  const Time deadline = os::now() + 3 * pmi::start_timeout() + std::chrono::seconds(5);
+  // Two barriers, the call to machine 0 and its answer, each of which the agent gives up on first.
+  const Time deadline = os::now() + 4 * pmi::start_timeout(shape.nodes) + std::chrono::seconds(5);
   os::FileDescriptor socket = id == shape.first_rank(node)
                                   ? start_and_watch_agent(launcher, mapping, node)
                                   : call_agent(launcher, shape, node);

@@ -25,6 +25,9 @@ MachineConfig Host::machine_config() const {
                        .credit = world_.scenario.credit,
                        .recovery = world_.scenario.recovery,
                        .counter_origin = world_.scenario.machine_origin};
+  // Until a job runs, silence is fatal only at this timeout. With a short one, P6's 30 s can be
+  // demanded of a fatal fault at any moment.
+  if (std::ranges::any_of(world_.scenario.faults, &Fault::is_fatal)) config.start_timeout = 25s;
   Random(world_.seed).fill(config.key);
   return config;
 }

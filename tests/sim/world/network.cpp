@@ -226,7 +226,8 @@ void Network::dispatch(ConnectionId id, LinkSet& links, Time now) {
   if (socket.readable.empty() && has(socket.ended)) {
     SIM_TRACE(timeline_, "machine {} sees the end of connection {}", socket.node, id);
     socket.open = false;
-    links.on_closed(id, now);
+    const bool was_refused = socket.dialled && socket.peer == 0;
+    was_refused ? links.on_refused(id, now) : links.on_closed(id, now);
   }
 }
 

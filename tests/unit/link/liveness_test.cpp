@@ -208,8 +208,9 @@ TEST(LinkLiveness, OneEndCanAskForHeartbeats) {
 TEST(LinkLiveness, FirstContactHasALongerLimit) {
   FakeNetwork network;
   network.b->is_cut = true;
+  network.a->links.begin_start(network.now + 25s);
   network.a->links.open(1, LinkWatch::kAlways);
-  network.run(kFirstContactLimit - 1s);
+  network.run(24s);
   EXPECT_FALSE(network.lost_anything());
   EXPECT_LE(network.open_ends(0), 6u);
   network.run(2s);

@@ -8,6 +8,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kDialInterval = 250ms;
+constexpr Duration kUnhurriedDialInterval = 1s;
 constexpr Duration kProbeInterval = 20ms;        // on one link
 constexpr Duration kMachineProbeInterval = 5ms;  // on all links together
 constexpr Duration kQuickHandshake = 1500ms;  // generous, since the first is made by busy machines
@@ -40,7 +41,12 @@ Time Dialer::next_dial(Time urgent_from) const {
   return std::clamp(urgent_from, not_before_, not_before_ + kPatienceOnceConnected);
 }
 
+Time Dialer::next_unhurried_dial() const {
+  return attempts_.empty() ? std::max(not_before_, rested_at_) : kNever;
+}
+
 Connection& Dialer::dial(Time now) {
+  rested_at_ = now + kUnhurriedDialInterval;
   if (probe_ && probe_->stage == Connection::Stage::kDialing) give_up(*probe_);
   const bool is_probe = now < not_before_;
   if (attempts_.empty()) dialing_since_ = now;
@@ -96,7 +102,7 @@ void Dialer::stop(Time now) {
   }
   attempts_.clear();
   probe_ = nullptr;
-  not_before_ = now + kRestAfterSuccess;
+  not_before_ = rested_at_ = now + kRestAfterSuccess;
 }
 
 }  // namespace sluice::link

@@ -27,7 +27,7 @@ class Dialer {
   // When to dial, if a connection is wanted. `urgent_from` is when the link nears its limit.
   Time next_dial(Time urgent_from) const;
   // The same for a link that can wait: one dial at a time, which the kernel repeats by itself.
-  Time next_unhurried_dial() const { return attempts_.empty() ? not_before_ : kNever; }
+  Time next_unhurried_dial() const;
   Connection& dial(Time now);
 
   // Both ends are likely to want a connection now. One of them waits a moment.
@@ -51,6 +51,7 @@ class Dialer {
   std::vector<Connection*> attempts_;  // oldest first
   Connection* probe_ = nullptr;        // the last of them, if it is a probe
   Time not_before_ = Time::min();
+  Time rested_at_ = Time::min();  // for unhurried dials
   Time next_probe_ = kNever;
   Time dialing_since_{};
   bool path_is_quick_ = false;    // some handshake has shown it

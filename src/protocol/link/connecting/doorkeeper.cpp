@@ -40,7 +40,7 @@ void Doorkeeper::on_connected(Connection& connection) {
   sign(connection.transcript, connection.transcript.hello, Purpose::kHello);
   send(connection, bytes_of(connection.transcript.hello));
   if (connection.link) {
-    links_.touch(connection.link->peer());
+    links_.touch(connection.link->peer()).on_dial_answered();
   } else {
     context_.connections.close(connection);
   }
