@@ -117,12 +117,14 @@ No assertion changed. These follow a changed interface.
 |---|---|---|
 | S1 | `packet_ring_test.cpp` passes the packet from `front()` to `pop()`. `segment_test.cpp` sets `is_in_call` where it took the engine's mutex, which has left the shared memory | not yet reviewed |
 | S2 | The planted bug `silent_rank_unnoticed` removes the same line, in which the limit is now a parameter | not yet reviewed |
+
 ## Changes to how a job starts
 
 These tests relied on the fixed 25 s for a link to come up, which [was replaced](cold-start.md) by `--join-timeout`.
 
 | | Change | Verdict |
 |---|---|---|
-| S1 | `LinkLiveness.FirstContactHasALongerLimit` sets the 25 s itself, as the start's deadline. Its assertions are the same | Not yet reviewed |
-| S2 | `test_an_unreachable_peer_fails_the_start_and_is_named` gives `--join-timeout 10`. Its assertions are the same | Not yet reviewed |
-| S3 | The simulator gives a run with a fatal fault a timeout of 25 s, so that it still demands every failure within 30 s; other runs have the default. It also reports a refused dial as such | Not yet reviewed |
+| C1 | `LinkLiveness.FirstContactHasALongerLimit` sets the 25 s itself, as the start's deadline. Its assertions are the same | Not yet reviewed |
+| C2 | `test_an_unreachable_peer_fails_the_start_and_is_named` gives `--join-timeout 10`. Its assertions are the same | Not yet reviewed |
+| C3 | The simulator gives a run with a fatal fault a timeout of 25 s, so that it still demands every failure within 30 s; other runs have the default. It also reports a refused dial as such | Not yet reviewed |
+| C4 | The secrets in `test_a_wrong_secret_is_told_and_does_no_harm` and `test_join_needs_the_secret` are longer, since short ones are now refused. Two tests in `test_join.py` follow the join's new greeting, of 40 bytes | Not yet reviewed |

@@ -12,6 +12,10 @@ import time
 from harness import SECRET, LaunchTest, subject, wait_until
 from job_test import free_port
 
+GREETING_BYTES = 40
+# The generator of ristretto255, to get a stranger past the check of its greeting.
+A_POINT = bytes.fromhex("e2f2ae0a6abc4e71a884a961c500515f58e30b6aa582dd8db6a65945e08d2d76")
+
 
 def connect(port):
     def attempt():
@@ -125,7 +129,8 @@ class Strangers(JoinTest):
     def test_garbage_and_idle_connections_keep_nobody_out(self):
         host = self.node(0)
         idle = [connect(self.port) for _ in range(600)]
-        for prefix in (b"", b"GET / HTTP/1.0\r\n\r\n", b"Sluice?\n", b"Sluice?\n" + bytes(28)):
+        for prefix in (b"", b"GET / HTTP/1.0\r\n\r\n", b"Sluice2?", b"Sluice2?" + bytes(36),
+                       b"Sluice2?" + A_POINT + bytes(4)):
             for length in (0, 1, 40, 100000):
                 with connect(self.port) as stranger, contextlib.suppress(ConnectionError):
                     stranger.sendall(prefix + os.urandom(length))
@@ -139,12 +144,38 @@ class Strangers(JoinTest):
         host = self.node(0, nodes=2)
         with connect(self.port) as replayer:
             replayer.sendall(middleman.packets[1])
-            self.assertEqual(replayer.makefile("rb").read()[32:], b"\xff" * 4)
+            self.assertEqual(replayer.makefile("rb").read()[GREETING_BYTES:], b"\xff" * 4)
         self.assert_sums([host, self.node(1, nodes=2)], 6)
+
+    def test_a_recorded_join_shows_nothing_from_which_the_key_follows(self):
+        middleman = Middleman(self.port)
+        self.assert_sums([self.node(0, nodes=2), self.node(1, nodes=2, port=middleman.port)], 6)
+        middleman.thread.join()
+        for word in (b"--pool", b"link_ports", b"127.0.0.1"):
+            self.assertNotIn(word, b"".join(middleman.packets))
+
+    def test_an_impostor_at_the_port_cannot_choose_the_key_of_its_connection(self):
+        """It greets as machine 0 does, but with a share that would make the exchange's result 0."""
+        host = self.node(0, nodes=2)
+        with connect(self.port) as genuine:
+            greeting = genuine.recv(100)
+        with socket.create_server(("127.0.0.1", free_port())) as listener:
+            guest = self.node(1, "--join-timeout", 2, nodes=2, port=listener.getsockname()[1])
+            with listener.accept()[0] as call:
+                call.sendall(greeting[:8] + bytes(len(greeting) - 8))
+                self.assertEqual(call.recv(4096), b"")
+        self.assert_refused(guest, "machine 0")
+        self.assert_sums([host, self.node(1, nodes=2)], 6)
+
+    def test_a_short_secret_is_refused(self):
+        (self.directory / "secret").write_text(SECRET[:15] + "\n")
+        for run in (self.node(0, "--join-timeout", 1, secret=SECRET[:15]),
+                    self.node(1, "--join-timeout", 1, "--secret-file", "secret")):
+            self.assert_refused(run, "at least 16 characters")
 
     def test_a_wrong_secret_is_told_and_does_no_harm(self):
         host = self.node(0)
-        self.assert_refused(self.node(1, secret="guess"), "SLUICE_SECRET")
+        self.assert_refused(self.node(1, secret="a-long-but-wrong-guess"), "SLUICE_SECRET")
         self.assert_sums([host, self.node(1), self.node(2)], 6)
 
     def test_nobody_joins_a_job_that_has_begun(self):

@@ -60,7 +60,7 @@ class Status(SceneTest):
     def test_join_needs_the_secret(self):
         address = f"127.0.0.1:{free_port()}"
         for name in ("right", "wrong"):
-            (self.scratch / name).write_text(name)
+            (self.scratch / name).write_text(f"the {name} secret of this job")
 
         def ask(secret):
             return sluice("status", "--join", address, "--json", "--secret-file", secret,

@@ -182,6 +182,13 @@ JoinOptions read_join(const Values& values, const JobShape& shape, std::string s
     refuse_usage(
         "--join needs a secret; set SLUICE_SECRET or give --secret-file, the same everywhere");
   }
+  constexpr std::size_t kShortestSecret = 16;
+  if (join.secret.size() < kShortestSecret) {
+    refuse_usage(
+        fmt::format("the secret is too easy to guess; give at least {} characters, as from: head "
+                    "-c 32 /dev/urandom | base64",
+                    kShortestSecret));
+  }
   return join;
 }
 // A port alone stays on this host, since anyone who reaches it may read it.

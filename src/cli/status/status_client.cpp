@@ -125,7 +125,7 @@ std::optional<Json> ask_remote_job(const HostAndPort& address, const std::string
   const std::string where = fmt::format("{}:{}", address.host, address.port);
   Inquiry inquiry(detail);
   try {
-    inquiry.call(start_connecting(resolve(address.host, address.port)), stretch_secret(secret));
+    inquiry.call(start_connecting(resolve(address.host, address.port)), join_key(secret));
   } catch (const std::system_error&) {
     return std::nullopt;
   }

@@ -1,7 +1,6 @@
 #include "launch/join/applicant.h"
 
 #include <fmt/format.h>
-#include <sodium.h>
 
 #include "launch/net/interfaces.h"
 #include "launch/net/sockets.h"
@@ -53,23 +52,12 @@ os::FileDescriptor listen_for_links(const Applicant& applicant) {
 
 }  // namespace
 
-// Whoever records a join can test guesses of the secret. This makes each guess cost milliseconds.
-Key stretch_secret(const std::string& secret) {
-  constexpr unsigned char kSalt[crypto_pwhash_SALTBYTES + 1] = "sluice join key.";
-  constexpr unsigned kPasses = 3;
-  constexpr std::size_t kMemory = 4 * kMiB;  // counts towards the agent's peak
-  Key key;
-  if (crypto_pwhash(reinterpret_cast<unsigned char*>(key.data()), key.size(), secret.data(),
-                    secret.size(), kSalt, kPasses, kMemory, crypto_pwhash_ALG_ARGON2ID13) != 0) {
-    throw LaunchError("out of memory");
-  }
-  return key;
-}
+Key join_key(const std::string& secret) { return derive_key(Key{}, {"join key", secret}); }
 
 Applicant::Applicant(const RunOptions& options)
     : options(options),
       join_address(resolve(options.join->host, options.join->port)),
-      key(stretch_secret(options.join->secret)),
+      key(join_key(options.join->secret)),
       link_address(chosen_address(*this)),
       link_listener(listen_for_links(*this)),
       application{.terms = terms_of(options),
@@ -92,7 +80,7 @@ os::SocketAddress Applicant::listening_address(std::uint16_t port) const {
 AgentSetup Applicant::take_place_in(const JoinRoster& roster) {
   AgentSetup setup{.job = options.job,
                    .self = application.node,
-                   .key = derive_key(key, {"job key", roster.salt}),
+                   .key = derive_key(key, {"job key", roster.seed}),
                    .listener = std::move(link_listener),
                    .host_names = roster.host_names,
                    .nodes_on_host = roster.nodes_on_host.at(application.node),

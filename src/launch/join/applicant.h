@@ -8,7 +8,7 @@
 namespace sluice::launch {
 
 // The key of the join's port.
-Key stretch_secret(const std::string& secret);
+Key join_key(const std::string& secret);
 
 struct Applicant {
   // Throws LaunchError.
@@ -21,7 +21,7 @@ struct Applicant {
 
   const RunOptions& options;
   os::SocketAddress join_address;
-  const Key key;                                        // the secret, stretched
+  const Key key;                                        // of the join's port
   const std::optional<os::SocketAddress> link_address;  // if --interface chose one
   os::FileDescriptor link_listener;
   Application application;

@@ -158,7 +158,7 @@ void JoinHost::answer_everyone(const Message& message) {
 JoinRoster JoinHost::make_roster() const {
   std::map<std::string, std::int32_t> nodes_by_boot;
   for (const auto& [node, seat] : seats_) ++nodes_by_boot[seat.application.boot_id];
-  JoinRoster roster{.salt = random_bytes(32)};
+  JoinRoster roster{.seed = random_bytes(32)};
   for (const auto& [node, seat] : seats_) {
     roster.host_names.push_back(seat.application.host_name);
     const std::string& chosen = seat.application.link_host;

@@ -24,13 +24,15 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Application, terms, node, attempt, host_name,
 
 // Columns by machine, which keeps it small: everyone gets all of it.
 struct JoinRoster {
-  std::string salt;  // fresh for each job
+  // Of the job's key; random. It must stay hidden: with it, a link's handshake would confirm a
+  // guess of the secret.
+  std::string seed;
   std::vector<std::string> host_names;
   std::vector<std::string> hosts;  // as machine 0 sees them, in numbers
   std::vector<std::uint16_t> link_ports;
   std::vector<std::int32_t> nodes_on_host;
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(JoinRoster, salt, host_names, hosts, link_ports, nodes_on_host)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(JoinRoster, seed, host_names, hosts, link_ports, nodes_on_host)
 
 // Machine 0's answer has one of these keys.
 inline constexpr const char* kRosterKey = "roster";

@@ -10,7 +10,8 @@ namespace sluice::launch {
 namespace {
 
 constexpr std::size_t kRoomForStrangers = 256;
-constexpr int kAcceptsPerTurn = 32;  // a flood must not keep an agent from its links
+// Each caller costs a key exchange, and a flood must not keep an agent from its links.
+constexpr int kAcceptsPerTurn = 8;
 
 }  // namespace
 

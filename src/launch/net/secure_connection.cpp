@@ -11,11 +11,11 @@
 namespace sluice::launch {
 namespace {
 
-// Every version must keep this framing, or it could not tell another that their versions differ.
-constexpr std::string_view kCallerMagic = "Sluice?\n";
-constexpr std::string_view kAnswererMagic = "Sluice!\n";
-constexpr std::size_t kNonceBytes = 24;
-constexpr std::size_t kGreetingBytes = kCallerMagic.size() + kNonceBytes;
+// A version that changes this framing cannot tell another that their versions differ.
+constexpr std::string_view kCallerMagic = "Sluice2?";
+constexpr std::string_view kAnswererMagic = "Sluice2!";
+constexpr std::size_t kGreetingBytes = kCallerMagic.size() + KeyExchange::kShareBytes;
+constexpr std::size_t kTagBytes = crypto_aead_chacha20poly1305_IETF_ABYTES;
 
 using Length = std::uint32_t;
 constexpr Length kWrongKey = ~Length{0};  // in place of a frame
@@ -26,20 +26,35 @@ std::string_view bytes_of(const auto& value) {
   return {reinterpret_cast<const char*>(&value), sizeof value};
 }
 
-}  // namespace
-
-Key derive_key(const Key& key, std::initializer_list<std::string_view> pieces) {
-  crypto_generichash_state state;
-  Key result;
-  crypto_generichash_init(&state, reinterpret_cast<const unsigned char*>(key.data()), key.size(),
-                          result.size());
-  for (const std::string_view piece : pieces) {
-    crypto_generichash_update(&state, reinterpret_cast<const unsigned char*>(piece.data()),
-                              piece.size());
+// One frame's cipher: ChaCha20-Poly1305, under a nonce that no other frame of its connection has.
+class FrameCipher {
+ public:
+  FrameCipher(const Key& key, SecureConnection::Role author, std::uint64_t number)
+      : key_(reinterpret_cast<const unsigned char*>(key.data())) {
+    std::memcpy(nonce_.data(), &number, sizeof number);
+    nonce_.back() = static_cast<unsigned char>(author);
   }
-  crypto_generichash_final(&state, reinterpret_cast<unsigned char*>(result.data()), result.size());
-  return result;
-}
+
+  // Both work in place.
+  void seal(std::string& body) const {
+    const std::size_t length = body.size();
+    body.resize(length + kTagBytes);
+    auto* bytes = reinterpret_cast<unsigned char*>(body.data());
+    crypto_aead_chacha20poly1305_ietf_encrypt(bytes, nullptr, bytes, length, nullptr, 0, nullptr,
+                                              nonce_.data(), key_);
+  }
+  bool open(std::span<char> sealed) const {
+    auto* bytes = reinterpret_cast<unsigned char*>(sealed.data());
+    return crypto_aead_chacha20poly1305_ietf_decrypt(bytes, nullptr, nullptr, bytes, sealed.size(),
+                                                     nullptr, 0, nonce_.data(), key_) == 0;
+  }
+
+ private:
+  const unsigned char* key_;
+  std::array<unsigned char, crypto_aead_chacha20poly1305_IETF_NPUBBYTES> nonce_{};
+};
+
+}  // namespace
 
 std::string random_text() {
   std::array<unsigned char, 32> bytes{};
@@ -59,10 +74,10 @@ SecureConnection::SecureConnection(os::EventLoop& loop, os::FileDescriptor socke
     : loop_(loop),
       socket_(std::move(socket)),
       role_(role),
-      key_(key),
+      exchange_(key),
       handlers_(std::move(handlers)),
       own_greeting_(std::string(role == Role::kCaller ? kCallerMagic : kAnswererMagic) +
-                    random_bytes(kNonceBytes)) {
+                    exchange_.own_share()) {
   loop_.add(socket_.get(), EPOLLIN, [this](std::uint32_t) { on_events(); });
   if (role_ == Role::kAnswerer) {
     outgoing_ = own_greeting_;
@@ -113,13 +128,18 @@ bool SecureConnection::take_greeting() {
   const bool is_caller = role_ == Role::kCaller;
   const std::string_view magic = is_caller ? kAnswererMagic : kCallerMagic;
   if (!magic.starts_with(std::string_view(incoming_).substr(0, magic.size()))) {
-    closure_ = Closure{.reason = "something other than Sluice answers there"};
+    closure_ = Closure{.reason = "something other than this version of Sluice answers there"};
   }
   if (closure_ || incoming_.size() < kGreetingBytes) return false;
   const std::string theirs = incoming_.substr(0, kGreetingBytes);
   incoming_.erase(0, kGreetingBytes);
-  session_key_ = is_caller ? derive_key(key_, {theirs, own_greeting_})
-                           : derive_key(key_, {own_greeting_, theirs});
+  const std::optional<Key> shared = exchange_.finish(theirs.substr(magic.size()));
+  if (!shared) {
+    closure_ = Closure{.reason = "a greeting was malformed"};
+    return false;
+  }
+  session_key_ = is_caller ? derive_key(*shared, {theirs, own_greeting_})
+                           : derive_key(*shared, {own_greeting_, theirs});
   if (is_caller) outgoing_ = own_greeting_;
   seal_queued();
   return true;
@@ -134,13 +154,13 @@ bool SecureConnection::take_frame() {
     closure_ = Closure{role_ == Role::kCaller && length == kWrongKey, "a frame was refused"};
     return false;
   }
-  const std::size_t frame_bytes = sizeof length + length + sizeof(Key);
+  const std::size_t frame_bytes = sizeof length + length + kTagBytes;
   if (incoming_.size() < frame_bytes) return false;
 
   const std::string_view body = std::string_view(incoming_).substr(sizeof length, length);
   const Role author = role_ == Role::kCaller ? Role::kAnswerer : Role::kCaller;
-  const Key expected = mac(author, frames_received_, body);
-  if (sodium_memcmp(expected.data(), body.data() + length, expected.size()) != 0) {
+  const FrameCipher cipher(*session_key_, author, frames_received_);
+  if (!cipher.open(std::span(incoming_).subspan(sizeof length, length + kTagBytes))) {
     if (from_stranger) outgoing_ += bytes_of(kWrongKey);
     closure_ = Closure{from_stranger, "a frame failed its check"};
     return false;
@@ -157,10 +177,10 @@ bool SecureConnection::take_frame() {
 }
 
 void SecureConnection::seal_queued() {
-  for (const std::string& body : std::exchange(unsealed_, {})) {
-    outgoing_.append(bytes_of(static_cast<Length>(body.size())))
-        .append(body)
-        .append(bytes_of(mac(role_, frames_sent_++, body)));
+  for (std::string& body : std::exchange(unsealed_, {})) {
+    outgoing_.append(bytes_of(static_cast<Length>(body.size())));
+    FrameCipher(*session_key_, role_, frames_sent_++).seal(body);
+    outgoing_.append(body);
   }
   flush();
 }
@@ -176,10 +196,6 @@ void SecureConnection::flush() {
   if (awaits_room == awaits_room_) return;
   awaits_room_ = awaits_room;
   loop_.change(socket_.get(), awaits_room ? EPOLLIN | EPOLLOUT : EPOLLIN);
-}
-
-Key SecureConnection::mac(Role author, std::uint64_t number, std::string_view body) const {
-  return derive_key(*session_key_, {bytes_of(author), bytes_of(number), body});
 }
 
 }  // namespace sluice::launch

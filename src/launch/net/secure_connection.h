@@ -1,25 +1,22 @@
 // A TCP connection that carries small structured messages between two holders of one key.
 //
-// Each side first sends a greeting with a fresh nonce, the answerer before the caller. A frame is a
-// length, a MessagePack body and a MAC over both nonces, its direction, its number and its body. So
-// the first frame each way proves the key, and nothing can be replayed or reflected. The answerer
-// sends no MAC until it has seen a good one: a stranger gets nothing to guess the key from.
+// Each side first sends a greeting with its share of a key exchange, the answerer before the
+// caller. A frame is a length and a MessagePack body, encrypted and authenticated under the
+// exchanged key, with its direction and number as the nonce. So the first frame each way proves the
+// key, and nothing can be replayed or reflected.
 #pragma once
 
-#include <array>
 #include <functional>
 #include <nlohmann/json.hpp>
 #include <string>
 
+#include "launch/net/key_exchange.h"
 #include "os/event_loop.h"
 
 namespace sluice::launch {
 
-using Key = std::array<std::byte, 32>;
 using Message = nlohmann::json;
 
-// A keyed hash of the pieces, one after the other.
-Key derive_key(const Key& key, std::initializer_list<std::string_view> pieces);
 std::string random_bytes(std::size_t count);
 std::string random_text();  // 256 bits, in hexadecimal
 
@@ -53,12 +50,11 @@ class SecureConnection {
   bool take_frame();
   void seal_queued();
   void flush();
-  Key mac(Role author, std::uint64_t number, std::string_view body) const;
 
   os::EventLoop& loop_;
   os::FileDescriptor socket_;
   const Role role_;
-  const Key key_;
+  const KeyExchange exchange_;
   const Handlers handlers_;
   const std::string own_greeting_;
   std::optional<Key> session_key_;
