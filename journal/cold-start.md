@@ -27,6 +27,10 @@ four a second went through. So it can show that a design avoids a storm, but not
 The model rewards the smallest window, because it has no delay that paths can wait out side by side. If a path takes 2 s
 whatever the load, a window of 1 needs a minute and one of 4 needs 16 s. Four is the compromise.
 
+On a warm network it costs nothing that we could measure. A job of 512 local nodes that only starts, sums and ends took 0.74 s
+at 609a781 and 0.71 s at a7df713, with 8.8 and 8.7 s of processor time. Those are medians of seven alternating runs on a busy
+32-core host, which ranged from 0.6 to 1.3 s.
+
 ## Choices
 
 - **A window, not a rate.** Four paths a second had worked by hand, but would add 8 s or more to every large start on

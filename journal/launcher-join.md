@@ -26,3 +26,21 @@ until a barrier and `MPI_Finalize` were done and it had exited. Not yet measured
 **What went wrong.** The limit on unproven connections was first a quarter of the limit on open files.
 With `--library system`, 1,000 local nodes and a limit of 1,024, that threw out real machines that all
 called at once, and the job failed. Machines that are still expected now count on top of the limit.
+
+## Nothing to guess the secret from
+
+**Problem.** A guest's first message carried a MAC under the secret, stretched by Argon2id with a fixed salt. Whoever
+held the join's port, or recorded a join, could test guesses against it at leisure, and could stretch a dictionary once for
+all users. The roster also showed the salt of the job's key, so every link's hello would confirm a guess as well.
+
+**Options.** A least length alone leaves long but guessable secrets open. A fresh salt from machine 0 does not help
+against an impostor, who picks the salt, and a salt from each guest would cost machine 0 one Argon2id for every stranger.
+Neither was built.
+
+**Choice.** A password-authenticated key exchange: CPace, in about 20 lines on libsodium's ristretto255. Its shares take the
+place of the two nonces, so the join has no more packets than before. The frames are now encrypted, which hides the seed of the
+job's key. Argon2id is gone, since there is nothing left to attack offline. One end's exchange takes 0.15 ms, so 1,000 guests
+cost machine 0 another 0.15 s. Every stranger costs it up to as much, so it now accepts 8 callers in a turn rather than 32.
+
+Guesses can still be tried at the live port, one for each connection. A limit on their rate would let a stranger lock real
+machines out, so there is none, and secrets of under 16 characters are refused instead.
