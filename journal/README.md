@@ -18,6 +18,7 @@ The *starting design* is the sketch on paper from which the project began.
 | [frozen-senders](frozen-senders.md) | credit, slots and offers that a frozen machine holds |
 | [shared-flows](shared-flows.md) | keeping a busy or full rank from holding up its neighbours |
 | [a-thousand-machines](a-thousand-machines.md) | the large run: what it showed, and what went wrong |
+| [direct-links](direct-links.md) | which pairs of machines get a direct link, and when they lose it |
 | [routing-and-radix](routing-and-radix.md) | relays or direct links, the tree's radix, global or local recovery |
 | [status](status.md) | seeing into a job with silent machines, and proving a deadlock |
 | [silence-limit](silence-limit.md) | debuggers and Ctrl-Z, and giving the cause exactly once |

@@ -5,6 +5,7 @@
 #include "base/mark.h"
 #include "protocol/control/lifecycle.h"
 #include "protocol/fabric/inflows.h"
+#include "protocol/fabric/outflows.h"
 #include "protocol/recovery/recovery.h"
 #include "protocol/status/pulse.h"
 #include "protocol/status/survey.h"
@@ -19,11 +20,12 @@ struct Machine::Parts final : LinkListener, Recovery::Traffic, Survey::Subject {
         grid(config.job),
         tree(config.job, config.self),
         links({config.self, config.job.shape.nodes, config.key, config.counter_origin,
-               config.job.silence_limit},
+               config.job.silence_limit, config.credit.heavy_linger},
               wire, *this, now),
         recovery(config.job, config.recovery, config.self, links, *this, now),
-        outflows(config, grid, links, recovery.drain()),
-        inflows(config, links, ranks, outflows),
+        heavy_pairs(config.credit, config.job.shape.nodes),
+        outflows(config, grid, heavy_pairs, links, recovery.drain()),
+        inflows(config, links, ranks, heavy_pairs),
         lifecycle(config, tree, links, ranks, now),
         pulse(config.job.shape, config.self, tree, links, ranks, now),
         survey(config.job.shape, config.self, grid, links, *this) {
@@ -83,8 +85,15 @@ struct Machine::Parts final : LinkListener, Recovery::Traffic, Survey::Subject {
         recovery.on_data(peer, now);
         return inflows.on_data(header.origin, peer, data, body);
       }
-      case RecordKind::kWant:
-        return inflows.on_want(header.origin, peer, take_value<WantBody>(body));
+      case RecordKind::kWant: {
+        const auto want = take_value<WantBody>(body);
+        // A direct link that is given up will close, and no drain should have to open it again.
+        if (want.switching && peer == header.origin &&
+            config.job.recovery != RecoveryScope::kLocal) {
+          recovery.drain().acknowledge(peer);
+        }
+        return inflows.on_want(header.origin, peer, want);
+      }
       case RecordKind::kCredit: {
         const auto credit = take_value<CreditBody>(body);
         return outflows.on_credit(header.origin, credit, body);
@@ -162,6 +171,7 @@ struct Machine::Parts final : LinkListener, Recovery::Traffic, Survey::Subject {
   Tree tree;
   LinkSet links;
   Recovery recovery;
+  HeavyPairs heavy_pairs;
   Outflows outflows;
   Inflows inflows;
   Lifecycle lifecycle;
@@ -217,6 +227,10 @@ void Machine::advance(Time now) {
   // Resuming writes to the links, which may find one of them lost.
   if (!parts.lifecycle.has_ended()) parts.recovery.advance(now);
   if (!parts.lifecycle.has_ended()) {
+    parts.heavy_pairs.advance(now, [&](NodeId peer) {
+      parts.inflows.on_heavy_pair_changed(peer);
+      parts.outflows.on_heavy_pair_changed(peer);
+    });
     parts.inflows.advance(now);
     // Credit given now would be spent ahead of the stop, or ahead of the resume, and delay them.
     if (!parts.recovery.is_stopped()) parts.inflows.give_credit(now);

@@ -1,4 +1,4 @@
-foreach(program flood frozen full_pool held_calls incast large late_collector neighbours pending_collectives progress reverse_tags staggered stalled timesteps)
+foreach(program flood frozen full_pool held_calls incast large late_collector neighbours pending_collectives phases progress reverse_tags staggered stalled timesteps)
   sluice_test_program(e2e_${program} programs/${program}.cpp)
 endforeach()
 
@@ -12,6 +12,7 @@ sluice_job_tests(overflow StalledRecovery 2)
 sluice_job_tests(advice Advice 4)
 sluice_job_tests(flows SharedFlow 4)
 sluice_job_tests(frozen FrozenSender 4)
+sluice_job_tests(frozen FrozenRelay 4)
 sluice_job_tests(large Fallback 4)
 sluice_job_tests(progress Progress 4)
 sluice_job_tests(progress Idle 2)

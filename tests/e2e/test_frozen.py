@@ -8,7 +8,9 @@ import processes
 from job_test import KIB, JobTest, sluice_run
 
 
-class FrozenSender(JobTest):
+class FreezingTest(JobTest):
+    """The programs raise a flag ready-RANK-under-PID, which names the rank's agent."""
+
     def raised(self, pattern):
         return [path.name for path in self.scratch.glob(pattern)]
 
@@ -19,6 +21,8 @@ class FrozenSender(JobTest):
         flags = [self.raised(f"ready-{rank}-*")[0] for rank in ranks]
         processes.send_signal({int(flag.rpartition("-")[2]) for flag in flags}, number)
 
+
+class FrozenSender(FreezingTest):
     def collect(self, scene, order, ranks, nodes, frozen, cut_off=None, pool=256 * KIB):
         """Freezes the agents of the ranks `frozen`, after which `cut_off` cannot reach rank 0."""
         cut_off = cut_off or frozen
@@ -58,3 +62,18 @@ class FrozenSender(JobTest):
 
     def test_having_offered_a_message(self):
         self.collect("clogged", "any", ranks=24, nodes=3, frozen=range(8, 16))
+
+
+class FrozenRelay(FreezingTest):
+    def test_is_bypassed_by_a_pair_that_began_to_talk_after_all_others(self):
+        job = subprocess.Popen(sluice_run("e2e_phases", ranks=100, local_nodes=100),
+                               cwd=self.scratch, stdin=subprocess.DEVNULL)
+        self.await_all("ready", 100)
+        relays = [19, 91]
+        self.signal_agents(relays, signal.SIGSTOP)
+        (self.scratch / "frozen").touch()
+        try:
+            processes.wait_until(lambda: self.raised("exchanged"), 8, "the pair's messages")
+        finally:
+            self.signal_agents(relays, signal.SIGCONT)
+            self.assertEqual(job.wait(60), 0)

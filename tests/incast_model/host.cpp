@@ -67,7 +67,7 @@ void Host::turn() {
 
 void Host::read(const Arrival& arrival) {
   busy_until_ += cluster_.settings.costs.of_packet(arrival.bytes.size());
-  ++packets_;
+  ++packets_.in;
   LinkSet& links = machine_.links();
   switch (arrival.kind) {
     case Arrival::Kind::kAccepted:
@@ -145,7 +145,7 @@ JobTotals Host::totals() const {
 void Host::send(Arrival arrival) {
   const Costs& costs = cluster_.settings.costs;
   busy_until_ += costs.of_packet(arrival.bytes.size());
-  ++packets_;
+  ++packets_.out;
   cluster_.deliver_at(busy_until_ + costs.one_way, std::move(arrival));
 }
 

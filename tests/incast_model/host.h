@@ -33,7 +33,11 @@ class Host final : private LocalRanks, private Wire {
   std::list<Process>& processes() { return processes_; }
   JobTotals totals() const override;
 
-  std::uint64_t packets() const { return packets_; }  // on the network, in and out
+  struct Packets {  // on the network
+    std::uint64_t in = 0;
+    std::uint64_t out = 0;
+  };
+  Packets packets() const { return packets_; }
   std::uint64_t link_buffer_peak() const { return link_buffer_peak_; }
 
  private:
@@ -66,7 +70,7 @@ class Host final : private LocalRanks, private Wire {
   Instant busy_until_{};
   Instant timer_ = sim::kForever;
   bool woken_ = false;
-  std::uint64_t packets_ = 0;
+  Packets packets_;
   std::uint64_t link_buffer_peak_ = 0;
   std::list<Arrival> arrivals_;
   std::list<Process> processes_;

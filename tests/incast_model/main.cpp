@@ -34,12 +34,14 @@ class Incast {
  private:
   void fire(const std::function<int(RankId)>& messages, Tag tag) {
     for (Host& host : cluster_.hosts) {
-      cluster_.timeline.after(random_.up_to(kStartSkew), [=, this, &host] {
-        for (Process& process : host.processes()) {
+      Duration start = random_.up_to(kStartSkew);
+      for (Process& process : host.processes()) {
+        cluster_.timeline.after(start, [=, this, &host, &process] {
           if (&process != &collector_) process.send(messages(process.rank()), tag);
-        }
-        host.wake();
-      });
+          host.wake();
+        });
+        start += settings_.rank_skew;
+      }
     }
   }
 
@@ -52,7 +54,7 @@ class Incast {
 
   void run_step() {
     const Instant start = cluster_.timeline.now();
-    const std::uint64_t packets_before = collector_host_.packets();
+    const Host::Packets before = collector_host_.packets();
     fire([this](RankId) { return settings_.burst; }, kResultTag);
     cluster_.run_for(settings_.late);
     collector_.collect(senders_ * settings_.burst, kResultTag);
@@ -61,10 +63,10 @@ class Incast {
 
     const double megabytes = 1e-6 * senders_ * settings_.burst * settings_.message_bytes;
     const double receiving_ms = in_ms(cluster_.timeline.now() - start - settings_.late);
-    fmt::print(
-        "  step: {:.0f} MB received in {:.0f} ms, {:.0f} MB/s; {} packets at the collector\n",
-        megabytes, receiving_ms, 1e3 * megabytes / receiving_ms,
-        collector_host_.packets() - packets_before);
+    fmt::print("  step: {:.0f} MB received in {:.0f} ms, {:.0f} MB/s; {} packets in, {} out\n",
+               megabytes, receiving_ms, 1e3 * megabytes / receiving_ms,
+               collector_host_.packets().in - before.in,
+               collector_host_.packets().out - before.out);
     cluster_.run_for(kRest);
     print_recovery();
   }
@@ -124,6 +126,7 @@ void declare_options(CLI::App& app, Settings& settings) {
   app.add_option("--prefill", settings.prefill_bytes, "Left in the pool (56M)")->transform(size);
   app.add_flag("--at-root", settings.collector_at_root, "The first rank collects, not the last");
   add_time("--late-ms", settings.late, 1ms, "How late the collector is (200)");
+  add_time("--rank-skew-us", settings.rank_skew, 1us, "Between ranks that share a core (0)");
   add_time("--packet-us", settings.costs.per_packet, 1us, "To send or receive a packet (75)");
   add_time("--wake-us", settings.costs.wake_up, 1us, "Before an idle agent gets the core (0)");
   app.add_option("--byte-ns", settings.costs.ns_per_byte, "To send or receive a byte (3.5)");

@@ -32,6 +32,7 @@ struct Settings {
   std::size_t message_bytes = 8 * kKiB;
   std::size_t prefill_bytes = 56 * kMiB;  // wanted only after the last step
   Duration late = 200ms;
+  Duration rank_skew{};
   bool collector_at_root = false;
 
   RankId collector() const { return collector_at_root ? 0 : job.shape.ranks - 1; }

@@ -104,7 +104,9 @@ void Lifecycle::adopt(Verdict verdict, Time now) {
   verdict_ = std::move(verdict);
   exit_code_ = verdict_->exit_code;
   ranks_.on_job_failed(*verdict_);
-  for (const NodeId peer : links_up_) send_verdict(peer);
+  for (const NodeId peer : links_up_) {
+    if (links_.is_ready(peer)) send_verdict(peer);
+  }
   links_.begin_closing();
   leave_by_ = now + kVerdictLinger;
 }

@@ -16,8 +16,13 @@ struct CreditLimits {
   // What a heavy pair may use without asking, and how many such pairs a machine accepts.
   std::uint64_t standing_heavy = 256 * kKiB;
   std::uint32_t heavy_pairs = 24;
-  // A pair is heavy after this much traffic each way.
+  // See heavy_pairs.h. A round is this much traffic each way, and rounds that follow each other
+  // sooner than the spacing count as one. A pair that has displaced another is safe for the tenure,
+  // which bounds how many links are waiting to close.
   std::uint64_t heavy_after = 64 * kKiB;
+  Duration heavy_spacing = std::chrono::milliseconds(20);
+  Duration heavy_tenure = std::chrono::seconds(1);
+  Duration heavy_linger = std::chrono::milliseconds(300);  // before an unused link closes
   // Lent on request: in all, and over any one link.
   std::uint64_t lent_total = 4 * kMiB;
   std::uint64_t lent_per_link = 512 * kKiB;

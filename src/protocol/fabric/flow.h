@@ -41,13 +41,6 @@ inline std::uint64_t standing_share(std::uint64_t standing_total, const JobShape
   return standing_total / std::max(shape.nodes - 1, 1);
 }
 
-// How much a packet counts towards making its pair heavy. Small messages count too: they gain the
-// most from a direct link. Replies do not, or every sender would be a collector's neighbour.
-inline std::uint64_t traffic_weight(const PacketHeader& packet, std::size_t payload_bytes) {
-  const bool is_data = packet.kind == PacketKind::kMessage || packet.kind == PacketKind::kChunk;
-  return is_data ? std::max<std::uint64_t>(payload_bytes, 8 * kKiB) : 0;
-}
-
 // A packet that has to wait in the agent: for credit, or for room in an inbox.
 class ParkedPacket {
  public:

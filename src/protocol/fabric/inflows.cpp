@@ -5,11 +5,11 @@
 namespace sluice {
 
 Inflows::Inflows(const MachineConfig& config, LinkSet& links, LocalRanks& ranks,
-                 const Outflows& outflows)
+                 HeavyPairs& heavy_pairs)
     : config_(config),
       writer_(links, config.self),
       ranks_(ranks),
-      outflows_(outflows),
+      heavy_pairs_(heavy_pairs),
       allowance_(config.credit),
       inboxes_(ranks, config.credit.set_aside_total),
       flows_(config.job.shape.nodes) {}
@@ -55,23 +55,10 @@ void Inflows::on_data(NodeId origin, NodeId via, const DataBody& body, ConstByte
   flow.arrived += credit;
   ++flow.packets;
   allowance_.on_arrival(credit);
-  flow.weight += traffic_weight(body.packet, payload.size());
-  if (!flow.heavy) consider_heavy(flow);
+  heavy_pairs_.on_received(origin, body.packet, payload.size());
 
   if (inboxes_.deliver(body.packet, payload)) return on_delivered(flow, credit);
   account_loan(flow);
-}
-
-// Neighbours in a halo exchange talk both ways, and an incast does not.
-void Inflows::consider_heavy(Flow& flow) {
-  const CreditLimits& limits = config_.credit;
-  if (heavy_flows_ == limits.heavy_pairs || flow.weight < limits.heavy_after ||
-      outflows_.weight_towards(flow.origin) < limits.heavy_after) {
-    return;
-  }
-  ++heavy_flows_;
-  flow.heavy = true;
-  credit_due_.include(flow);
 }
 
 void Inflows::on_want(NodeId origin, NodeId via, const WantBody& want) {
@@ -219,7 +206,13 @@ void Inflows::grant_want(Flow& flow) {
 }
 
 void Inflows::send_credit(Flow& flow, std::uint64_t standing) {
-  if (flow.heavy) standing = std::max(standing, config_.credit.standing_heavy);
+  // A displaced pair's credit counts as a loan until it is given back, and is not given twice.
+  const CreditLimits& limits = config_.credit;
+  const bool is_heavy = heavy_pairs_.contains(flow.origin);
+  if (is_heavy && (flow.standing >= limits.standing_heavy ||
+                   lent_.counted(limits.overdue_total) <= limits.lent_total)) {
+    standing = std::max(standing, limits.standing_heavy);
+  }
   if (std::exchange(flow.standing, standing) > standing) SLUICE_MARK("flow: standing credit cut");
   flow.limit = std::max(flow.limit, flow.delivered + flow.standing);
   account_loan(flow);
@@ -233,7 +226,7 @@ void Inflows::send_credit(Flow& flow, std::uint64_t standing) {
   const std::vector<RankId> tail = notice_.to_tail();
   writer_.send_via(flow.entrance->neighbour, flow.origin, RecordKind::kCredit,
                    CreditBody{flow.limit, flow.standing, notice_.closed.size(), ++flow.serial,
-                              flow.heavy, std::exchange(flow.switching, false)},
+                              is_heavy, std::exchange(flow.switching, false)},
                    std::as_bytes(std::span(tail)));
 }
 

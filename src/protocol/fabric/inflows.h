@@ -5,19 +5,23 @@
 #include <unordered_map>
 #include <vector>
 
+#include "base/intrusive_list.h"
 #include "protocol/fabric/allowance.h"
+#include "protocol/fabric/heavy_pairs.h"
 #include "protocol/fabric/inbox_queues.h"
 #include "protocol/fabric/loan_timer.h"
-#include "protocol/fabric/outflows.h"
+#include "protocol/fabric/rank_notice.h"
+#include "protocol/machine.h"
 
 namespace sluice {
 
 class Inflows {
  public:
-  Inflows(const MachineConfig& config, LinkSet& links, LocalRanks& ranks, const Outflows& outflows);
+  Inflows(const MachineConfig& config, LinkSet& links, LocalRanks& ranks, HeavyPairs& heavy_pairs);
 
   void on_data(NodeId origin, NodeId via, const DataBody& body, ConstBytes payload);
   void on_want(NodeId origin, NodeId via, const WantBody& want);
+  void on_heavy_pair_changed(NodeId peer) { credit_due_.include(*flows_[peer]); }
   void advance(Time now);
   void give_credit(Time now);
   Time deadline() const { return std::min(deadline_, inboxes_.deadline()); }
@@ -38,10 +42,13 @@ class Inflows {
       bytes += changed.bytes - part.bytes;
       overdue_bytes += changed.overdue_bytes - part.overdue_bytes;
     }
+    std::uint64_t counted(std::uint64_t most_overdue) const {
+      return bytes - std::min(overdue_bytes, most_overdue);
+    }
     // A loan that is larger than the budget is made when it would be the only one.
     bool has_room(std::uint64_t more, std::uint64_t budget, std::uint64_t most_overdue) const {
-      const std::uint64_t counted = bytes - std::min(overdue_bytes, most_overdue);
-      return counted == 0 || more == 0 || counted + more <= budget;
+      const std::uint64_t out = counted(most_overdue);
+      return out == 0 || more == 0 || out + more <= budget;
     }
   };
 
@@ -57,10 +64,8 @@ class Inflows {
     std::optional<Duration> lent_at;  // on the loan timer, until the loan has been used
     std::uint64_t loan_end = 0;
     std::uint64_t standing = 0;
-    std::uint64_t weight = 0;
     std::uint64_t told_notice = 0;  // its number
     std::uint32_t serial = 0;
-    bool heavy = false;
     bool switching = false;
     ListHook<Flow> waiting;
     ListHook<Flow> timed;
@@ -78,7 +83,6 @@ class Inflows {
 
   Flow& flow_from(NodeId origin, NodeId via);
   void on_delivered(Flow& flow, std::uint64_t credit);
-  void consider_heavy(Flow& flow);
   void account_loan(Flow& flow);
   std::uint64_t loan_needed(const Flow& flow) const;
   void find_overdue_loans();
@@ -91,7 +95,7 @@ class Inflows {
   const MachineConfig& config_;
   RecordWriter writer_;
   LocalRanks& ranks_;
-  const Outflows& outflows_;
+  HeavyPairs& heavy_pairs_;
   Allowance allowance_;
   InboxQueues inboxes_;
   std::vector<std::unique_ptr<Flow>> flows_;
@@ -107,7 +111,6 @@ class Inflows {
   RankNotice notice_;
   std::uint64_t notice_number_ = 0;  // 0 while it is empty
   std::uint64_t notices_made_ = 0;
-  std::uint32_t heavy_flows_ = 0;
 };
 
 }  // namespace sluice

@@ -4,9 +4,11 @@
 
 namespace sluice {
 
-Outflows::Outflows(const MachineConfig& config, const Grid& grid, LinkSet& links, Drain& drain)
+Outflows::Outflows(const MachineConfig& config, const Grid& grid, HeavyPairs& heavy_pairs,
+                   LinkSet& links, Drain& drain)
     : config_(config),
       grid_(grid),
+      heavy_pairs_(heavy_pairs),
       links_(links),
       drain_(drain),
       writer_(links, config.self),
@@ -23,7 +25,7 @@ Outflows::Flow& Outflows::flow_to(NodeId destination) {
     flow->hop = grid_.first_hop(config_.self, destination);
     flow->limit = flow->standing = standing_share(config_.credit.standing_total, config_.job.shape);
     flow->credit_serial = static_cast<std::uint32_t>(config_.counter_origin);
-    if (config_.job.routing == Routing::kDirect) go_direct(*flow);
+    steer(*flow);
   }
   return *flow;
 }
@@ -32,7 +34,7 @@ void Outflows::submit(PacketHeader header, ConstBytes payload) {
   const JobShape& shape = config_.job.shape;
   SLUICE_CHECK(header.destination >= 0 && header.destination < shape.ranks);
   Flow& flow = flow_to(shape.node_of(header.destination));
-  flow.weight += traffic_weight(header, payload.size());
+  heavy_pairs_.on_sent(flow.destination, header, payload.size());
   if (trim(flow, header, payload.size())) payload = {};
   const bool is_withheld = flow.notice.is_busy(header.destination);
   if (!is_withheld && flow.parked.empty() && may_send(flow, credit_for(payload.size()))) {
@@ -89,32 +91,56 @@ void Outflows::on_credit(NodeId from, const CreditBody& credit, ConstBytes tail)
     flow.credit_serial = credit.serial;
     flow.want_is_stale |= credit.standing < flow.standing;
     flow.standing = credit.standing;
+    flow.is_heavy_there = credit.heavy != 0;
     RankNotice notice = RankNotice::from_tail(tail, credit.closed_ranks);
     if (notice != flow.notice) on_notice(flow, std::move(notice));
   }
-  if (credit.heavy && !std::exchange(flow.heavy, true)) go_direct(flow);
-  if (credit.may_switch) {
-    require_of_peer(flow.route == Route::kAwaitingOldRoute, "answer to no change of route");
-    SLUICE_MARK("flow: switched to a direct link");
-    flow.hop = flow.destination;
-    flow.route = Route::kSettled;
-  }
+  if (credit.may_switch) take_new_route(flow);
+  steer(flow);
   to_serve_.include(flow);
 }
 
-void Outflows::go_direct(Flow& flow) {
-  if (flow.hop == flow.destination || flow.route != Route::kSettled) return;
-  flow.route = Route::kAwaitingLink;
-  links_.open(flow.destination, LinkWatch::kWhileInUse);
-  if (links_.is_up(flow.destination)) on_link_up(flow.destination);
+// Both ends must count a pair as heavy, so that neither gets more links than it has places.
+void Outflows::steer(Flow& flow) {
+  const NodeId peer = flow.destination;
+  if (flow.route == Route::kAwaitingOldRoute || grid_.adjacent(config_.self, peer)) return;
+  const bool wants_direct = config_.job.routing == Routing::kDirect ||
+                            (flow.is_heavy_there && heavy_pairs_.contains(peer));
+  if (flow.hop == peer) {
+    if (!wants_direct) leave_old_route(flow);
+  } else if (wants_direct && flow.route == Route::kSettled) {
+    flow.route = Route::kAwaitingLink;
+    links_.open_for_now(peer);
+    if (links_.is_ready(peer)) leave_old_route(flow);
+  } else if (!wants_direct && flow.route == Route::kAwaitingLink) {
+    flow.route = Route::kSettled;
+    links_.release(peer);
+  }
 }
 
-// Nothing may take the new link until all that took the old route has arrived.
 void Outflows::on_link_up(NodeId peer) {
   Flow* flow = flows_[peer].get();
-  if (!flow || flow->route != Route::kAwaitingLink) return;
-  flow->route = Route::kAwaitingOldRoute;
-  writer_.send_via(flow->hop, peer, RecordKind::kWant, WantBody{flow->position, flow->wanted, 1});
+  if (flow && flow->route == Route::kAwaitingLink) leave_old_route(*flow);
+}
+
+// Nothing may take the new route until all that took the old one has arrived.
+void Outflows::leave_old_route(Flow& flow) {
+  flow.route = Route::kAwaitingOldRoute;
+  send_want(flow, true);
+}
+
+void Outflows::take_new_route(Flow& flow) {
+  require_of_peer(flow.route == Route::kAwaitingOldRoute, "answer to no change of route");
+  flow.route = Route::kSettled;
+  if (flow.hop != flow.destination) {
+    SLUICE_MARK("flow: switched to a direct link");
+    flow.hop = flow.destination;
+    return;
+  }
+  SLUICE_MARK("flow: switched back to its relay");
+  links_.release(flow.destination);
+  flow.hop = grid_.first_hop(config_.self, flow.destination);
+  send_want(flow, false);  // credit comes back by the route that was used last
 }
 
 bool Outflows::may_send(const Flow& flow, std::uint64_t credit) const {
@@ -165,8 +191,12 @@ void Outflows::request_credit(Flow& flow) {
     if (flow.wanted > flow.position && flow.wanted + packet.credit() > largest) break;
     flow.wanted += packet.credit();
   }
+  send_want(flow, false);
+}
+
+void Outflows::send_want(const Flow& flow, bool is_switching) {
   writer_.send_via(flow.hop, flow.destination, RecordKind::kWant,
-                   WantBody{flow.position, flow.wanted, 0});
+                   WantBody{flow.position, flow.wanted, is_switching});
 }
 
 }  // namespace sluice

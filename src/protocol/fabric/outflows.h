@@ -8,6 +8,7 @@
 #include "base/intrusive_list.h"
 #include "protocol/fabric/flow.h"
 #include "protocol/fabric/grid.h"
+#include "protocol/fabric/heavy_pairs.h"
 #include "protocol/fabric/rank_notice.h"
 #include "protocol/machine.h"
 #include "protocol/recovery/drain.h"
@@ -16,7 +17,8 @@ namespace sluice {
 
 class Outflows {
  public:
-  Outflows(const MachineConfig& config, const Grid& grid, LinkSet& links, Drain& drain);
+  Outflows(const MachineConfig& config, const Grid& grid, HeavyPairs& heavy_pairs, LinkSet& links,
+           Drain& drain);
 
   bool accepts_from(RankId rank) const {
     return !stopped_ && parked_by_rank_[local(rank)] < quota_;
@@ -25,6 +27,7 @@ class Outflows {
 
   void on_credit(NodeId from, const CreditBody& credit, ConstBytes tail);
   void on_link_up(NodeId peer);
+  void on_heavy_pair_changed(NodeId peer) { steer(flow_to(peer)); }
   void stop() { stopped_ = true; }
   void resume() {
     stopped_ = false;
@@ -36,9 +39,6 @@ class Outflows {
     return flows_[node] ? flows_[node]->packets : 0;
   }
   NodeId next_hop_to(NodeId node) const { return flows_[node] ? flows_[node]->hop : node; }
-  std::uint64_t weight_towards(NodeId node) const {
-    return flows_[node] ? flows_[node]->weight : 0;
-  }
 
  private:
   enum class Route : std::uint8_t { kSettled, kAwaitingLink, kAwaitingOldRoute };
@@ -47,7 +47,7 @@ class Outflows {
     NodeId destination = 0;
     NodeId hop = 0;
     Route route = Route::kSettled;
-    bool heavy = false;
+    bool is_heavy_there = false;  // in the destination's view
     std::uint64_t packets = 0;
     std::uint64_t position = 0;
     std::uint64_t limit = 0;
@@ -56,7 +56,6 @@ class Outflows {
     bool want_is_stale = false;
     RankNotice notice;
     std::uint32_t credit_serial = 0;
-    std::uint64_t weight = 0;
     std::list<ParkedPacket> parked;    // waiting for credit
     std::list<ParkedPacket> withheld;  // for busy ranks, none of whose packets are in `parked`
     ListHook<Flow> to_serve;
@@ -67,14 +66,18 @@ class Outflows {
   static bool trim(const Flow& flow, PacketHeader& header, std::size_t payload_bytes);
   void on_notice(Flow& flow, RankNotice notice);
   void trim_parked(Flow& flow);
-  void go_direct(Flow& flow);
+  void steer(Flow& flow);
+  void leave_old_route(Flow& flow);
+  void take_new_route(Flow& flow);
   bool may_send(const Flow& flow, std::uint64_t credit) const;
   void transmit(Flow& flow, const PacketHeader& header, ConstBytes payload);
   void serve(Flow& flow);
   void request_credit(Flow& flow);
+  void send_want(const Flow& flow, bool is_switching);
 
   const MachineConfig& config_;
   const Grid& grid_;
+  HeavyPairs& heavy_pairs_;
   LinkSet& links_;
   Drain& drain_;
   RecordWriter writer_;

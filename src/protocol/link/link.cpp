@@ -53,7 +53,7 @@ Link::Link(Context& context, NodeId peer)
       outgoing_(context.buffers, context.config.counter_origin) {}
 
 void Link::open(LinkWatch watch) {
-  if (!std::exchange(is_open_, true)) ++context_.counters.links;
+  if (!std::exchange(is_open_, true)) wake();
   if (watch == LinkWatch::kAlways && watch_ != watch) {
     watch_ = watch;
     must_speak_ = true;  // the peer learns it from the frame's flags
@@ -138,7 +138,14 @@ void Link::adopt(Connection& connection, const Greeting& from_peer, Time now) {
   next_stuck_check_ = now + kStuckCheckInterval;
   must_speak_ = true;  // the last acknowledgement may have gone down with the old connection
 
+  last_used_ = now;
+  const bool was_resting = is_resting_;
+  if (was_resting) wake();
   if (is_up()) {
+    if (was_resting) {
+      SLUICE_MARK("link: woke from its rest");
+      return context_.listener.on_link_up(peer_);
+    }
     if (!dials_crossed) ++context_.counters.reconnects;
     has_reconnected_ = true;
     count_fruitless_reconnect(now);
@@ -243,6 +250,7 @@ void Link::advance(Time now) {
     if (was_stuck_) SLUICE_MARK("link: last chance stuck on its first bytes");
     next_stuck_check_ = now + kStuckCheckInterval;
   }
+  if (now >= rest_due()) rest(now);
   if (now >= dial_due()) {
     dialer_.dial(now).link = this;
   } else if (dialer_.is_dialing() && has_working_connection(now) && !wants_proof()) {
@@ -255,7 +263,7 @@ void Link::advance(Time now) {
 Time Link::deadline() const {
   if (!is_open_) return kNever;
   return std::min({loss_due(), refusals_end_start(), hopeless_due(), stuck_check_due(), dial_due(),
-                   empty_frame_due()});
+                   rest_due(), empty_frame_due()});
 }
 
 // Whichever is later.
@@ -288,10 +296,10 @@ Time Link::overdue_from() const {
 }
 
 Time Link::dial_due() const {
-  if (is_lost_ || !may_dial()) return kNever;
+  if (is_lost_ || !may_dial() || !needs_connection()) return kNever;
   const bool is_idle = !silence_.is_counting();
   if (is_idle && context_.closing) return kNever;
-  const bool wants_one_now = !is_idle && (!connection_ || was_stuck_);
+  const bool wants_one_now = (!is_idle || is_resting_) && (!connection_ || was_stuck_);
   const Time wanted = wants_one_now ? Time::min() : overdue_from();
   const Time unhurried = dialer_.next_unhurried_dial();
   const Time due = std::max(wanted, std::min(unhurried, urgent_dial_due()));

@@ -24,7 +24,16 @@ struct Context {
   LinkCounters counters{};
   LinkGuests* guests = nullptr;
   std::optional<Time> start_deadline{};  // only while the job is starting
+  std::uint64_t links_awake = 0;
   bool closing = false;
+};
+
+// Why this machine has a link.
+enum class Need : std::uint8_t {
+  kPeers,  // the peer opened it, and sees to its connection
+  kOver,
+  kForNow,
+  kForGood,
 };
 
 // After any call that changes it, advance() is due.
@@ -34,6 +43,8 @@ class Link {
 
   // From above.
   void open(LinkWatch watch);
+  void set_need(Need need, Time now);
+  bool is_resting() const { return is_resting_; }
   // From its opening, not from its first turn, before which the machine may be paused.
   void await_first_contact(Time since) {
     if (!is_up()) silence_.expect(true, since);
@@ -83,6 +94,12 @@ class Link {
   void seal(Bytes frame, Time now);
   Time empty_frame_due() const;
 
+  // link_rest.cpp
+  bool needs_connection() const;
+  Time rest_due() const;
+  void rest(Time now);
+  void wake();
+
   // link.cpp
   void on_authentic(Time now);
   void drop_connection(Time now);
@@ -106,6 +123,9 @@ class Link {
   const NodeId peer_;
   bool is_open_ = false;
   bool is_lost_ = false;
+  Need need_ = Need::kPeers;
+  Time last_used_{};
+  bool is_resting_ = false;  // until it has a connection again
   LinkWatch watch_ = LinkWatch::kWhileInUse;
   std::optional<std::uint64_t> peer_incarnation_;
 

@@ -41,6 +41,15 @@ struct LinkSet::Parts {
     links.touch_all([&](link::Link& link) { link.on_own_pause(gap, now); });
   }
 
+  void open(NodeId peer, LinkWatch watch, link::Need need) {
+    SLUICE_CHECK(peer >= 0 && peer < context.config.nodes && peer != context.config.self);
+    link::Link& link = links.touch(peer);
+    link.open(watch);
+    link.set_need(need, last_seen);
+    link.await_first_contact(last_seen);
+    if (!link.has_found_path()) first_dials.enqueue(peer, watch);
+  }
+
   // Null for a connection that was closed here while its event was on the way.
   Connection* on_event(ConnectionId id, Time now) {
     observe(now);
@@ -82,12 +91,19 @@ std::vector<AwaitedLink> LinkSet::awaited(Time now) const {
 }
 
 void LinkSet::open(NodeId peer, LinkWatch watch) {
-  const LinkConfig& config = parts_->context.config;
-  SLUICE_CHECK(peer >= 0 && peer < config.nodes && peer != config.self);
-  link::Link& link = parts_->links.touch(peer);
-  link.open(watch);
-  link.await_first_contact(parts_->last_seen);
-  if (!link.has_found_path()) parts_->first_dials.enqueue(peer, watch);
+  parts_->open(peer, watch, link::Need::kForGood);
+}
+
+void LinkSet::open_for_now(NodeId peer) {
+  parts_->open(peer, LinkWatch::kWhileInUse, link::Need::kForNow);
+}
+
+void LinkSet::release(NodeId peer) {
+  parts_->links.touch(peer).set_need(link::Need::kOver, parts_->last_seen);
+}
+
+bool LinkSet::is_ready(NodeId peer) const {
+  return is_up(peer) && !parts_->links.find(peer)->is_resting();
 }
 
 bool LinkSet::is_up(NodeId peer) const {

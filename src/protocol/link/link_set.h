@@ -17,6 +17,7 @@ struct LinkConfig {
   JobKey key{};
   std::uint64_t counter_origin = 0;  // tests start the counters near their wrap-around
   SilenceLimit silence_limit{};
+  Duration rest_after{};  // for a released link: time for the peer to stop using it too
 };
 
 enum class LinkWatch : std::uint8_t {
@@ -25,7 +26,7 @@ enum class LinkWatch : std::uint8_t {
 };
 
 struct LinkCounters {
-  std::uint64_t links = 0;
+  std::uint64_t links = 0;  // the most at any time, not counting those at rest
   std::uint64_t reconnects = 0;
   std::uint64_t corrupt_frames = 0;
   std::uint64_t strangers_dropped = 0;
@@ -54,6 +55,13 @@ class LinkSet {
   // From above. A link that the peer opened needs no open() here. Calling it again is harmless.
   void open(NodeId peer, LinkWatch watch);
   bool is_up(NodeId peer) const;
+  // Opens a link that may be released later. Unless open() has been called for it too, a released
+  // link rests once it has been idle for a moment: it closes its connection. A record that is
+  // appended to it at either end still arrives, after a new handshake.
+  void open_for_now(NodeId peer);
+  void release(NodeId peer);
+  // Up, and not resting. If it is not, the listener hears when it is.
+  bool is_ready(NodeId peer) const;
   // Room for one record on an open link, up or not, to be filled before the next call. It never
   // refuses: the layer above bounds what it has in flight.
   Bytes append(NodeId peer, std::size_t record_bytes);

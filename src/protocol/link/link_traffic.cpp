@@ -51,6 +51,7 @@ bool Link::on_frame(const FrameHeader& header, ConstBytes records, Time now) {
   if (header.flags & kWantsHeartbeats) watch_ = LinkWatch::kAlways;
   if (records.empty()) return true;
 
+  last_used_ = now;
   owe_acknowledgement(frame_bytes(header), now);
   if (std::exchange(has_reconnected_, false)) {
     acknowledgement_due_ = std::min(acknowledgement_due_, now + kAcknowledgeReconnectAfter);

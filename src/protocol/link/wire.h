@@ -53,7 +53,7 @@ class LinkListener {
   // One or more whole records, back to back, exactly once and in the order of their appending.
   // They lie at any alignment, and only until this returns.
   virtual void on_records(NodeId peer, ConstBytes records, Time now) = 0;
-  // The first time that the link is authenticated.
+  // The first time that the link is authenticated, and again after each rest.
   virtual void on_link_up(NodeId peer) = 0;
   // The peer has been silent past the limit. Reported once. The text follows the peer's name, as
   // in "was silent for 10.9 s".

@@ -58,15 +58,17 @@ void Drain::on_acknowledgement(NodeId from, const AcknowledgementBody& body, Con
 }
 
 void Drain::send_acknowledgements() {
-  while (!owed_acknowledgement_.empty()) {
-    const Neighbour& sender = owed_acknowledgement_.pop_front();
-    std::vector<NodeId> next_hops;
-    for (const auto& [next_hop, last] : sender.relayed_late) next_hops.push_back(next_hop);
-    RecordBytes tail;
-    put_list(tail, next_hops);
-    writer_.send(sender.node, RecordKind::kArrived, AcknowledgementBody{epoch_, sender.received},
-                 tail);
-  }
+  while (!owed_acknowledgement_.empty()) acknowledge(owed_acknowledgement_.front()->node);
+}
+
+void Drain::acknowledge(NodeId node) {
+  Neighbour& sender = neighbour(node);
+  owed_acknowledgement_.exclude(sender);
+  std::vector<NodeId> next_hops;
+  for (const auto& [next_hop, last] : sender.relayed_late) next_hops.push_back(next_hop);
+  RecordBytes tail;
+  put_list(tail, next_hops);
+  writer_.send(node, RecordKind::kArrived, AcknowledgementBody{epoch_, sender.received}, tail);
 }
 
 std::vector<LinkName> Drain::open_links() const {

@@ -36,6 +36,9 @@ class Drain {
 
   void on_acknowledgement(NodeId from, const AcknowledgementBody& body, ConstBytes tail);
 
+  // Acknowledges what has come on one link, whether or not the job is stopped.
+  void acknowledge(NodeId node);
+
   // From the stop until the resume.
   void begin(std::uint64_t epoch) { epoch_ = epoch; }
   void send_acknowledgements();

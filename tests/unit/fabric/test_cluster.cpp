@@ -67,6 +67,8 @@ bool TestCluster::Host::deliver(const PacketHeader& header, ConstBytes) {
 ConnectionId TestCluster::Host::dial(NodeId peer) {
   const ConnectionId ours = cluster_.owners_.size();
   cluster_.owners_.insert(cluster_.owners_.end(), {self_, peer});
+  connections.insert(ours);
+  cluster_[peer].connections.insert(ours ^ 1);
   cluster_.post(ours ^ 1, [=, this](LinkSet& links) { links.on_accepted(ours ^ 1, cluster_.now); });
   cluster_.post(ours, [=, this](LinkSet& links) { links.on_connected(ours, cluster_.now); });
   return ours;
@@ -84,6 +86,8 @@ std::size_t TestCluster::Host::write(ConnectionId connection, std::span<const Co
 }
 
 void TestCluster::Host::close(ConnectionId connection) {
+  connections.erase(connection);
+  cluster_[cluster_.owners_[connection ^ 1]].connections.erase(connection ^ 1);
   cluster_.post(connection ^ 1,
                 [=, this](LinkSet& links) { links.on_closed(connection ^ 1, cluster_.now); });
 }

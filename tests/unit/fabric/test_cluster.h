@@ -55,6 +55,7 @@ class TestCluster {
     PoolPressure pressure = PoolPressure::kLow;
     std::vector<RankId> closed;
     std::uint64_t bytes_written = 0;
+    std::set<ConnectionId> connections;
   };
 
   // Returns once the links are up.
