@@ -128,3 +128,9 @@ These tests relied on the fixed 25 s for a link to come up, which [was replaced]
 | C2 | `test_an_unreachable_peer_fails_the_start_and_is_named` gives `--join-timeout 10`. Its assertions are the same | Not yet reviewed |
 | C3 | The simulator gives a run with a fatal fault a timeout of 25 s, so that it still demands every failure within 30 s; other runs have the default. It also reports a refused dial as such | Not yet reviewed |
 | C4 | The secrets in `test_a_wrong_secret_is_told_and_does_no_harm` and `test_join_needs_the_secret` are longer, since short ones are now refused. Two tests in `test_join.py` follow the join's new greeting, of 40 bytes | Not yet reviewed |
+
+## Changes made with the shortcuts
+
+| | Change | Verdict |
+|---|---|---|
+| U1 | In `fault/test_strangers.py`, `scan_and_garbage` held a TCP scan against a list of both TCP and UDP ports, and so failed when ranks opened UDP sockets for shortcuts. The scan is now held against the TCP ports. There may be one UDP port for each rank; each is sent the garbage too, and must not answer | Not yet reviewed. |

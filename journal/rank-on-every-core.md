@@ -55,3 +55,45 @@ cores, not a single one.
 
 hwloc is loaded with `dlopen`. Debian's static library needs the shared libudev, so linking it would not have given a build that runs
 anywhere.
+
+## Where the rest went
+
+With design 1 an allreduce of 16 ranks as 2 nodes still took 34 to 43 µs, against MPICH's 19. The algorithm was not to blame: it
+already crosses the network once, with all of up to four nodes telling one another. Two ranks whose agents have cores of their own
+take 9.6 µs from one to the other, against 7.1 to 8.2 for MPICH. So the agents' own work costs about 2 µs, and the rest comes from
+sharing a core. The rank that lends it must run once to contribute and once more to read the result, and each time the agent stands
+still. Keeping the agent off the core of its machine's first rank, which leads the collective, took 43 µs down to 33. That was kept.
+
+## Design 2: from rank to rank
+
+The plan was to use the TCP connections that carry large messages. I used UDP datagrams instead, for three reasons.
+
+- The hard part is the same either way. A connection can be reset, so the sender needs copies, and both ends need to agree on an order
+  across two paths. Once those exist, TCP's reliability adds nothing.
+- A rank polls one socket, whatever its number of peers, and there is no dialling and no half-written frame.
+- A stop can simply void the datagrams in flight, so the drain needs to know nothing of them.
+
+The price is that a message must fit the path's MTU, and that a firewall must pass UDP. Otherwise it goes through the agents, as in design 1.
+I did not try TCP for this, so I do not know how much of the gain it would have had.
+
+| | design 1 | design 2 | the same, only up to 1 KiB | Open MPI | MPICH |
+|---|---|---|---|---|---|
+| allreduce, 16 as 2 | 43 | 24 | 31 | 27 | 18 |
+| step, 16 as 2 | 376 | 285 | 307 | 292 | 267 |
+| allreduce, 32 as 4 | 77 | 57 | 52 | 59 | 39 |
+| step, 32 as 4 | 456 | 353 | 391 | 359 | 331 |
+| light main job, 32 as 4 | 872 | 694 | 865 | | 515 |
+| main job, 16 as 16 | 1,046 | 1,047 | 1,098 | | 874 |
+| 8 B one way, 2 as 2 | 9.6 | 7.6 | | | 7.1 |
+
+The third column is about what an Ethernet with an MTU of 1,500 bytes would get, since loopback's MTU is 64 KiB. The allreduce sends the
+same datagrams in both columns, so its two figures show the noise.
+
+**Both designs are kept.** Design 1 still serves everything that a shortcut does not carry, such as results for a collector.
+
+**Ideas that were dropped on paper.** Sending every packet both ways needs no timer, but leaves the agent as busy as before, on a core
+that it does not have. Using a shortcut only once the agents' earlier packets are acknowledged needs no waiting room at the receiver.
+But two ranks that exchange in step would each send before that acknowledgement came, and so stay with the agents for ever.
+
+**Design 3,** in which a waiting rank does the agent's work, was not built. The agent's state would have to be in shared memory, under a
+lock that a rank holds while it can be stopped, killed or waiting for a page. Design 1 gives the agent that rank's core without this.

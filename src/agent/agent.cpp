@@ -15,6 +15,7 @@
 #include "os/kept_descriptor.h"
 #include "os/mapping.h"
 #include "os/scheduling.h"
+#include "protocol/shortcut/datagram.h"
 
 namespace sluice {
 namespace {
@@ -30,12 +31,38 @@ HostLoad load_of(const AgentSetup& setup) {
           .quota = os::cpu_quota()};
 }
 
+os::CpuSet union_of(std::span<const os::CpuSet> sets) {
+  os::CpuSet all;
+  for (const os::CpuSet& each : sets) all.add(each);
+  return all;
+}
+
+// Among --local-nodes, only our own ranks can tell us when their cores are free. The first of them
+// leads the others in collectives, so it is needed just when the agent is.
+os::CpuSet cores_to_borrow(std::span<const os::CpuSet> rank_cpus) {
+  return union_of(rank_cpus.size() > 2 ? rank_cpus.subspan(1) : rank_cpus);
+}
+
+// Where ranks share cores, a system call and a wake-up for each message would cost more than the
+// agent's batches do.
+shm::ShortcutFacts shortcut_facts(const AgentSetup& setup, shm::CoreSupply cores) {
+  if (!setup.listener) return {};
+  shm::ShortcutFacts facts{.are_allowed = setup.job.shortcuts && cores != shm::CoreSupply::kShort,
+                           .key = shortcut_key(setup.key)};
+  socklen_t length = sizeof facts.interface;
+  os::checked(getsockname(setup.listener.get(), &facts.interface.any, &length), "getsockname");
+  facts.interface.set_port(0);
+  return facts;
+}
+
 shm::MachineFacts facts_of(const AgentSetup& setup) {
+  const shm::CoreSupply cores = load_of(setup).supply();
   return {.job = setup.job,
           .node = setup.self,
           .agent_pid = getpid(),
-          .cores = load_of(setup).supply(),
-          .bound_to = setup.bound_to,
+          .cores = cores,
+          .bound_to = union_of(setup.rank_cpus),
+          .shortcuts = shortcut_facts(setup, cores),
           .grace = setup.grace,
           .agent_is_supervised = setup.is_supervised,
           .switchboard_name = SocketExchange::make_name()};
@@ -51,7 +78,7 @@ struct Agent::Parts {
         bell(os::checked(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "eventfd")),
         ranks(segment, !setup.owner_fails_ranks),
         crashes(segment, setup.rank_pids),
-        network(loop, std::move(setup.listener), std::move(setup.addresses)),
+        network(loop, std::move(setup.listener), setup.addresses),
         sockets(loop, segment, network),
         machine({.job = setup.job,
                  .self = setup.self,
@@ -61,6 +88,8 @@ struct Agent::Parts {
                  .world_ranks = std::move(setup.world_ranks),
                  .start_timeout = setup.start_timeout},
                 network, ranks, os::now()) {
+    SLUICE_CHECK(setup.addresses.size() <= segment.addresses().size());
+    std::ranges::copy(setup.addresses, segment.addresses().begin());
     os::mark_as_ours(segment_fd.get());
     os::mark_as_ours(bell.get());
     segment.agent().heartbeat.store(os::now());
@@ -68,9 +97,9 @@ struct Agent::Parts {
     sockets.serve(machine.open_switchboard(sockets));
     // Edge-triggered, so that it never has to be read.
     loop.add(bell.get(), EPOLLIN | EPOLLET, [](std::uint32_t) {});
-    // Among --local-nodes, only our own ranks can tell us when their cores are free.
-    if (segment.facts().cores == shm::CoreSupply::kForRanks)
-      setup.bound_to.confine_calling_thread();
+    if (segment.facts().cores == shm::CoreSupply::kForRanks) {
+      cores_to_borrow(setup.rank_cpus).confine_calling_thread();
+    }
     os::prefer_prompt_wakeups();
     os::keep_freed_memory();
   }

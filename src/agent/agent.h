@@ -22,10 +22,10 @@ struct AgentSetup {
   std::int32_t nodes_on_host = 1;             // how many of the job's machines share these cores
   Duration grace = std::chrono::seconds(10);  // a rank that lost its agent ends itself after this
   bool is_supervised = false;                 // someone else tells the user if this agent fails
-  bool owner_fails_ranks = false;   // a verdict reaches the ranks only through fail_ranks()
-  std::vector<RankId> world_ranks;  // by RankId; empty if they are the same
-  std::vector<pid_t> rank_pids;     // this machine's, if another launcher has started them
-  os::CpuSet bound_to;              // the processors of all our ranks, if the owner binds them
+  bool owner_fails_ranks = false;     // a verdict reaches the ranks only through fail_ranks()
+  std::vector<RankId> world_ranks;    // by RankId; empty if they are the same
+  std::vector<pid_t> rank_pids;       // this machine's, if another launcher has started them
+  std::vector<os::CpuSet> rank_cpus;  // for each of our ranks, if the owner binds them
   Duration start_timeout = default_start_timeout(job.shape.nodes);  // for the links to come up
 };
 

@@ -63,7 +63,7 @@ PoolPressure SharedRanks::pool_pressure() const {
 }
 
 void SharedRanks::set_stopped(bool stopped) {
-  segment_.agent().stopped.store(stopped);
+  if (segment_.agent().is_stopped() != stopped) ++segment_.agent().recovery_phase;
   for (std::int32_t index = 0; !stopped && index < segment_.rank_count(); ++index) {
     shm::RankBoard& board = segment_.board(index);
     if (board.awaits_resume.exchange(false)) board.demand_attention();

@@ -17,6 +17,7 @@ inline constexpr std::array<std::string_view, 3> kRecoveryNames{"global", "stric
 inline constexpr std::array<std::string_view, 2> kLibraryNames{"sluice", "system"};
 inline constexpr std::array<std::string_view, 2> kOnDeadlockNames{"warn", "abort"};
 inline constexpr std::array<std::string_view, 3> kBindToNames{"core", "numa", "none"};
+inline constexpr std::array<std::string_view, 2> kSwitchNames{"off", "on"};
 
 template <class Enumeration>
 std::string name_of(Enumeration value, std::span<const std::string_view> names) {

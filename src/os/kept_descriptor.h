@@ -32,6 +32,8 @@ class KeptDescriptor {
   // Call it for each use. Once the program has closed the descriptor it gives -1, on which every
   // system call fails with EBADF. It costs one short system call.
   int get() const { return is_marked_as_ours(fd_) ? fd_ : -1; }
+  // Only for a use that would do no harm to a file of the program's.
+  int unchecked() const { return fd_; }
 
  private:
   int fd_ = -1;

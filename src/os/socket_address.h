@@ -2,6 +2,8 @@
 
 #include <netinet/in.h>
 
+#include <cstdint>
+
 namespace sluice::os {
 
 // An IPv4 or IPv6 address with a port. Plain bytes, so that it can be sent to another machine.
@@ -11,6 +13,12 @@ union SocketAddress {
   sockaddr any;
 
   socklen_t length() const { return any.sa_family == AF_INET ? sizeof v4 : sizeof v6; }
+  std::uint16_t port() const {
+    return ntohs(any.sa_family == AF_INET ? v4.sin_port : v6.sin6_port);
+  }
+  void set_port(std::uint16_t port) {
+    (any.sa_family == AF_INET ? v4.sin_port : v6.sin6_port) = htons(port);
+  }
 };
 
 }  // namespace sluice::os

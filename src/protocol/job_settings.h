@@ -34,6 +34,7 @@ struct JobSettings {
   Routing routing = Routing::kAutomatic;
   RecoveryScope recovery = RecoveryScope::kGlobal;
   SilenceLimit silence_limit{};
+  bool shortcuts = true;  // small messages may go from rank to rank by UDP
 
   bool operator==(const JobSettings&) const = default;
 };

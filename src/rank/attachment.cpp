@@ -65,9 +65,9 @@ int Attachment::world_rank() const {
 }
 
 bool Attachment::must_await_resume() const {
-  if (!agent().stopped.load()) return false;
+  if (!agent().is_stopped()) return false;
   board().awaits_resume.store(true);
-  return agent().stopped.load();
+  return agent().is_stopped();
 }
 
 void Attachment::wake_agent() const {

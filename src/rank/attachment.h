@@ -49,6 +49,12 @@ class Attachment {
   os::Bell& watchdog_bell() const { return watchdog_bell_; }
   void pass_on_wakeup() const;
 
+  // Between reserving a cell and committing it; then null. Filling the cell may take any time, and
+  // the agent's audit must not take it for a damaged one.
+  void show_writing_to(const shm::PacketRing* ring) const {
+    board().writes_to.store(ring ? segment_.number_of(*ring) : 0, std::memory_order_release);
+  }
+
  private:
   bool ring_agent_bell() const;
 

@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 #include <sched.h>
 
+#include <functional>
+
 #include "os/clock.h"
 #include "os/fatal_line.h"
 #include "rank/spinning.h"
@@ -64,7 +66,7 @@ bool Engine::wait(FunctionRef<bool()> done, FunctionRef<int()> receives_missing)
     }
     portrait_.show_call(call);
     connections_.take_watch();
-    if (progress(is_done)) continue;
+    if (progress(is_done) || read_socket(is_done)) continue;
     port_.offer_to_copy();
     port_.hurry_receivers();
     idle(receives_missing);
@@ -76,7 +78,7 @@ bool Engine::test(FunctionRef<bool()> done) {
   if (has_failed()) return false;
   const Latch is_done(done);
   if (is_done()) return true;
-  if (progress(is_done)) return !has_failed() && is_done();
+  if (progress(is_done) || read_socket(is_done)) return !has_failed() && is_done();
   port_.hurry_receivers();
   // The caller is likely to loop.
   if (attachment_.facts().cores != shm::CoreSupply::kForAll) sched_yield();
@@ -93,6 +95,7 @@ void Engine::leave_call() {
     connections_.leave_watch();
   }
   stir_waiters();
+  keep_tasks_moving();
   // Releasing the mutex also orders this store before the load that follows.
   board_.is_in_call.store(mutex_.threads_in_calls() > 1, std::memory_order_relaxed);
   mutex_.leave();
@@ -106,6 +109,13 @@ void Engine::serve() {
   progress([] { return false; });
   connections_.leave_watch();
   in_background_ = false;
+  keep_tasks_moving();
+}
+
+// While the program computes, a datagram can wait unless it may move a nonblocking collective on.
+void Engine::keep_tasks_moving() {
+  DatagramSocket* const socket = port_.remote().socket();
+  if (socket && idle_threads_ == 0) socket->wake_on_datagram(tasks_.has_unfinished());
 }
 
 // Reads the inbox until has_enough(), or to its end if somebody is waiting for that, then sends.
@@ -115,6 +125,8 @@ bool Engine::progress(FunctionRef<bool()> has_enough) {
     const std::uint32_t recoveries = attachment_.segment().recoveries_of(attachment_.index());
     if (std::exchange(recoveries_seen_, recoveries) != recoveries) endpoint_.on_recovered();
     read_inbox([] { return false; });
+    read_datagrams([] { return false; });
+    port_.remote().on_attention();
     port_.wake_inbox_waiters();
     if (status_is_due_.load()) publish_status();
     progressed = true;
@@ -122,13 +134,23 @@ bool Engine::progress(FunctionRef<bool()> has_enough) {
     progressed = read_inbox(has_enough);
   }
   connections_.look();
+  return send_what_is_due(progressed);
+}
+
+// That takes a system call, so it is left until the inbox has nothing.
+bool Engine::read_socket(FunctionRef<bool()> has_enough) {
+  return read_datagrams(has_enough) && send_what_is_due(true);
+}
+
+// Returns whether there has been progress, here or before.
+bool Engine::send_what_is_due(bool progressed) {
   progressed |= pump();
   while (tasks_.has_unfinished() && tasks_.run(in_background_)) {
     pump();
     publish_tasks();
     progressed = true;
   }
-  port_.flush();
+  port_.remote().flush();
   if (progressed) {
     publish_pressure();
     stir_waiters();
@@ -166,8 +188,11 @@ bool Engine::read_inbox(FunctionRef<bool()> has_enough) {
       report_damage("its inbox");
       break;
     }
+    const auto deliver = std::bind_front(&Endpoint::on_packet, &endpoint_);
     try {
-      endpoint_.on_packet(packet->header, packet->payload);
+      port_.is_local(packet->header.source)
+          ? deliver(packet->header, packet->payload)
+          : port_.remote().shortcuts().on_carried(packet->header, packet->payload, deliver);
     } catch (const ProtocolViolation& violation) {
       abort(1, fmt::format("found that rank {} broke the protocol: {}", packet->header.source,
                            violation.what()));
@@ -176,6 +201,15 @@ bool Engine::read_inbox(FunctionRef<bool()> has_enough) {
   }
   if (packets > 0 && !inbox_.has_packet()) inbox_.rewind();
   return packets > 0;
+}
+
+bool Engine::read_datagrams(FunctionRef<bool()> has_enough) {
+  try {
+    return port_.remote().read_datagrams(has_enough,
+                                         std::bind_front(&Endpoint::on_packet, &endpoint_));
+  } catch (const ProtocolViolation& violation) {
+    abort(1, fmt::format("was sent a datagram that broke the protocol: {}", violation.what()));
+  }
 }
 
 void Engine::report_damage(std::string_view part) const {
@@ -214,31 +248,39 @@ void Engine::idle(FunctionRef<int()> receives_missing) {
     board_.packets_awaited.store(idle_threads_ == 0 ? receives_missing() : 1);
   }
   const Time deadline = endpoint_.deadline();
+  DatagramSocket* const socket = port_.remote().socket();
   ++idle_threads_;
   mutex().unlock();
-  if (cores == shm::CoreSupply::kShort || !spin_until(has_news, cores, board_)) {
+  if (cores == shm::CoreSupply::kShort || !spin_until(has_news, socket, cores, board_)) {
+    if (socket) socket->wake_on_datagram(true);
     vigil.before_sleep();
     const os::Bell::Ticket ticket = board_.program_bell.arm();
     if (!has_news()) sleep_until(deadline, board_.program_bell, ticket);
   }
   reclaim_core(board_);
   mutex().lock();
-  --idle_threads_;
+  if (--idle_threads_ == 0 && socket) socket->wake_on_datagram(false);
 }
 
 void Engine::publish_status() {
   status_is_due_.store(false);
-  board_.counters.store(endpoint_.counters());
+  RankCounters counters = endpoint_.counters();
+  counters.shortcut_packets = port_.remote().shortcuts().counters().packets;
+  counters.shortcut_repeats = port_.remote().shortcuts().counters().repeats;
+  board_.counters.store(counters);
   if (has_failed()) return;  // pending requests may be gone
   const Time now = os::now();
+  const DatagramSocket* const socket = port_.remote().socket();
   const bool has_unread_news = inbox_.has_packet() || board_.needs_attention.load();
-  board_.status.store({now, portrait_.draw({.now = now,
-                                            .endpoint = endpoint_.status(idle_threads_ > 0),
-                                            .pool_peak_bytes = endpoint_.take_recent_pool_peak(),
-                                            .waiting_threads = idle_threads_,
-                                            .socket_watchers = connections_.thread_count(),
-                                            .is_in_call = mutex().threads_in_calls() > 0,
-                                            .has_unread_news = has_unread_news})});
+  board_.status.store(
+      {now, portrait_.draw({.now = now,
+                            .endpoint = endpoint_.status(idle_threads_ > 0),
+                            .pool_peak_bytes = endpoint_.take_recent_pool_peak(),
+                            .waiting_threads = idle_threads_,
+                            .socket_watchers =
+                                connections_.thread_count() + (socket ? socket->thread_count() : 0),
+                            .is_in_call = mutex().threads_in_calls() > 0,
+                            .has_unread_news = has_unread_news})});
 }
 
 void Engine::stir_waiters() {

@@ -42,7 +42,10 @@ class Engine {
   // Handles everything that is there.
   void serve();
 
-  void close_connections() { connections_.shut_down(); }
+  void close_connections() {
+    connections_.shut_down();
+    port_.remote().close_socket();
+  }
 
   SelfPortrait& portrait() { return portrait_; }
   void publish_status();
@@ -60,6 +63,10 @@ class Engine {
   bool progress(FunctionRef<bool()> has_enough);
   bool read_inbox(FunctionRef<bool()> has_enough);
   bool pump();
+  bool read_socket(FunctionRef<bool()> has_enough);
+  bool read_datagrams(FunctionRef<bool()> has_enough);
+  bool send_what_is_due(bool progressed);
+  void keep_tasks_moving();
   void report_damage(std::string_view part) const;
   void publish_pressure();
   void publish_tasks();

@@ -6,42 +6,29 @@ namespace sluice {
 
 std::optional<Bytes> SharedPort::reserve(RankId destination, std::size_t payload_bytes) {
   const std::optional<std::int32_t> index = local_index(destination);
-  // The outbox needs no such test: the agent leaves it alone until the job resumes.
-  if (index && attachment_.must_await_resume()) return std::nullopt;
-  // Filling the cell may take any time, and the agent's audit must not take it for a damaged one.
-  show_writing_to(segment_.number_of(index ? segment_.inbox(*index) : attachment_.outbox()));
-  const auto room = index ? segment_.reserve_in_inbox(*index, attachment_.index(), payload_bytes)
-                          : reserve_in_outbox(payload_bytes);
+  if (!index) return remote_.shortcuts().reserve(destination, payload_bytes);
+  if (attachment_.must_await_resume()) return std::nullopt;
+  attachment_.show_writing_to(&segment_.inbox(*index));
+  const auto room = segment_.reserve_in_inbox(*index, attachment_.index(), payload_bytes);
   if (!room) {
-    show_writing_to(0);
+    attachment_.show_writing_to(nullptr);
     return std::nullopt;
   }
   reserved_ = *room;
   return room->payload;
 }
 
-std::optional<shm::PacketRing::Reservation> SharedPort::reserve_in_outbox(
-    std::size_t payload_bytes) {
-  shm::PacketRing& outbox = attachment_.outbox();
-  if (auto room = outbox.reserve(payload_bytes, shm::PacketRing::kDataBytes / 2)) return room;
-  attachment_.board().awaits_outbox_room.store(true);
-  return outbox.reserve(payload_bytes, shm::PacketRing::kDataBytes / 2);
-}
-
 void SharedPort::commit(const PacketHeader& packet) {
+  const std::optional<std::int32_t> index = local_index(packet.destination);
+  if (!index) return remote_.shortcuts().commit(packet);
   PacketHeader header = packet;
   if (can_wait_for_its_sender(header)) {
     header.urgency = Urgency::kNormal;
-    const std::int32_t index = *local_index(header.destination);
-    if (std::ranges::find(unhurried_, index) == unhurried_.end()) unhurried_.push_back(index);
+    if (std::ranges::find(unhurried_, *index) == unhurried_.end()) unhurried_.push_back(*index);
   }
   const Urgency urgency = shm::PacketRing::commit(reserved_, header);
-  show_writing_to(0);
-  if (const std::optional<std::int32_t> index = local_index(header.destination)) {
-    return segment_.board(*index).notify(urgency);
-  }
-  outbox_is_fresh_ = true;
-  if (reserved_.is_filling) flush();
+  attachment_.show_writing_to(nullptr);
+  segment_.board(*index).notify(urgency);
 }
 
 // Within a machine the receiver does the copying. Its background thread would take the core from
@@ -50,7 +37,7 @@ void SharedPort::commit(const PacketHeader& packet) {
 bool SharedPort::can_wait_for_its_sender(const PacketHeader& header) const {
   constexpr std::size_t kMostUnhurried = 32;
   return header.kind == PacketKind::kMessage && header.flags == kEnvelopeOnly &&
-         local_index(header.destination) && unhurried_.size() < kMostUnhurried;
+         unhurried_.size() < kMostUnhurried;
 }
 
 void SharedPort::hurry_receivers() {

@@ -1,18 +1,22 @@
-// The endpoint's port: straight into the inbox of a rank on this machine, or else into this rank's
-// outbox, which the agent reads.
+// The endpoint's port: straight into the inbox of a rank on this machine, or else by the remote
+// path.
 #pragma once
 
 #include <vector>
 
 #include "protocol/channel/port.h"
 #include "rank/peer_memory.h"
+#include "rank/remote_path.h"
 
 namespace sluice {
 
 class SharedPort final : public Port {
  public:
   explicit SharedPort(const Attachment& attachment)
-      : attachment_(attachment), segment_(attachment.segment()), peer_memory_(attachment) {}
+      : attachment_(attachment),
+        segment_(attachment.segment()),
+        peer_memory_(attachment),
+        remote_(attachment) {}
 
   std::optional<Bytes> reserve(RankId destination, std::size_t payload_bytes) override;
   void commit(const PacketHeader& header) override;
@@ -23,10 +27,8 @@ class SharedPort final : public Port {
   bool read_memory(RankId owner, std::uint64_t address, Bytes out) override;
   Time now() const override;
 
-  // Has the agent look at what was put into the outbox.
-  void flush() {
-    if (std::exchange(outbox_is_fresh_, false)) attachment_.wake_agent();
-  }
+  RemotePath& remote() { return remote_; }
+
   // Before this rank waits: has those to whom it sent a large message look at it, even if they are
   // computing. Otherwise they do so in their next wait, or within a heartbeat.
   void hurry_receivers();
@@ -44,19 +46,15 @@ class SharedPort final : public Port {
     const std::int32_t index = rank - segment_.first_rank();
     return index >= 0 && index < segment_.rank_count() ? std::optional(index) : std::nullopt;
   }
-  std::optional<shm::PacketRing::Reservation> reserve_in_outbox(std::size_t payload_bytes);
-  void show_writing_to(std::uint32_t ring) const {
-    attachment_.board().writes_to.store(ring, std::memory_order_release);
-  }
   bool can_wait_for_its_sender(const PacketHeader& header) const;
   bool takes_offer_of(std::int32_t sender) const;
 
   const Attachment& attachment_;
   const shm::Segment& segment_;
   PeerMemory peer_memory_;
+  RemotePath remote_;
   shm::PacketRing::Reservation reserved_;
   std::vector<std::int32_t> unhurried_;
-  bool outbox_is_fresh_ = false;
   bool is_closed_ = false;
   Time last_alert_{};
   std::size_t next_waiter_word_ = 0;

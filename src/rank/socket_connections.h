@@ -28,7 +28,7 @@ class SocketConnections final : public RankConnections {
   std::optional<std::size_t> read(ConnectionId id, std::span<const Bytes> pieces) override;
   std::optional<std::size_t> write(ConnectionId id, std::span<const ConstBytes> pieces) override;
   void close(ConnectionId id) override;
-  bool job_is_stopped() const override { return attachment_.agent().stopped.load(); }
+  bool job_is_stopped() const override { return attachment_.agent().is_stopped(); }
   void expect(const Outlook& outlook) override { outlook_ = is_usable_ ? outlook : Outlook{}; }
 
   // Learns which sockets have become ready. It makes no system call while the watcher is on and

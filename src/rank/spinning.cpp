@@ -14,15 +14,17 @@ void show_core(shm::RankBoard& board, std::int32_t value) {
 
 }  // namespace
 
-bool spin_until(FunctionRef<bool()> has_news, shm::CoreSupply cores, shm::RankBoard& board) {
+bool spin_until(FunctionRef<bool()> has_news, const DatagramSocket* socket, shm::CoreSupply cores,
+                shm::RankBoard& board) {
   const bool lends_core = cores == shm::CoreSupply::kForRanks;
-  const int looks_per_clock_reading = lends_core ? 8 : 64;
+  const int looks_per_clock_reading = lends_core || socket ? 8 : 64;
   os::Spin spin = lends_core ? os::Spin(Duration::zero()) : os::Spin();
   while (true) {
     for (int look = 0; look < looks_per_clock_reading; ++look) {
       if (has_news()) return true;
       os::pause_in_spin();
     }
+    if (socket && socket->has_datagram()) return true;
     if (lends_core) show_core(board, sched_getcpu() + 1);
     if (!spin.goes_on(os::now())) return false;
   }

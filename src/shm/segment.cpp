@@ -15,7 +15,8 @@ constexpr std::string_view kFailureWord = "the job's state";
 struct Offsets {
   explicit Offsets(const MachineFacts& facts) {
     const auto ranks = static_cast<std::size_t>(facts.job.shape.ranks_on(facts.node));
-    machine = os::whole_pages(recoveries + ranks * sizeof(std::uint32_t));
+    addresses = recoveries + ranks * sizeof(std::uint32_t);
+    machine = os::whole_pages(addresses + facts.job.shape.nodes * sizeof(os::SocketAddress));
     boards = machine + sizeof(MachineBoard);
     waiter_words = ranks / 64 + 1;
     waiters = boards + ranks * sizeof(RankBoard);
@@ -24,6 +25,7 @@ struct Offsets {
   }
 
   std::size_t recoveries = sizeof(AgentBoard);
+  std::size_t addresses;
   std::size_t machine;
   std::size_t boards;
   std::size_t waiter_words;
@@ -69,6 +71,8 @@ Segment::Segment(int fd) : memory_(os::Mapping::shared(fd)) {
   // A pool overflows only when its inbox is read, so a small pool's inbox is read sooner.
   filling_bytes_ = std::min<std::uint64_t>(PacketRing::kDataBytes / 4, facts().job.pool_bytes / 16);
   recoveries_ = reinterpret_cast<std::atomic<std::uint32_t>*>(start + offsets.recoveries);
+  addresses_ = std::span(reinterpret_cast<os::SocketAddress*>(start + offsets.addresses),
+                         facts().job.shape.nodes);
   machine_ = reinterpret_cast<MachineBoard*>(start + offsets.machine);
   boards_ = reinterpret_cast<RankBoard*>(start + offsets.boards);
   waiters_ = reinterpret_cast<std::atomic<std::uint64_t>*>(start + offsets.waiters);

@@ -13,9 +13,11 @@
 #include "os/bell.h"
 #include "os/cpu_set.h"
 #include "os/mapping.h"
+#include "os/socket_address.h"
 #include "protocol/channel/rank_counters.h"
 #include "protocol/control/verdict.h"
 #include "protocol/job_settings.h"
+#include "protocol/link/framing/one_time_tags.h"
 #include "protocol/pool_pressure.h"
 #include "protocol/status/rank_status.h"
 #include "shm/packet_ring.h"
@@ -37,6 +39,12 @@ enum class CoreSupply : std::uint8_t {
 
 using SocketName = std::array<char, 48>;  // ends in a zero
 
+struct ShortcutFacts {
+  bool are_allowed = false;
+  os::SocketAddress interface;  // where the agent listens, with port 0
+  link::Key key{};
+};
+
 // Written once, before any rank starts.
 struct MachineFacts {
   JobSettings job;
@@ -44,6 +52,7 @@ struct MachineFacts {
   std::int32_t agent_pid = 0;  // 0: a lone process, with no agent
   CoreSupply cores = CoreSupply::kForAll;
   os::CpuSet bound_to;  // the processors of all the ranks, if `sluice run` has bound them
+  ShortcutFacts shortcuts;
   Duration grace{};
   bool agent_is_supervised = false;  // if not, a rank tells the user that the agent has failed
   SocketName switchboard_name{};     // see switchboard_line.h
@@ -67,11 +76,13 @@ struct AgentBoard {
   MachineFacts facts;
 
   // Read in every call, and seldom written.
-  alignas(2 * kCacheLine) std::atomic<bool> stopped;
+  alignas(2 * kCacheLine) std::atomic<std::uint32_t> recovery_phase;  // stops and resumes so far
   std::atomic<bool> started;
   std::atomic<bool> finalized;
 
   alignas(2 * kCacheLine) std::atomic<Time> heartbeat;
+
+  bool is_stopped() const { return recovery_phase.load() % 2 == 1; }
 };
 
 struct MachineBoard {
@@ -176,6 +187,8 @@ class Segment {
   AgentBoard& agent() const { return *reinterpret_cast<AgentBoard*>(bytes().data()); }
   // How many of a rank's alerts have been recovered from. This too is the agent's alone.
   std::atomic<std::uint32_t>& recoveries_of(std::int32_t index) const { return recoveries_[index]; }
+  // Where each machine's agent listens, as seen from here. These too are the agent's.
+  std::span<os::SocketAddress> addresses() const { return addresses_; }
   MachineBoard& machine() const { return *machine_; }
   RankBoard& board(std::int32_t index) const { return boards_[index]; }
   PacketRing& inbox(std::int32_t index) const { return rings_[2 * std::size_t(index)]; }
@@ -212,6 +225,7 @@ class Segment {
   RankId first_rank_ = 0;
   std::uint32_t filling_bytes_ = 0;
   std::atomic<std::uint32_t>* recoveries_ = nullptr;
+  std::span<os::SocketAddress> addresses_;
   MachineBoard* machine_ = nullptr;
   RankBoard* boards_ = nullptr;
   std::atomic<std::uint64_t>* waiters_ = nullptr;

@@ -1,6 +1,7 @@
 sluice_test_program(recording_client client/main.cpp client/record.cpp client/recorded_mpi.cpp)
 target_link_libraries(recording_client PRIVATE CLI11::CLI11)
 sluice_test_program(puppet puppet.cpp)
+sluice_test_program(partners partners.cpp)
 
 # These mostly wait.
 sluice_job_tests(checker DoctoredRecords 1)
@@ -13,6 +14,9 @@ sluice_job_tests(fence GoesOn 4)
 sluice_job_tests(fence Waits 4)
 sluice_job_tests(fence Fatal 2)
 sluice_job_tests(fence OnTheNetwork 1)
+sluice_job_tests(shortcuts OnLoopback 2)
+sluice_job_tests(shortcuts OnTheNetwork 3)
+sluice_job_tests(shortcuts UnderOverflow 4)
 sluice_job_tests(strangers OnTheNetwork 2)
 sluice_job_tests(strangers OnThisMachine 1)
 if(NOT SLUICE_SANITIZE)  # a sanitizer must be the first library loaded

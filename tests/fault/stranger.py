@@ -13,11 +13,12 @@ TCP_SYN, TCP_ACK = 0x02, 0x10
 
 
 class Wiretap:
-    """Keeps the TCP payload of every packet that crosses the given bridge ports."""
+    """Keeps the payload of every packet that crosses the given bridge ports."""
 
     def __init__(self, ports):
         self.streams = defaultdict(dict)  # (source, destination) -> sequence number -> bytes
         self.callers = []
+        self.datagrams = []  # (destination, bytes)
         self._listening = True
         self._threads = [threading.Thread(target=self._listen, args=[self._open(port)], daemon=True)
                          for port in ports]
@@ -40,6 +41,9 @@ class Wiretap:
                     self._keep(tap.recv(65536))
 
     def _keep(self, packet):
+        if len(packet) > 28 and packet[0] == 0x45 and packet[9] == socket.IPPROTO_UDP:
+            target = (socket.inet_ntoa(packet[16:20]), int.from_bytes(packet[22:24], "big"))
+            self.datagrams.append((target, packet[28:]))
         if len(packet) < 40 or packet[0] != 0x45 or packet[9] != socket.IPPROTO_TCP:
             return
         source_port, target_port, sequence, offset, flags = TCP_HEADER.unpack_from(packet, 20)
@@ -68,6 +72,17 @@ def say(target, data):
         connection.sendall(data)
         connection.settimeout(0.01)
         return connection.recv(65536)
+    return b""
+
+
+def throw(target, datagrams):
+    """Returns the first answer, if one comes at once."""
+    with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as hand:
+        for data in datagrams:
+            hand.sendto(data[:60_000], target)
+        hand.settimeout(0.05)
+        with contextlib.suppress(TimeoutError):
+            return hand.recv(65536)
     return b""
 
 

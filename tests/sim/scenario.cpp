@@ -200,6 +200,21 @@ void choose_freezes(Scenario& scenario, Random& random) {
   }
 }
 
+void choose_shortcuts(Scenario& scenario, Random random) {
+  scenario.job.shortcuts = random.percent(50);
+  scenario.datagrams = {
+      .limits = {.messages_to_qualify = random.one_of<std::uint8_t>({0, 0, 1, 3}),
+                 .longest_payload = random.percent(70) ? kMaxPayload : scenario.max_payload / 2,
+                 .most_active = random.one_of<std::size_t>({1, 2, 12, 12}),
+                 .idle_after = random.spread(10us, 1s),
+                 .repeat_after = random.percent(50) ? 20ms : random.spread(10us, 20ms),
+                 .suspension = random.spread(10us, 1s),
+                 .counter_origin = scenario.channel_origin},
+      .window_bytes = random.spread(kKiB, 256 * kKiB),
+      .longest = random.percent(70) ? 2 * kMaxPayload : 104 + random.below(scenario.max_payload),
+      .mishap_percent = random.one_of({0, 0, 1, 5})};
+}
+
 }  // namespace
 
 Scenario choose_scenario(Random& random) {
@@ -225,6 +240,7 @@ Scenario choose_scenario(Random& random) {
   }
   choose_freezes(scenario, random);
   choose_connections(scenario, random);
+  choose_shortcuts(scenario, Random(Random(random).next()));
   return scenario;
 }
 
@@ -262,6 +278,13 @@ std::string describe(const Scenario& scenario) {
   if (scenario.has_connections) {
     text += fmt::format("\nconnections between ranks: at most {}, frames of {}",
                         scenario.bulk.most_connections, scenario.bulk.frame_bytes);
+  }
+  if (job.shortcuts) {
+    const Scenario::Datagrams& datagrams = scenario.datagrams;
+    text += fmt::format(
+        "\nshortcuts: window {}, datagrams up to {}, repeated after {:.3f} ms, {}% of each mishap",
+        datagrams.window_bytes, datagrams.longest, in_ms(datagrams.limits.repeat_after),
+        datagrams.mishap_percent);
   }
   for (const Fault& fault : scenario.faults) text += "\nfault: " + describe(fault);
   return text;

@@ -10,6 +10,7 @@
 #include "protocol/fabric/credit_limits.h"
 #include "protocol/job_settings.h"
 #include "protocol/recovery/recovery_limits.h"
+#include "protocol/shortcut/shortcut_wire.h"
 
 namespace sluice::sim {
 
@@ -84,6 +85,14 @@ struct Scenario {
   BulkLimits bulk;
   std::uint32_t channel_origin = 0;
   std::uint64_t machine_origin = 0;
+
+  struct Datagrams {
+    ShortcutLimits limits;
+    std::size_t window_bytes = 0;
+    std::size_t longest = 0;
+    int mishap_percent =
+        0;  // each of: refused, lost, doubled, misdirected, altered, cut short, late
+  } datagrams;
 
   Delay network;
   Delay agent;  // from being woken to running

@@ -97,26 +97,29 @@ class Network:
         for machine in self.machines:
             run(*self.on(machine), "tee", "/proc/sys/net/ipv4/tcp_mtu_probing", script="1")
 
-    def _sometimes(self, per_mille, action, only=""):
-        self._nft(f"add rule bridge faults forward meta l4proto tcp {only} "
+    def _sometimes(self, per_mille, action, protocol, only=""):
+        self._nft(f"add rule bridge faults forward meta l4proto {protocol} {only} "
                   f"numgen random mod 1000 < {per_mille} counter name hits {action}")
 
-    def lose(self, per_mille):
-        self._sometimes(per_mille, "drop")
+    def lose(self, per_mille, protocol="tcp"):
+        self._sometimes(per_mille, "drop", protocol)
 
-    def corrupt(self, per_mille):
+    def block_datagrams(self):
+        self._nft("add rule bridge faults forward meta l4proto udp counter name hits drop")
+
+    def corrupt(self, per_mille, protocol="tcp"):
         """Overwrites payload bytes. A veth does not verify checksums, so TCP lets them through."""
         for offset in (0, 2, 8, 20, 40, 700):
-            self._sometimes(per_mille, f"@ih,{offset * 8},16 set 0x5aa5",
+            self._sometimes(per_mille, f"@ih,{offset * 8},16 set 0x5aa5", protocol,
                             only=f"ip length > {offset + 60}")
 
-    def reorder(self, per_mille):
+    def reorder(self, per_mille, protocol="tcp"):
         """Sends some packets through a slow lane, where the others overtake them."""
         for machine in self.machines:
             run("tc", "-batch", "-", script=f"qdisc add dev port{machine} root handle 1: htb\n"
                 f"class add dev port{machine} parent 1: classid 1:2 htb rate 3mbit burst 1 cburst 1"
                 " quantum 1500\n")
-        self._sometimes(per_mille, "meta priority set 1:2")
+        self._sometimes(per_mille, "meta priority set 1:2", protocol)
 
     def duplicate(self, per_mille):
         for machine in self.machines:
@@ -134,11 +137,12 @@ class Network:
         return len(run(*self.on(machine), "ss", "--kill", "-Htn", "state", "established",
                        "not", "dst", HUB).splitlines())
 
-    def listening_ports(self, machine):
-        return [port for _, port in listeners(self.on(machine))]
+    def listening_ports(self, machine, protocol="tcp"):
+        return [port for _, port in listeners(self.on(machine), [protocol])]
 
 
-def listeners(prefix=()):
+def listeners(prefix=(), protocols=("tcp", "udp")):
     """The (address, port) of each TCP or UDP socket that waits for callers."""
-    local = [line.split()[4] for line in run(*prefix, "ss", "-Hltun").splitlines()]
+    rows = [line.split() for line in run(*prefix, "ss", "-Hltun").splitlines()]
+    local = [row[4] for row in rows if row[0] in protocols]
     return [(name.rpartition(":")[0], int(name.rpartition(":")[2])) for name in local]

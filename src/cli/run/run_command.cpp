@@ -70,7 +70,7 @@ struct Value {
 struct Values {
   Value ranks, local_nodes, pool, send_limit, recovery, report, grace, library;
   Value nodes, node_id, join, secret_file, join_timeout, interface;
-  Value routing, tree_radix;
+  Value shortcuts, routing, tree_radix;
   Value silence_limit, on_deadlock, bind_to, metrics;
   std::vector<std::string> environment;
 };
@@ -123,6 +123,7 @@ void declare(CLI::App& app, Values& values) {
   setting(values.interface, "--interface", "NAME", "For the links (the one that reaches HOST)");
 
   group = "Advanced";
+  setting(values.shortcuts, "--shortcuts", "on|off", "Small messages by UDP, past the agents (on)");
   setting(values.routing, "--routing", "auto|direct|relayed", "How data crosses machines (auto)");
   setting(values.tree_radix, "--tree-radix", "N", "Children of a machine in the tree (16)");
 }
@@ -162,6 +163,7 @@ JobSettings read_settings(const Values& values) {
     if (!limit) values.silence_limit.refuse_as("off, or a time of at least 10 s, such as 60 or 5m");
     job.silence_limit = *limit;
   }
+  if (values.shortcuts) job.shortcuts = values.shortcuts.choice<bool>(kSwitchNames);
   if (values.routing) job.routing = values.routing.choice<Routing>(kRoutingNames);
   if (values.tree_radix) job.tree_radix = values.tree_radix.number(2, 1024);
   return job;

@@ -24,7 +24,7 @@ constexpr Duration kSpawnRetry = 10ms;
 std::unique_ptr<NodeService> make_service(Library library, AgentSetup setup,
                                           std::span<const os::CpuSet> rank_cpus,
                                           os::EventLoop& loop) {
-  for (const os::CpuSet& cpus : rank_cpus) setup.bound_to.add(cpus);
+  setup.rank_cpus.assign(rank_cpus.begin(), rank_cpus.end());
   return library == Library::kSystem ? make_pmi_service(std::move(setup), loop)
                                      : make_agent_service(std::move(setup), loop);
 }

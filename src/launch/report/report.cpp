@@ -123,6 +123,8 @@ Json describe(const JobTotals& totals, const Report& report) {
       {"bulk_bytes",
        {{"agent", ranks.bulk_bytes_by_agent}, {"tcp", ranks.bulk_bytes_by_tcp}, {"libfabric", 0}}},
       {"bulk_connections_lost", ranks.bulk_connections_lost},
+      {"shortcut_packets", ranks.shortcut_packets},
+      {"shortcut_repeats", ranks.shortcut_repeats},
       {"pool_peak_bytes", ranks.pool_peak_bytes},
       {"send_copy_peak_bytes", ranks.send_copy_peak_bytes},
       {"agent_peak_rss_bytes", totals.agent_peak_rss_bytes},

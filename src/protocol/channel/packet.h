@@ -28,6 +28,8 @@ enum class PacketKind : std::uint8_t {
   kTake,       // message `id` is matched and leaves the backlog
   kPull,       // send message `id` up to byte `amount`, from the offset in the payload, if any
   kWithdrawn,  // message `id` is forgotten here; `amount` is 1 if it was in the pool
+  // Between shortcuts; no endpoint sees it.
+  kInvitation,  // send datagrams to port `id`, and leave at most `amount` bytes unread there
 };
 
 enum PacketFlag : std::uint8_t {
@@ -52,7 +54,7 @@ struct PacketHeader {
   PacketKind kind = PacketKind::kAck;
   std::uint8_t flags = 0;
   Urgency urgency = Urgency::kNormal;
-  std::uint8_t unused = 0;
+  std::uint8_t repeat = 0;  // not 0 if it may also have come as a datagram; see shortcut/arrivals.h
   RankId source = 0;
   RankId destination = 0;
   ContextId context = 0;

@@ -147,6 +147,7 @@ PoolPressure Host::pool_pressure() const {
 
 void Host::set_stopped(bool stopped) {
   if (std::exchange(stopped_, stopped) == stopped) return;
+  ++recovery_phase_;
   SIM_TRACE(world_.timeline, "machine {} {}", self_, stopped ? "stops" : "resumes");
   world_.faults.on(stopped ? Milestone::kStop : Milestone::kResume, self_);
   if (stopped) return world_.recoveries.on_stop(self_);

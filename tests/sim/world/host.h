@@ -25,6 +25,7 @@ class Host final : private LocalRanks {
 
   // What its ranks see in shared memory.
   bool is_stopped() const { return stopped_; }
+  std::uint32_t recovery_phase() const { return recovery_phase_; }
   bool job_started() const { return started_; }
   bool job_finalized() const { return finalized_; }
   bool job_failed() const { return failed_; }
@@ -78,6 +79,7 @@ class Host final : private LocalRanks {
   bool woken_ = false;
   bool wants_room_ = false;
   bool stopped_ = false;
+  std::uint32_t recovery_phase_ = 0;
   bool started_ = false;
   bool finalized_ = false;
   bool failed_ = false;

@@ -61,6 +61,12 @@ Instant& Network::cut_until(NodeId from, NodeId to) {
   return cuts_[from * scenario_.job.shape.nodes + to];
 }
 
+bool Network::drops(NodeId from, NodeId to, std::size_t packet_bytes) {
+  return cut_until(from, to) > timeline_.now() ||
+         (black_hole_ == std::pair(from, to) && black_hole_until_ > timeline_.now() &&
+          packet_bytes > kLargePacket);
+}
+
 ConnectionId Network::add_socket(NodeId node, NodeId peer_node) {
   sockets_.push_back({.node = node, .peer_node = peer_node});
   return sockets_.size() - 1;

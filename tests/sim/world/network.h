@@ -39,6 +39,7 @@ class Network {
   void cut(const std::vector<bool>& side, bool both_ways, Duration length);
   void cut(NodeId from, NodeId to, Duration length);
   void drop_large_packets(NodeId from, NodeId to, Duration length);
+  bool drops(NodeId from, NodeId to, std::size_t packet_bytes);
   // These strike one connection, chosen at random.
   void reset_one();
   void corrupt_one();

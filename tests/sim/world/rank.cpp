@@ -16,6 +16,7 @@ Rank::Rank(World& world, RankId self)
       inbox_(world.scenario.inbox_bytes),
       outbox_(world.scenario.outbox_bytes),
       connections_(world, self),
+      remote_(world, self, *this),
       program_(std::make_unique<Program>(world, *this, self)),
       endpoint_(endpoint_config(), *this),
       routine_(program_->run()),
@@ -94,7 +95,7 @@ void Rank::serve() {
     bool is_done = false;
     const auto check = [&] { return is_done = is_done || awaited_(); };
     while (!check()) {
-      if (!make_progress(check)) return hurry_receivers();
+      if (!make_progress(check) && !read_socket(check)) return hurry_receivers();
     }
     awaited_ = nullptr;
     in_call_ = true;
@@ -114,21 +115,45 @@ bool Rank::make_progress(FunctionRef<bool()> has_enough) {
   for (; !inbox_.empty() && (reads_all || !has_enough()); progressed = true) {
     const Packet packet = inbox_.pop();
     SIM_TRACE(world_.timeline, "rank {} takes {}", self_, describe_packet(packet));
-    endpoint_.on_packet(packet.header, packet.payload);
+    const auto deliver = std::bind_front(&Endpoint::on_packet, &endpoint_);
+    is_local(packet.header.source) ? deliver(packet.header, packet.payload)
+                                   : remote_.on_carried(packet, deliver);
     if (!reads_all || !random_.percent(3)) continue;
     demand_attention();  // a flood must not keep the replies from going out
     break;
   }
   if (reads_all && std::exchange(inbox_is_wanted_, false)) host_.on_inbox_room();
-  progressed |= endpoint_.pump();
+  if (reads_all) {
+    remote_.read_datagrams([] { return false; }, std::bind_front(&Endpoint::on_packet, &endpoint_));
+    remote_.shortcuts().advance();
+  }
+  return send_what_is_due() || progressed;
+}
+
+bool Rank::read_socket(FunctionRef<bool()> has_enough) {
+  if (!remote_.read_datagrams(has_enough, std::bind_front(&Endpoint::on_packet, &endpoint_)))
+    return false;
+  send_what_is_due();
+  return true;
+}
+
+// A rank that computes leaves its socket alone.
+void Rank::on_datagram() {
+  if (awaited_) wake();
+}
+
+bool Rank::send_what_is_due() {
+  bool progressed = endpoint_.pump();
   for (; program_->advance_tasks(); progressed = true) endpoint_.pump();
   set_timer();
   return progressed;
 }
 
+Time Rank::deadline() { return std::min(endpoint_.deadline(), remote_.shortcuts().deadline()); }
+
 void Rank::set_timer() {
-  if (endpoint_.deadline() >= timer_) return;
-  timer_ = endpoint_.deadline();
+  if (deadline() >= timer_) return;
+  timer_ = deadline();
   when_running(std::max<Duration>(timer_ - now(), 0s), &Rank::on_timer);
 }
 
@@ -136,7 +161,7 @@ void Rank::on_timer() {
   if (now() < timer_) return;  // it was set again for an earlier time, and has gone off then
   timer_ = kNever;
   if (state_ == State::kFailed) return;
-  endpoint_.deadline() <= now() ? demand_attention() : set_timer();
+  deadline() <= now() ? demand_attention() : set_timer();
 }
 
 void Rank::hurry_receivers() {
@@ -186,7 +211,7 @@ bool Rank::test(FunctionRef<bool()> done) {
   const auto check = [&] { return is_done = is_done || done(); };
   in_call_ = true;
   if (!check()) {
-    if (make_progress(check)) {
+    if (make_progress(check) || read_socket(check)) {
       check();
     } else {
       hurry_receivers();
@@ -248,10 +273,9 @@ std::optional<Bytes> Rank::reserve(RankId destination, std::size_t payload_bytes
   SIM_EXPECT(destination >= 0 && destination < world_.scenario.job.shape.ranks &&
                  payload_bytes <= world_.scenario.max_payload,
              "rank {} reserved {} bytes for rank {}", self_, payload_bytes, destination);
+  if (!is_local(destination)) return remote_.reserve(destination, payload_bytes);
   std::optional<Obstacle> obstacle;
-  if (!is_local(destination)) {
-    if (!outbox_.has_room(payload_bytes)) obstacle = kFullOutbox;
-  } else if (host_.is_stopped()) {
+  if (host_.is_stopped()) {
     obstacle = kStop;
   } else if (!world_.ranks[destination].inbox_has_room(payload_bytes)) {
     obstacle = kFullInbox;
@@ -265,13 +289,13 @@ std::optional<Bytes> Rank::reserve(RankId destination, std::size_t payload_bytes
 }
 
 void Rank::commit(const PacketHeader& header) {
-  SIM_EXPECT(
-      reserved_ && reserved_->header.destination == header.destination && header.source == self_,
-      "rank {} committed a packet that it had not reserved", self_);
+  SIM_EXPECT(header.source == self_, "rank {} sent a packet in another's name", self_);
+  if (!is_local(header.destination)) return remote_.commit(header);
+  SIM_EXPECT(reserved_ && reserved_->header.destination == header.destination,
+             "rank {} committed a packet that it had not reserved", self_);
   Packet packet{header, std::move(reserved_->payload)};
   reserved_.reset();
-  if (is_local(header.destination) && header.kind == PacketKind::kMessage &&
-      header.flags == kEnvelopeOnly) {
+  if (header.kind == PacketKind::kMessage && header.flags == kEnvelopeOnly) {
     packet.header.urgency = Urgency::kNormal;
     unhurried_.push_back(header.destination);
   }
@@ -281,8 +305,19 @@ void Rank::commit(const PacketHeader& header) {
   SIM_TRACE(world_.timeline, "rank {} sends {}", self_, describe_packet(packet));
   world_.paths.on_sent(packet);
   world_.faults.on(Milestone::kPacket, host_.node());
-  if (is_local(header.destination))
-    return world_.ranks[header.destination].receive(std::move(packet));
+  world_.ranks[header.destination].receive(std::move(packet));
+}
+
+bool Rank::outbox_has_room(std::size_t payload_bytes) {
+  if (outbox_.has_room(payload_bytes)) return true;
+  obstacles_[kFullOutbox] = true;
+  return false;
+}
+
+void Rank::put_in_outbox(Packet packet) {
+  SIM_TRACE(world_.timeline, "rank {} sends {}", self_, describe_packet(packet));
+  world_.paths.on_sent(packet);
+  world_.faults.on(Milestone::kPacket, host_.node());
   outbox_.push(std::move(packet));
   host_.wake();
 }

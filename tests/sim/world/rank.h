@@ -11,6 +11,7 @@
 #include "protocol/channel/endpoint.h"
 #include "scenario.h"
 #include "world/connections.h"
+#include "world/remote_path.h"
 #include "world/ring.h"
 
 namespace sluice::sim {
@@ -19,7 +20,7 @@ struct World;
 class Host;
 class Program;
 
-class Rank final : private Port {
+class Rank final : private Port, private RemotePath::Owner {
  public:
   enum class State : std::uint8_t { kUnborn, kJoining, kRunning, kFinalizing, kFailed, kGone };
   enum Obstacle : std::uint8_t { kFullOutbox, kFullInbox, kStop };
@@ -43,6 +44,7 @@ class Rank final : private Port {
   void receive(Packet packet);
   bool has_outgoing() const { return !outbox_.empty(); }
   Packet take_outgoing();
+  RemotePath& remote() { return remote_; }
   bool closed() const { return closed_; }
   Instant last_heartbeat() const;
   RankCounters counters() const { return endpoint_.counters(); }
@@ -71,6 +73,11 @@ class Rank final : private Port {
   bool read_memory(RankId owner, std::uint64_t address, Bytes out) override;
   Time now() const override;
 
+  bool outbox_has_room(std::size_t payload_bytes) override;
+  void put_in_outbox(Packet packet) override;
+  void on_datagram() override;
+  void wake_at_resume() override { obstacles_[kStop] = true; }
+
   EndpointConfig endpoint_config();
   void when_running(Duration delay, void (Rank::*action)());
   void join();
@@ -79,6 +86,9 @@ class Rank final : private Port {
   void follow_job();
   void serve();
   bool make_progress(FunctionRef<bool()> has_enough);
+  bool read_socket(FunctionRef<bool()> has_enough);
+  bool send_what_is_due();
+  Time deadline();
   void set_timer();
   void on_timer();
   void hurry_receivers();
@@ -96,6 +106,7 @@ class Rank final : private Port {
   Ring outbox_;
   std::optional<Packet> reserved_;
   RankSide connections_;
+  RemotePath remote_;
   std::unique_ptr<Program> program_;  // owns requests, and so outlives the endpoint
   Endpoint endpoint_;
   Routine routine_;

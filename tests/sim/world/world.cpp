@@ -29,6 +29,7 @@ World::World(std::uint64_t world_seed, bool tracing)
       plan(choose_plan(scenario, random)),
       ledger(plan, scenario.job.shape.ranks),
       paths(*this),
+      endpoint_paths(*this),
       recoveries(*this),
       outcome(*this),
       faults(*this),

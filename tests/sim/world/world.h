@@ -27,7 +27,8 @@ struct World {
   const Plan plan;
 
   Ledger ledger;
-  PathCheck paths;
+  PathCheck paths;           // from an outbox, or a rank on the same machine, to an inbox
+  PathCheck endpoint_paths;  // between endpoints on different machines, whichever way they go
   RecoveryCheck recoveries;
   OutcomeCheck outcome;
 

@@ -13,13 +13,14 @@ unsigned char* raw(void* bytes) { return static_cast<unsigned char*>(bytes); }
 
 }  // namespace
 
-FrameTag FrameMac::tag(ConstBytes message) {
+FrameTag tag_under(const Key& one_time_key, ConstBytes message) {
   const bool is_long = message.size() + kTagBytes >= kLongFrameBytes;
-  return is_long ? gmac(next_key(), message) : poly1305(next_key(), message);
+  return is_long ? gmac(one_time_key, message) : poly1305(one_time_key, message);
 }
 
-bool FrameMac::verify(ConstBytes message, ConstBytes claimed_tag) {
-  return crypto_verify_16(raw(tag(message).data()), raw(claimed_tag.data())) == 0;
+bool verify_under(const Key& one_time_key, ConstBytes message, ConstBytes claimed_tag) {
+  return crypto_verify_16(raw(tag_under(one_time_key, message).data()), raw(claimed_tag.data())) ==
+         0;
 }
 
 void FrameMac::seal(Bytes frame) {

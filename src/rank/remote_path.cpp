@@ -1,0 +1,82 @@
+#include "rank/remote_path.h"
+
+#include "os/clock.h"
+
+namespace sluice {
+
+RemotePath::RemotePath(const Attachment& attachment)
+    : attachment_(attachment),
+      shortcuts_({.self = attachment.rank(),
+                  .ranks = attachment.facts().job.shape.ranks,
+                  .key = attachment.facts().shortcuts.key},
+                 *this),
+      may_open_socket_(attachment.facts().shortcuts.are_allowed) {}
+
+std::optional<Bytes> RemotePath::reserve_in_outbox(std::size_t payload_bytes) {
+  shm::PacketRing& outbox = attachment_.outbox();
+  attachment_.show_writing_to(&outbox);
+  auto room = outbox.reserve(payload_bytes, shm::PacketRing::kDataBytes / 2);
+  if (!room) {
+    attachment_.board().awaits_outbox_room.store(true);
+    room = outbox.reserve(payload_bytes, shm::PacketRing::kDataBytes / 2);
+  }
+  if (!room) {
+    attachment_.show_writing_to(nullptr);
+    return std::nullopt;
+  }
+  reserved_ = *room;
+  return room->payload;
+}
+
+void RemotePath::commit_to_outbox(const PacketHeader& header) {
+  shm::PacketRing::commit(reserved_, header);
+  attachment_.show_writing_to(nullptr);
+  outbox_is_fresh_ = !reserved_.is_filling;
+  if (reserved_.is_filling) attachment_.wake_agent();
+}
+
+std::optional<DatagramAddress> RemotePath::datagram_address() {
+  if (std::exchange(may_open_socket_, false)) {
+    try {
+      link::prepare_cryptography();
+      socket_ = std::make_unique<DatagramSocket>(attachment_);
+    } catch (const std::system_error&) {
+      return std::nullopt;  // the agents carry everything, as they did until now
+    }
+  }
+  if (!socket_) return std::nullopt;
+  // The kernel may set aside twice a datagram's size for it.
+  return DatagramAddress{socket_->port(),
+                         socket_->buffer_bytes() / 2 / ShortcutLimits{}.most_active};
+}
+
+ShortcutWire::Sent RemotePath::send_datagram(RankId destination, std::uint16_t port,
+                                             ConstBytes datagram) {
+  if (!socket_) return Sent::kNo;
+  const NodeId node = attachment_.facts().job.shape.node_of(destination);
+  os::SocketAddress address = attachment_.segment().addresses()[node];
+  address.set_port(port);
+  return socket_->send(address, datagram);
+}
+
+bool RemotePath::read_datagrams(FunctionRef<bool()> has_enough, PacketSink sink) {
+  // A stranger's flood must not keep this rank from its other work.
+  constexpr int kMostAtOnce = 64;
+  int datagrams = 0;
+  for (; socket_ && datagrams < kMostAtOnce && !has_enough(); ++datagrams) {
+    const std::optional<ConstBytes> datagram = socket_->receive();
+    if (!datagram) break;
+    shortcuts_.on_datagram(*datagram, sink);
+  }
+  return datagrams > 0;
+}
+
+std::uint32_t RemotePath::recovery_phase() {
+  shm::Flag& awaits_resume = attachment_.board().awaits_resume;
+  if (!awaits_resume.load()) awaits_resume.store(true);
+  return attachment_.segment().agent().recovery_phase.load();
+}
+
+Time RemotePath::now() const { return os::now(); }
+
+}  // namespace sluice

@@ -1,0 +1,90 @@
+// partners SCENE
+// Ranks that keep exchanging small messages, so that they use their shortcuts. Every byte and the
+// order are checked. Rank 0 prints every thousandth step, until the flag "finish" is raised.
+#include <sys/socket.h>
+
+#include <array>
+
+#include "e2e/programs/program.h"
+
+using namespace sluice_test;
+
+namespace {
+
+constexpr int kWarmUpSteps = 1000;
+
+// Mostly what fits a datagram; but also what is too long for the path, the window or any datagram.
+int SizeFor(int step) {
+  constexpr std::array kLongSizes{1500, 9000, 30'000, 60'000, 200'000};
+  const std::uint64_t dice = Scramble(step);
+  return dice % 16 == 0 ? kLongSizes[dice / 16 % kLongSizes.size()] : static_cast<int>(dice % 1000);
+}
+
+// Rank 0 decides, and tells the others in the sum.
+bool SumSaysStop(int step, bool wants_to_stop) {
+  std::array<long, 2> sums{static_cast<long>(step) * (Rank() + 1), Rank() == 0 && wants_to_stop};
+  MPI_Allreduce(MPI_IN_PLACE, sums.data(), 2, MPI_LONG, MPI_SUM, MPI_COMM_WORLD);
+  EXPECT(sums[0] == static_cast<long>(step) * Size() * (Size() + 1) / 2);
+  return sums[1] != 0;
+}
+
+void Exchange(Stream& halos, int step) {
+  const int messages = step % 50 == 0 ? 40 : 1;  // more than a sender keeps copies of
+  for (int i = 0; i < messages; ++i) halos.StartSend((Rank() + 1) % Size(), SizeFor(step + i));
+  for (int i = 0; i < messages; ++i)
+    halos.Receive((Rank() + Size() - 1) % Size(), SizeFor(step + i));
+  halos.FinishSends();
+}
+
+void RunUntilFinished(bool with_halos) {
+  Stream halos(1);
+  for (int step = 1; !SumSaysStop(step, step % 100 == 0 && IsRaised("finish")); ++step) {
+    if (with_halos) Exchange(halos, step);
+    if (Rank() == 0 && step % 1000 == 0) std::printf("step %d\n", step);
+  }
+}
+
+void RunMixedSteps() {
+  Stream halos(1);
+  for (int step = 0; step < 1000; ++step) {
+    Exchange(halos, step);
+    SumSaysStop(step, false);
+  }
+}
+
+// Each sum finds all ranks but one asleep.
+void TakeTurnsSleeping() {
+  for (int step = 0; step < 400; ++step) {
+    if (step % Size() == Rank()) Sleep(0.002);
+    SumSaysStop(step, false);
+  }
+}
+
+// The program's new sockets get the numbers that the library's had, and must not be touched.
+void ReplaceDescriptors() {
+  for (int fd = 3; fd < 1024; ++fd) close(fd);
+  std::array<int, 2> ends{};
+  EXPECT(socketpair(AF_UNIX, SOCK_DGRAM | SOCK_NONBLOCK, 0, ends.data()) == 0);
+  for (int fd = ends[1] + 1; fd < 1024; ++fd) dup2(ends[0], fd);
+  EXPECT(write(ends[1], "mine", 4) == 4);
+  RunMixedSteps();
+  std::array<char, 64> bytes{};
+  EXPECT(read(ends[0], bytes.data(), bytes.size()) == 4);
+  EXPECT(read(ends[1], bytes.data(), bytes.size()) < 0);
+}
+
+}  // namespace
+
+int main(int argc, char** argv) {
+  int provided = 0;
+  MPI_Init_thread(&argc, &argv, MPI_THREAD_MULTIPLE, &provided);
+  const std::string scene = argv[1];
+  for (int step = 0; step < kWarmUpSteps; ++step) SumSaysStop(step, false);
+
+  if (scene == "sums" || scene == "mixed") RunUntilFinished(scene == "mixed");
+  if (scene == "sleepers") TakeTurnsSleeping();
+  if (scene == "descriptors") Rank() == 0 ? ReplaceDescriptors() : RunMixedSteps();
+  if (scene == "deadlock")
+    MPI_Recv(nullptr, 0, MPI_INT, MPI_ANY_SOURCE, 9, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
+  return Finish();
+}
