@@ -10,7 +10,10 @@ namespace sluice {
 
 class FreezeWatch {
  public:
+  // The timer proves only the part of a freeze that comes after it was due. So it runs faster
+  // during a stop, which is short, and in which a freeze matters most.
   static constexpr Duration kTick = std::chrono::milliseconds(20);
+  static constexpr Duration kTickWhileStopped = std::chrono::milliseconds(4);
   static constexpr Duration kShortestFreeze = std::chrono::milliseconds(20);
   // A machine that resumes later than this after waking was slow for some other reason too.
   static constexpr Duration kWakingTime = std::chrono::milliseconds(20);
@@ -27,7 +30,8 @@ class FreezeWatch {
     }
     return lateness;
   }
-  Time deadline() const { return last_awake_ + kTick; }
+  void set_stopped(bool stopped) { tick_ = stopped ? kTickWhileStopped : kTick; }
+  Time deadline() const { return last_awake_ + tick_; }
 
   // The length of the freeze from which the machine has just woken, or zero.
   Duration freeze_just_ended() const {
@@ -35,6 +39,7 @@ class FreezeWatch {
   }
 
  private:
+  Duration tick_ = kTick;
   Time last_awake_;
   Time woke_at_{};
   Duration last_freeze_{};

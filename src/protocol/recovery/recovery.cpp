@@ -151,6 +151,7 @@ void Recovery::stop(Time now) {
   newest_epoch_ = std::max(newest_epoch_, ++epoch_);
   traffic_.on_stop();
   stopped_at_ = now;
+  freeze_watch_.set_stopped(true);
   own_stall_ = freeze_watch_.freeze_just_ended();
   events_ = {.root_stopped = as_root() ? now : kNever};
   drain_.begin(epoch_);
@@ -228,6 +229,7 @@ void Recovery::resume(Time now) {
   const bool has_just_woken = freeze_watch_.freeze_just_ended() > Duration{};
   ++epochs_ended_;
   drain_.end();
+  freeze_watch_.set_stopped(false);
   traffic_.on_resume();
   serve_overflows();
   now = observe(traffic_.read_clock());
