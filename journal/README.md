@@ -15,6 +15,7 @@ The *starting design* is the sketch on paper from which the project began.
 | [cancel-of-copies](cancel-of-copies.md) | cancelling a send that has been copied, or is in its receiver's pool |
 | [credit-end-to-end](credit-end-to-end.md) | why nothing is handed back, and how much to lend |
 | [quiet-recovery](quiet-recovery.md) | keeping credit out of a recovery's way, and timing it closely |
+| [fence](fence.md) | a recovery that goes on without a few frozen machines, and why some are still slow |
 | [frozen-senders](frozen-senders.md) | credit, slots and offers that a frozen machine holds |
 | [shared-flows](shared-flows.md) | keeping a busy or full rank from holding up its neighbours |
 | [a-thousand-machines](a-thousand-machines.md) | the large run: what it showed, and what went wrong |

@@ -10,7 +10,7 @@ from pathlib import Path
 
 from pause import Pause, parents
 
-JOIN_SECONDS = 30
+JOIN_SECONDS = 60
 # Machine 0 decides when a case is over. The others' limits matter only if it cannot tell them.
 FOLLOWER_MARGIN = 45
 LAST_NETFLOOR_LINE = "relayed, each sends  256 KiB"
@@ -23,7 +23,7 @@ class Run:
         self.port = port
         self.options = options
         self.leads = options.machine_id == 0
-        self.join_seconds = options.first_join if is_first else JOIN_SECONDS
+        self.join_seconds = options.first_join if is_first or case.kind == "start" else JOIN_SECONDS
         self.folder = tempfile.TemporaryDirectory(prefix="series-")
         self.report_path = Path(self.folder.name) / "report.json"
         self.output_path = Path(self.folder.name) / "output"

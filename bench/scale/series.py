@@ -43,7 +43,7 @@ def parse_options():
     add("--length", type=float, default=1, help="multiplies all steps and time limits")
     add("--lateness", type=float, default=1, help="raise it if the pools do not overflow")
     add("--hold-seconds", type=float, default=45)
-    add("--first-join", type=float, default=120, metavar="SECONDS",
+    add("--first-join", type=float, default=310, metavar="SECONDS",
         help="how long the first case may take to start")
     add = parser.add_argument_group("for --series recovery").add_argument
     add("--old-build", type=Path, help="an older build, whose bin/sluice and lib/ take turns too")

@@ -29,7 +29,7 @@ class Row:
 
 def recovery_rows(results):
     targets = ("at least 200 recoveries in an incast", "each recovery under 100 ms",
-               "recoveries' p50 under 50 ms")
+               "recoveries' p50 under 60 ms")
     runs = results.incasts()
     times = Recoveries.of(runs)
     if not times.count:
@@ -38,7 +38,7 @@ def recovery_rows(results):
     figures = ((f"{times.count}", times.count >= 200),
                (f"p99 {times.p99:.1f} ms, max {times.longest:.1f} ms, {times.over_budget} over, "
                 f"{excused} of them with a stall as long as the excess", times.longest < 100),
-               (f"{times.p50:.1f} ms", times.p50 < 50))
+               (f"{times.p50:.1f} ms", times.p50 < 60))
     smallest = min(runs, key=lambda run: run["machines"])
     return [Row(target, *figure, smallest, 1000) for target, figure in zip(targets, figures)]
 

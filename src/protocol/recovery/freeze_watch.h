@@ -11,8 +11,9 @@ namespace sluice {
 class FreezeWatch {
  public:
   // The timer proves only the part of a freeze that comes after it was due. So it runs faster
-  // during a stop, which is short, and in which a freeze matters most.
-  static constexpr Duration kTick = std::chrono::milliseconds(20);
+  // during a stop, which is short, and in which a freeze matters most. At other times a freeze of
+  // under 70 ms may go unproved, and then counts in the recovery's time.
+  static constexpr Duration kTick = std::chrono::milliseconds(50);
   static constexpr Duration kTickWhileStopped = std::chrono::milliseconds(4);
   static constexpr Duration kShortestFreeze = std::chrono::milliseconds(20);
   // A machine that resumes later than this after waking was slow for some other reason too.
