@@ -1,6 +1,5 @@
 #include "agent/shared_ranks.h"
 
-#include <csignal>
 #include <fmt/format.h>
 
 #include <cstring>
@@ -64,11 +63,6 @@ PoolPressure SharedRanks::pool_pressure() const {
 }
 
 void SharedRanks::set_stopped(bool stopped) {
-  // A trial: computing ranks keep a shared host short of cores, which stalls the recovery.
-  for (std::int32_t index = 0; index < segment_.rank_count(); ++index) {
-    const std::int32_t pid = segment_.board(index).pid.load();
-    if (pid > 0) kill(pid, stopped ? SIGSTOP : SIGCONT);
-  }
   if (segment_.agent().is_stopped() != stopped) ++segment_.agent().recovery_phase;
   for (std::int32_t index = 0; !stopped && index < segment_.rank_count(); ++index) {
     shm::RankBoard& board = segment_.board(index);
