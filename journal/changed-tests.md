@@ -100,14 +100,14 @@ These tests asserted behaviour of `sluice run` that was changed on purpose.
 
 | | Change | Verdict |
 |---|---|---|
-| L1 | In `launch/test_output.py`, a full disk and a closed pipe must now give a line and a failing exit code. Both tests had demanded 0. The second also checks that the ranks still ran to their end | Not yet reviewed. |
-| L2 | In `launch/test_ending.py`, the case that SIGTERM ends a job without a grace now sends SIGHUP, since SIGTERM must give the grace. `launch/test_signals.py` checks that the grace's end and a second SIGTERM each end the same stubborn ranks | Not yet reviewed. |
+| L1 | In `launch/test_output.py`, a full disk and a closed pipe must now give a line and a failing exit code. Both tests had demanded 0. The second also checks that the ranks still ran to their end | **The promise changed, and the new tests are stricter.** A run whose output was lost used to count as a success. They still demand exactly one line, and now also the exit code, the report's entry, and that all four ranks finished. |
+| L2 | In `launch/test_ending.py`, the case that SIGTERM ends a job without a grace now sends SIGHUP, since SIGTERM must give the grace. `launch/test_signals.py` checks that the grace's end and a second SIGTERM each end the same stubborn ranks | **Sound.** SIGTERM's meaning was changed on purpose, so that a job can write a checkpoint. The case with two machines is kept, with SIGHUP, and SIGTERM has tests of its own. |
 
 ## Changes made with the connections between ranks
 
 | | Change | Verdict |
 |---|---|---|
-| B1 | The simulator lets an agent act on an old reading of its clock. That reading can no longer come from the middle of a fatal pause of that agent. One seed took it 10.88 s into a pause of 15.5 s, so the agent saw two pauses that were each only delay, and rightly finished, while the checker demanded a failure. A paused process reads no clock. Readings from before a pause, and all those around shorter pauses, are as they were | Not yet reviewed. |
+| B1 | The simulator lets an agent act on an old reading of its clock. That reading can no longer come from the middle of a fatal pause of that agent. One seed took it 10.88 s into a pause of 15.5 s, so the agent saw two pauses that were each only delay, and rightly finished, while the checker demanded a failure. A paused process reads no clock. Readings from before a pause, and all those around shorter pauses, are as they were | **Sound.** The old simulator did what no real process can do. Only readings from inside a fatal pause are excluded, and the checker is unchanged. |
 
 ## Changes made with the checks of shared memory and `--silence-limit`
 
@@ -115,8 +115,8 @@ No assertion changed. These follow a changed interface.
 
 | | Change | Verdict |
 |---|---|---|
-| S1 | `packet_ring_test.cpp` passes the packet from `front()` to `pop()`. `segment_test.cpp` sets `is_in_call` where it took the engine's mutex, which has left the shared memory | not yet reviewed |
-| S2 | The planted bug `silent_rank_unnoticed` removes the same line, in which the limit is now a parameter | not yet reviewed |
+| S1 | `packet_ring_test.cpp` passes the packet from `front()` to `pop()`. `segment_test.cpp` sets `is_in_call` where it took the engine's mutex, which has left the shared memory | **As strict.** The same values are compared, and `front().value()` now also fails on an empty ring. |
+| S2 | The planted bug `silent_rank_unnoticed` removes the same line, in which the limit is now a parameter | **As strict.** It is the same bug, and the checker must make the same complaint. |
 
 ## Changes to how a job starts
 
@@ -124,13 +124,29 @@ These tests relied on the fixed 25 s for a link to come up, which [was replaced]
 
 | | Change | Verdict |
 |---|---|---|
-| C1 | `LinkLiveness.FirstContactHasALongerLimit` sets the 25 s itself, as the start's deadline. Its assertions are the same | Not yet reviewed |
-| C2 | `test_an_unreachable_peer_fails_the_start_and_is_named` gives `--join-timeout 10`. Its assertions are the same | Not yet reviewed |
-| C3 | The simulator gives a run with a fatal fault a timeout of 25 s, so that it still demands every failure within 30 s; other runs have the default. It also reports a refused dial as such | Not yet reviewed |
-| C4 | The secrets in `test_a_wrong_secret_is_told_and_does_no_harm` and `test_join_needs_the_secret` are longer, since short ones are now refused. Two tests in `test_join.py` follow the join's new greeting, of 40 bytes | Not yet reviewed |
+| C1 | `LinkLiveness.FirstContactHasALongerLimit` sets the 25 s itself, as the start's deadline. Its assertions are the same | **As strict.** The link must still survive 24 s and be lost at its deadline. |
+| C2 | `test_an_unreachable_peer_fails_the_start_and_is_named` gives `--join-timeout 10`. Its assertions are the same | **Sound.** P6's limit now begins once the job runs, so a start may wait longer. The test still demands the failure and both names. |
+| C3 | The simulator gives a run with a fatal fault a timeout of 25 s, so that it still demands every failure within 30 s; other runs have the default. It also reports a refused dial as such | **Wider than needed; tightened.** The runs with a crash or a lasting cut never had the default timeout, and 25 s is within P6's 30 s. Now only a fault that is set off by a dial gets the short one. A new planted bug, `start_never_ends`, keeps the start's patience in a running job. The old form caught that too, but through the fatal outages that heal. |
+| C4 | The secrets in `test_a_wrong_secret_is_told_and_does_no_harm` and `test_join_needs_the_secret` are longer, since short ones are now refused. Two tests in `test_join.py` follow the join's new greeting, of 40 bytes | **As strict.** The wrong secrets are still wrong, and the replay must still get the same refusal. The garbage now also has a valid greeting in front of it, so it gets further than before. |
 
 ## Changes made with the shortcuts
 
 | | Change | Verdict |
 |---|---|---|
-| U1 | In `fault/test_strangers.py`, `scan_and_garbage` held a TCP scan against a list of both TCP and UDP ports, and so failed when ranks opened UDP sockets for shortcuts. The scan is now held against the TCP ports. There may be one UDP port for each rank; each is sent the garbage too, and must not answer | Not yet reviewed. |
+| U1 | In `fault/test_strangers.py`, `scan_and_garbage` held a TCP scan against a list of both TCP and UDP ports, and so failed when ranks opened UDP sockets for shortcuts. The scan is now held against the TCP ports. There may be one UDP port for each rank; each is sent the garbage too, and must not answer | **The old test was wrong, and the new one is as strict.** A TCP scan cannot find a UDP port. Every listening port of either kind is still counted and attacked. |
+
+## Changes made with the recovery that fences
+
+Commit 0ab9302 let a recovery go on without a few frozen machines, and P3 was reworded to allow it. So these tests
+were not wrong: their promise changed. Someone who wrote none of them checked each against the new wording.
+
+| | Change | Verdict |
+|---|---|---|
+| R1 | `StalledRecovery` runs with `--recovery strict` | **Sound.** It freezes one machine and demands that the job waits, which only the strict rule still promises. No assertion changed. For the default rule, `fault/test_fence.py` demands the same wait for two frozen machines and for the collector. |
+| R2 | In the audit, a stalled machine must show in the strict time and be fenced. The new scenario `buffering-strict` keeps the old claims | **Right, but a little loose; tightened.** The default rule is held to more than before, since the same recovery must be long, name the machine and fence it. But nothing read the report's list of slow recoveries any more. The strict scenario does again. |
+| R3 | The simulator's `recovery_check.cpp` was rewritten | **Stricter on the drain, but loose on the count; tightened.** It now counts packets flow by flow, where it compared two sums, and it checks both times and the fence's size. But it allowed one more recovery whenever a fenced machine had overflowed, although that machine's own alert already pays for its next recovery. Now every recovery must serve an overflow, unless the two roots chose different fences. |
+| R4 | The simulator's path check ignored the flag `kLate` | **Too loose; tightened.** Rejecting a packet with that flag starts no recovery, so a flag that is set wrongly breaks P3, and nothing would have noticed. It is now accepted only on a flow that some recovery has fenced, and so never under the strict rule. The new planted bug `punctual_packet_called_late` shows it. |
+| R5 | The planted bugs `resume_before_drain` and `recovery_time_understated` were replaced | **As strict.** Their file is gone. Each makes the same mistake in the new code, and the checker must make the same complaint. So do `impatient_verdict` and `route_switched_early`, which followed other changes. |
+| R6 | The spin model of the recovery was replaced by two, `recovery.pml` and `drain.pml` | **One assertion was lost; restored for the strict rule.** The old model demanded that every recovery serves an overflow, and the new one allowed twice as many. **It is also weaker in one way that remains:** the trees and the packets are no longer in one model, so only the simulator checks them together. |
+| R7 | `recovery_test.cpp` ran only under the strict rule | **It left the default untested; widened.** It now runs under both rules. Its true time also ended at the child's resume, but the child is now the second root and may resume first, so it ends at the later of the two. One case stays with the strict rule, because it needs a child that waits for 9 s. Tried under the default, it suspended the child after its resume, and 25 ms were reported as 38. |
+| R8 | The simulator's bound on the bytes in the machines gained the overdue loans and the packets set aside (de4da3b, 124159f) | **Sound.** Both are fixed amounts, and both are in the memory table of docs/architecture.md. The planted bug `unbounded_queue` is still caught. |

@@ -357,7 +357,7 @@ class Verdict:
                     and recovery["strict_ms"] >= least_ms
                     and is_strict
                     != (record["rank"] in [m["machine"] for m in recovery["fenced_machines"]])
-                    for recovery in report["latest_recoveries"]
+                    for recovery in report["slow_recoveries" if is_strict else "latest_recoveries"]
                 )
         return claims
 

@@ -58,6 +58,9 @@ inline tell_followers(what, payload) {
 inline stop() {
   epoch[me]++;
   assert(epoch[me] < EPOCHS);
+#ifdef STRICT
+  assert(epoch[me] <= OVERFLOWS - overflows_left);  /* without fences, each serves an overflow */
+#endif
   newest_epoch = (newest_epoch > epoch[me] -> newest_epoch : epoch[me]);
   tell_followers(Stop, 0)
 }

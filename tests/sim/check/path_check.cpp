@@ -74,7 +74,13 @@ void PathCheck::on_delivered(const Packet& packet) {
     sent.header.flags |= kTrimmed;
     sent.payload.clear();
   }
-  if (packet.header.has(kLate)) sent.header.flags |= kLate;
+  if (packet.header.has(kLate)) {
+    // Rejecting such a packet starts no recovery, so the mark must not be given lightly.
+    SIM_EXPECT(world_.recoveries.has_fenced_flow(shape.node_of(sent.header.source),
+                                                 shape.node_of(sent.header.destination)),
+               "P3: {} was marked as late, but its flow was never fenced", describe_packet(packet));
+    sent.header.flags |= kLate;
+  }
   SIM_EXPECT(std::memcmp(&sent.header, &packet.header, sizeof(PacketHeader)) == 0 &&
                  sent.payload == packet.payload,
              "P1: {} arrived in place of {}", describe_packet(packet), describe_packet(sent));

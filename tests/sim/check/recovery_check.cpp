@@ -2,9 +2,18 @@
 
 #include "base/mark.h"
 #include "engine/violation.h"
+#include "protocol/fabric/grid.h"
 #include "world/world.h"
 
 namespace sluice::sim {
+namespace {
+
+bool is_fenced(const Fence& fence, NodeId from, NodeId to) {
+  return fence.has_machine(from) || fence.has_machine(to) ||
+         std::ranges::count(fence.links, LinkName{from, to}) > 0;
+}
+
+}  // namespace
 
 RecoveryCheck::RecoveryCheck(World& world)
     : world_(world),
@@ -111,10 +120,6 @@ void RecoveryCheck::check_claim(const Recovery& recovery, const Fence& fence,
           : std::max(1, job.shape.nodes * world_.scenario.recovery.fenced_percent / 100);
   SIM_EXPECT(std::cmp_less_equal(fence.size(), allowed), "P3: {} names were fenced, of {} allowed",
              fence.size(), allowed);
-  const auto is_fenced = [&](NodeId from, NodeId to) {
-    return fence.has_machine(from) || fence.has_machine(to) ||
-           std::ranges::count(fence.links, LinkName{from, to}) > 0;
-  };
   for (NodeId source = 0; source < job.shape.nodes; ++source) {
     if (fence.has_machine(source)) continue;
     const std::vector<std::uint64_t>& sent = recovery.sent_at_stop[source];
@@ -124,18 +129,30 @@ void RecoveryCheck::check_claim(const Recovery& recovery, const Fence& fence,
       const FlowCounts arrivals = world_.hosts[destination].machine().traffic_with(source);
       if (arrivals.packets_received >= sent[destination]) continue;
       const NodeId hop = world_.hosts[source].machine().traffic_with(destination).next_hop;
-      SIM_EXPECT(is_fenced(source, hop) || (hop != destination && is_fenced(hop, destination)),
+      SIM_EXPECT(is_fenced(fence, source, hop) ||
+                     (hop != destination && is_fenced(fence, hop, destination)),
                  "P3: machine {} resumed with packets from {} to {} still on the network", resumer,
                  source, destination);
       SLUICE_MARK("sim: a fenced flow had packets in flight at the resume");
     }
   }
   for (const auto& [from, to] : world_.network.paths_with_rank_bytes(stops_[resumer])) {
-    SIM_EXPECT(is_fenced(from, to),
+    SIM_EXPECT(is_fenced(fence, from, to),
                "P3: machine {} resumed with a rank's bytes in flight from {} to {}", resumer, from,
                to);
     SLUICE_MARK("sim: a fenced connection had bytes in flight at the resume");
   }
+}
+
+bool RecoveryCheck::has_fenced_flow(NodeId source, NodeId destination) const {
+  const NodeId relay = Grid(world_.scenario.job).first_hop(source, destination);
+  const auto covers_flow = [&](const Fence& fence) {
+    return is_fenced(fence, source, destination) || is_fenced(fence, source, relay) ||
+           is_fenced(fence, relay, destination);
+  };
+  return std::ranges::any_of(recoveries_, [&](const Recovery& recovery) {
+    return std::ranges::any_of(recovery.fences, covers_flow);
+  });
 }
 
 void RecoveryCheck::on_recovered(RankId rank, NodeId node) {
@@ -147,13 +164,22 @@ void RecoveryCheck::on_recovered(RankId rank, NodeId node) {
              "P3: rank {} was served by a recovery that had fenced its machine", rank);
   Recovery& recovery = recoveries_[stops_[node] - 1];
   recovery.began = std::min(recovery.began, rejected);
+  recovery.served_an_overflow = true;
   recovery.last_unexcused_resume = world_.timeline.now();  // however long it was frozen
 }
 
 void RecoveryCheck::finish(const RecoveryLog& log) const {
   std::uint64_t episodes = 0;
   for (const Rank& rank : world_.ranks) episodes += rank.counters().overflow_episodes;
-  SIM_EXPECT(recoveries_.size() <= episodes + fenced_count_, "P3: {} recoveries for {} episodes",
+  // A root never fences an overflow that it knows of, and fences nobody until it knows of one. So a
+  // recovery can be in vain only if each root has fenced the overflow that the other knew of.
+  std::uint64_t in_vain = 0;
+  for (const Recovery& recovery : recoveries_) {
+    if (recovery.served_an_overflow) continue;
+    SIM_EXPECT(recovery.fences.size() == 2, "P3: a recovery served no overflow");
+    ++in_vain;
+  }
+  SIM_EXPECT(recoveries_.size() <= episodes + in_vain, "P3: {} recoveries for {} episodes",
              recoveries_.size(), episodes);
   SIM_EXPECT(log.count() == recoveries_.size(), "P3: {} recoveries were reported, of {}",
              log.count(), recoveries_.size());

@@ -25,6 +25,9 @@ class RecoveryCheck {
   void on_recovered(RankId rank, NodeId node);
   void on_fault(bool fatal) const;
 
+  // Whether any recovery so far has fenced a machine or link that this flow may have crossed.
+  bool has_fenced_flow(NodeId source, NodeId destination) const;
+
   // After a job that succeeded.
   void finish(const RecoveryLog& log) const;
 
@@ -39,6 +42,7 @@ class RecoveryCheck {
     std::vector<Fence> fences;  // with which machines have resumed: one for each root at most
     NodeId stopped = 0;
     NodeId resumed = 0;
+    bool served_an_overflow = false;
     Instant began = kForever;  // its first rejection, or the first stop of a machine not fenced
     Instant last_resume{};
     Instant last_unexcused_resume{};

@@ -26,8 +26,11 @@ MachineConfig Host::machine_config() const {
                        .recovery = world_.scenario.recovery,
                        .counter_origin = world_.scenario.machine_origin};
   // Until a job runs, silence is fatal only at this timeout. With a short one, P6's 30 s can be
-  // demanded of a fatal fault at any moment.
-  if (std::ranges::any_of(world_.scenario.faults, &Fault::is_fatal)) config.start_timeout = 25s;
+  // demanded of a fatal fault during the start too. After later faults the timeout must not matter.
+  const auto may_end_start = [](const Fault& fault) {
+    return fault.is_fatal() && fault.milestone == Milestone::kDial;
+  };
+  if (std::ranges::any_of(world_.scenario.faults, may_end_start)) config.start_timeout = 25s;
   Random(world_.seed).fill(config.key);
   return config;
 }

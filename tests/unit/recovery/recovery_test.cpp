@@ -11,8 +11,10 @@ namespace {
 using namespace std::chrono_literals;
 
 struct Member final : Recovery::Traffic {
-  explicit Member(FakeNetwork::Host& on)
-      : host(on), recovery(job, limits, on.self, on.links, *this, on.network.now) {
+  Member(FakeNetwork::Host& on, RecoveryScope scope)
+      : host(on),
+        job{.shape = {.ranks = 2, .nodes = 2}, .recovery = scope},
+        recovery(job, limits, on.self, on.links, *this, on.network.now) {
     host.records.reader = [this](ConstBytes records) {
       while (!records.empty()) {
         const auto header = take_value<RecordHeader>(records);
@@ -31,7 +33,7 @@ struct Member final : Recovery::Traffic {
   void on_recovered(RankId) override {}
 
   FakeNetwork::Host& host;
-  JobSettings job{.shape = {.ranks = 2, .nodes = 2}, .recovery = RecoveryScope::kStrict};
+  JobSettings job;
   RecoveryLimits limits;
   Recovery recovery;
   Duration suspended_for{};
@@ -39,7 +41,7 @@ struct Member final : Recovery::Traffic {
   std::optional<Time> resumed_at;
 };
 
-class RecoveryTime : public ::testing::Test {
+class RecoveryTime : public ::testing::TestWithParam<RecoveryScope> {
  protected:
   RecoveryTime() {
     network.open_both(LinkWatch::kAlways);
@@ -64,62 +66,74 @@ class RecoveryTime : public ::testing::Test {
     sender.host.is_cut = false;
   }
 
+  // Either machine may be the last to resume.
+  Duration true_time() const {
+    return std::max(root.resumed_at.value(), child.resumed_at.value()) - rejected_at;
+  }
+
   void expect_reported_closely() {
     run_until([&] { return root.recovery.log().count() == 1; });
     const RecoveryRecord& record = root.recovery.log().latest().at(0);
-    const Duration truth = child.resumed_at.value() - rejected_at;
+    const Duration truth = true_time();
     EXPECT_GE(record.total(), truth);
     EXPECT_LE(record.total(), truth + 10ms);
     EXPECT_EQ(record.first_rank, 1);
   }
 
   FakeNetwork network;
-  Member root{*network.a};
-  Member child{*network.b};
+  Member root{*network.a, GetParam()};
+  Member child{*network.b, GetParam()};
   Time rejected_at;
 };
 
-TEST_F(RecoveryTime, NoStall) { expect_reported_closely(); }
+INSTANTIATE_TEST_SUITE_P(, RecoveryTime,
+                         ::testing::Values(RecoveryScope::kGlobal, RecoveryScope::kStrict),
+                         [](const auto& test) {
+                           return test.param == RecoveryScope::kGlobal ? "Global" : "Strict";
+                         });
 
-TEST_F(RecoveryTime, StalledAlertCountsOnce) {
+TEST_P(RecoveryTime, NoStall) { expect_reported_closely(); }
+
+TEST_P(RecoveryTime, StalledAlertCountsOnce) {
   cut_for_9_s(child);
   expect_reported_closely();
 }
 
-TEST_F(RecoveryTime, StalledStopCountsOnce) {
+TEST_P(RecoveryTime, StalledStopCountsOnce) {
   cut_for_9_s(root);
   expect_reported_closely();
 }
 
-TEST_F(RecoveryTime, StalledDrainReportCountsOnce) {
+TEST_P(RecoveryTime, StalledDrainReportCountsOnce) {
   run_until([&] { return child.stopped_at.has_value(); });
   cut_for_9_s(child);
   expect_reported_closely();
 }
 
-TEST_F(RecoveryTime, StalledResumeCountsOnce) {
+TEST_P(RecoveryTime, StalledResumeCountsOnce) {
   run_until([&] { return child.stopped_at.has_value(); });
   cut_for_9_s(root);
   expect_reported_closely();
 }
 
-TEST_F(RecoveryTime, SlowConfirmationDoesNotCount) {
+TEST_P(RecoveryTime, SlowConfirmationDoesNotCount) {
   run_until([&] { return child.resumed_at.has_value(); });
   network.delay = 900ms;
   expect_reported_closely();
 }
 
 // The root cannot tell this from a suspension.
-TEST_F(RecoveryTime, StalledConfirmationCountsAtMostOnce) {
+TEST_P(RecoveryTime, StalledConfirmationCountsAtMostOnce) {
   run_until([&] { return root.resumed_at.has_value(); });
   cut_for_9_s(child);
   run_until([&] { return root.recovery.log().count() == 1; });
   const Duration reported = root.recovery.log().latest().at(0).total();
-  EXPECT_GE(reported, child.resumed_at.value() - rejected_at);
+  EXPECT_GE(reported, true_time());
   EXPECT_LE(reported, network.now - rejected_at + 10ms);
 }
 
-TEST_F(RecoveryTime, SuspensionBeforeTheResumeCounts) {
+TEST_P(RecoveryTime, SuspensionBeforeTheResumeCounts) {
+  if (GetParam() != RecoveryScope::kStrict) GTEST_SKIP() << "the child would resume by itself";
   run_until([&] { return child.stopped_at.has_value(); });
   cut_for_9_s(root);
   child.suspended_for = 9s;
