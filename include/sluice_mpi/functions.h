@@ -80,6 +80,11 @@ SLUICE_FUNCTION(int, Request_get_status, (MPI_Request request, int* flag, MPI_St
 SLUICE_FUNCTION(int, Request_free, (MPI_Request* request))
 SLUICE_FUNCTION(int, Cancel, (MPI_Request* request))
 
+/* Generalized requests */
+SLUICE_FUNCTION(int, Grequest_complete, (MPI_Request))
+SLUICE_FUNCTION(int, Grequest_start, (MPI_Grequest_query_function*, MPI_Grequest_free_function*,
+    MPI_Grequest_cancel_function*, void*, MPI_Request*))
+
 /* Probes */
 SLUICE_FUNCTION(int, Probe, (int source, int tag, MPI_Comm comm, MPI_Status* status))
 SLUICE_FUNCTION(int, Iprobe, (int source, int tag, MPI_Comm comm, int* flag, MPI_Status* status))

@@ -34,6 +34,12 @@ typedef int MPI_Delete_function(int object, int key, void* value, void* state);
 typedef MPI_Handler_function MPI_Comm_errhandler_function, MPI_Comm_errhandler_fn;
 typedef MPI_Copy_function MPI_Comm_copy_attr_function, MPI_Type_copy_attr_function;
 typedef MPI_Delete_function MPI_Comm_delete_attr_function, MPI_Type_delete_attr_function;
+typedef int MPI_Grequest_query_function(void*, MPI_Status*);
+typedef int MPI_Grequest_free_function(void*);
+typedef int MPI_Grequest_cancel_function(void*, int);
+typedef int MPIX_Grequest_poll_function(void*, MPI_Status*);
+typedef int MPIX_Grequest_wait_function(int, void**, double, MPI_Status*);
+typedef int MPIX_Grequest_class;
 
 /* The rest serves unsupported functions only, so that programs which mention them compile. */
 typedef int MPI_Session;
@@ -47,9 +53,6 @@ typedef MPI_Delete_function MPI_Win_delete_attr_function;
 typedef void MPI_File_errhandler_function(MPI_File*, int*, ...);
 typedef MPI_File_errhandler_function MPI_File_errhandler_fn;
 typedef void MPI_User_function_c(void*, void*, MPI_Count*, MPI_Datatype*);
-typedef int MPI_Grequest_query_function(void*, MPI_Status*);
-typedef int MPI_Grequest_free_function(void*);
-typedef int MPI_Grequest_cancel_function(void*, int);
 typedef int MPI_Datarep_extent_function(MPI_Datatype, MPI_Aint*, void*);
 typedef int MPI_Datarep_conversion_function(void*, MPI_Datatype, int, void*, MPI_Offset, void*);
 typedef int MPI_Datarep_conversion_function_c(void*, MPI_Datatype, MPI_Count, void*, MPI_Offset,

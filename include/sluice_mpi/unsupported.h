@@ -542,9 +542,6 @@ SLUICE_FUNCTION(int, Scatterv_init, (const void*, const int*, const int*, MPI_Da
 /* Others */
 SLUICE_FUNCTION(int, Comm_idup, (MPI_Comm comm, MPI_Comm*, MPI_Request*))
 SLUICE_FUNCTION(int, Comm_idup_with_info, (MPI_Comm comm, MPI_Info, MPI_Comm*, MPI_Request*))
-SLUICE_FUNCTION(int, Grequest_complete, (MPI_Request))
-SLUICE_FUNCTION(int, Grequest_start, (MPI_Grequest_query_function*, MPI_Grequest_free_function*,
-    MPI_Grequest_cancel_function*, void*, MPI_Request*))
 SLUICE_FUNCTION(int, Isendrecv, (const void*, int, MPI_Datatype, int, int, void*, int, MPI_Datatype,
     int, int, MPI_Comm comm, MPI_Request*))
 SLUICE_FUNCTION(int, Isendrecv_replace, (void*, int, MPI_Datatype, int, int, int, int,

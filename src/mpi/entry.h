@@ -19,6 +19,11 @@
       [[gnu::visibility("default"), gnu::alias("PMPI_" #name)]] decltype(PMPI_##name) MPI_##name; \
   extern "C" [[gnu::visibility("default")]] Result PMPI_##name
 #define SLUICE_MPI(name) SLUICE_MPI_RETURNING(int, name)
+// The same for one of MPICH's extensions.
+#define SLUICE_MPIX(name)                                                       \
+  extern "C" [[gnu::visibility("default"),                                      \
+               gnu::alias("PMPIX_" #name)]] decltype(PMPIX_##name) MPIX_##name; \
+  extern "C" [[gnu::visibility("default")]] int PMPIX_##name
 
 namespace sluice::mpi {
 

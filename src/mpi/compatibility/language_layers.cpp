@@ -3,6 +3,7 @@
 #include "mpi/communicators/caching.h"
 #include "mpi/entry.h"
 #include "mpi/objects/error/error_handler.h"
+#include "mpi/objects/request/request.h"
 #include "mpi/reductions/user_operator.h"
 
 namespace sluice::mpi {
@@ -43,7 +44,14 @@ void MPII_Errhandler_set_cxx(MPI_Errhandler handle, ErrorHandler::CxxCaller* cal
   if (ErrorHandler* handler = ErrorHandler::find_created(handle)) handler->cxx_caller = caller;
 }
 
-// Windows and generalized requests are not supported, so none exists.
+void MPII_Grequest_set_lang_f77(MPI_Request handle) {
+  enter("PMPI_Grequest_start", [&](const char* name) {
+    Call call(name);
+    Request::from(call, handle).generalized()->has_fortran_callbacks = true;
+  });
+}
+
+// Windows are not supported, so none exists.
 
 int MPII_Win_set_attr(MPI_Win window, int key, void* value, ValueKind /*kind*/) {
   return PMPI_Win_set_attr(window, key, value);
@@ -52,8 +60,6 @@ int MPII_Win_set_attr(MPI_Win window, int key, void* value, ValueKind /*kind*/) 
 int MPII_Win_get_attr(MPI_Win window, int key, void* value, int* flag, ValueKind /*wanted*/) {
   return PMPI_Win_get_attr(window, key, value, flag);
 }
-
-void MPII_Grequest_set_lang_f77(MPI_Request /*request*/) {}
 
 }  // extern "C"
 #pragma GCC visibility pop

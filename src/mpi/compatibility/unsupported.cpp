@@ -44,9 +44,6 @@ SLUICE_EXTENSION(Delete_error_class)
 SLUICE_EXTENSION(Delete_error_code)
 SLUICE_EXTENSION(Delete_error_string)
 SLUICE_EXTENSION(GPU_query_support)
-SLUICE_EXTENSION(Grequest_class_allocate)
-SLUICE_EXTENSION(Grequest_class_create)
-SLUICE_EXTENSION(Grequest_start)
 
 // These return an answer, not an error code, and it is no.
 #define SLUICE_GPU_QUERY(name)                                               \

@@ -1,9 +1,12 @@
 // The MPI_Wait and MPI_Test families.
 #include <fmt/format.h>
 
+#include <thread>
+
 #include "mpi/entry.h"
 #include "mpi/objects/error/error_codes.h"
 #include "mpi/objects/request/request.h"
+#include "os/clock.h"
 
 namespace sluice::mpi {
 namespace {
@@ -19,14 +22,19 @@ struct Blame {
 class RequestList {
  public:
   RequestList(const char* name, std::span<MPI_Request> handles, Patience patience, Blame& blame)
-      : call_(name, Call::CheckLater()), handles_(handles), patience_(patience), blame_(blame) {
+      : name_(name),
+        call_(std::in_place, name, Call::CheckLater()),
+        handles_(handles),
+        patience_(patience),
+        blame_(blame) {
     for (int index = size() - 1; index >= 0; --index) {
-      const Request* request = active(index);
+      Request* request = active(index);
       if (!request) continue;
+      has_polled_ |= request->generalized() && request->generalized()->needs_polling();
       first_active_ = index;
       blame_.comm = request->communicator->handle();
     }
-    call_.check_job();
+    call_->check_job();
   }
 
   int size() const { return static_cast<int>(handles_.size()); }
@@ -34,7 +42,7 @@ class RequestList {
 
   Request* active(int index) {
     if (handles_[index] == MPI_REQUEST_NULL) return nullptr;
-    Request& request = Request::from(call_, handles_[index]);
+    Request& request = Request::from(*call_, handles_[index]);
     return request.is_active ? &request : nullptr;
   }
 
@@ -53,8 +61,8 @@ class RequestList {
       }
       return true;
     };
-    if (patience_ == Patience::kTest) return until(all_done);
-    if (!all_done()) call_.wait(all_done, [&] { return pending_receives_from(index); });
+    if (patience_ == Patience::kTest || has_polled_) return until(all_done);
+    if (!all_done()) call_->wait(all_done, [&] { return pending_receives_from(index); });
     return true;
   }
 
@@ -75,13 +83,21 @@ class RequestList {
     Request* request = active(index);
     if (!request) return fill_empty(status);
     try {
-      request->report(status);
+      request->generalized() ? query_and_free(*request, status) : request->report(status);
     } catch (const Error&) {
       if (!blame_.kept) blame_ = {request->communicator->handle(), *request->communicator};
       retire(index, *request);
       throw;
     }
     retire(index, *request);
+  }
+
+  // Reports on a request that is done, and leaves it as it is.
+  void peek(Request& request, MPI_Status* status) {
+    request.was_seen_done = true;
+    if (!request.generalized()) return request.report(status);
+    const GeneralizedRequest copy = *request.generalized();
+    check_callback(without_lock([&] { return copy.query(status); }));
   }
 
   // The same for one of several, whose error goes into its status until fail_if_any_did().
@@ -104,7 +120,49 @@ class RequestList {
  private:
   template <class Done>
   bool until(const Done& done) {
-    return done() || call_.until(patience_, done);
+    return done() || (has_polled_ ? poll_until(done) : call_->until(patience_, done));
+  }
+
+  // Nothing announces that a polled request could go on, so a wait has to keep asking. It sleeps
+  // for a fraction of the time that it has waited, which adds at most that fraction to the wait.
+  bool poll_until(FunctionRef<bool()> done) {
+    constexpr Duration kShortestSleep = std::chrono::microseconds(50);
+    constexpr Duration kLongestSleep = std::chrono::milliseconds(1);
+    const Time began = os::now();
+    while (true) {
+      for (int index = 0; index < size(); ++index) poll(index);
+      if (call_->test(done)) return true;
+      if (patience_ == Patience::kTest) return false;
+      const Duration pause = std::min((os::now() - began) / 8, kLongestSleep);
+      without_lock([&] {
+        if (pause >= kShortestSleep) std::this_thread::sleep_for(pause);
+        return MPI_SUCCESS;
+      });
+    }
+  }
+
+  void poll(int index) {
+    Request* request = active(index);
+    if (!request || !request->generalized() || !request->generalized()->needs_polling()) return;
+    const GeneralizedRequest copy = *request->generalized();
+    check_callback(without_lock([&] { return copy.poll(); }));
+  }
+
+  void query_and_free(Request& request, MPI_Status* status) {
+    const GeneralizedRequest copy = *request.generalized();
+    check_callback(without_lock([&] {
+      const int queried = copy.query(status);
+      const int freed = copy.free();
+      return queried != MPI_SUCCESS ? queried : freed;
+    }));
+  }
+
+  // For the program's callbacks, which may call MPI.
+  int without_lock(FunctionRef<int()> work) {
+    call_.reset();
+    const int code = work();
+    call_.emplace(name_);
+    return code;
   }
 
   // Among the next few only, which keeps the wait linear.
@@ -121,15 +179,17 @@ class RequestList {
   void retire(int index, Request& request) {
     request.is_active = false;
     if (request.is_persistent) return;
-    request.release(call_);
+    request.release(*call_);
     handles_[index] = MPI_REQUEST_NULL;
   }
 
-  Call call_;
+  const char* name_;
+  std::optional<Call> call_;  // empty while a callback runs
   std::span<MPI_Request> handles_;
   Patience patience_;
   Blame& blame_;
   std::optional<int> first_active_;
+  bool has_polled_ = false;
   std::string first_error_;
 };
 
@@ -229,9 +289,7 @@ SLUICE_MPI(Request_get_status)(MPI_Request handle, int* flag, MPI_Status* status
   return with_requests(__func__, Patience::kTest, 1, &handle, [&](RequestList& requests) {
     required(flag, "flag") = requests.until_all_done();
     if (!requests.has_active()) return fill_empty(status);
-    if (!*flag) return;
-    requests.active(0)->was_seen_done = true;
-    requests.active(0)->report(status);
+    if (*flag) requests.peek(*requests.active(0), status);
   });
 }
 

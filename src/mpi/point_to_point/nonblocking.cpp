@@ -157,15 +157,22 @@ SLUICE_MPI(Startall)(int count, MPI_Request handles[]) {
 }
 
 SLUICE_MPI(Cancel)(MPI_Request* handle) {
-  return act_on_requests(__func__, handle, 1,
-                         [](Call& call, Request& request) { request.cancel(call); });
+  std::optional<GeneralizedRequest> to_tell;
+  const int code = act_on_requests(__func__, handle, 1, [&](Call& call, Request& request) {
+    if (!request.generalized()) return request.cancel(call);
+    to_tell = *request.generalized();
+  });
+  return to_tell ? enter(__func__, [&] { check_callback(to_tell->cancel()); }) : code;
 }
 
 SLUICE_MPI(Request_free)(MPI_Request* handle) {
-  return act_on_requests(__func__, handle, 1, [&](Call& call, Request& request) {
+  std::optional<GeneralizedRequest> to_tell;
+  const int code = act_on_requests(__func__, handle, 1, [&](Call& call, Request& request) {
+    if (request.generalized() && request.done()) to_tell = *request.generalized();
     request.release(call);
     *handle = MPI_REQUEST_NULL;
   });
+  return to_tell ? enter(__func__, [&] { check_callback(to_tell->free()); }) : code;
 }
 
 }  // namespace sluice::mpi

@@ -108,8 +108,22 @@ void Request::release(Call& /*call*/) {
     fail(MPI_ERR_REQUEST, "a pending collective cannot be freed");
   }
   is_held_by_program = false;
-  if (is_pending) return pool().put_back_once_done(*this);
-  pool().put_back(*this);
+  if (!is_pending) return pool().put_back(*this);
+  if (!generalized()) pool().put_back_once_done(*this);  // or complete_generalized() does
+}
+
+std::optional<GeneralizedRequest> Request::complete_generalized(Call& /*call*/,
+                                                                MPI_Request handle) {
+  Request* request = pool().find(handle);
+  GeneralizedRequest* generalized = request ? request->generalized() : nullptr;
+  if (!generalized) {
+    fail(MPI_ERR_REQUEST, "{:#x} is not a generalized request", static_cast<unsigned>(handle));
+  }
+  generalized->is_complete = true;
+  if (request->is_held_by_program) return std::nullopt;
+  const GeneralizedRequest freed = *generalized;
+  pool().put_back(*request);
+  return freed;
 }
 
 void Request::release_abandoned(Call& /*call*/) { pool().sweep(); }
@@ -148,6 +162,14 @@ void Request::report(MPI_Status* status) const {
   if (const auto* buffered = std::get_if<BufferedSend>(&work)) send = buffered->sent.get();
   fill(status, MPI_ANY_SOURCE, MPI_ANY_TAG, 0, send && send->cancelled);
   if (const auto* task = std::get_if<OwnedTask>(&work)) (*task)->check_result();
+}
+
+MPI_Request start_generalized_request(Call& call, Communicator& communicator,
+                                      const GeneralizedRequest& generalized) {
+  Request& request = Request::create(call, communicator);
+  request.work = generalized;
+  request.is_active = true;
+  return request.handle;
 }
 
 MPI_Request start_request_task(Call& call, Communicator& communicator, OwnedTask task) {

@@ -1,8 +1,10 @@
 // What an MPI_Request stands for. The runtime's lock guards every request, and the pool of them.
 #pragma once
 
+#include <optional>
 #include <variant>
 
+#include "mpi/objects/request/generalized_request.h"
 #include "mpi/objects/request/request_task.h"
 #include "mpi/objects/request/transfer.h"
 
@@ -18,7 +20,7 @@ struct BufferedSend {
 struct Request {
   // The first is for a request that is back in the pool.
   using Work = std::variant<std::monostate, SendRequest, ReceiveRequest, BufferedSend,
-                            std::unique_ptr<RequestTask>>;
+                            std::unique_ptr<RequestTask>, GeneralizedRequest>;
 
   // The Call is the proof that the lock is held.
   static Request& create(Call& call, Communicator& communicator);
@@ -28,6 +30,12 @@ struct Request {
   // Frees those that were released while pending, and are done by now.
   static void release_abandoned(Call& call);
 
+  // Null for a request of any other kind. Its callbacks are for the caller to run, without the
+  // lock.
+  GeneralizedRequest* generalized() { return std::get_if<GeneralizedRequest>(&work); }
+  // If the program has freed it already, returns it, since its free callback is now due.
+  static std::optional<GeneralizedRequest> complete_generalized(Call& call, MPI_Request handle);
+
   void start(Call& call);
   void cancel(Call& call);
   bool done() const {
@@ -36,6 +44,7 @@ struct Request {
     if (const auto* buffered = std::get_if<BufferedSend>(&work)) {
       return !buffered->cancelling || buffered->sent->done;
     }
+    if (const auto* own = std::get_if<GeneralizedRequest>(&work)) return own->is_complete;
     const auto* task = std::get_if<std::unique_ptr<RequestTask>>(&work);
     return !task || (*task)->done();
   }
@@ -51,5 +60,9 @@ struct Request {
   Ref<Datatype> datatype;
   Work work;
 };
+
+// Its errors go to the communicator's handler.
+MPI_Request start_generalized_request(Call& call, Communicator& communicator,
+                                      const GeneralizedRequest& generalized);
 
 }  // namespace sluice::mpi
