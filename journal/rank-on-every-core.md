@@ -97,3 +97,30 @@ But two ranks that exchange in step would each send before that acknowledgement 
 
 **Design 3,** in which a waiting rank does the agent's work, was not built. The agent's state would have to be in shared memory, under a
 lock that a rank holds while it can be stopped, killed or waiting for a page. Design 1 gives the agent that rank's core without this.
+
+## The last microseconds
+
+A profile of a node's first rank showed a third of its time in `sched_yield`, so I guessed that yielding less would help. It did not.
+The gain was in the tree within a node, which had been tuned for ranks that sleep: there a level costs a wake-up, so the first rank
+served seven children. Among ranks that spin, each child costs it several cache misses in a row, and a level hardly more.
+
+| | allreduce, 16 as 2 | step, 16 as 2 | allreduce, 32 as 4 | step, 32 as 4 |
+|---|---|---|---|---|
+| as it was | 27 | 283 | 51 | 347 |
+| the socket is read only when a poll has shown a datagram (kept) | 25 | 281 | 55 | 345 |
+| that, and ranks yield only while the agent is awake | 25 | 278 | 58 | 363 |
+| that, and instead only on the agent's core | 25 | 275 | 55 | 354 |
+| the same with a radix of 2 | 17 | 275 | 44 | 331 |
+| of 3 | 18 | 273 | 42 | 329 |
+| of 4 (kept) | 18 | 268 | 42 | 325 |
+| a radix of 3, always yielding | 18 | 268 | 43 | 334 |
+| MPICH | 19 | 271 | 39 | 343 |
+
+Ranks still always yield, since yielding only on the agent's core doubled the median recovery, from 1.5 to 3.1 ms. With 32 ranks on one node,
+a radix of 3 took the allreduce from 19 to 9 µs, where MPICH takes 4.8.
+
+**The spin is now 2 ms, not 0.5.** In the main job most ranks wait in the global sum for the collectors, for longer than 0.5 ms, and so were
+asleep when the result came. A spin of 3 ms took the light main job from 714 to 629 µs a step, and 16 ranks as 16 nodes from 1,004 to 946.
+An earlier trial had shown no such gain ([latency.md](latency.md)). The difference may be that a datagram needs two wake-ups to reach a sleeper.
+
+Having the agent take 24 or 8 KiB from an outbox in each turn, instead of 256, so as to send sooner, did not help: 700 and 781 µs against 714.

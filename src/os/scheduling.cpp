@@ -36,7 +36,7 @@ int usable_cores() {
 bool Spin::goes_on(Time now) {
   using namespace std::chrono_literals;
   began_ = std::min(began_, now);
-  if (now - began_ > 500us) return false;
+  if (now - began_ > 2ms) return false;
   if (now - began_ >= yields_after_) sched_yield();
   return true;
 }

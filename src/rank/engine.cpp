@@ -66,10 +66,10 @@ bool Engine::wait(FunctionRef<bool()> done, FunctionRef<int()> receives_missing)
     }
     portrait_.show_call(call);
     connections_.take_watch();
-    if (progress(is_done) || read_socket(is_done)) continue;
+    if (progress(is_done)) continue;
     port_.offer_to_copy();
     port_.hurry_receivers();
-    idle(receives_missing);
+    if (idle(receives_missing) && !has_failed()) read_socket(is_done);
   }
   return false;
 }
@@ -234,8 +234,8 @@ void Engine::renew_hints() {
   if (mutex_.threads_in_calls() == 0) board_.background_bell.ring_anyway();
 }
 
-// Returns, with the mutex, when there may be something new.
-void Engine::idle(FunctionRef<int()> receives_missing) {
+// Returns, with the mutex, when there may be something new. True if that is a datagram.
+bool Engine::idle(FunctionRef<int()> receives_missing) {
   const std::uint32_t stirs_seen = stirs_.load();
   const SocketConnections::Vigil vigil(connections_);
   const auto has_news = [&] {
@@ -251,7 +251,10 @@ void Engine::idle(FunctionRef<int()> receives_missing) {
   DatagramSocket* const socket = port_.remote().socket();
   ++idle_threads_;
   mutex().unlock();
-  if (cores == shm::CoreSupply::kShort || !spin_until(has_news, socket, cores, board_)) {
+  const SpinEnd end = cores == shm::CoreSupply::kShort
+                          ? SpinEnd::kTimeToSleep
+                          : spin_until(has_news, socket, cores, board_);
+  if (end == SpinEnd::kTimeToSleep) {
     if (socket) socket->wake_on_datagram(true);
     vigil.before_sleep();
     const os::Bell::Ticket ticket = board_.program_bell.arm();
@@ -260,6 +263,7 @@ void Engine::idle(FunctionRef<int()> receives_missing) {
   reclaim_core(board_);
   mutex().lock();
   if (--idle_threads_ == 0 && socket) socket->wake_on_datagram(false);
+  return end == SpinEnd::kDatagram;
 }
 
 void Engine::publish_status() {

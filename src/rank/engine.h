@@ -70,7 +70,7 @@ class Engine {
   void report_damage(std::string_view part) const;
   void publish_pressure();
   void publish_tasks();
-  void idle(FunctionRef<int()> receives_missing);
+  bool idle(FunctionRef<int()> receives_missing);
   void stir_waiters();
 
   const Attachment& attachment_;

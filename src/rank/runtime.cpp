@@ -50,6 +50,9 @@ RankId Runtime::rank() const { return parts_->attachment.rank(); }
 const JobShape& Runtime::shape() const { return parts_->attachment.facts().job.shape; }
 std::span<const RankId> Runtime::world_order() const { return parts_->attachment.world_order(); }
 int Runtime::world_rank() const { return parts_->attachment.world_rank(); }
+bool Runtime::ranks_spin() const {
+  return parts_->attachment.facts().cores != shm::CoreSupply::kShort;
+}
 bool Runtime::has_failed() const { return parts_->engine.has_failed(); }
 
 std::string Runtime::failure() const { return parts_->attachment.segment().failure_cause(); }

@@ -23,6 +23,8 @@ class Runtime {
   // Another launcher's ranks need not be in the order of the RankIds. Empty if they are.
   std::span<const RankId> world_order() const;
   int world_rank() const;
+  // Whether this machine's ranks have cores of their own, and so spin before they sleep.
+  bool ranks_spin() const;
 
   // After a job-fatal error the runtime never touches a request or a buffer again, so pending ones
   // may be destroyed, outside a Call too. The launcher prints the cause; ranks need not.

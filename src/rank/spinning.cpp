@@ -14,19 +14,19 @@ void show_core(shm::RankBoard& board, std::int32_t value) {
 
 }  // namespace
 
-bool spin_until(FunctionRef<bool()> has_news, const DatagramSocket* socket, shm::CoreSupply cores,
-                shm::RankBoard& board) {
+SpinEnd spin_until(FunctionRef<bool()> has_news, const DatagramSocket* socket,
+                   shm::CoreSupply cores, shm::RankBoard& board) {
   const bool lends_core = cores == shm::CoreSupply::kForRanks;
   const int looks_per_clock_reading = lends_core || socket ? 8 : 64;
   os::Spin spin = lends_core ? os::Spin(Duration::zero()) : os::Spin();
   while (true) {
     for (int look = 0; look < looks_per_clock_reading; ++look) {
-      if (has_news()) return true;
+      if (has_news()) return SpinEnd::kNews;
       os::pause_in_spin();
     }
-    if (socket && socket->has_datagram()) return true;
+    if (socket && socket->has_datagram()) return SpinEnd::kDatagram;
     if (lends_core) show_core(board, sched_getcpu() + 1);
-    if (!spin.goes_on(os::now())) return false;
+    if (!spin.goes_on(os::now())) return SpinEnd::kTimeToSleep;
   }
 }
 

@@ -6,13 +6,14 @@
 
 namespace sluice {
 
-// Polls for a short while. False if there is still no news, and it is time to sleep. `socket` may
-// be null.
+enum class SpinEnd : std::uint8_t { kNews, kDatagram, kTimeToSleep };
+
+// Polls for a short while. `socket` may be null.
 //
 // With a rank on every core the agent has none, and needs that of a rank that is waiting. Such a
 // rank therefore offers its core after every few looks, and shows on its board which core that is.
-bool spin_until(FunctionRef<bool()> has_news, const DatagramSocket* socket, shm::CoreSupply cores,
-                shm::RankBoard& board);
+SpinEnd spin_until(FunctionRef<bool()> has_news, const DatagramSocket* socket,
+                   shm::CoreSupply cores, shm::RankBoard& board);
 
 // Once the wait is over, whether or not the rank slept.
 void reclaim_core(shm::RankBoard& board);

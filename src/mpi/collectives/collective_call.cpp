@@ -12,7 +12,8 @@ collective::Team& team_of(Communicator& communicator) {
     const Group& group = communicator.group();
     team.emplace(
         runtime().shape(), group.size(), [&group](int rank) { return group.world_rank(rank); },
-        communicator.rank(), communicator.collective_context());
+        communicator.rank(), communicator.collective_context(),
+        collective::Tuning{.ranks_spin = runtime().ranks_spin()});
   }
   return *team;
 }

@@ -38,17 +38,20 @@ void climb(const Tier& tier, int self, int root, RanksOf ranks_of, int& parent, 
   }
 }
 
-void join_site(const Team& team, int root, int& parent, Branches& children, Branches* peers) {
+void join_site(const Team& team, int root, int radix, int& parent, Branches& children,
+               Branches* peers) {
   const RankRange site = team.site(team.own_site());
   const auto ranks_of = [&](int first, int end) {
     return RankRange{site.first + first, site.first + end};
   };
-  climb({site.size(), team.self() - site.first, team.tuning().local_radix}, team.self(), root,
-        ranks_of, parent, children, peers);
+  climb({site.size(), team.self() - site.first, radix}, team.self(), root, ranks_of, parent,
+        children, peers);
 }
 
 void build(Tree& tree, const Team& team, int root, Branches* peers) {
-  join_site(team, root, tree.parent, tree.children, team.sites() == 1 ? peers : nullptr);
+  const Tuning& tuning = team.tuning();
+  const int radix = tuning.ranks_spin ? tuning.spinning_radix : tuning.local_radix;
+  join_site(team, root, radix, tree.parent, tree.children, team.sites() == 1 ? peers : nullptr);
   if (tree.parent == kNobody) {
     const auto ranks_of = [&](int first, int end) {
       return RankRange{team.site(first).first, team.site(end - 1).end};
@@ -70,7 +73,7 @@ Tree::Tree(const Team& team, int root) { build(*this, team, root, nullptr); }
 Tree::Tree(const Team& team) { build(*this, team, 0, &peers); }
 
 Pipeline::Pipeline(const Team& team, int root, int fan_out) {
-  join_site(team, root, parent, children, nullptr);
+  join_site(team, root, team.tuning().local_radix, parent, children, nullptr);
   if (parent != kNobody || fan_out == 0) return;
   // The sites form a heap, counted from the root's.
   const int sites = team.sites();

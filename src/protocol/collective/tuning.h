@@ -12,6 +12,10 @@ struct Tuning {
   std::size_t short_bytes = 8 * kKiB;
   int local_radix = 8;
   int machine_radix = 4;
+  // Among ranks that spin a level of that tree costs less than a child does, so it is narrower.
+  // This alone may differ between machines, since it shapes the tree only within a site.
+  bool ranks_spin = false;
+  int spinning_radix = 4;
   // Short allreduces use recursive doubling in teams up to this size on one machine.
   int doubling_ranks = 16;
 

@@ -136,10 +136,12 @@ Routine Program::start_collective() {
   if (random_.percent(20)) co_await rank_.compute(random_.spread(1us, 3ms));
   SIM_TRACE(world_.timeline, "rank {} starts the collective of round {}", self_, round_);
   const auto member = static_cast<int>(place - planned.members.begin());
+  collective::Tuning tuning = world_.plan.tuning;
+  tuning.ranks_spin = mix(world_.seed + world_.scenario.job.shape.node_of(self_)) % 3 == 0;
   collective::Team& team =
       teams_
           .try_emplace(planned.context, world_.scenario.job.shape, std::span(planned.members),
-                       member, planned.context, world_.plan.tuning)
+                       member, planned.context, tuning)
           .first->second;
   const CollectiveCall& call = collectives_.emplace_back(planned, team, rank_.endpoint(), blocks_);
   advance_tasks();
