@@ -35,3 +35,22 @@ and the program has lent us room for one. `tests/mpi/blocking.c` has this case.
 When both halves are matched, as in a halo exchange, pieces could be swapped through a small window. But a
 peer that is late cannot be told from the one above, so the call would have to wait for a while and then
 allocate after all: slower, and no bound. We kept the temporary, and the README lists it as a limit.
+
+## Large counts and persistent collectives
+
+**Problem.** MPI-4 gives each collective six entry points: blocking, nonblocking and persistent, each with
+`int` and with `MPI_Count` counts. mpi4py 4 calls only the large-count ones. Written out, they would be 99
+functions that differ in a word or two.
+
+**Choice.** Below the entry points every count was 64 bits wide already, so the two widths share one text,
+which a macro compiles in two namespaces where `Count` means different types. We did not make the `int` form
+call the `_c` form: errors would carry the wrong name, and the vector collectives would have to copy their
+arrays of counts. `IntegerArray` reads either width in place. Nothing in the data path had to change: a
+message of more than 4 GiB arrived whole at the first attempt. Its test maps the same 15 MiB again and again
+to stay small.
+
+**Persistent collectives cannot be nonblocking collectives started later.** A nonblocking collective takes the
+communicator's next number as its tag, but MPI lets each rank start its persistent collectives in an order of
+its own. So a persistent collective gets its tag when it is made, from a range that the other collectives
+never use. Sharing one range would be wrong too: a job that runs 20,000 collectives a second wraps 31 bits in
+30 hours, and would then reuse the tag of a request made at its start.

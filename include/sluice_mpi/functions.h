@@ -192,6 +192,52 @@ SLUICE_FUNCTION(int, Iscan, (const void* sendbuf, void* recvbuf, int count, MPI_
 SLUICE_FUNCTION(int, Iexscan, (const void* sendbuf, void* recvbuf, int count, MPI_Datatype datatype,
     MPI_Op op, MPI_Comm comm, MPI_Request* request))
 
+/* Persistent collectives */
+SLUICE_FUNCTION(int, Barrier_init, (MPI_Comm comm, MPI_Info info, MPI_Request* request))
+SLUICE_FUNCTION(int, Bcast_init, (void* buffer, int count, MPI_Datatype datatype, int root,
+    MPI_Comm comm, MPI_Info info, MPI_Request* request))
+SLUICE_FUNCTION(int, Gather_init, (const void* sendbuf, int sendcount, MPI_Datatype sendtype,
+    void* recvbuf, int recvcount, MPI_Datatype recvtype, int root, MPI_Comm comm, MPI_Info info,
+    MPI_Request* request))
+SLUICE_FUNCTION(int, Gatherv_init, (const void* sendbuf, int sendcount, MPI_Datatype sendtype,
+    void* recvbuf, const int recvcounts[], const int displs[], MPI_Datatype recvtype, int root,
+    MPI_Comm comm, MPI_Info info, MPI_Request* request))
+SLUICE_FUNCTION(int, Scatter_init, (const void* sendbuf, int sendcount, MPI_Datatype sendtype,
+    void* recvbuf, int recvcount, MPI_Datatype recvtype, int root, MPI_Comm comm, MPI_Info info,
+    MPI_Request* request))
+SLUICE_FUNCTION(int, Scatterv_init, (const void* sendbuf, const int sendcounts[],
+    const int displs[], MPI_Datatype sendtype, void* recvbuf, int recvcount, MPI_Datatype recvtype,
+    int root, MPI_Comm comm, MPI_Info info, MPI_Request* request))
+SLUICE_FUNCTION(int, Allgather_init, (const void* sendbuf, int sendcount, MPI_Datatype sendtype,
+    void* recvbuf, int recvcount, MPI_Datatype recvtype, MPI_Comm comm, MPI_Info info,
+    MPI_Request* request))
+SLUICE_FUNCTION(int, Allgatherv_init, (const void* sendbuf, int sendcount, MPI_Datatype sendtype,
+    void* recvbuf, const int recvcounts[], const int displs[], MPI_Datatype recvtype, MPI_Comm comm,
+    MPI_Info info, MPI_Request* request))
+SLUICE_FUNCTION(int, Alltoall_init, (const void* sendbuf, int sendcount, MPI_Datatype sendtype,
+    void* recvbuf, int recvcount, MPI_Datatype recvtype, MPI_Comm comm, MPI_Info info,
+    MPI_Request* request))
+SLUICE_FUNCTION(int, Alltoallv_init, (const void* sendbuf, const int sendcounts[],
+    const int sdispls[], MPI_Datatype sendtype, void* recvbuf, const int recvcounts[],
+    const int rdispls[], MPI_Datatype recvtype, MPI_Comm comm, MPI_Info info, MPI_Request* request))
+SLUICE_FUNCTION(int, Alltoallw_init, (const void* sendbuf, const int sendcounts[],
+    const int sdispls[], const MPI_Datatype sendtypes[], void* recvbuf, const int recvcounts[],
+    const int rdispls[], const MPI_Datatype recvtypes[], MPI_Comm comm, MPI_Info info,
+    MPI_Request* request))
+SLUICE_FUNCTION(int, Reduce_init, (const void* sendbuf, void* recvbuf, int count,
+    MPI_Datatype datatype, MPI_Op op, int root, MPI_Comm comm, MPI_Info info, MPI_Request* request))
+SLUICE_FUNCTION(int, Allreduce_init, (const void* sendbuf, void* recvbuf, int count,
+    MPI_Datatype datatype, MPI_Op op, MPI_Comm comm, MPI_Info info, MPI_Request* request))
+SLUICE_FUNCTION(int, Reduce_scatter_init, (const void* sendbuf, void* recvbuf,
+    const int recvcounts[], MPI_Datatype datatype, MPI_Op op, MPI_Comm comm, MPI_Info info,
+    MPI_Request* request))
+SLUICE_FUNCTION(int, Reduce_scatter_block_init, (const void* sendbuf, void* recvbuf, int recvcount,
+    MPI_Datatype datatype, MPI_Op op, MPI_Comm comm, MPI_Info info, MPI_Request* request))
+SLUICE_FUNCTION(int, Scan_init, (const void* sendbuf, void* recvbuf, int count,
+    MPI_Datatype datatype, MPI_Op op, MPI_Comm comm, MPI_Info info, MPI_Request* request))
+SLUICE_FUNCTION(int, Exscan_init, (const void* sendbuf, void* recvbuf, int count,
+    MPI_Datatype datatype, MPI_Op op, MPI_Comm comm, MPI_Info info, MPI_Request* request))
+
 /* Reduction operations */
 SLUICE_FUNCTION(int, Op_create, (MPI_User_function* user_fn, int commute, MPI_Op* op))
 SLUICE_FUNCTION(int, Op_free, (MPI_Op* op))
@@ -349,6 +395,219 @@ SLUICE_FUNCTION(int, Comm_set_errhandler, (MPI_Comm comm, MPI_Errhandler errhand
 SLUICE_FUNCTION(int, Comm_get_errhandler, (MPI_Comm comm, MPI_Errhandler* errhandler))
 SLUICE_FUNCTION(int, Comm_call_errhandler, (MPI_Comm comm, int errorcode))
 SLUICE_FUNCTION(int, Errhandler_free, (MPI_Errhandler* errhandler))
+
+/* Large counts */
+SLUICE_FUNCTION(int, Send_c, (const void* buf, MPI_Count count, MPI_Datatype datatype, int dest,
+    int tag, MPI_Comm comm))
+SLUICE_FUNCTION(int, Ssend_c, (const void* buf, MPI_Count count, MPI_Datatype datatype, int dest,
+    int tag, MPI_Comm comm))
+SLUICE_FUNCTION(int, Rsend_c, (const void* buf, MPI_Count count, MPI_Datatype datatype, int dest,
+    int tag, MPI_Comm comm))
+SLUICE_FUNCTION(int, Bsend_c, (const void* buf, MPI_Count count, MPI_Datatype datatype, int dest,
+    int tag, MPI_Comm comm))
+SLUICE_FUNCTION(int, Recv_c, (void* buf, MPI_Count count, MPI_Datatype datatype, int source,
+    int tag, MPI_Comm comm, MPI_Status* status))
+SLUICE_FUNCTION(int, Sendrecv_c, (const void* sendbuf, MPI_Count sendcount, MPI_Datatype sendtype,
+    int dest, int sendtag, void* recvbuf, MPI_Count recvcount, MPI_Datatype recvtype, int source,
+    int recvtag, MPI_Comm comm, MPI_Status* status))
+SLUICE_FUNCTION(int, Sendrecv_replace_c, (void* buf, MPI_Count count, MPI_Datatype datatype,
+    int dest, int sendtag, int source, int recvtag, MPI_Comm comm, MPI_Status* status))
+SLUICE_FUNCTION(int, Buffer_attach_c, (void* buffer, MPI_Count size))
+SLUICE_FUNCTION(int, Buffer_detach_c, (void* buffer_addr, MPI_Count* size))
+SLUICE_FUNCTION(int, Isend_c, (const void* buf, MPI_Count count, MPI_Datatype datatype, int dest,
+    int tag, MPI_Comm comm, MPI_Request* request))
+SLUICE_FUNCTION(int, Issend_c, (const void* buf, MPI_Count count, MPI_Datatype datatype, int dest,
+    int tag, MPI_Comm comm, MPI_Request* request))
+SLUICE_FUNCTION(int, Irsend_c, (const void* buf, MPI_Count count, MPI_Datatype datatype, int dest,
+    int tag, MPI_Comm comm, MPI_Request* request))
+SLUICE_FUNCTION(int, Ibsend_c, (const void* buf, MPI_Count count, MPI_Datatype datatype, int dest,
+    int tag, MPI_Comm comm, MPI_Request* request))
+SLUICE_FUNCTION(int, Irecv_c, (void* buf, MPI_Count count, MPI_Datatype datatype, int source,
+    int tag, MPI_Comm comm, MPI_Request* request))
+SLUICE_FUNCTION(int, Send_init_c, (const void* buf, MPI_Count count, MPI_Datatype datatype,
+    int dest, int tag, MPI_Comm comm, MPI_Request* request))
+SLUICE_FUNCTION(int, Ssend_init_c, (const void* buf, MPI_Count count, MPI_Datatype datatype,
+    int dest, int tag, MPI_Comm comm, MPI_Request* request))
+SLUICE_FUNCTION(int, Rsend_init_c, (const void* buf, MPI_Count count, MPI_Datatype datatype,
+    int dest, int tag, MPI_Comm comm, MPI_Request* request))
+SLUICE_FUNCTION(int, Bsend_init_c, (const void* buf, MPI_Count count, MPI_Datatype datatype,
+    int dest, int tag, MPI_Comm comm, MPI_Request* request))
+SLUICE_FUNCTION(int, Recv_init_c, (void* buf, MPI_Count count, MPI_Datatype datatype, int source,
+    int tag, MPI_Comm comm, MPI_Request* request))
+SLUICE_FUNCTION(int, Mrecv_c, (void* buf, MPI_Count count, MPI_Datatype datatype,
+    MPI_Message* message, MPI_Status* status))
+SLUICE_FUNCTION(int, Imrecv_c, (void* buf, MPI_Count count, MPI_Datatype datatype,
+    MPI_Message* message, MPI_Request* request))
+SLUICE_FUNCTION(int, Get_count_c, (const MPI_Status* status, MPI_Datatype datatype,
+    MPI_Count* count))
+SLUICE_FUNCTION(int, Get_elements_c, (const MPI_Status* status, MPI_Datatype datatype,
+    MPI_Count* count))
+SLUICE_FUNCTION(int, Bcast_c, (void* buffer, MPI_Count count, MPI_Datatype datatype, int root,
+    MPI_Comm comm))
+SLUICE_FUNCTION(int, Gather_c, (const void* sendbuf, MPI_Count sendcount, MPI_Datatype sendtype,
+    void* recvbuf, MPI_Count recvcount, MPI_Datatype recvtype, int root, MPI_Comm comm))
+SLUICE_FUNCTION(int, Gatherv_c, (const void* sendbuf, MPI_Count sendcount, MPI_Datatype sendtype,
+    void* recvbuf, const MPI_Count recvcounts[], const MPI_Aint displs[], MPI_Datatype recvtype,
+    int root, MPI_Comm comm))
+SLUICE_FUNCTION(int, Scatter_c, (const void* sendbuf, MPI_Count sendcount, MPI_Datatype sendtype,
+    void* recvbuf, MPI_Count recvcount, MPI_Datatype recvtype, int root, MPI_Comm comm))
+SLUICE_FUNCTION(int, Scatterv_c, (const void* sendbuf, const MPI_Count sendcounts[],
+    const MPI_Aint displs[], MPI_Datatype sendtype, void* recvbuf, MPI_Count recvcount,
+    MPI_Datatype recvtype, int root, MPI_Comm comm))
+SLUICE_FUNCTION(int, Allgather_c, (const void* sendbuf, MPI_Count sendcount, MPI_Datatype sendtype,
+    void* recvbuf, MPI_Count recvcount, MPI_Datatype recvtype, MPI_Comm comm))
+SLUICE_FUNCTION(int, Allgatherv_c, (const void* sendbuf, MPI_Count sendcount, MPI_Datatype sendtype,
+    void* recvbuf, const MPI_Count recvcounts[], const MPI_Aint displs[], MPI_Datatype recvtype,
+    MPI_Comm comm))
+SLUICE_FUNCTION(int, Alltoall_c, (const void* sendbuf, MPI_Count sendcount, MPI_Datatype sendtype,
+    void* recvbuf, MPI_Count recvcount, MPI_Datatype recvtype, MPI_Comm comm))
+SLUICE_FUNCTION(int, Alltoallv_c, (const void* sendbuf, const MPI_Count sendcounts[],
+    const MPI_Aint sdispls[], MPI_Datatype sendtype, void* recvbuf, const MPI_Count recvcounts[],
+    const MPI_Aint rdispls[], MPI_Datatype recvtype, MPI_Comm comm))
+SLUICE_FUNCTION(int, Alltoallw_c, (const void* sendbuf, const MPI_Count sendcounts[],
+    const MPI_Aint sdispls[], const MPI_Datatype sendtypes[], void* recvbuf,
+    const MPI_Count recvcounts[], const MPI_Aint rdispls[], const MPI_Datatype recvtypes[],
+    MPI_Comm comm))
+SLUICE_FUNCTION(int, Reduce_c, (const void* sendbuf, void* recvbuf, MPI_Count count,
+    MPI_Datatype datatype, MPI_Op op, int root, MPI_Comm comm))
+SLUICE_FUNCTION(int, Allreduce_c, (const void* sendbuf, void* recvbuf, MPI_Count count,
+    MPI_Datatype datatype, MPI_Op op, MPI_Comm comm))
+SLUICE_FUNCTION(int, Reduce_scatter_c, (const void* sendbuf, void* recvbuf,
+    const MPI_Count recvcounts[], MPI_Datatype datatype, MPI_Op op, MPI_Comm comm))
+SLUICE_FUNCTION(int, Reduce_scatter_block_c, (const void* sendbuf, void* recvbuf,
+    MPI_Count recvcount, MPI_Datatype datatype, MPI_Op op, MPI_Comm comm))
+SLUICE_FUNCTION(int, Scan_c, (const void* sendbuf, void* recvbuf, MPI_Count count,
+    MPI_Datatype datatype, MPI_Op op, MPI_Comm comm))
+SLUICE_FUNCTION(int, Exscan_c, (const void* sendbuf, void* recvbuf, MPI_Count count,
+    MPI_Datatype datatype, MPI_Op op, MPI_Comm comm))
+SLUICE_FUNCTION(int, Ibcast_c, (void* buffer, MPI_Count count, MPI_Datatype datatype, int root,
+    MPI_Comm comm, MPI_Request* request))
+SLUICE_FUNCTION(int, Igather_c, (const void* sendbuf, MPI_Count sendcount, MPI_Datatype sendtype,
+    void* recvbuf, MPI_Count recvcount, MPI_Datatype recvtype, int root, MPI_Comm comm,
+    MPI_Request* request))
+SLUICE_FUNCTION(int, Igatherv_c, (const void* sendbuf, MPI_Count sendcount, MPI_Datatype sendtype,
+    void* recvbuf, const MPI_Count recvcounts[], const MPI_Aint displs[], MPI_Datatype recvtype,
+    int root, MPI_Comm comm, MPI_Request* request))
+SLUICE_FUNCTION(int, Iscatter_c, (const void* sendbuf, MPI_Count sendcount, MPI_Datatype sendtype,
+    void* recvbuf, MPI_Count recvcount, MPI_Datatype recvtype, int root, MPI_Comm comm,
+    MPI_Request* request))
+SLUICE_FUNCTION(int, Iscatterv_c, (const void* sendbuf, const MPI_Count sendcounts[],
+    const MPI_Aint displs[], MPI_Datatype sendtype, void* recvbuf, MPI_Count recvcount,
+    MPI_Datatype recvtype, int root, MPI_Comm comm, MPI_Request* request))
+SLUICE_FUNCTION(int, Iallgather_c, (const void* sendbuf, MPI_Count sendcount, MPI_Datatype sendtype,
+    void* recvbuf, MPI_Count recvcount, MPI_Datatype recvtype, MPI_Comm comm, MPI_Request* request))
+SLUICE_FUNCTION(int, Iallgatherv_c, (const void* sendbuf, MPI_Count sendcount,
+    MPI_Datatype sendtype, void* recvbuf, const MPI_Count recvcounts[], const MPI_Aint displs[],
+    MPI_Datatype recvtype, MPI_Comm comm, MPI_Request* request))
+SLUICE_FUNCTION(int, Ialltoall_c, (const void* sendbuf, MPI_Count sendcount, MPI_Datatype sendtype,
+    void* recvbuf, MPI_Count recvcount, MPI_Datatype recvtype, MPI_Comm comm, MPI_Request* request))
+SLUICE_FUNCTION(int, Ialltoallv_c, (const void* sendbuf, const MPI_Count sendcounts[],
+    const MPI_Aint sdispls[], MPI_Datatype sendtype, void* recvbuf, const MPI_Count recvcounts[],
+    const MPI_Aint rdispls[], MPI_Datatype recvtype, MPI_Comm comm, MPI_Request* request))
+SLUICE_FUNCTION(int, Ialltoallw_c, (const void* sendbuf, const MPI_Count sendcounts[],
+    const MPI_Aint sdispls[], const MPI_Datatype sendtypes[], void* recvbuf,
+    const MPI_Count recvcounts[], const MPI_Aint rdispls[], const MPI_Datatype recvtypes[],
+    MPI_Comm comm, MPI_Request* request))
+SLUICE_FUNCTION(int, Ireduce_c, (const void* sendbuf, void* recvbuf, MPI_Count count,
+    MPI_Datatype datatype, MPI_Op op, int root, MPI_Comm comm, MPI_Request* request))
+SLUICE_FUNCTION(int, Iallreduce_c, (const void* sendbuf, void* recvbuf, MPI_Count count,
+    MPI_Datatype datatype, MPI_Op op, MPI_Comm comm, MPI_Request* request))
+SLUICE_FUNCTION(int, Ireduce_scatter_c, (const void* sendbuf, void* recvbuf,
+    const MPI_Count recvcounts[], MPI_Datatype datatype, MPI_Op op, MPI_Comm comm,
+    MPI_Request* request))
+SLUICE_FUNCTION(int, Ireduce_scatter_block_c, (const void* sendbuf, void* recvbuf,
+    MPI_Count recvcount, MPI_Datatype datatype, MPI_Op op, MPI_Comm comm, MPI_Request* request))
+SLUICE_FUNCTION(int, Iscan_c, (const void* sendbuf, void* recvbuf, MPI_Count count,
+    MPI_Datatype datatype, MPI_Op op, MPI_Comm comm, MPI_Request* request))
+SLUICE_FUNCTION(int, Iexscan_c, (const void* sendbuf, void* recvbuf, MPI_Count count,
+    MPI_Datatype datatype, MPI_Op op, MPI_Comm comm, MPI_Request* request))
+SLUICE_FUNCTION(int, Bcast_init_c, (void* buffer, MPI_Count count, MPI_Datatype datatype, int root,
+    MPI_Comm comm, MPI_Info info, MPI_Request* request))
+SLUICE_FUNCTION(int, Gather_init_c, (const void* sendbuf, MPI_Count sendcount,
+    MPI_Datatype sendtype, void* recvbuf, MPI_Count recvcount, MPI_Datatype recvtype, int root,
+    MPI_Comm comm, MPI_Info info, MPI_Request* request))
+SLUICE_FUNCTION(int, Gatherv_init_c, (const void* sendbuf, MPI_Count sendcount,
+    MPI_Datatype sendtype, void* recvbuf, const MPI_Count recvcounts[], const MPI_Aint displs[],
+    MPI_Datatype recvtype, int root, MPI_Comm comm, MPI_Info info, MPI_Request* request))
+SLUICE_FUNCTION(int, Scatter_init_c, (const void* sendbuf, MPI_Count sendcount,
+    MPI_Datatype sendtype, void* recvbuf, MPI_Count recvcount, MPI_Datatype recvtype, int root,
+    MPI_Comm comm, MPI_Info info, MPI_Request* request))
+SLUICE_FUNCTION(int, Scatterv_init_c, (const void* sendbuf, const MPI_Count sendcounts[],
+    const MPI_Aint displs[], MPI_Datatype sendtype, void* recvbuf, MPI_Count recvcount,
+    MPI_Datatype recvtype, int root, MPI_Comm comm, MPI_Info info, MPI_Request* request))
+SLUICE_FUNCTION(int, Allgather_init_c, (const void* sendbuf, MPI_Count sendcount,
+    MPI_Datatype sendtype, void* recvbuf, MPI_Count recvcount, MPI_Datatype recvtype, MPI_Comm comm,
+    MPI_Info info, MPI_Request* request))
+SLUICE_FUNCTION(int, Allgatherv_init_c, (const void* sendbuf, MPI_Count sendcount,
+    MPI_Datatype sendtype, void* recvbuf, const MPI_Count recvcounts[], const MPI_Aint displs[],
+    MPI_Datatype recvtype, MPI_Comm comm, MPI_Info info, MPI_Request* request))
+SLUICE_FUNCTION(int, Alltoall_init_c, (const void* sendbuf, MPI_Count sendcount,
+    MPI_Datatype sendtype, void* recvbuf, MPI_Count recvcount, MPI_Datatype recvtype, MPI_Comm comm,
+    MPI_Info info, MPI_Request* request))
+SLUICE_FUNCTION(int, Alltoallv_init_c, (const void* sendbuf, const MPI_Count sendcounts[],
+    const MPI_Aint sdispls[], MPI_Datatype sendtype, void* recvbuf, const MPI_Count recvcounts[],
+    const MPI_Aint rdispls[], MPI_Datatype recvtype, MPI_Comm comm, MPI_Info info,
+    MPI_Request* request))
+SLUICE_FUNCTION(int, Alltoallw_init_c, (const void* sendbuf, const MPI_Count sendcounts[],
+    const MPI_Aint sdispls[], const MPI_Datatype sendtypes[], void* recvbuf,
+    const MPI_Count recvcounts[], const MPI_Aint rdispls[], const MPI_Datatype recvtypes[],
+    MPI_Comm comm, MPI_Info info, MPI_Request* request))
+SLUICE_FUNCTION(int, Reduce_init_c, (const void* sendbuf, void* recvbuf, MPI_Count count,
+    MPI_Datatype datatype, MPI_Op op, int root, MPI_Comm comm, MPI_Info info, MPI_Request* request))
+SLUICE_FUNCTION(int, Allreduce_init_c, (const void* sendbuf, void* recvbuf, MPI_Count count,
+    MPI_Datatype datatype, MPI_Op op, MPI_Comm comm, MPI_Info info, MPI_Request* request))
+SLUICE_FUNCTION(int, Reduce_scatter_init_c, (const void* sendbuf, void* recvbuf,
+    const MPI_Count recvcounts[], MPI_Datatype datatype, MPI_Op op, MPI_Comm comm, MPI_Info info,
+    MPI_Request* request))
+SLUICE_FUNCTION(int, Reduce_scatter_block_init_c, (const void* sendbuf, void* recvbuf,
+    MPI_Count recvcount, MPI_Datatype datatype, MPI_Op op, MPI_Comm comm, MPI_Info info,
+    MPI_Request* request))
+SLUICE_FUNCTION(int, Scan_init_c, (const void* sendbuf, void* recvbuf, MPI_Count count,
+    MPI_Datatype datatype, MPI_Op op, MPI_Comm comm, MPI_Info info, MPI_Request* request))
+SLUICE_FUNCTION(int, Exscan_init_c, (const void* sendbuf, void* recvbuf, MPI_Count count,
+    MPI_Datatype datatype, MPI_Op op, MPI_Comm comm, MPI_Info info, MPI_Request* request))
+SLUICE_FUNCTION(int, Op_create_c, (MPI_User_function_c* user_fn, int commute, MPI_Op* op))
+SLUICE_FUNCTION(int, Reduce_local_c, (const void* inbuf, void* inoutbuf, MPI_Count count,
+    MPI_Datatype datatype, MPI_Op op))
+SLUICE_FUNCTION(int, Type_contiguous_c, (MPI_Count count, MPI_Datatype oldtype,
+    MPI_Datatype* newtype))
+SLUICE_FUNCTION(int, Type_vector_c, (MPI_Count count, MPI_Count blocklength, MPI_Count stride,
+    MPI_Datatype oldtype, MPI_Datatype* newtype))
+SLUICE_FUNCTION(int, Type_create_hvector_c, (MPI_Count count, MPI_Count blocklength,
+    MPI_Count stride, MPI_Datatype oldtype, MPI_Datatype* newtype))
+SLUICE_FUNCTION(int, Type_indexed_c, (MPI_Count count, const MPI_Count blocklengths[],
+    const MPI_Count displacements[], MPI_Datatype oldtype, MPI_Datatype* newtype))
+SLUICE_FUNCTION(int, Type_create_hindexed_c, (MPI_Count count, const MPI_Count blocklengths[],
+    const MPI_Count displacements[], MPI_Datatype oldtype, MPI_Datatype* newtype))
+SLUICE_FUNCTION(int, Type_create_indexed_block_c, (MPI_Count count, MPI_Count blocklength,
+    const MPI_Count displacements[], MPI_Datatype oldtype, MPI_Datatype* newtype))
+SLUICE_FUNCTION(int, Type_create_hindexed_block_c, (MPI_Count count, MPI_Count blocklength,
+    const MPI_Count displacements[], MPI_Datatype oldtype, MPI_Datatype* newtype))
+SLUICE_FUNCTION(int, Type_create_struct_c, (MPI_Count count, const MPI_Count blocklengths[],
+    const MPI_Count displacements[], const MPI_Datatype types[], MPI_Datatype* newtype))
+SLUICE_FUNCTION(int, Type_create_subarray_c, (int ndims, const MPI_Count sizes[],
+    const MPI_Count subsizes[], const MPI_Count starts[], int order, MPI_Datatype oldtype,
+    MPI_Datatype* newtype))
+SLUICE_FUNCTION(int, Type_create_darray_c, (int size, int rank, int ndims, const MPI_Count gsizes[],
+    const int distribs[], const int dargs[], const int psizes[], int order, MPI_Datatype oldtype,
+    MPI_Datatype* newtype))
+SLUICE_FUNCTION(int, Type_create_resized_c, (MPI_Datatype oldtype, MPI_Count lb, MPI_Count extent,
+    MPI_Datatype* newtype))
+SLUICE_FUNCTION(int, Type_size_c, (MPI_Datatype datatype, MPI_Count* size))
+SLUICE_FUNCTION(int, Type_get_extent_c, (MPI_Datatype datatype, MPI_Count* lb, MPI_Count* extent))
+SLUICE_FUNCTION(int, Type_get_true_extent_c, (MPI_Datatype datatype, MPI_Count* true_lb,
+    MPI_Count* true_extent))
+SLUICE_FUNCTION(int, Type_get_envelope_c, (MPI_Datatype datatype, MPI_Count* num_integers,
+    MPI_Count* num_addresses, MPI_Count* num_large_counts, MPI_Count* num_datatypes, int* combiner))
+SLUICE_FUNCTION(int, Type_get_contents_c, (MPI_Datatype datatype, MPI_Count max_integers,
+    MPI_Count max_addresses, MPI_Count max_large_counts, MPI_Count max_datatypes, int integers[],
+    MPI_Aint addresses[], MPI_Count large_counts[], MPI_Datatype datatypes[]))
+SLUICE_FUNCTION(int, Pack_c, (const void* inbuf, MPI_Count incount, MPI_Datatype datatype,
+    void* outbuf, MPI_Count outsize, MPI_Count* position, MPI_Comm comm))
+SLUICE_FUNCTION(int, Unpack_c, (const void* inbuf, MPI_Count insize, MPI_Count* position,
+    void* outbuf, MPI_Count outcount, MPI_Datatype datatype, MPI_Comm comm))
+SLUICE_FUNCTION(int, Pack_size_c, (MPI_Count incount, MPI_Datatype datatype, MPI_Comm comm,
+    MPI_Count* size))
 
 /* Names from MPI-1 */
 SLUICE_FUNCTION(int, Address, (void* location, MPI_Aint* address))

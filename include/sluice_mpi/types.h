@@ -28,6 +28,7 @@ typedef struct MPI_Status {
 
 /* Callbacks. Since handles are integers, those of all kinds of object have the same types. */
 typedef void MPI_User_function(void* in, void* in_out, int* count, MPI_Datatype* type);
+typedef void MPI_User_function_c(void* in, void* in_out, MPI_Count* count, MPI_Datatype* type);
 typedef void MPI_Handler_function(int* object, int* code, ...);
 typedef int MPI_Copy_function(int object, int key, void* state, void* value, void* copy, int* keep);
 typedef int MPI_Delete_function(int object, int key, void* value, void* state);
@@ -52,7 +53,6 @@ typedef MPI_Copy_function MPI_Win_copy_attr_function;
 typedef MPI_Delete_function MPI_Win_delete_attr_function;
 typedef void MPI_File_errhandler_function(MPI_File*, int*, ...);
 typedef MPI_File_errhandler_function MPI_File_errhandler_fn;
-typedef void MPI_User_function_c(void*, void*, MPI_Count*, MPI_Datatype*);
 typedef int MPI_Datarep_extent_function(MPI_Datatype, MPI_Aint*, void*);
 typedef int MPI_Datarep_conversion_function(void*, MPI_Datatype, int, void*, MPI_Offset, void*);
 typedef int MPI_Datarep_conversion_function_c(void*, MPI_Datatype, MPI_Count, void*, MPI_Offset,

@@ -9,6 +9,7 @@
 #pragma once
 
 #include <type_traits>
+#include <utility>
 
 #include "mpi/objects/error/error.h"
 #include "mpi/objects/process.h"
@@ -25,7 +26,37 @@
                gnu::alias("PMPIX_" #name)]] decltype(PMPIX_##name) MPIX_##name; \
   extern "C" [[gnu::visibility("default")]] int PMPIX_##name
 
+// Defines a function and its large-count form, name_c, from one text:
+//
+//   SLUICE_MPI_AND_C(Pack_size, (Count count, MPI_Datatype type, MPI_Comm comm, Count* size),
+//   {...})
+//
+// Count and Displacement are int in the first, and MPI_Count and MPI_Aint in the second.
+#define SLUICE_MPI_AND_C(name, parameters, ...) \
+  namespace int_form {                          \
+  SLUICE_MPI(name) parameters __VA_ARGS__       \
+  }                                             \
+  namespace large_count_form {                  \
+  SLUICE_MPI(name##_c) parameters __VA_ARGS__   \
+  }
+
 namespace sluice::mpi {
+
+namespace int_form {
+using Count = int;
+using Displacement = int;
+}  // namespace int_form
+
+namespace large_count_form {
+using Count = MPI_Count;
+using Displacement = MPI_Aint;
+}  // namespace large_count_form
+
+// Gives the program a size or a count, or MPI_UNDEFINED if its variable is too narrow for it.
+template <class Count>
+void store_or_undefined(Count& variable, std::uint64_t value) {
+  variable = std::in_range<Count>(value) ? static_cast<Count>(value) : MPI_UNDEFINED;
+}
 
 // Gives the exception being handled to comm's error handler, or the world's if comm is invalid.
 // Returns the error code.

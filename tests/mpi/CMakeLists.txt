@@ -1,5 +1,5 @@
 # Every NAME.c here is an MPI program that checks itself, and runs in each of the ways below.
-# Those in special/ are for test_library.py.
+# Those in special/ are run in ways of their own, most by test_library.py.
 set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR})
 
 function(add_mpi_program source)
@@ -45,6 +45,13 @@ file(GLOB programs CONFIGURE_DEPENDS special/*.c)
 foreach(source ${programs})
   add_mpi_program(${source})
 endforeach()
+
+# It moves gigabytes, which would take too long under TSan and shows nothing about threads.
+if(NOT SLUICE_SANITIZE STREQUAL thread)
+  set(program ${CMAKE_CURRENT_BINARY_DIR}/beyond_int)
+  add_mpi_test(beyond_int -n 2 ${program})
+  add_mpi_test(beyond_int.nodes_small_pool -n 2 --local-nodes 2 --pool 16K ${program})
+endif()
 
 set(suites Interface Endings)
 if(NOT SLUICE_SANITIZE)

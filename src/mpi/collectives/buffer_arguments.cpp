@@ -1,5 +1,7 @@
 #include "mpi/collectives/buffer_arguments.h"
 
+#include "mpi/objects/datatype/type_builder.h"
+
 namespace sluice::mpi {
 namespace {
 
@@ -15,25 +17,24 @@ collective::View BufferArguments::view(const Even& memory) {
 }
 
 collective::Blocks BufferArguments::blocks(const Even& memory, int ranks) {
-  check_count(memory.count);
-  return {hold(memory.type).buffer(memory.address, MPI_Count{memory.count} * ranks), ranks};
+  return {hold(memory.type).buffer(memory.address, total_count(memory.count, ranks)), ranks};
 }
 
 collective::Blocks BufferArguments::blocks(const Uneven& memory, int ranks) {
-  const auto counts = required_array(memory.counts, ranks, "counts");
-  const auto displacements = required_array(memory.displacements, ranks, "displacements");
+  const auto counts = memory.counts.checked(ranks, "counts");
+  const auto displacements = memory.displacements.checked(ranks, "displacements");
   const Datatype& type = hold(memory.type);
   std::vector<Buffer> buffers(ranks);
   for (int rank = 0; rank < ranks; ++rank) {
-    buffers[rank] =
-        displaced(type.buffer(memory.address, counts[rank]), displacements[rank] * type.extent());
+    buffers[rank] = displaced(type.buffer(memory.address, counts[rank]),
+                              checked_product(displacements[rank], type.extent()));
   }
   return collective::Blocks(std::move(buffers));
 }
 
 collective::Blocks BufferArguments::blocks(const Mixed& memory, int ranks) {
-  const auto counts = required_array(memory.counts, ranks, "counts");
-  const auto displacements = required_array(memory.displacements, ranks, "displacements");
+  const auto counts = memory.counts.checked(ranks, "counts");
+  const auto displacements = memory.displacements.checked(ranks, "displacements");
   const auto types = required_array(memory.types, ranks, "datatypes");
   std::vector<Buffer> buffers(ranks);
   for (int rank = 0; rank < ranks; ++rank) {

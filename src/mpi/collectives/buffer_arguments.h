@@ -6,26 +6,44 @@
 
 namespace sluice::mpi {
 
+// An array of counts or displacements: of int, or in a large-count form of MPI_Count or MPI_Aint.
+class IntegerArray {
+ public:
+  IntegerArray(const int* values) : narrow_(values) {}      // NOLINT(google-explicit-constructor)
+  IntegerArray(const MPI_Count* values) : wide_(values) {}  // NOLINT(google-explicit-constructor)
+
+  // Fails if it is null and should not be empty.
+  const IntegerArray& checked(int length, const char* what) const {
+    if (!wide_) required_array(narrow_, length, what);
+    return *this;
+  }
+  MPI_Count operator[](int index) const { return wide_ ? wide_[index] : narrow_[index]; }
+
+ private:
+  const int* narrow_ = nullptr;
+  const MPI_Count* wide_ = nullptr;
+};
+
 // `count` elements: in all, or for each rank in turn.
 struct Even {
   const void* address;
-  int count;
+  MPI_Count count;
   MPI_Datatype type;
 };
 
 // A count for each rank, and a displacement in elements.
 struct Uneven {
   const void* address;
-  const int* counts;
-  const int* displacements;
+  IntegerArray counts;
+  IntegerArray displacements;
   MPI_Datatype type;
 };
 
 // A count and a datatype for each rank, and a displacement in bytes.
 struct Mixed {
   const void* address;
-  const int* counts;
-  const int* displacements;
+  IntegerArray counts;
+  IntegerArray displacements;
   const MPI_Datatype* types;
 };
 

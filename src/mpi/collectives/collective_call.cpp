@@ -27,15 +27,33 @@ void report(collective::Mismatch mismatch) {
   }
 }
 
+// Holds the floating-point modes of the thread that started a collective, for a user's operation.
+// The program may change its modes afterwards, or another of its threads may advance the
+// collective.
+class StartersModes {
+ public:
+  explicit StartersModes(const Collective& what) {
+    if (what.calls_the_program()) modes_ = current_float_modes();
+  }
+  void advance(collective::Operation& operation) const {
+    std::optional<FloatEnvironment> environment;
+    if (modes_) environment.emplace(*modes_);
+    operation.advance();
+  }
+
+ private:
+  std::optional<femode_t> modes_;
+};
+
 class PendingCollective final : public RequestTask {
  public:
   PendingCollective(Endpoint& endpoint, Communicator& communicator,
                     std::unique_ptr<Collective> what)
       : communicator_(communicator),
         what_(std::move(what)),
-        operation_(team_of(communicator), endpoint, collective_pool(), this) {
+        operation_(team_of(communicator), endpoint, collective_pool(), this),
+        modes_(*what_) {
     communicator.collectives.unfinished.push_back(turn_);
-    if (what_->calls_the_program()) starters_modes_ = current_float_modes();
   }
   ~PendingCollective() override { communicator_->collectives.unfinished.exclude(turn_); }
 
@@ -46,10 +64,7 @@ class PendingCollective final : public RequestTask {
       started_ = true;
     }
     if (!operation_.is_ready()) return;
-    // The program may have changed its modes since, or this may be another of its threads.
-    std::optional<FloatEnvironment> environment;
-    if (starters_modes_) environment.emplace(*starters_modes_);
-    operation_.advance();
+    modes_.advance(operation_);
     if (operation_.done()) pass_turn_on();
   }
   bool calls_the_program() const override { return what_->calls_the_program(); }
@@ -79,8 +94,40 @@ class PendingCollective final : public RequestTask {
   std::unique_ptr<Collective> what_;
   collective::Operation operation_;
   CollectiveState::Turn turn_{*this};
-  std::optional<femode_t> starters_modes_;  // for a user's operation
+  StartersModes modes_;
   bool started_ = false;
+};
+
+// Ranks may start their persistent collectives in different orders. So each has a tag of its own,
+// chosen when it is made, and does not queue behind the others as a nonblocking collective does.
+class PersistentCollective final : public RequestTask {
+ public:
+  PersistentCollective(Communicator& communicator, std::unique_ptr<Collective> what)
+      : communicator_(communicator), what_(std::move(what)), modes_(*what_) {
+    const auto first = team_of(communicator).reserve_series();
+    if (!first) fail(MPI_ERR_OTHER, "the communicator has made too many persistent collectives");
+    next_ = *first;
+  }
+
+  void prepare_next_run(Call& call) override {
+    modes_ = StartersModes(*what_);
+    operation_.emplace(team_of(*communicator_), next_, call.endpoint(), collective_pool(), this);
+    ++next_.number;
+    operation_->start(what_->algorithm(*operation_));
+  }
+  void advance() override {
+    if (operation_->is_ready()) modes_.advance(*operation_);
+  }
+  bool calls_the_program() const override { return what_->calls_the_program(); }
+  bool done() const override { return !operation_ || operation_->done(); }
+  void check_result() const override { report(operation_->mismatch()); }
+
+ private:
+  Ref<Communicator> communicator_;
+  std::unique_ptr<Collective> what_;
+  StartersModes modes_;
+  collective::Serial next_;
+  std::optional<collective::Operation> operation_;
 };
 
 }  // namespace
@@ -107,6 +154,13 @@ MPI_Request run_as_request(const char* name, Communicator& communicator,
   return start_request_task(
       call, communicator,
       std::make_unique<PendingCollective>(call.endpoint(), communicator, std::move(what)));
+}
+
+MPI_Request keep_as_persistent_request(const char* name, Communicator& communicator,
+                                       std::unique_ptr<Collective> what) {
+  Call call(name);
+  return keep_request_task(call, communicator,
+                           std::make_unique<PersistentCollective>(communicator, std::move(what)));
 }
 
 }  // namespace sluice::mpi

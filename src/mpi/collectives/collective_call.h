@@ -1,16 +1,35 @@
 // What all collective entry points share. Each collective is a class that checks the arguments and
-// names its algorithm; the blocking call and the nonblocking one differ only in how they run it.
+// names its algorithm; the blocking, nonblocking and persistent calls differ only in how they run
+// it.
 #pragma once
 
 #include "mpi/entry.h"
 #include "mpi/objects/communicator/communicator.h"
+#include "mpi/objects/info.h"
 #include "protocol/collective/collectives.h"
+
+// Defines all six forms of a collective: `name`, `nonblocking_name` and name_init, each with its
+// large-count form. `parameters` are those that come before the communicator, written with the
+// types of SLUICE_MPI_AND_C. What follows them is passed to Kind's constructor, after the
+// communicator.
+#define SLUICE_COLLECTIVE(name, nonblocking_name, Kind, parameters, ...)                \
+  SLUICE_MPI_AND_C(name, (SLUICE_UNWRAP parameters, MPI_Comm comm),                     \
+                   { return blocking<Kind>(__func__, comm, __VA_ARGS__); })             \
+  SLUICE_MPI_AND_C(nonblocking_name,                                                    \
+                   (SLUICE_UNWRAP parameters, MPI_Comm comm, MPI_Request * request),    \
+                   { return nonblocking<Kind>(__func__, comm, request, __VA_ARGS__); }) \
+  SLUICE_MPI_AND_C(                                                                     \
+      name##_init,                                                                      \
+      (SLUICE_UNWRAP parameters, MPI_Comm comm, MPI_Info info, MPI_Request * request),  \
+      { return persistent<Kind>(__func__, comm, info, request, __VA_ARGS__); })
+#define SLUICE_UNWRAP(...) __VA_ARGS__
 
 namespace sluice::mpi {
 
 class Collective {
  public:
   virtual ~Collective() = default;
+  // A persistent collective calls this once for each time that it is started.
   virtual collective::Step algorithm(collective::Operation& op) = 0;
   virtual bool calls_the_program() const { return false; }
 };
@@ -21,6 +40,8 @@ collective::BlockPool& collective_pool();
 void run_to_end(const char* name, Communicator& communicator, Collective& what);
 MPI_Request run_as_request(const char* name, Communicator& communicator,
                            std::unique_ptr<Collective> what);
+MPI_Request keep_as_persistent_request(const char* name, Communicator& communicator,
+                                       std::unique_ptr<Collective> what);
 
 template <class Kind, class... Arguments>
 int blocking(const char* pmpi_name, MPI_Comm comm, Arguments... arguments) {
@@ -38,6 +59,18 @@ int nonblocking(const char* pmpi_name, MPI_Comm comm, MPI_Request* request,
     Communicator& communicator = Communicator::from(comm);
     MPI_Request& handle = required(request, "request");
     handle = run_as_request(name, communicator, std::make_unique<Kind>(communicator, arguments...));
+  });
+}
+
+template <class Kind, class... Arguments>
+int persistent(const char* pmpi_name, MPI_Comm comm, MPI_Info hints, MPI_Request* request,
+               Arguments... arguments) {
+  return enter(pmpi_name, comm, [&](const char* name) {
+    Communicator& communicator = Communicator::from(comm);
+    Info::check(hints);
+    MPI_Request& handle = required(request, "request");
+    handle = keep_as_persistent_request(name, communicator,
+                                        std::make_unique<Kind>(communicator, arguments...));
   });
 }
 

@@ -49,79 +49,34 @@ class Alltoall final : public Collective {
 
 }  // namespace
 
-SLUICE_MPI(Allgather)
-(const void* sendbuf, int sendcount, MPI_Datatype sendtype, void* recvbuf, int recvcount,
- MPI_Datatype recvtype, MPI_Comm comm) {
-  return blocking<Allgather>(__func__, comm, Even{sendbuf, sendcount, sendtype},
-                             Even{recvbuf, recvcount, recvtype});
-}
+SLUICE_COLLECTIVE(Allgather, Iallgather, Allgather,
+                  (const void* sendbuf, Count sendcount, MPI_Datatype sendtype, void* recvbuf,
+                   Count recvcount, MPI_Datatype recvtype),
+                  Even{sendbuf, sendcount, sendtype}, Even{recvbuf, recvcount, recvtype})
 
-SLUICE_MPI(Iallgather)
-(const void* sendbuf, int sendcount, MPI_Datatype sendtype, void* recvbuf, int recvcount,
- MPI_Datatype recvtype, MPI_Comm comm, MPI_Request* request) {
-  return nonblocking<Allgather>(__func__, comm, request, Even{sendbuf, sendcount, sendtype},
-                                Even{recvbuf, recvcount, recvtype});
-}
+SLUICE_COLLECTIVE(Allgatherv, Iallgatherv, Allgather,
+                  (const void* sendbuf, Count sendcount, MPI_Datatype sendtype, void* recvbuf,
+                   const Count recvcounts[], const Displacement rdispls[], MPI_Datatype recvtype),
+                  Even{sendbuf, sendcount, sendtype},
+                  Uneven{recvbuf, recvcounts, rdispls, recvtype})
 
-SLUICE_MPI(Allgatherv)
-(const void* sendbuf, int sendcount, MPI_Datatype sendtype, void* recvbuf, const int recvcounts[],
- const int displs[], MPI_Datatype recvtype, MPI_Comm comm) {
-  return blocking<Allgather>(__func__, comm, Even{sendbuf, sendcount, sendtype},
-                             Uneven{recvbuf, recvcounts, displs, recvtype});
-}
+SLUICE_COLLECTIVE(Alltoall, Ialltoall, Alltoall,
+                  (const void* sendbuf, Count sendcount, MPI_Datatype sendtype, void* recvbuf,
+                   Count recvcount, MPI_Datatype recvtype),
+                  Even{sendbuf, sendcount, sendtype}, Even{recvbuf, recvcount, recvtype})
 
-SLUICE_MPI(Iallgatherv)
-(const void* sendbuf, int sendcount, MPI_Datatype sendtype, void* recvbuf, const int recvcounts[],
- const int displs[], MPI_Datatype recvtype, MPI_Comm comm, MPI_Request* request) {
-  return nonblocking<Allgather>(__func__, comm, request, Even{sendbuf, sendcount, sendtype},
-                                Uneven{recvbuf, recvcounts, displs, recvtype});
-}
+SLUICE_COLLECTIVE(Alltoallv, Ialltoallv, Alltoall,
+                  (const void* sendbuf, const Count sendcounts[], const Displacement sdispls[],
+                   MPI_Datatype sendtype, void* recvbuf, const Count recvcounts[],
+                   const Displacement rdispls[], MPI_Datatype recvtype),
+                  Uneven{sendbuf, sendcounts, sdispls, sendtype},
+                  Uneven{recvbuf, recvcounts, rdispls, recvtype})
 
-SLUICE_MPI(Alltoall)
-(const void* sendbuf, int sendcount, MPI_Datatype sendtype, void* recvbuf, int recvcount,
- MPI_Datatype recvtype, MPI_Comm comm) {
-  return blocking<Alltoall>(__func__, comm, Even{sendbuf, sendcount, sendtype},
-                            Even{recvbuf, recvcount, recvtype});
-}
-
-SLUICE_MPI(Ialltoall)
-(const void* sendbuf, int sendcount, MPI_Datatype sendtype, void* recvbuf, int recvcount,
- MPI_Datatype recvtype, MPI_Comm comm, MPI_Request* request) {
-  return nonblocking<Alltoall>(__func__, comm, request, Even{sendbuf, sendcount, sendtype},
-                               Even{recvbuf, recvcount, recvtype});
-}
-
-SLUICE_MPI(Alltoallv)
-(const void* sendbuf, const int sendcounts[], const int sdispls[], MPI_Datatype sendtype,
- void* recvbuf, const int recvcounts[], const int rdispls[], MPI_Datatype recvtype, MPI_Comm comm) {
-  return blocking<Alltoall>(__func__, comm, Uneven{sendbuf, sendcounts, sdispls, sendtype},
-                            Uneven{recvbuf, recvcounts, rdispls, recvtype});
-}
-
-SLUICE_MPI(Ialltoallv)
-(const void* sendbuf, const int sendcounts[], const int sdispls[], MPI_Datatype sendtype,
- void* recvbuf, const int recvcounts[], const int rdispls[], MPI_Datatype recvtype, MPI_Comm comm,
- MPI_Request* request) {
-  return nonblocking<Alltoall>(__func__, comm, request,
-                               Uneven{sendbuf, sendcounts, sdispls, sendtype},
-                               Uneven{recvbuf, recvcounts, rdispls, recvtype});
-}
-
-SLUICE_MPI(Alltoallw)
-(const void* sendbuf, const int sendcounts[], const int sdispls[], const MPI_Datatype sendtypes[],
- void* recvbuf, const int recvcounts[], const int rdispls[], const MPI_Datatype recvtypes[],
- MPI_Comm comm) {
-  return blocking<Alltoall>(__func__, comm, Mixed{sendbuf, sendcounts, sdispls, sendtypes},
-                            Mixed{recvbuf, recvcounts, rdispls, recvtypes});
-}
-
-SLUICE_MPI(Ialltoallw)
-(const void* sendbuf, const int sendcounts[], const int sdispls[], const MPI_Datatype sendtypes[],
- void* recvbuf, const int recvcounts[], const int rdispls[], const MPI_Datatype recvtypes[],
- MPI_Comm comm, MPI_Request* request) {
-  return nonblocking<Alltoall>(__func__, comm, request,
-                               Mixed{sendbuf, sendcounts, sdispls, sendtypes},
-                               Mixed{recvbuf, recvcounts, rdispls, recvtypes});
-}
+SLUICE_COLLECTIVE(Alltoallw, Ialltoallw, Alltoall,
+                  (const void* sendbuf, const Count sendcounts[], const Displacement sdispls[],
+                   const MPI_Datatype sendtypes[], void* recvbuf, const Count recvcounts[],
+                   const Displacement rdispls[], const MPI_Datatype recvtypes[]),
+                  Mixed{sendbuf, sendcounts, sdispls, sendtypes},
+                  Mixed{recvbuf, recvcounts, rdispls, recvtypes})
 
 }  // namespace sluice::mpi

@@ -1,4 +1,5 @@
 // The collectives that combine data.
+#include "mpi/collectives/buffer_arguments.h"
 #include "mpi/collectives/collective_call.h"
 #include "mpi/reductions/typed_reduction.h"
 
@@ -36,7 +37,7 @@ class Reducing : public Collective {
 
 class Reduce final : public Reducing {
  public:
-  Reduce(const Communicator& communicator, const Operands& operands, int count, int root)
+  Reduce(const Communicator& communicator, const Operands& operands, MPI_Count count, int root)
       : Reducing(operands), root_(checked_root(communicator, root)) {
     if (communicator.rank() == root) {
       use_both(operands, count, count);
@@ -54,7 +55,7 @@ class Reduce final : public Reducing {
 
 class Allreduce final : public Reducing {
  public:
-  Allreduce(const Communicator&, const Operands& operands, int count) : Reducing(operands) {
+  Allreduce(const Communicator&, const Operands& operands, MPI_Count count) : Reducing(operands) {
     use_both(operands, count, count);
   }
   collective::Step algorithm(collective::Operation& op) override {
@@ -64,18 +65,20 @@ class Allreduce final : public Reducing {
 
 class ReduceScatter final : public Reducing {
  public:
-  ReduceScatter(const Communicator& communicator, const Operands& operands, int count)
+  ReduceScatter(const Communicator& communicator, const Operands& operands, MPI_Count count)
       : Reducing(operands), shares_(count * reduction_.type().size()) {
-    check_count(count);
-    use_both(operands, MPI_Count{count} * communicator.size(), count);
+    use_both(operands, total_count(count, communicator.size()), count);
   }
-  ReduceScatter(const Communicator& communicator, const Operands& operands, const int* counts)
+  ReduceScatter(const Communicator& communicator, const Operands& operands, IntegerArray counts)
       : Reducing(operands) {
     std::vector<std::uint64_t> offsets{0};
     MPI_Count total = 0;
-    for (const int count : required_array(counts, communicator.size(), "recvcounts")) {
-      check_count(count);
-      total += count;
+    counts.checked(communicator.size(), "recvcounts");
+    for (int rank = 0; rank < communicator.size(); ++rank) {
+      check_count(counts[rank]);
+      if (__builtin_add_overflow(total, counts[rank], &total)) {
+        fail(MPI_ERR_COUNT, "the sum of the counts is too large");
+      }
       offsets.push_back(total * reduction_.type().size());
     }
     shares_ = collective::Partition(std::move(offsets));
@@ -91,7 +94,7 @@ class ReduceScatter final : public Reducing {
 
 class Scan final : public Reducing {
  public:
-  Scan(const Communicator&, const Operands& operands, int count) : Reducing(operands) {
+  Scan(const Communicator&, const Operands& operands, MPI_Count count) : Reducing(operands) {
     use_both(operands, count, count);
   }
   collective::Step algorithm(collective::Operation& op) override {
@@ -101,7 +104,7 @@ class Scan final : public Reducing {
 
 class ExclusiveScan final : public Reducing {
  public:
-  ExclusiveScan(const Communicator& communicator, const Operands& operands, int count)
+  ExclusiveScan(const Communicator& communicator, const Operands& operands, MPI_Count count)
       : Reducing(operands) {
     // Rank 0 gets no result, and so needs no buffer for one.
     use_both(operands, count, communicator.rank() == 0 && !operands.output ? 0 : count);
@@ -113,81 +116,34 @@ class ExclusiveScan final : public Reducing {
 
 }  // namespace
 
-SLUICE_MPI(Reduce)
-(const void* sendbuf, void* recvbuf, int count, MPI_Datatype datatype, MPI_Op op, int root,
- MPI_Comm comm) {
-  return blocking<Reduce>(__func__, comm, Operands{sendbuf, recvbuf, datatype, op}, count, root);
-}
+SLUICE_COLLECTIVE(Reduce, Ireduce, Reduce,
+                  (const void* sendbuf, void* recvbuf, Count count, MPI_Datatype datatype,
+                   MPI_Op op, int root),
+                  Operands{sendbuf, recvbuf, datatype, op}, count, root)
 
-SLUICE_MPI(Ireduce)
-(const void* sendbuf, void* recvbuf, int count, MPI_Datatype datatype, MPI_Op op, int root,
- MPI_Comm comm, MPI_Request* request) {
-  return nonblocking<Reduce>(__func__, comm, request, Operands{sendbuf, recvbuf, datatype, op},
-                             count, root);
-}
+SLUICE_COLLECTIVE(Allreduce, Iallreduce, Allreduce,
+                  (const void* sendbuf, void* recvbuf, Count count, MPI_Datatype datatype,
+                   MPI_Op op),
+                  Operands{sendbuf, recvbuf, datatype, op}, count)
 
-SLUICE_MPI(Allreduce)
-(const void* sendbuf, void* recvbuf, int count, MPI_Datatype datatype, MPI_Op op, MPI_Comm comm) {
-  return blocking<Allreduce>(__func__, comm, Operands{sendbuf, recvbuf, datatype, op}, count);
-}
+SLUICE_COLLECTIVE(Reduce_scatter, Ireduce_scatter, ReduceScatter,
+                  (const void* sendbuf, void* recvbuf, const Count counts[], MPI_Datatype datatype,
+                   MPI_Op op),
+                  Operands{sendbuf, recvbuf, datatype, op}, IntegerArray(counts))
 
-SLUICE_MPI(Iallreduce)
-(const void* sendbuf, void* recvbuf, int count, MPI_Datatype datatype, MPI_Op op, MPI_Comm comm,
- MPI_Request* request) {
-  return nonblocking<Allreduce>(__func__, comm, request, Operands{sendbuf, recvbuf, datatype, op},
-                                count);
-}
+SLUICE_COLLECTIVE(Reduce_scatter_block, Ireduce_scatter_block, ReduceScatter,
+                  (const void* sendbuf, void* recvbuf, Count count, MPI_Datatype datatype,
+                   MPI_Op op),
+                  Operands{sendbuf, recvbuf, datatype, op}, count)
 
-SLUICE_MPI(Reduce_scatter)
-(const void* sendbuf, void* recvbuf, const int recvcounts[], MPI_Datatype datatype, MPI_Op op,
- MPI_Comm comm) {
-  return blocking<ReduceScatter>(__func__, comm, Operands{sendbuf, recvbuf, datatype, op},
-                                 recvcounts);
-}
+SLUICE_COLLECTIVE(Scan, Iscan, Scan,
+                  (const void* sendbuf, void* recvbuf, Count count, MPI_Datatype datatype,
+                   MPI_Op op),
+                  Operands{sendbuf, recvbuf, datatype, op}, count)
 
-SLUICE_MPI(Ireduce_scatter)
-(const void* sendbuf, void* recvbuf, const int recvcounts[], MPI_Datatype datatype, MPI_Op op,
- MPI_Comm comm, MPI_Request* request) {
-  return nonblocking<ReduceScatter>(__func__, comm, request,
-                                    Operands{sendbuf, recvbuf, datatype, op}, recvcounts);
-}
-
-SLUICE_MPI(Reduce_scatter_block)
-(const void* sendbuf, void* recvbuf, int recvcount, MPI_Datatype datatype, MPI_Op op,
- MPI_Comm comm) {
-  return blocking<ReduceScatter>(__func__, comm, Operands{sendbuf, recvbuf, datatype, op},
-                                 recvcount);
-}
-
-SLUICE_MPI(Ireduce_scatter_block)
-(const void* sendbuf, void* recvbuf, int recvcount, MPI_Datatype datatype, MPI_Op op, MPI_Comm comm,
- MPI_Request* request) {
-  return nonblocking<ReduceScatter>(__func__, comm, request,
-                                    Operands{sendbuf, recvbuf, datatype, op}, recvcount);
-}
-
-SLUICE_MPI(Scan)
-(const void* sendbuf, void* recvbuf, int count, MPI_Datatype datatype, MPI_Op op, MPI_Comm comm) {
-  return blocking<Scan>(__func__, comm, Operands{sendbuf, recvbuf, datatype, op}, count);
-}
-
-SLUICE_MPI(Iscan)
-(const void* sendbuf, void* recvbuf, int count, MPI_Datatype datatype, MPI_Op op, MPI_Comm comm,
- MPI_Request* request) {
-  return nonblocking<Scan>(__func__, comm, request, Operands{sendbuf, recvbuf, datatype, op},
-                           count);
-}
-
-SLUICE_MPI(Exscan)
-(const void* sendbuf, void* recvbuf, int count, MPI_Datatype datatype, MPI_Op op, MPI_Comm comm) {
-  return blocking<ExclusiveScan>(__func__, comm, Operands{sendbuf, recvbuf, datatype, op}, count);
-}
-
-SLUICE_MPI(Iexscan)
-(const void* sendbuf, void* recvbuf, int count, MPI_Datatype datatype, MPI_Op op, MPI_Comm comm,
- MPI_Request* request) {
-  return nonblocking<ExclusiveScan>(__func__, comm, request,
-                                    Operands{sendbuf, recvbuf, datatype, op}, count);
-}
+SLUICE_COLLECTIVE(Exscan, Iexscan, ExclusiveScan,
+                  (const void* sendbuf, void* recvbuf, Count count, MPI_Datatype datatype,
+                   MPI_Op op),
+                  Operands{sendbuf, recvbuf, datatype, op}, count)
 
 }  // namespace sluice::mpi

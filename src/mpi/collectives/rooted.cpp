@@ -74,70 +74,36 @@ SLUICE_MPI(Ibarrier)(MPI_Comm comm, MPI_Request* request) {
   return nonblocking<Barrier>(__func__, comm, request);
 }
 
-SLUICE_MPI(Bcast)(void* buffer, int count, MPI_Datatype datatype, int root, MPI_Comm comm) {
-  return blocking<Broadcast>(__func__, comm, Even{buffer, count, datatype}, root);
+SLUICE_MPI(Barrier_init)(MPI_Comm comm, MPI_Info info, MPI_Request* request) {
+  return persistent<Barrier>(__func__, comm, info, request);
 }
 
-SLUICE_MPI(Ibcast)
-(void* buffer, int count, MPI_Datatype datatype, int root, MPI_Comm comm, MPI_Request* request) {
-  return nonblocking<Broadcast>(__func__, comm, request, Even{buffer, count, datatype}, root);
-}
+SLUICE_COLLECTIVE(Bcast, Ibcast, Broadcast,
+                  (void* buffer, Count count, MPI_Datatype datatype, int root),
+                  Even{buffer, count, datatype}, root)
 
-SLUICE_MPI(Gather)
-(const void* sendbuf, int sendcount, MPI_Datatype sendtype, void* recvbuf, int recvcount,
- MPI_Datatype recvtype, int root, MPI_Comm comm) {
-  return blocking<Gather>(__func__, comm, Even{sendbuf, sendcount, sendtype},
-                          Even{recvbuf, recvcount, recvtype}, root);
-}
+SLUICE_COLLECTIVE(Gather, Igather, Gather,
+                  (const void* sendbuf, Count sendcount, MPI_Datatype sendtype, void* recvbuf,
+                   Count recvcount, MPI_Datatype recvtype, int root),
+                  Even{sendbuf, sendcount, sendtype}, Even{recvbuf, recvcount, recvtype}, root)
 
-SLUICE_MPI(Igather)
-(const void* sendbuf, int sendcount, MPI_Datatype sendtype, void* recvbuf, int recvcount,
- MPI_Datatype recvtype, int root, MPI_Comm comm, MPI_Request* request) {
-  return nonblocking<Gather>(__func__, comm, request, Even{sendbuf, sendcount, sendtype},
-                             Even{recvbuf, recvcount, recvtype}, root);
-}
+SLUICE_COLLECTIVE(Gatherv, Igatherv, Gather,
+                  (const void* sendbuf, Count sendcount, MPI_Datatype sendtype, void* recvbuf,
+                   const Count recvcounts[], const Displacement rdispls[], MPI_Datatype recvtype,
+                   int root),
+                  Even{sendbuf, sendcount, sendtype},
+                  Uneven{recvbuf, recvcounts, rdispls, recvtype}, root)
 
-SLUICE_MPI(Gatherv)
-(const void* sendbuf, int sendcount, MPI_Datatype sendtype, void* recvbuf, const int recvcounts[],
- const int displs[], MPI_Datatype recvtype, int root, MPI_Comm comm) {
-  return blocking<Gather>(__func__, comm, Even{sendbuf, sendcount, sendtype},
-                          Uneven{recvbuf, recvcounts, displs, recvtype}, root);
-}
+SLUICE_COLLECTIVE(Scatter, Iscatter, Scatter,
+                  (const void* sendbuf, Count sendcount, MPI_Datatype sendtype, void* recvbuf,
+                   Count recvcount, MPI_Datatype recvtype, int root),
+                  Even{recvbuf, recvcount, recvtype}, Even{sendbuf, sendcount, sendtype}, root)
 
-SLUICE_MPI(Igatherv)
-(const void* sendbuf, int sendcount, MPI_Datatype sendtype, void* recvbuf, const int recvcounts[],
- const int displs[], MPI_Datatype recvtype, int root, MPI_Comm comm, MPI_Request* request) {
-  return nonblocking<Gather>(__func__, comm, request, Even{sendbuf, sendcount, sendtype},
-                             Uneven{recvbuf, recvcounts, displs, recvtype}, root);
-}
-
-SLUICE_MPI(Scatter)
-(const void* sendbuf, int sendcount, MPI_Datatype sendtype, void* recvbuf, int recvcount,
- MPI_Datatype recvtype, int root, MPI_Comm comm) {
-  return blocking<Scatter>(__func__, comm, Even{recvbuf, recvcount, recvtype},
-                           Even{sendbuf, sendcount, sendtype}, root);
-}
-
-SLUICE_MPI(Iscatter)
-(const void* sendbuf, int sendcount, MPI_Datatype sendtype, void* recvbuf, int recvcount,
- MPI_Datatype recvtype, int root, MPI_Comm comm, MPI_Request* request) {
-  return nonblocking<Scatter>(__func__, comm, request, Even{recvbuf, recvcount, recvtype},
-                              Even{sendbuf, sendcount, sendtype}, root);
-}
-
-SLUICE_MPI(Scatterv)
-(const void* sendbuf, const int sendcounts[], const int displs[], MPI_Datatype sendtype,
- void* recvbuf, int recvcount, MPI_Datatype recvtype, int root, MPI_Comm comm) {
-  return blocking<Scatter>(__func__, comm, Even{recvbuf, recvcount, recvtype},
-                           Uneven{sendbuf, sendcounts, displs, sendtype}, root);
-}
-
-SLUICE_MPI(Iscatterv)
-(const void* sendbuf, const int sendcounts[], const int displs[], MPI_Datatype sendtype,
- void* recvbuf, int recvcount, MPI_Datatype recvtype, int root, MPI_Comm comm,
- MPI_Request* request) {
-  return nonblocking<Scatter>(__func__, comm, request, Even{recvbuf, recvcount, recvtype},
-                              Uneven{sendbuf, sendcounts, displs, sendtype}, root);
-}
+SLUICE_COLLECTIVE(Scatterv, Iscatterv, Scatter,
+                  (const void* sendbuf, const Count sendcounts[], const Displacement sdispls[],
+                   MPI_Datatype sendtype, void* recvbuf, Count recvcount, MPI_Datatype recvtype,
+                   int root),
+                  Even{recvbuf, recvcount, recvtype},
+                  Uneven{sendbuf, sendcounts, sdispls, sendtype}, root)
 
 }  // namespace sluice::mpi

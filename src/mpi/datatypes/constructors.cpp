@@ -7,20 +7,24 @@
 namespace sluice::mpi {
 namespace {
 
-// Takes a constructor's arguments in the order in which MPI_Type_get_contents lists them.
+// Takes a constructor's arguments in the order in which MPI_Type_get_contents lists them. It lists
+// the wide ones as addresses for an int constructor, and as large counts for a _c constructor.
 class Recorder {
  public:
-  explicit Recorder(int combiner) { recipe_.combiner = combiner; }
+  Recorder(int combiner, bool has_large_counts)
+      : wide_values_(has_large_counts ? recipe_.large_counts : recipe_.addresses) {
+    recipe_.combiner = combiner;
+  }
 
   int note(int value) { return recipe_.integers.emplace_back(value); }
-  MPI_Aint note(MPI_Aint value) { return recipe_.addresses.emplace_back(value); }
+  MPI_Aint note(MPI_Aint value) { return wide_values_.emplace_back(value); }
   Datatype& note_type(MPI_Datatype handle) {
     return *recipe_.types.emplace_back(Datatype::from(handle));
   }
-  void note_count(int count) { check_count(note(count)); }
+  void note_count(auto count) { check_count(note(count)); }
 
   template <class Value>
-  void note(const Value* values, int count, const char* what) {
+  void note(const Value* values, MPI_Count count, const char* what) {
     for (const Value value : required_array(values, count, what)) note(value);
   }
 
@@ -28,32 +32,37 @@ class Recorder {
 
  private:
   TypeRecipe recipe_;
+  std::vector<MPI_Aint>& wide_values_;
 };
 
+template <class Count>
 int create_type(const char* function, int combiner, MPI_Datatype* result,
                 FunctionRef<TypeShape(Recorder&)> describe) {
   return enter(function, [&] {
     required(result, "new datatype");
-    Recorder arguments(combiner);
+    Recorder arguments(combiner, std::is_same_v<Count, MPI_Count>);
     TypeShape shape = describe(arguments);
     *result = Datatype::create(std::move(shape), arguments.finish())->give_to_program();
   });
 }
 
-// A distance that is an int counts items, and one that is an MPI_Aint counts bytes.
-MPI_Aint in_bytes(int items, const Datatype& type) { return checked_product(items, type.extent()); }
-MPI_Aint in_bytes(MPI_Aint bytes, const Datatype& /*type*/) { return bytes; }
+// The constructors with an H in their names measure distances in bytes, and the others in items.
+MPI_Aint in_bytes(MPI_Aint distance, int combiner, const Datatype& item) {
+  const bool is_in_bytes = combiner == MPI_COMBINER_HVECTOR || combiner == MPI_COMBINER_HINDEXED ||
+                           combiner == MPI_COMBINER_HINDEXED_BLOCK;
+  return is_in_bytes ? distance : checked_product(distance, item.extent());
+}
 
-template <class Distance>
-int create_vector(const char* function, int combiner, int count, int length, Distance stride,
+template <class Count, class Distance>
+int create_vector(const char* function, int combiner, Count count, Count length, Distance stride,
                   MPI_Datatype old, MPI_Datatype* result) {
-  return create_type(function, combiner, result, [&](Recorder& arguments) {
+  return create_type<Count>(function, combiner, result, [&](Recorder& arguments) {
     arguments.note_count(count);
     arguments.note(length);
     arguments.note(stride);
     const Datatype& item = arguments.note_type(old);
     TypeBuilder builder;
-    builder.add(item, length, 0, count, in_bytes(stride, item));
+    builder.add(item, length, 0, count, in_bytes(stride, combiner, item));
     return builder.finish();
   });
 }
@@ -61,18 +70,19 @@ int create_vector(const char* function, int combiner, int count, int length, Dis
 // The blocks have either a length each, or the same one.
 enum class Lengths : std::uint8_t { kEach, kSame };
 
-template <class Distance>
-int create_indexed(const char* function, int combiner, int count, Lengths kind, const int* lengths,
-                   const Distance* displacements, MPI_Datatype old, MPI_Datatype* result) {
-  return create_type(function, combiner, result, [&](Recorder& arguments) {
+template <class Count, class Distance>
+int create_indexed(const char* function, int combiner, Count count, Lengths kind,
+                   const Count* lengths, const Distance* displacements, MPI_Datatype old,
+                   MPI_Datatype* result) {
+  return create_type<Count>(function, combiner, result, [&](Recorder& arguments) {
     arguments.note_count(count);
     arguments.note(lengths, kind == Lengths::kEach ? count : 1, "block lengths");
     arguments.note(displacements, count, "displacements");
     const Datatype& item = arguments.note_type(old);
     TypeBuilder builder;
-    for (int block = 0; block < count; ++block) {
+    for (Count block = 0; block < count; ++block) {
       builder.add(item, lengths[kind == Lengths::kEach ? block : 0],
-                  in_bytes(displacements[block], item));
+                  in_bytes(displacements[block], combiner, item));
     }
     return builder.finish();
   });
@@ -97,68 +107,23 @@ ArraySlice dealt_slice(MPI_Aint size, int distribution, MPI_Aint length, int pro
   if (!is_cyclic && distribution != MPI_DISTRIBUTE_BLOCK) {
     fail(MPI_ERR_ARG, "{} is not a distribution", distribution);
   }
-  const MPI_Aint least = is_cyclic ? 1 : (size + processes - 1) / processes;
+  const MPI_Aint least = is_cyclic ? 1 : (size - 1) / processes + 1;
   if (length == MPI_DISTRIBUTE_DFLT_DARG) length = least;
   if (length < least) fail(MPI_ERR_ARG, "blocks of {} cannot cover the array", length);
-  return {size, position * length, length, processes * length};
+  return {size, checked_product(position, length), length, checked_product(processes, length)};
 }
 
-}  // namespace
-
-SLUICE_MPI(Type_contiguous)(int count, MPI_Datatype old, MPI_Datatype* result) {
-  return create_type(__func__, MPI_COMBINER_CONTIGUOUS, result, [&](Recorder& arguments) {
-    arguments.note_count(count);
-    TypeBuilder builder;
-    builder.add(arguments.note_type(old), count, 0);
-    return builder.finish();
-  });
-}
-
-SLUICE_MPI(Type_vector)(int count, int length, int stride, MPI_Datatype old, MPI_Datatype* result) {
-  return create_vector(__func__, MPI_COMBINER_VECTOR, count, length, stride, old, result);
-}
-
-SLUICE_MPI(Type_create_hvector)
-(int count, int length, MPI_Aint stride, MPI_Datatype old, MPI_Datatype* result) {
-  return create_vector(__func__, MPI_COMBINER_HVECTOR, count, length, stride, old, result);
-}
-
-SLUICE_MPI(Type_indexed)
-(int count, const int lengths[], const int displacements[], MPI_Datatype old,
- MPI_Datatype* result) {
-  return create_indexed(__func__, MPI_COMBINER_INDEXED, count, Lengths::kEach, lengths,
-                        displacements, old, result);
-}
-
-SLUICE_MPI(Type_create_hindexed)
-(int count, const int lengths[], const MPI_Aint displacements[], MPI_Datatype old,
- MPI_Datatype* result) {
-  return create_indexed(__func__, MPI_COMBINER_HINDEXED, count, Lengths::kEach, lengths,
-                        displacements, old, result);
-}
-
-SLUICE_MPI(Type_create_indexed_block)
-(int count, int length, const int displacements[], MPI_Datatype old, MPI_Datatype* result) {
-  return create_indexed(__func__, MPI_COMBINER_INDEXED_BLOCK, count, Lengths::kSame, &length,
-                        displacements, old, result);
-}
-
-SLUICE_MPI(Type_create_hindexed_block)
-(int count, int length, const MPI_Aint displacements[], MPI_Datatype old, MPI_Datatype* result) {
-  return create_indexed(__func__, MPI_COMBINER_HINDEXED_BLOCK, count, Lengths::kSame, &length,
-                        displacements, old, result);
-}
-
-SLUICE_MPI(Type_create_struct)
-(int count, const int lengths[], const MPI_Aint displacements[], const MPI_Datatype types[],
- MPI_Datatype* result) {
-  return create_type(__func__, MPI_COMBINER_STRUCT, result, [&](Recorder& arguments) {
+template <class Count>
+int create_struct(const char* function, Count count, const Count lengths[],
+                  const MPI_Aint displacements[], const MPI_Datatype types[],
+                  MPI_Datatype* result) {
+  return create_type<Count>(function, MPI_COMBINER_STRUCT, result, [&](Recorder& arguments) {
     arguments.note_count(count);
     arguments.note(lengths, count, "block lengths");
     arguments.note(displacements, count, "displacements");
     required_array(types, count, "datatypes");
     TypeBuilder builder;
-    for (int field = 0; field < count; ++field) {
+    for (Count field = 0; field < count; ++field) {
       builder.add(arguments.note_type(types[field]), lengths[field], displacements[field]);
     }
     builder.pad_like_a_struct();
@@ -166,18 +131,19 @@ SLUICE_MPI(Type_create_struct)
   });
 }
 
-SLUICE_MPI(Type_create_subarray)
-(int dimensions, const int sizes[], const int lengths[], const int starts[], int order,
- MPI_Datatype old, MPI_Datatype* result) {
-  return create_type(__func__, MPI_COMBINER_SUBARRAY, result, [&](Recorder& arguments) {
+template <class Count>
+int create_subarray(const char* function, int dimensions, const Count sizes[],
+                    const Count lengths[], const Count starts[], int order, MPI_Datatype old,
+                    MPI_Datatype* result) {
+  return create_type<Count>(function, MPI_COMBINER_SUBARRAY, result, [&](Recorder& arguments) {
     arguments.note(dimensions);
-    for (const int* values : {sizes, lengths, starts})
+    for (const Count* values : {sizes, lengths, starts})
       arguments.note(values, dimensions, "sizes and starts");
     std::vector<ArraySlice> slices;
     for (int axis = 0; axis < dimensions; ++axis) {
       const ArraySlice slice{sizes[axis], starts[axis], lengths[axis], sizes[axis]};
       if (slice.size <= 0 || slice.start < 0 || slice.length < 0 ||
-          slice.start + slice.length > slice.size) {
+          slice.length > slice.size - slice.start) {
         fail(MPI_ERR_ARG, "the subarray is not inside the array in dimension {}", axis);
       }
       slices.push_back(slice);
@@ -186,13 +152,15 @@ SLUICE_MPI(Type_create_subarray)
   });
 }
 
-SLUICE_MPI(Type_create_darray)
-(int size, int rank, int dimensions, const int sizes[], const int distributions[],
- const int lengths[], const int processes[], int order, MPI_Datatype old, MPI_Datatype* result) {
-  return create_type(__func__, MPI_COMBINER_DARRAY, result, [&](Recorder& arguments) {
+template <class Count>
+int create_darray(const char* function, int size, int rank, int dimensions, const Count sizes[],
+                  const int distributions[], const int lengths[], const int processes[], int order,
+                  MPI_Datatype old, MPI_Datatype* result) {
+  return create_type<Count>(function, MPI_COMBINER_DARRAY, result, [&](Recorder& arguments) {
     for (const int value : {size, rank, dimensions}) arguments.note(value);
-    for (const int* values : {sizes, distributions, lengths, processes}) {
-      arguments.note(values, dimensions, "sizes and distributions");
+    arguments.note(sizes, dimensions, "sizes");
+    for (const int* values : {distributions, lengths, processes}) {
+      arguments.note(values, dimensions, "distributions");
     }
     if (rank < 0 || rank >= size) fail(MPI_ERR_RANK, "rank {} is not below {}", rank, size);
     std::vector<ArraySlice> slices;
@@ -210,17 +178,92 @@ SLUICE_MPI(Type_create_darray)
   });
 }
 
-SLUICE_MPI(Type_create_resized)
-(MPI_Datatype old, MPI_Aint lower_bound, MPI_Aint extent, MPI_Datatype* result) {
-  return create_type(__func__, MPI_COMBINER_RESIZED, result, [&](Recorder& arguments) {
-    arguments.note(lower_bound);
-    arguments.note(extent);
+}  // namespace
+
+SLUICE_MPI_AND_C(Type_contiguous, (Count count, MPI_Datatype old, MPI_Datatype* result), {
+  return create_type<Count>(__func__, MPI_COMBINER_CONTIGUOUS, result, [&](Recorder& arguments) {
+    arguments.note_count(count);
     TypeBuilder builder;
-    builder.add(arguments.note_type(old), 1, 0);
-    builder.set_bounds(lower_bound, extent);
+    builder.add(arguments.note_type(old), count, 0);
     return builder.finish();
   });
-}
+})
+
+SLUICE_MPI_AND_C(
+    Type_vector, (Count count, Count length, Count stride, MPI_Datatype old, MPI_Datatype* result),
+    { return create_vector(__func__, MPI_COMBINER_VECTOR, count, length, stride, old, result); })
+
+SLUICE_MPI_AND_C(
+    Type_create_hvector,
+    (Count count, Count length, MPI_Aint stride, MPI_Datatype old, MPI_Datatype* result),
+    { return create_vector(__func__, MPI_COMBINER_HVECTOR, count, length, stride, old, result); })
+
+SLUICE_MPI_AND_C(Type_indexed,
+                 (Count count, const Count lengths[], const Count displacements[], MPI_Datatype old,
+                  MPI_Datatype* result),
+                 {
+                   return create_indexed(__func__, MPI_COMBINER_INDEXED, count, Lengths::kEach,
+                                         lengths, displacements, old, result);
+                 })
+
+SLUICE_MPI_AND_C(Type_create_hindexed,
+                 (Count count, const Count lengths[], const MPI_Aint displacements[],
+                  MPI_Datatype old, MPI_Datatype* result),
+                 {
+                   return create_indexed(__func__, MPI_COMBINER_HINDEXED, count, Lengths::kEach,
+                                         lengths, displacements, old, result);
+                 })
+
+SLUICE_MPI_AND_C(Type_create_indexed_block,
+                 (Count count, Count length, const Count displacements[], MPI_Datatype old,
+                  MPI_Datatype* result),
+                 {
+                   return create_indexed(__func__, MPI_COMBINER_INDEXED_BLOCK, count,
+                                         Lengths::kSame, &length, displacements, old, result);
+                 })
+
+SLUICE_MPI_AND_C(Type_create_hindexed_block,
+                 (Count count, Count length, const MPI_Aint displacements[], MPI_Datatype old,
+                  MPI_Datatype* result),
+                 {
+                   return create_indexed(__func__, MPI_COMBINER_HINDEXED_BLOCK, count,
+                                         Lengths::kSame, &length, displacements, old, result);
+                 })
+
+SLUICE_MPI_AND_C(Type_create_struct,
+                 (Count count, const Count lengths[], const MPI_Aint displacements[],
+                  const MPI_Datatype types[], MPI_Datatype* result),
+                 { return create_struct(__func__, count, lengths, displacements, types, result); })
+
+SLUICE_MPI_AND_C(Type_create_subarray,
+                 (int dimensions, const Count sizes[], const Count lengths[], const Count starts[],
+                  int order, MPI_Datatype old, MPI_Datatype* result),
+                 {
+                   return create_subarray(__func__, dimensions, sizes, lengths, starts, order, old,
+                                          result);
+                 })
+
+SLUICE_MPI_AND_C(Type_create_darray,
+                 (int size, int rank, int dimensions, const Count sizes[],
+                  const int distributions[], const int lengths[], const int processes[], int order,
+                  MPI_Datatype old, MPI_Datatype* result),
+                 {
+                   return create_darray(__func__, size, rank, dimensions, sizes, distributions,
+                                        lengths, processes, order, old, result);
+                 })
+
+SLUICE_MPI_AND_C(Type_create_resized,
+                 (MPI_Datatype old, MPI_Aint lower_bound, MPI_Aint extent, MPI_Datatype* result), {
+                   return create_type<Count>(__func__, MPI_COMBINER_RESIZED, result,
+                                             [&](Recorder& arguments) {
+                                               arguments.note(lower_bound);
+                                               arguments.note(extent);
+                                               TypeBuilder builder;
+                                               builder.add(arguments.note_type(old), 1, 0);
+                                               builder.set_bounds(lower_bound, extent);
+                                               return builder.finish();
+                                             });
+                 })
 
 SLUICE_MPI(Type_dup)(MPI_Datatype old, MPI_Datatype* result) {
   return enter(__func__, [&] {

@@ -9,9 +9,9 @@ namespace sluice::mpi {
 namespace {
 
 // The next `bytes` of the packed data. It moves the position past them.
-template <class Byte>
-std::span<Byte> advance(Byte* packed, int size, int* position, std::uint64_t bytes) {
-  const int begin = required(position, "position");
+template <class Byte, class Count>
+std::span<Byte> advance(Byte* packed, Count size, Count* position, std::uint64_t bytes) {
+  const Count begin = required(position, "position");
   if (size < 0 || begin < 0) fail(MPI_ERR_ARG, "the size or the position is negative");
   if (bytes == 0) return {};
   if (!packed) fail(MPI_ERR_BUFFER, "the packed buffer is a null pointer");
@@ -19,33 +19,37 @@ std::span<Byte> advance(Byte* packed, int size, int* position, std::uint64_t byt
     fail(MPI_ERR_TRUNCATE, "{} bytes from position {} go past the packed buffer's {}", bytes, begin,
          size);
   }
-  *position += static_cast<int>(bytes);
+  *position += static_cast<Count>(bytes);
   return {packed + begin, bytes};
 }
 
 }  // namespace
 
-SLUICE_MPI(Pack)
-(const void* data, int count, MPI_Datatype type, void* packed, int size, int* position,
- MPI_Comm comm) {
-  return enter(__func__, comm, [&] {
-    Communicator::from(comm);
-    const Buffer buffer = Datatype::committed(type).buffer(data, count);
-    buffer.read(0, advance(static_cast<std::byte*>(packed), size, position, buffer.bytes));
-  });
-}
+SLUICE_MPI_AND_C(Pack,
+                 (const void* data, Count count, MPI_Datatype type, void* packed, Count size,
+                  Count* position, MPI_Comm comm),
+                 {
+                   return enter(__func__, comm, [&] {
+                     Communicator::from(comm);
+                     const Buffer buffer = Datatype::committed(type).buffer(data, count);
+                     buffer.read(
+                         0, advance(static_cast<std::byte*>(packed), size, position, buffer.bytes));
+                   });
+                 })
 
-SLUICE_MPI(Unpack)
-(const void* packed, int size, int* position, void* data, int count, MPI_Datatype type,
- MPI_Comm comm) {
-  return enter(__func__, comm, [&] {
-    Communicator::from(comm);
-    const Buffer buffer = Datatype::committed(type).buffer(data, count);
-    buffer.write(0, advance(static_cast<const std::byte*>(packed), size, position, buffer.bytes));
-  });
-}
+SLUICE_MPI_AND_C(Unpack,
+                 (const void* packed, Count size, Count* position, void* data, Count count,
+                  MPI_Datatype type, MPI_Comm comm),
+                 {
+                   return enter(__func__, comm, [&] {
+                     Communicator::from(comm);
+                     const Buffer buffer = Datatype::committed(type).buffer(data, count);
+                     buffer.write(0, advance(static_cast<const std::byte*>(packed), size, position,
+                                             buffer.bytes));
+                   });
+                 })
 
-SLUICE_MPI(Pack_size)(int count, MPI_Datatype type, MPI_Comm comm, int* size) {
+SLUICE_MPI_AND_C(Pack_size, (Count count, MPI_Datatype type, MPI_Comm comm, Count* size), {
   return enter(__func__, comm, [&] {
     Communicator::from(comm);
     check_count(count);
@@ -53,7 +57,7 @@ SLUICE_MPI(Pack_size)(int count, MPI_Datatype type, MPI_Comm comm, int* size) {
       *size = MPI_UNDEFINED;
     }
   });
-}
+})
 
 SLUICE_MPI(Get_address)(const void* location, MPI_Aint* address) {
   return enter_any_time(__func__, MPI_COMM_WORLD, [&] {

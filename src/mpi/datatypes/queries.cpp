@@ -26,11 +26,58 @@ int get_true_extent(const char* function, MPI_Datatype handle, MPI_Aint* lower_b
   });
 }
 
+// The int forms have no place for the arguments of a large-count constructor.
+template <class Count>
+const TypeRecipe& recipe_of(MPI_Datatype type) {
+  const TypeRecipe& recipe = Datatype::from(type).recipe();
+  if (std::is_same_v<Count, int> && !recipe.large_counts.empty()) {
+    fail(MPI_ERR_TYPE, "the datatype was made with large counts; use this function's _c form");
+  }
+  return recipe;
+}
+
+template <class Count>
+int get_envelope(const char* function, MPI_Datatype type, Count* integers, Count* addresses,
+                 Count* large_counts, Count* types, int* combiner) {
+  return enter(function, [&] {
+    const TypeRecipe& recipe = recipe_of<Count>(type);
+    store_or_undefined(required(integers, "number of integers"), recipe.integers.size());
+    store_or_undefined(required(addresses, "number of addresses"), recipe.addresses.size());
+    store_or_undefined(required(large_counts, "number of counts"), recipe.large_counts.size());
+    store_or_undefined(required(types, "number of datatypes"), recipe.types.size());
+    required(combiner, "combiner") = recipe.combiner;
+  });
+}
+
 template <class Value>
-Value* output_for(std::size_t count, Value* array, int room, const char* what) {
-  if (std::cmp_less(room, count))
-    fail(MPI_ERR_ARG, "there are {} {}, and room for {}", count, what, room);
-  return required_array(array, static_cast<int>(count), what).data();
+struct OutputArray {
+  Value* values = nullptr;
+  MPI_Count room = 0;
+
+  Value* with_room_for(std::size_t count, const char* what) const {
+    if (std::cmp_less(room, count)) {
+      fail(MPI_ERR_ARG, "there are {} {}, and room for {}", count, what, room);
+    }
+    return required_array(values, static_cast<MPI_Count>(count), what).data();
+  }
+  void fill(const std::vector<Value>& from, const char* what) const {
+    std::ranges::copy(from, with_room_for(from.size(), what));
+  }
+};
+
+template <class Count>
+int get_contents(const char* function, MPI_Datatype type, OutputArray<int> integers,
+                 OutputArray<MPI_Aint> addresses, OutputArray<MPI_Count> large_counts,
+                 OutputArray<MPI_Datatype> types) {
+  return enter(function, [&] {
+    const TypeRecipe& recipe = recipe_of<Count>(type);
+    if (recipe.combiner == MPI_COMBINER_NAMED) fail(MPI_ERR_TYPE, "the datatype is predefined");
+    integers.fill(recipe.integers, "integers");
+    addresses.fill(recipe.addresses, "addresses");
+    large_counts.fill(recipe.large_counts, "large counts");
+    MPI_Datatype* next = types.with_room_for(recipe.types.size(), "datatypes");
+    for (const Ref<Datatype>& part : recipe.types) *next++ = part->give_to_program();
+  });
 }
 
 std::vector<MPI_Datatype> types_of_class(int type_class) {
@@ -48,12 +95,10 @@ std::vector<MPI_Datatype> types_of_class(int type_class) {
 
 }  // namespace
 
-SLUICE_MPI(Type_size)(MPI_Datatype type, int* size) {
-  return enter(__func__, [&] {
-    const std::uint64_t bytes = Datatype::from(type).size();
-    required(size, "size") = std::in_range<int>(bytes) ? static_cast<int>(bytes) : MPI_UNDEFINED;
-  });
-}
+SLUICE_MPI_AND_C(Type_size, (MPI_Datatype type, Count* size), {
+  return enter(__func__,
+               [&] { store_or_undefined(required(size, "size"), Datatype::from(type).size()); });
+})
 
 SLUICE_MPI(Type_size_x)(MPI_Datatype type, MPI_Count* size) {
   return enter(__func__, [&] {
@@ -61,17 +106,15 @@ SLUICE_MPI(Type_size_x)(MPI_Datatype type, MPI_Count* size) {
   });
 }
 
-SLUICE_MPI(Type_get_extent)(MPI_Datatype type, MPI_Aint* lower_bound, MPI_Aint* extent) {
-  return get_extent(__func__, type, lower_bound, extent);
-}
+SLUICE_MPI_AND_C(Type_get_extent, (MPI_Datatype type, MPI_Aint* lower_bound, MPI_Aint* extent),
+                 { return get_extent(__func__, type, lower_bound, extent); })
 
 SLUICE_MPI(Type_get_extent_x)(MPI_Datatype type, MPI_Count* lower_bound, MPI_Count* extent) {
   return get_extent(__func__, type, lower_bound, extent);
 }
 
-SLUICE_MPI(Type_get_true_extent)(MPI_Datatype type, MPI_Aint* lower_bound, MPI_Aint* extent) {
-  return get_true_extent(__func__, type, lower_bound, extent);
-}
+SLUICE_MPI_AND_C(Type_get_true_extent, (MPI_Datatype type, MPI_Aint* lower_bound, MPI_Aint* extent),
+                 { return get_true_extent(__func__, type, lower_bound, extent); })
 
 SLUICE_MPI(Type_get_true_extent_x)(MPI_Datatype type, MPI_Count* lower_bound, MPI_Count* extent) {
   return get_true_extent(__func__, type, lower_bound, extent);
@@ -79,28 +122,30 @@ SLUICE_MPI(Type_get_true_extent_x)(MPI_Datatype type, MPI_Count* lower_bound, MP
 
 SLUICE_MPI(Type_get_envelope)
 (MPI_Datatype type, int* integers, int* addresses, int* types, int* combiner) {
-  return enter(__func__, [&] {
-    const TypeRecipe& recipe = Datatype::from(type).recipe();
-    required(integers, "number of integers") = static_cast<int>(recipe.integers.size());
-    required(addresses, "number of addresses") = static_cast<int>(recipe.addresses.size());
-    required(types, "number of datatypes") = static_cast<int>(recipe.types.size());
-    required(combiner, "combiner") = recipe.combiner;
-  });
+  int large_counts = 0;
+  return get_envelope(__func__, type, integers, addresses, &large_counts, types, combiner);
+}
+
+SLUICE_MPI(Type_get_envelope_c)
+(MPI_Datatype type, MPI_Count* integers, MPI_Count* addresses, MPI_Count* large_counts,
+ MPI_Count* types, int* combiner) {
+  return get_envelope(__func__, type, integers, addresses, large_counts, types, combiner);
 }
 
 SLUICE_MPI(Type_get_contents)
 (MPI_Datatype type, int integer_room, int address_room, int type_room, int integers[],
  MPI_Aint addresses[], MPI_Datatype types[]) {
-  return enter(__func__, [&] {
-    const TypeRecipe& recipe = Datatype::from(type).recipe();
-    if (recipe.combiner == MPI_COMBINER_NAMED) fail(MPI_ERR_TYPE, "the datatype is predefined");
-    std::ranges::copy(recipe.integers,
-                      output_for(recipe.integers.size(), integers, integer_room, "integers"));
-    std::ranges::copy(recipe.addresses,
-                      output_for(recipe.addresses.size(), addresses, address_room, "addresses"));
-    MPI_Datatype* next = output_for(recipe.types.size(), types, type_room, "datatypes");
-    for (const Ref<Datatype>& part : recipe.types) *next++ = part->give_to_program();
-  });
+  return get_contents<int>(__func__, type, {integers, integer_room}, {addresses, address_room}, {},
+                           {types, type_room});
+}
+
+SLUICE_MPI(Type_get_contents_c)
+(MPI_Datatype type, MPI_Count integer_room, MPI_Count address_room, MPI_Count large_count_room,
+ MPI_Count type_room, int integers[], MPI_Aint addresses[], MPI_Count large_counts[],
+ MPI_Datatype types[]) {
+  return get_contents<MPI_Count>(__func__, type, {integers, integer_room},
+                                 {addresses, address_room}, {large_counts, large_count_room},
+                                 {types, type_room});
 }
 
 SLUICE_MPI(Type_match_size)(int type_class, int size, MPI_Datatype* result) {

@@ -7,7 +7,7 @@
 namespace sluice::mpi {
 namespace {
 
-int send_and_wait(const char* function, const void* data, int count, MPI_Datatype datatype,
+int send_and_wait(const char* function, const void* data, MPI_Count count, MPI_Datatype datatype,
                   int destination, int tag, MPI_Comm comm, SendMode mode) {
   return enter(function, comm, [&](const char* name) {
     const Communicator& communicator = Communicator::from(comm);
@@ -39,26 +39,9 @@ void receive_through_a_copy(Call& call, ReceiveRequest& receive, const SendReque
   target.write(0, {copy.get(), std::min(receive.matched.bytes, target.bytes)});
 }
 
-}  // namespace
-
-SLUICE_MPI(Send)
-(const void* data, int count, MPI_Datatype type, int destination, int tag, MPI_Comm comm) {
-  return send_and_wait(__func__, data, count, type, destination, tag, comm, SendMode::kBlocking);
-}
-
-SLUICE_MPI(Rsend)
-(const void* data, int count, MPI_Datatype type, int destination, int tag, MPI_Comm comm) {
-  return send_and_wait(__func__, data, count, type, destination, tag, comm, SendMode::kBlocking);
-}
-
-SLUICE_MPI(Ssend)
-(const void* data, int count, MPI_Datatype type, int destination, int tag, MPI_Comm comm) {
-  return send_and_wait(__func__, data, count, type, destination, tag, comm, SendMode::kSynchronous);
-}
-
-SLUICE_MPI(Bsend)
-(const void* data, int count, MPI_Datatype datatype, int destination, int tag, MPI_Comm comm) {
-  return enter(__func__, comm, [&](const char* name) {
+int send_buffered(const char* function, const void* data, MPI_Count count, MPI_Datatype datatype,
+                  int destination, int tag, MPI_Comm comm) {
+  return enter(function, comm, [&](const char* name) {
     const Communicator& communicator = Communicator::from(comm);
     const Ref<Datatype> type = Datatype::committed(datatype);
     const SendRequest send =
@@ -68,10 +51,9 @@ SLUICE_MPI(Bsend)
   });
 }
 
-SLUICE_MPI(Recv)
-(void* buffer, int count, MPI_Datatype datatype, int source, int tag, MPI_Comm comm,
- MPI_Status* status) {
-  return enter(__func__, comm, [&](const char* name) {
+int receive_message(const char* function, void* buffer, MPI_Count count, MPI_Datatype datatype,
+                    int source, int tag, MPI_Comm comm, MPI_Status* status) {
+  return enter(function, comm, [&](const char* name) {
     const Ref<Communicator> communicator = Communicator::from(comm);
     const Ref<Datatype> type = Datatype::committed(datatype);
     ReceiveRequest receive{pattern_of(*communicator, source, tag), type->buffer(buffer, count)};
@@ -81,11 +63,11 @@ SLUICE_MPI(Recv)
   });
 }
 
-SLUICE_MPI(Sendrecv)
-(const void* data, int send_count, MPI_Datatype send_datatype, int destination, int send_tag,
- void* buffer, int receive_count, MPI_Datatype receive_datatype, int source, int receive_tag,
- MPI_Comm comm, MPI_Status* status) {
-  return enter(__func__, comm, [&](const char* name) {
+int send_and_receive(const char* function, const void* data, MPI_Count send_count,
+                     MPI_Datatype send_datatype, int destination, int send_tag, void* buffer,
+                     MPI_Count receive_count, MPI_Datatype receive_datatype, int source,
+                     int receive_tag, MPI_Comm comm, MPI_Status* status) {
+  return enter(function, comm, [&](const char* name) {
     const Ref<Communicator> communicator = Communicator::from(comm);
     const Ref<Datatype> send_type = Datatype::committed(send_datatype);
     const Ref<Datatype> receive_type = Datatype::committed(receive_datatype);
@@ -101,10 +83,10 @@ SLUICE_MPI(Sendrecv)
   });
 }
 
-SLUICE_MPI(Sendrecv_replace)
-(void* buffer, int count, MPI_Datatype datatype, int destination, int send_tag, int source,
- int receive_tag, MPI_Comm comm, MPI_Status* status) {
-  return enter(__func__, comm, [&](const char* name) {
+int send_and_replace(const char* function, void* buffer, MPI_Count count, MPI_Datatype datatype,
+                     int destination, int send_tag, int source, int receive_tag, MPI_Comm comm,
+                     MPI_Status* status) {
+  return enter(function, comm, [&](const char* name) {
     const Ref<Communicator> communicator = Communicator::from(comm);
     const Ref<Datatype> type = Datatype::committed(datatype);
     const Buffer data = type->buffer(buffer, count);
@@ -123,7 +105,64 @@ SLUICE_MPI(Sendrecv_replace)
   });
 }
 
-SLUICE_MPI(Buffer_attach)(void* buffer, int size) {
+}  // namespace
+
+SLUICE_MPI_AND_C(Send,
+                 (const void* data, Count count, MPI_Datatype type, int destination, int tag,
+                  MPI_Comm comm),
+                 {
+                   return send_and_wait(__func__, data, count, type, destination, tag, comm,
+                                        SendMode::kBlocking);
+                 })
+
+SLUICE_MPI_AND_C(Rsend,
+                 (const void* data, Count count, MPI_Datatype type, int destination, int tag,
+                  MPI_Comm comm),
+                 {
+                   return send_and_wait(__func__, data, count, type, destination, tag, comm,
+                                        SendMode::kBlocking);
+                 })
+
+SLUICE_MPI_AND_C(Ssend,
+                 (const void* data, Count count, MPI_Datatype type, int destination, int tag,
+                  MPI_Comm comm),
+                 {
+                   return send_and_wait(__func__, data, count, type, destination, tag, comm,
+                                        SendMode::kSynchronous);
+                 })
+
+SLUICE_MPI_AND_C(Bsend,
+                 (const void* data, Count count, MPI_Datatype datatype, int destination, int tag,
+                  MPI_Comm comm),
+                 { return send_buffered(__func__, data, count, datatype, destination, tag, comm); })
+
+SLUICE_MPI_AND_C(Recv,
+                 (void* buffer, Count count, MPI_Datatype datatype, int source, int tag,
+                  MPI_Comm comm, MPI_Status* status),
+                 {
+                   return receive_message(__func__, buffer, count, datatype, source, tag, comm,
+                                          status);
+                 })
+
+SLUICE_MPI_AND_C(Sendrecv,
+                 (const void* data, Count send_count, MPI_Datatype send_datatype, int destination,
+                  int send_tag, void* buffer, Count receive_count, MPI_Datatype receive_datatype,
+                  int source, int receive_tag, MPI_Comm comm, MPI_Status* status),
+                 {
+                   return send_and_receive(__func__, data, send_count, send_datatype, destination,
+                                           send_tag, buffer, receive_count, receive_datatype,
+                                           source, receive_tag, comm, status);
+                 })
+
+SLUICE_MPI_AND_C(Sendrecv_replace,
+                 (void* buffer, Count count, MPI_Datatype datatype, int destination, int send_tag,
+                  int source, int receive_tag, MPI_Comm comm, MPI_Status* status),
+                 {
+                   return send_and_replace(__func__, buffer, count, datatype, destination, send_tag,
+                                           source, receive_tag, comm, status);
+                 })
+
+SLUICE_MPI_AND_C(Buffer_attach, (void* buffer, Count size), {
   return enter(__func__, [&](const char* name) {
     if (size < 0) fail(MPI_ERR_ARG, "size {} is negative", size);
     if (!buffer && size > 0) fail(MPI_ERR_BUFFER, "the buffer is a null pointer");
@@ -131,17 +170,17 @@ SLUICE_MPI(Buffer_attach)(void* buffer, int size) {
     attached_buffer().attach(call,
                              {static_cast<std::byte*>(buffer), static_cast<std::size_t>(size)});
   });
-}
+})
 
-SLUICE_MPI(Buffer_detach)(void* address, int* size) {
+SLUICE_MPI_AND_C(Buffer_detach, (void* address, Count* size), {
   return enter(__func__, [&](const char* name) {
     void*& buffer = required(static_cast<void**>(address), "address");
     required(size, "size");
     Call call(name);
     const Bytes memory = attached_buffer().detach(call);
     buffer = memory.data();
-    *size = static_cast<int>(memory.size());
+    store_or_undefined(*size, memory.size());
   });
-}
+})
 
 }  // namespace sluice::mpi

@@ -31,7 +31,7 @@ void create_request(const char* name, Communicator& communicator, Datatype& type
 }
 
 template <class Work>
-int create_send(const char* function, const void* data, int count, MPI_Datatype datatype,
+int create_send(const char* function, const void* data, MPI_Count count, MPI_Datatype datatype,
                 int destination, int tag, MPI_Comm comm, MPI_Request* handle, Use use,
                 SendMode mode = SendMode::kNonblocking) {
   return enter(function, comm, [&](const char* name) {
@@ -43,8 +43,8 @@ int create_send(const char* function, const void* data, int count, MPI_Datatype 
   });
 }
 
-int create_receive(const char* function, void* buffer, int count, MPI_Datatype datatype, int source,
-                   int tag, MPI_Comm comm, MPI_Request* handle, Use use) {
+int create_receive(const char* function, void* buffer, MPI_Count count, MPI_Datatype datatype,
+                   int source, int tag, MPI_Comm comm, MPI_Request* handle, Use use) {
   return enter(function, comm, [&](const char* name) {
     Communicator& communicator = Communicator::from(comm);
     Datatype& type = Datatype::committed(datatype);
@@ -79,74 +79,87 @@ void start_persistent(Call& call, Request& request) {
 
 }  // namespace
 
-SLUICE_MPI(Isend)
-(const void* data, int count, MPI_Datatype type, int destination, int tag, MPI_Comm comm,
- MPI_Request* request) {
-  return create_send<SendRequest>(__func__, data, count, type, destination, tag, comm, request,
-                                  Use::kOnce);
-}
+SLUICE_MPI_AND_C(Isend,
+                 (const void* data, Count count, MPI_Datatype type, int destination, int tag,
+                  MPI_Comm comm, MPI_Request* request),
+                 {
+                   return create_send<SendRequest>(__func__, data, count, type, destination, tag,
+                                                   comm, request, Use::kOnce);
+                 })
 
-SLUICE_MPI(Irsend)
-(const void* data, int count, MPI_Datatype type, int destination, int tag, MPI_Comm comm,
- MPI_Request* request) {
-  return create_send<SendRequest>(__func__, data, count, type, destination, tag, comm, request,
-                                  Use::kOnce);
-}
+SLUICE_MPI_AND_C(Irsend,
+                 (const void* data, Count count, MPI_Datatype type, int destination, int tag,
+                  MPI_Comm comm, MPI_Request* request),
+                 {
+                   return create_send<SendRequest>(__func__, data, count, type, destination, tag,
+                                                   comm, request, Use::kOnce);
+                 })
 
-SLUICE_MPI(Issend)
-(const void* data, int count, MPI_Datatype type, int destination, int tag, MPI_Comm comm,
- MPI_Request* request) {
-  return create_send<SendRequest>(__func__, data, count, type, destination, tag, comm, request,
-                                  Use::kOnce, SendMode::kSynchronous);
-}
+SLUICE_MPI_AND_C(Issend,
+                 (const void* data, Count count, MPI_Datatype type, int destination, int tag,
+                  MPI_Comm comm, MPI_Request* request),
+                 {
+                   return create_send<SendRequest>(__func__, data, count, type, destination, tag,
+                                                   comm, request, Use::kOnce,
+                                                   SendMode::kSynchronous);
+                 })
 
-SLUICE_MPI(Ibsend)
-(const void* data, int count, MPI_Datatype type, int destination, int tag, MPI_Comm comm,
- MPI_Request* request) {
-  return create_send<BufferedSend>(__func__, data, count, type, destination, tag, comm, request,
-                                   Use::kOnce);
-}
+SLUICE_MPI_AND_C(Ibsend,
+                 (const void* data, Count count, MPI_Datatype type, int destination, int tag,
+                  MPI_Comm comm, MPI_Request* request),
+                 {
+                   return create_send<BufferedSend>(__func__, data, count, type, destination, tag,
+                                                    comm, request, Use::kOnce);
+                 })
 
-SLUICE_MPI(Send_init)
-(const void* data, int count, MPI_Datatype type, int destination, int tag, MPI_Comm comm,
- MPI_Request* request) {
-  return create_send<SendRequest>(__func__, data, count, type, destination, tag, comm, request,
-                                  Use::kPersistent);
-}
+SLUICE_MPI_AND_C(Send_init,
+                 (const void* data, Count count, MPI_Datatype type, int destination, int tag,
+                  MPI_Comm comm, MPI_Request* request),
+                 {
+                   return create_send<SendRequest>(__func__, data, count, type, destination, tag,
+                                                   comm, request, Use::kPersistent);
+                 })
 
-SLUICE_MPI(Rsend_init)
-(const void* data, int count, MPI_Datatype type, int destination, int tag, MPI_Comm comm,
- MPI_Request* request) {
-  return create_send<SendRequest>(__func__, data, count, type, destination, tag, comm, request,
-                                  Use::kPersistent);
-}
+SLUICE_MPI_AND_C(Rsend_init,
+                 (const void* data, Count count, MPI_Datatype type, int destination, int tag,
+                  MPI_Comm comm, MPI_Request* request),
+                 {
+                   return create_send<SendRequest>(__func__, data, count, type, destination, tag,
+                                                   comm, request, Use::kPersistent);
+                 })
 
-SLUICE_MPI(Ssend_init)
-(const void* data, int count, MPI_Datatype type, int destination, int tag, MPI_Comm comm,
- MPI_Request* request) {
-  return create_send<SendRequest>(__func__, data, count, type, destination, tag, comm, request,
-                                  Use::kPersistent, SendMode::kSynchronous);
-}
+SLUICE_MPI_AND_C(Ssend_init,
+                 (const void* data, Count count, MPI_Datatype type, int destination, int tag,
+                  MPI_Comm comm, MPI_Request* request),
+                 {
+                   return create_send<SendRequest>(__func__, data, count, type, destination, tag,
+                                                   comm, request, Use::kPersistent,
+                                                   SendMode::kSynchronous);
+                 })
 
-SLUICE_MPI(Bsend_init)
-(const void* data, int count, MPI_Datatype type, int destination, int tag, MPI_Comm comm,
- MPI_Request* request) {
-  return create_send<BufferedSend>(__func__, data, count, type, destination, tag, comm, request,
-                                   Use::kPersistent);
-}
+SLUICE_MPI_AND_C(Bsend_init,
+                 (const void* data, Count count, MPI_Datatype type, int destination, int tag,
+                  MPI_Comm comm, MPI_Request* request),
+                 {
+                   return create_send<BufferedSend>(__func__, data, count, type, destination, tag,
+                                                    comm, request, Use::kPersistent);
+                 })
 
-SLUICE_MPI(Irecv)
-(void* buffer, int count, MPI_Datatype type, int source, int tag, MPI_Comm comm,
- MPI_Request* request) {
-  return create_receive(__func__, buffer, count, type, source, tag, comm, request, Use::kOnce);
-}
+SLUICE_MPI_AND_C(Irecv,
+                 (void* buffer, Count count, MPI_Datatype type, int source, int tag, MPI_Comm comm,
+                  MPI_Request* request),
+                 {
+                   return create_receive(__func__, buffer, count, type, source, tag, comm, request,
+                                         Use::kOnce);
+                 })
 
-SLUICE_MPI(Recv_init)
-(void* buffer, int count, MPI_Datatype type, int source, int tag, MPI_Comm comm,
- MPI_Request* request) {
-  return create_receive(__func__, buffer, count, type, source, tag, comm, request,
-                        Use::kPersistent);
-}
+SLUICE_MPI_AND_C(Recv_init,
+                 (void* buffer, Count count, MPI_Datatype type, int source, int tag, MPI_Comm comm,
+                  MPI_Request* request),
+                 {
+                   return create_receive(__func__, buffer, count, type, source, tag, comm, request,
+                                         Use::kPersistent);
+                 })
 
 SLUICE_MPI(Start)(MPI_Request* handle) {
   return act_on_requests(__func__, handle, 1, start_persistent);

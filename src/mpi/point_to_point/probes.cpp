@@ -91,6 +91,37 @@ class MatchedReceive {
   Ref<Message> message_;
 };
 
+int receive_matched(const char* function, void* address, MPI_Count count, MPI_Datatype datatype,
+                    MPI_Message* message, MPI_Status* status) {
+  MPI_Comm comm = MPI_COMM_WORLD;
+  return enter(function, comm, [&](const char* name) {
+    MatchedReceive matched(message, comm);
+    const Ref<Datatype> type = Datatype::committed(datatype);
+    ReceiveRequest receive;
+    Call call(name);
+    matched.start(call, receive, type->buffer(address, count));
+    call.wait([&] { return receive.done; });
+    report(matched.communicator(), receive, status);
+  });
+}
+
+int start_matched_receive(const char* function, void* address, MPI_Count count,
+                          MPI_Datatype datatype, MPI_Message* message, MPI_Request* handle) {
+  MPI_Comm comm = MPI_COMM_WORLD;
+  return enter(function, comm, [&](const char* name) {
+    MatchedReceive matched(message, comm);
+    Datatype& type = Datatype::committed(datatype);
+    const Buffer buffer = type.buffer(address, count);
+    required(handle, "request") = MPI_REQUEST_NULL;
+    Call call(name);
+    Request& request = Request::create(call, matched.communicator());
+    request.datatype = type;
+    matched.start(call, request.work.emplace<ReceiveRequest>(), buffer);
+    request.is_active = true;
+    *handle = request.handle;
+  });
+}
+
 }  // namespace
 
 SLUICE_MPI(Probe)(int source, int tag, MPI_Comm comm, MPI_Status* status) {
@@ -112,35 +143,14 @@ SLUICE_MPI(Improbe)
   return claim(__func__, Patience::kTest, source, tag, comm, flag, message, status);
 }
 
-SLUICE_MPI(Mrecv)
-(void* address, int count, MPI_Datatype datatype, MPI_Message* message, MPI_Status* status) {
-  MPI_Comm comm = MPI_COMM_WORLD;
-  return enter(__func__, comm, [&](const char* name) {
-    MatchedReceive matched(message, comm);
-    const Ref<Datatype> type = Datatype::committed(datatype);
-    ReceiveRequest receive;
-    Call call(name);
-    matched.start(call, receive, type->buffer(address, count));
-    call.wait([&] { return receive.done; });
-    report(matched.communicator(), receive, status);
-  });
-}
+SLUICE_MPI_AND_C(Mrecv,
+                 (void* address, Count count, MPI_Datatype datatype, MPI_Message* message,
+                  MPI_Status* status),
+                 { return receive_matched(__func__, address, count, datatype, message, status); })
 
-SLUICE_MPI(Imrecv)
-(void* address, int count, MPI_Datatype datatype, MPI_Message* message, MPI_Request* handle) {
-  MPI_Comm comm = MPI_COMM_WORLD;
-  return enter(__func__, comm, [&](const char* name) {
-    MatchedReceive matched(message, comm);
-    Datatype& type = Datatype::committed(datatype);
-    const Buffer buffer = type.buffer(address, count);
-    required(handle, "request") = MPI_REQUEST_NULL;
-    Call call(name);
-    Request& request = Request::create(call, matched.communicator());
-    request.datatype = type;
-    matched.start(call, request.work.emplace<ReceiveRequest>(), buffer);
-    request.is_active = true;
-    *handle = request.handle;
-  });
-}
+SLUICE_MPI_AND_C(
+    Imrecv,
+    (void* address, Count count, MPI_Datatype datatype, MPI_Message* message, MPI_Request* handle),
+    { return start_matched_receive(__func__, address, count, datatype, message, handle); })
 
 }  // namespace sluice::mpi

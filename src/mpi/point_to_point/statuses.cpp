@@ -1,6 +1,5 @@
 // What a status says about its message.
 #include <cstring>
-#include <limits>
 
 #include "mpi/entry.h"
 #include "mpi/objects/datatype/datatype.h"
@@ -17,8 +16,7 @@ Status& real(Status* status) {
 
 template <class Count>
 Count count_or_undefined(std::optional<std::uint64_t> count) {
-  const bool fits = count && *count <= std::uint64_t{std::numeric_limits<Count>::max()};
-  return fits ? static_cast<Count>(*count) : MPI_UNDEFINED;
+  return count && std::in_range<Count>(*count) ? static_cast<Count>(*count) : MPI_UNDEFINED;
 }
 
 template <class Count>
@@ -39,20 +37,19 @@ int set_elements(const char* function, MPI_Status* status, MPI_Datatype type, MP
 
 }  // namespace
 
-SLUICE_MPI(Get_count)(const MPI_Status* status, MPI_Datatype type, int* count) {
+SLUICE_MPI_AND_C(Get_count, (const MPI_Status* status, MPI_Datatype type, Count* count), {
   return enter(__func__, [&] {
     const std::uint64_t bytes = bytes_in(real(status));
     const std::uint64_t size = Datatype::from(type).size();
     std::optional<std::uint64_t> items;
     if (bytes == 0) items = 0;
     if (size != 0 && bytes % size == 0) items = bytes / size;
-    required(count, "count") = count_or_undefined<int>(items);
+    required(count, "count") = count_or_undefined<Count>(items);
   });
-}
+})
 
-SLUICE_MPI(Get_elements)(const MPI_Status* status, MPI_Datatype type, int* count) {
-  return get_elements(__func__, status, type, count);
-}
+SLUICE_MPI_AND_C(Get_elements, (const MPI_Status* status, MPI_Datatype type, Count* count),
+                 { return get_elements(__func__, status, type, count); })
 
 SLUICE_MPI(Get_elements_x)(const MPI_Status* status, MPI_Datatype type, MPI_Count* count) {
   return get_elements(__func__, status, type, count);

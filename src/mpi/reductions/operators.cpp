@@ -2,9 +2,7 @@
 #include "mpi/entry.h"
 #include "mpi/reductions/typed_reduction.h"
 
-using namespace sluice;
-using namespace sluice::mpi;
-
+namespace sluice::mpi {
 namespace {
 
 void reduce_packed(TypedReduction& reduction, const Buffer& in, const Buffer& in_out) {
@@ -21,14 +19,22 @@ void reduce_packed(TypedReduction& reduction, const Buffer& in, const Buffer& in
   }
 }
 
+int create_operator(const char* function, auto* user_fn, int commute, MPI_Op* op) {
+  return enter(function, [&] {
+    if (!user_fn) fail(MPI_ERR_ARG, "the function argument is a null pointer");
+    MPI_Op& handle = required(op, "op");
+    handle = UserOperator::create(UserFunction{user_fn}, commute != 0)->give_to_program();
+  });
+}
+
 }  // namespace
 
 SLUICE_MPI(Op_create)(MPI_User_function* user_fn, int commute, MPI_Op* op) {
-  return enter(__func__, [&] {
-    if (!user_fn) fail(MPI_ERR_ARG, "the function argument is a null pointer");
-    MPI_Op& handle = required(op, "op");
-    handle = UserOperator::create(user_fn, commute != 0)->give_to_program();
-  });
+  return create_operator(__func__, user_fn, commute, op);
+}
+
+SLUICE_MPI(Op_create_c)(MPI_User_function_c* user_fn, int commute, MPI_Op* op) {
+  return create_operator(__func__, user_fn, commute, op);
 }
 
 SLUICE_MPI(Op_free)(MPI_Op* op) {
@@ -44,16 +50,19 @@ SLUICE_MPI(Op_commutative)(MPI_Op op, int* commute) {
   });
 }
 
-SLUICE_MPI(Reduce_local)
-(const void* inbuf, void* inoutbuf, int count, MPI_Datatype datatype, MPI_Op op) {
-  return enter(__func__, [&] {
-    collective::BlockPool unused;
-    TypedReduction reduction(op, Datatype::committed(datatype), unused);
-    const Buffer in = reduction.type().buffer(inbuf, count);
-    const Buffer in_out = reduction.type().buffer(inoutbuf, count);
-    if (in.bytes == 0) return;
-    if (inbuf == inoutbuf) fail(MPI_ERR_BUFFER, "the two buffers are the same");
-    if (!reduction.user_function()) return reduce_packed(reduction, in, in_out);
-    (*reduction.user_function())(inbuf, inoutbuf, count, datatype);
-  });
-}
+SLUICE_MPI_AND_C(Reduce_local,
+                 (const void* inbuf, void* inoutbuf, Count count, MPI_Datatype datatype, MPI_Op op),
+                 {
+                   return enter(__func__, [&] {
+                     collective::BlockPool unused;
+                     TypedReduction reduction(op, Datatype::committed(datatype), unused);
+                     const Buffer in = reduction.type().buffer(inbuf, count);
+                     const Buffer in_out = reduction.type().buffer(inoutbuf, count);
+                     if (in.bytes == 0) return;
+                     if (inbuf == inoutbuf) fail(MPI_ERR_BUFFER, "the two buffers are the same");
+                     if (!reduction.user_function()) return reduce_packed(reduction, in, in_out);
+                     (*reduction.user_function())(inbuf, inoutbuf, count, reduction.type());
+                   });
+                 })
+
+}  // namespace sluice::mpi

@@ -101,7 +101,7 @@ void TypedReduction::combine_unpacked(const std::byte* left, const std::byte* ri
 }
 
 void TypedReduction::call_user(const std::byte* in, std::byte* in_out, std::size_t bytes) const {
-  (*user_function_)(in, in_out, static_cast<int>(bytes / element_bytes()), type_->handle());
+  (*user_function_)(in, in_out, static_cast<MPI_Count>(bytes / element_bytes()), *type_);
 }
 
 }  // namespace sluice::mpi

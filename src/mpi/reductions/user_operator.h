@@ -1,7 +1,9 @@
 // A reduction operation made by MPI_Op_create.
 #pragma once
 
-#include "mpi/objects/object.h"
+#include <variant>
+
+#include "mpi/objects/datatype/datatype.h"
 
 namespace sluice::mpi {
 
@@ -9,18 +11,16 @@ struct UserFunction {
   using CxxCaller = void(const void* in, void* in_out, int count, MPI_Datatype type,
                          MPI_User_function* function);
 
-  void operator()(const void* in, void* in_out, int count, MPI_Datatype type) const {
-    if (cxx_caller) return cxx_caller(in, in_out, count, type, address);
-    address(const_cast<void*>(in), in_out, &count, &type);
-  }
+  // A function that takes an int count gets a longer vector in several calls.
+  void operator()(const void* in, void* in_out, MPI_Count count, const Datatype& type) const;
 
-  MPI_User_function* address;
+  std::variant<MPI_User_function*, MPI_User_function_c*> address;
   CxxCaller* cxx_caller = nullptr;  // set if the function was given to the C++ bindings
 };
 
 struct UserOperator : Object<UserOperator, MPI_OP_NULL> {
-  UserOperator(MPI_User_function* user_function, bool commutes)
-      : function{user_function}, is_commutative(commutes) {}
+  UserOperator(UserFunction user_function, bool commutes)
+      : function(user_function), is_commutative(commutes) {}
 
   static bool is_predefined_operator(MPI_Op handle) {
     return MPI_MAX <= handle && handle <= MPI_NO_OP;

@@ -78,11 +78,10 @@ class Operation {
  public:
   // The listener hears of each send and receive that completes. Nothing else makes it ready.
   Operation(Team& team, Endpoint& endpoint, BlockPool& pool, CompletionListener* listener = nullptr)
-      : team_(team),
-        endpoint_(endpoint),
-        pool_(pool),
-        listener_(listener),
-        number_(team.number_next_operation()) {}
+      : Operation(team, team.next_operation(), endpoint, pool, listener) {}
+  Operation(Team& team, Serial serial, Endpoint& endpoint, BlockPool& pool,
+            CompletionListener* listener)
+      : team_(team), endpoint_(endpoint), pool_(pool), listener_(listener), serial_(serial) {}
   Operation(const Operation&) = delete;
   Operation& operator=(const Operation&) = delete;
 
@@ -102,7 +101,7 @@ class Operation {
   const Tuning& tuning() const { return team_.tuning(); }
   int self() const { return team_.self(); }
   int size() const { return team_.size(); }
-  std::uint32_t number() const { return number_; }
+  std::uint32_t number() const { return serial_.number; }
   BlockPool& pool() const { return pool_; }
   // A rank's message to itself.
   void copy_own(const View& from, const View& to, bool may_be_short = false);
@@ -111,14 +110,14 @@ class Operation {
   friend class Step;
   friend class Transfers;
 
-  Tag tag() const { return static_cast<Tag>(number_ & 0x7fffffff); }
+  Tag tag() const { return serial_.tag; }
   void check_length(std::uint64_t bytes, std::uint64_t expected, bool may_be_short);
 
   Team& team_;
   Endpoint& endpoint_;
   BlockPool& pool_;
   CompletionListener* listener_;
-  std::uint32_t number_;
+  Serial serial_;
   Mismatch mismatch_ = Mismatch::kNone;
   Step algorithm_;
   Step::Handle running_;          // the innermost step

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <functional>
+#include <optional>
 #include <vector>
 
 #include "protocol/channel/envelope.h"
@@ -17,6 +18,12 @@ struct RankRange {
 
   int size() const { return end - first; }
   bool contains(int rank) const { return first <= rank && rank < end; }
+};
+
+// Which operation of a team this is. All members agree on it.
+struct Serial {
+  Tag tag = 0;               // of its messages
+  std::uint32_t number = 0;  // how many came before it, in the team or in its own series
 };
 
 // In this folder a plain `int` rank counts within the team; a RankId counts within the job.
@@ -42,9 +49,21 @@ class Team {
   int own_site() const { return own_site_; }
 
   // Members start their operations in the same order, so they agree on these numbers.
-  std::uint32_t number_next_operation() { return operations_++; }
+  Serial next_operation() {
+    const std::uint32_t number = operations_++;
+    return {static_cast<Tag>(number % kTagsOfEachKind), number};
+  }
+  // For a persistent collective: the first of a series of operations that run one after another.
+  // They share a tag that nothing else will ever have, so they need no order relative to the team's
+  // other operations. Members reserve their series in the same order. Nothing if no tag is left.
+  std::optional<Serial> reserve_series() {
+    if (series_ == kTagsOfEachKind) return std::nullopt;
+    return Serial{static_cast<Tag>(kTagsOfEachKind + series_++), 0};
+  }
 
  private:
+  static constexpr std::uint32_t kTagsOfEachKind = 1U << 30;
+
   std::function<RankId(int)> job_rank_;
   int self_;
   ContextId context_;
@@ -52,6 +71,7 @@ class Team {
   std::vector<int> site_starts_;  // and the team's size
   int own_site_;
   std::uint32_t operations_ = 0;
+  std::uint32_t series_ = 0;
 };
 
 }  // namespace sluice::collective

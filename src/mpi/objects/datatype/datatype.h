@@ -39,6 +39,7 @@ struct TypeRecipe {
   std::vector<int> integers;
   std::vector<MPI_Aint> addresses;
   std::vector<Ref<Datatype>> types;
+  std::vector<MPI_Count> large_counts = {};  // only from a large-count (_c) constructor
 };
 
 class Datatype final : public Object<Datatype, MPI_DATATYPE_NULL>, private Layout {

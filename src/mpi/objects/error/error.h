@@ -57,9 +57,19 @@ inline void check_count(MPI_Count count) {
   }
 }
 
+// The count of `times` blocks of `count` items.
+inline MPI_Count total_count(MPI_Count count, MPI_Count times) {
+  check_count(count);
+  MPI_Count total = 0;
+  if (__builtin_mul_overflow(count, times, &total)) [[unlikely]] {
+    fail(MPI_ERR_COUNT, "{} times {} is too large a count", times, count);
+  }
+  return total;
+}
+
 // An array argument, which may be null if it is empty.
 template <class T>
-std::span<T> required_array(T* first, int count, const char* what) {
+std::span<T> required_array(T* first, MPI_Count count, const char* what) {
   if (count < 0) fail(MPI_ERR_ARG, "the length of {} is {}", what, count);
   if (count > 0) required(first, what);
   return {first, static_cast<std::size_t>(count)};

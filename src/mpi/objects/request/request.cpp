@@ -135,6 +135,9 @@ void Request::start(Call& call) {
   } else if (auto* send = std::get_if<SendRequest>(&work)) {
     if (send->done) *send = {send->destination, send->context, send->tag, send->data, send->mode};
     mpi::start(call, *send);
+  } else if (auto* task = std::get_if<OwnedTask>(&work)) {
+    (*task)->prepare_next_run(call);
+    call.start(**task);
   } else {
     auto& buffered = std::get<BufferedSend>(work);
     buffered.cancelling = false;
@@ -177,6 +180,13 @@ MPI_Request start_request_task(Call& call, Communicator& communicator, OwnedTask
   RequestTask& started = *request.work.emplace<OwnedTask>(std::move(task));
   request.is_active = true;
   call.start(started);
+  return request.handle;
+}
+
+MPI_Request keep_request_task(Call& call, Communicator& communicator, OwnedTask task) {
+  Request& request = Request::create(call, communicator);
+  request.work = std::move(task);
+  request.is_persistent = true;
   return request.handle;
 }
 

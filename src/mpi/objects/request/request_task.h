@@ -14,11 +14,17 @@ class RequestTask : public Task {
  public:
   // Called once it is done. It may fail(), and the call that completes the request reports that.
   virtual void check_result() const {}
+  // Called by MPI_Start, if the request is persistent, before the task is advanced again.
+  virtual void prepare_next_run(Call& /*call*/) {}
 };
 
 // Advances it once, and then with the runtime until it is done. The request keeps the communicator
 // alive.
 MPI_Request start_request_task(Call& call, Communicator& communicator,
                                std::unique_ptr<RequestTask> task);
+
+// Makes a persistent request, which does nothing until MPI_Start.
+MPI_Request keep_request_task(Call& call, Communicator& communicator,
+                              std::unique_ptr<RequestTask> task);
 
 }  // namespace sluice::mpi
