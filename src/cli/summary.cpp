@@ -69,10 +69,10 @@ void add_fences(Lines& lines, const Json& job) {
   const std::string most = list_first(job.at("most_fenced_machines"), [](const Json& machine) {
     return name_machine(machine) + " " + counted(machine.at("times"), "time", "times");
   });
-  lines.push_back({"Fenced", fmt::format("{} and {} in all{}{}",
-                                         counted(job.at("machines_fenced"), "machine", "machines"),
-                                         counted(job.at("links_fenced"), "link", "links"),
-                                         most.empty() ? "" : ": ", most)});
+  lines.push_back({"Fenced", fmt::format("a machine {} and a link {}{}{}",
+                                         counted(job.at("machines_fenced"), "time", "times"),
+                                         counted(job.at("links_fenced"), "time", "times"),
+                                         most.empty() ? "" : "; most often ", most)});
 }
 
 void add_slowest_recovery(Lines& lines, const Json& job) {
@@ -101,7 +101,9 @@ void add_figures(Lines& lines, const Json& job) {
                                       job.at("overflow_episodes").get<std::uint64_t>(),
                                       counted(job.at("messages_rejected"), "message", "messages"),
                                       approximate_size(job.at("bytes_resent")))});
-  if (job.contains("recoveries") && (overflowed || job.value("recoveries_unconfirmed", 0) != 0)) {
+  if (!job.contains("recoveries")) {
+    lines.push_back({"Recoveries", "unknown, because machine 0 keeps their log"});
+  } else if (overflowed || job.value("recoveries_unconfirmed", 0) != 0) {
     lines.push_back({"Recoveries", describe_recoveries(job)});
   }
   add_fences(lines, job);

@@ -102,9 +102,11 @@ std::string tooltip_of(const Json& recovery) {
 
 std::string timeline(const Json& report, const std::vector<Json>& recoveries) {
   constexpr const char* kTitle = "Recoveries, and their phases";
+  const bool some_are_untimed = report.value("recoveries_unconfirmed", 0) != 0;
   if (recoveries.empty()) {
-    return section(kTitle, report.value("recoveries", -1) == 0 ? "There were none."
-                                                               : "Only machine 0 had the list.");
+    if (report.value("recoveries", -1) != 0) return section(kTitle, "Only machine 0 had the list.");
+    return section(kTitle, some_are_untimed ? "None has a time: that takes every machine's answer."
+                                            : "There were none.");
   }
   const double longest = strict_total_of(std::ranges::max(recoveries, {}, strict_total_of));
   Chart chart(job_time(report), {longest, approximate_time});
@@ -122,12 +124,13 @@ std::string timeline(const Json& report, const std::vector<Json>& recoveries) {
   }
   if (longest > kBudgetMs) chart.add_level(kBudgetMs, "100 ms");
   const bool is_all = report.at("recoveries") == recoveries.size();
-  return section(kTitle,
-                 fmt::format("{}, by when it began.{}{}{}{}",
-                             is_all ? "Each one" : "Each of the latest and the slowest",
-                             key(0, "alert"), key(1, "drain"), key(2, "resume"),
-                             key(3, "until frozen machines woke (the strict time)")),
-                 chart.svg(kTitle));
+  return section(
+      kTitle,
+      fmt::format("{}{}, by when it began.{}{}{}{}",
+                  is_all ? "Each one" : "Each of the latest and the slowest",
+                  some_are_untimed ? " that has a time" : "", key(0, "alert"), key(1, "drain"),
+                  key(2, "resume"), key(3, "until frozen machines woke (the strict time)")),
+      chart.svg(kTitle));
 }
 
 std::string against_budget(std::vector<Json> recoveries) {
