@@ -7,12 +7,15 @@
 
 #include "protocol/fabric/flow.h"
 #include "protocol/machine.h"
+#include "protocol/recovery/timing.h"
 
 namespace sluice::testing {
 namespace {
 
+using namespace std::chrono_literals;
 using Blob = std::vector<std::byte>;
 constexpr JobShape kShape{.ranks = 8, .nodes = 4};
+constexpr NodeId kSecondRoot = 2;
 
 // Joins the machine's links to its peers' without delay. A connection's ends are 2n and 2n + 1.
 struct Switchboard {
@@ -67,10 +70,19 @@ struct Switchboard {
   std::deque<Socket> sockets;
 };
 
-struct Deaf : LinkListener {
-  void on_records(NodeId, ConstBytes, Time) override {}
+// The peers ignore all that they are sent, except for questions about the times of recoveries.
+struct Questions : LinkListener {
+  void on_records(NodeId, ConstBytes records, Time) override {
+    while (!records.empty()) {
+      const auto header = take_value<RecordHeader>(records);
+      if (header.kind == RecordKind::kTimesWanted) asked.push_back(header.destination);
+      records = records.subspan(header.body_bytes);
+    }
+  }
   void on_link_up(NodeId) override {}
   void on_link_lost(NodeId, std::string_view, Time) override {}
+
+  std::vector<NodeId> asked;
 };
 
 struct Ranks : LocalRanks {
@@ -108,7 +120,8 @@ class MachineScript {
  public:
   explicit MachineScript(FuzzedDataProvider& input) : input_(input) {
     const int choice = byte();
-    self_ = ranks_.node = choice % 2;  // the root, or a machine with a parent and a child
+    // The first root, a machine with a parent and a child, or the second root.
+    self_ = ranks_.node = choice % 2 + (choice % 8 == 7 ? 1 : 0);
     const MachineConfig config{
         .job = {.shape = kShape, .tree_radix = 2, .routing = static_cast<Routing>(choice / 2 % 3)},
         .self = self_,
@@ -124,14 +137,24 @@ class MachineScript {
       Switchboard::Socket& socket = board_.sockets.emplace_back(board_, node);
       socket.links = node == self_ ? &machine_.emplace(config, socket, ranks_, ranks_.now).links()
                                    : &peers_.emplace_back(LinkConfig{node, kShape.nodes}, socket,
-                                                          deaf_, ranks_.now);
+                                                          questions_, ranks_.now);
     }
     if (choice >= 128) settle();
   }
 
   void step() {
     const int choice = byte();
-    choice % 2 == 0 ? send_record() : act_locally(kShape.first_rank(self_) + choice / 2 % 2);
+    if (choice % 2 == 1) {
+      act_locally(kShape.first_rank(self_) + choice / 2 % 2);
+    } else if (choice % 8 == 2) {
+      send_recovery_record();
+    } else if (choice % 8 == 4) {
+      send_times();
+    } else if (choice % 16 == 6) {
+      end_a_recovery();
+    } else {
+      send_record();
+    }
     if (choice < 192) settle();
   }
 
@@ -142,7 +165,12 @@ class MachineScript {
     } while (board_.deliver(ranks_.now));
     machine_->deadline();
     machine_->totals();
-    machine_->recoveries().figures();
+    // What the log holds goes into the report and into every survey.
+    const RecoveryAccount account = machine_->recoveries().account();
+    for (const RecoveryRecord& record : account.latest) {
+      SLUICE_CHECK(record.total() >= 0ns && record.strict_total() >= record.total());
+    }
+    machine_->take_picture();
   }
 
   bool is_over() const { return machine_->exit_code().has_value(); }
@@ -179,11 +207,15 @@ class MachineScript {
   }
 
   void send_record() {
-    const NodeId peer = (self_ + 1 + byte() % 3) % kShape.nodes;
+    const NodeId peer = any_peer();
     const auto or_any = [&](NodeId usual) { return byte() < 192 ? usual : byte() % 5; };
     RecordHeader header{static_cast<RecordKind>(byte() % 16), 0, or_any(peer), or_any(self_)};
     const Blob body = body_of(header.kind, header.origin);
     header.body_bytes = static_cast<std::uint32_t>(byte() == 255 ? word() : body.size());
+    send(peer, header, body);
+  }
+
+  void send(NodeId peer, const RecordHeader& header, const Blob& body) {
     LinkSet& links = *board_.sockets[peer].links;
     links.open(self_, LinkWatch::kWhileInUse);
     const Bytes record = links.append(self_, sizeof header + body.size());
@@ -191,9 +223,101 @@ class MachineScript {
     std::copy(body.begin(), body.end(), record.begin() + sizeof header);
   }
 
+  void send(NodeId peer, RecordKind kind, const Blob& body) {
+    send(peer, {kind, static_cast<std::uint32_t>(body.size()), peer, self_}, body);
+  }
+
+  // A recovery's later records are read only if they have the right shape and come in turn, which
+  // random bytes never manage. What follows sends the right shapes, with any values in them.
+  NodeId any_peer() { return (self_ + 1 + byte() % 3) % kShape.nodes; }
+  NodeId any_machine() {
+    return byte() < 240 ? byte() % kShape.nodes : static_cast<NodeId>(word());
+  }
+  Duration any_duration() {
+    const int choice = byte();
+    if (choice < 224) return std::chrono::milliseconds(choice);
+    if (choice < 240) return std::chrono::hours(24 * 365) * (choice - 224);
+    return Duration(input_.ConsumeIntegral<Duration::rep>());
+  }
+  Time any_past_moment() { return byte() < 192 ? Time(~any_duration().count() * 1ns) : kNever; }
+
+  void end_a_recovery() {
+    Blob body;
+    put_value(body, ++resumes_sent_);
+    Fence fence;
+    const int choice = byte();
+    if (choice % 4 == 1) fence.machines = {any_machine()};
+    if (choice % 4 == 2) fence.links = {{any_machine(), any_machine()}};
+    fence.put(body);
+    send(self_ == 0 ? kSecondRoot : 0, RecordKind::kResume, body);
+    settle();
+    ranks_.now += 64ms;  // until it asks its children for their times
+  }
+
+  void send_recovery_record() {
+    Blob body;
+    put_value(body, resumes_sent_ + byte() % 3);
+    if (byte() % 2 == 0) {
+      put_value(body, std::uint64_t{byte() % 4U});
+      std::vector<NodeId> next_hops(byte() % 3);
+      for (NodeId& node : next_hops) node = any_machine();
+      put_list(body, next_hops);
+      return send(any_peer(), RecordKind::kArrived, body);
+    }
+    put_value(body, std::array<std::uint32_t, 2>{byte() % 2U, byte() % 2U});  // tree, is final
+    put_value(body, std::array<std::uint64_t, 2>{byte(), byte()});  // confirmed, overflowed
+    std::vector<Evidence::OpenLink> open_links(byte() % 5);
+    for (auto& open : open_links) open = {any_machine(), {any_machine(), any_machine()}};
+    put_list(body, open_links);
+    send(any_peer(), RecordKind::kDrained, body);
+  }
+
+  void send_times() {
+    if (self_ != 0 && byte() % 2 == 0) {
+      Blob body;
+      put_value(body, std::array<std::uint64_t, 2>{byte() % 4U, word() + 1});  // known, wanted
+      return send(0, RecordKind::kTimesWanted, body);
+    }
+    // An answer that shows a slow round trip brings another question.
+    for (settle(); !questions_.asked.empty(); settle()) {
+      const NodeId child = questions_.asked.back();
+      questions_.asked.pop_back();
+      send(child, RecordKind::kTimes, any_times());
+    }
+  }
+
+  Blob any_times() {
+    Blob body;
+    put_value(body, std::array{any_duration(), any_duration(), any_duration()});
+    std::vector<RecoveryEvents> answer(1 + byte() / 128);
+    for (RecoveryEvents& events : answer) {
+      events = {
+          any_past_moment(), any_past_moment(),
+          any_past_moment(), any_past_moment(),
+          any_past_moment(), any_machine(),
+          any_machine(),     any_duration(),
+          byte() % 4,        {static_cast<Stall::Kind>(byte() % 5), any_machine(), any_duration()}};
+    }
+    put_list(body, answer);
+    return body;
+  }
+
+  // An answer to the first survey that holds machine 0's log.
+  void send_log() {
+    const NodeId peer = any_peer();
+    machine_->survey(ranks_.now);
+    Blob body;
+    put_value(body, std::array{self_, self_, self_, peer});
+    put_value(body, std::array<std::uint64_t, 2>{1, 1});  // the survey's number, and the part
+    put_value(body, RecoveryFigures{});
+    const Blob lists = body_of(RecordKind::kSurveyAnswer, peer);
+    body.insert(body.end(), lists.begin(), lists.end());
+    send(peer, RecordKind::kSurveyAnswer, body);
+  }
+
   void act_locally(RankId rank) {
     Machine& machine = *machine_;
-    switch (byte() % 8) {
+    switch (byte() % 9) {
       case 0:
         return submit(rank);
       case 1:
@@ -211,13 +335,15 @@ class MachineScript {
         ranks_.closed = byte();
         ranks_.pressure = static_cast<PoolPressure>(ranks_.closed % 3);
         return;
+      case 8:
+        return send_log();
       default:
         ranks_.now += std::chrono::milliseconds(byte() * 16);
     }
   }
 
   void submit(RankId rank) {
-    const NodeId node = (self_ + 1 + byte() % 3) % kShape.nodes;
+    const NodeId node = any_peer();
     const Blob payload(std::size_t{byte()} * 4);
     if (!machine_->accepts_from(rank)) return;
     machine_->submit(
@@ -228,9 +354,10 @@ class MachineScript {
   FuzzedDataProvider& input_;
   NodeId self_ = 0;
   Switchboard board_;
-  Deaf deaf_;
+  Questions questions_;
   Ranks ranks_;
   std::array<std::uint64_t, kShape.nodes> positions_{};
+  std::uint64_t resumes_sent_ = 0;
   std::deque<LinkSet> peers_;
   std::optional<Machine> machine_;
 };
