@@ -71,6 +71,7 @@ void choose_connections(Scenario& scenario, Random& random) {
   scenario.has_connections = random.percent(70);
   scenario.refused_connection_percent = random.one_of({0, 0, 0, 10});
   BulkLimits& bulk = scenario.bulk;
+  bulk.least_bytes = random.spread(1, scenario.max_payload);
   bulk.frame_bytes = random.spread(scenario.max_payload / 4, 4 * scenario.max_payload);
   bulk.bytes_worth_a_dial = random.percent(70) ? 0 : random.spread(1, 8 * scenario.max_payload);
   if (random.percent(30)) bulk.most_connections = random.between(1, 3);

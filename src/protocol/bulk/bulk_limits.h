@@ -6,6 +6,8 @@
 namespace sluice {
 
 struct BulkLimits {
+  // Only a synchronous send can be this small and still wait for its receive.
+  std::size_t least_bytes = 32 * kKiB;
   // A frame is tagged and then copied, so it should stay in the core's own cache between the two.
   std::size_t frame_bytes = 256 * kKiB;
   // A peer must have sent this much in large messages to be worth a dial.

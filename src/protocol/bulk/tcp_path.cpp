@@ -3,13 +3,13 @@
 namespace sluice {
 
 std::optional<std::uint64_t> TcpPath::expose(SendRequest& send) {
-  if (send.data.bytes <= eager_bytes_ || port_.is_local(send.destination) ||
+  if (send.data.bytes < limits_.least_bytes || port_.is_local(send.destination) ||
       !connections_.listen()) {
     return std::nullopt;
   }
   ++exposed_sends_;
   is_active_ = true;
-  return 0;  // the message's id is all that its receiver needs
+  return kKey;
 }
 
 void TcpPath::conceal(SendRequest& send) {
@@ -17,9 +17,12 @@ void TcpPath::conceal(SendRequest& send) {
   sender_.stop_serving(send);
 }
 
-bool TcpPath::fetch(ReceiveRequest& receive, std::uint64_t) {
-  if (receive.pulled_bytes <= eager_bytes_ || port_.is_local(receive.matched.source) ||
-      !receiver_.fetch(receive, port_.now())) {
+bool TcpPath::fetch(ReceiveRequest& receive, std::uint64_t key) {
+  // A matched probe loses the key. Of a message that could have been eager, the sender may then
+  // have only a copy, which is not exposed.
+  const bool is_exposed = key == kKey || receive.matched.bytes > eager_bytes_;
+  if (!is_exposed || receive.pulled_bytes < limits_.least_bytes ||
+      port_.is_local(receive.matched.source) || !receiver_.fetch(receive, port_.now())) {
     return false;
   }
   is_active_ = true;

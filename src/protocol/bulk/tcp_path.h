@@ -10,7 +10,9 @@ namespace sluice {
 
 class TcpPath final : public BulkPath {
  public:
-  // It takes messages of more than `eager_bytes`.
+  // What an envelope says of a send that is exposed here. Its id is all that the receiver needs.
+  static constexpr std::uint64_t kKey = 1;
+
   TcpPath(const BulkLimits& limits, std::size_t eager_bytes, Port& port,
           RankConnections& connections, Owner& owner, RankCounters& counters)
       : limits_(limits),

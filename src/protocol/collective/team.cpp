@@ -23,6 +23,13 @@ Team::Team(const JobShape& shape, int size, std::function<RankId(int)> job_rank,
   own_site_ = site_of(self);
 }
 
+bool Team::has_equal_sites() const {
+  for (int index = 1; index < sites(); ++index) {
+    if (site(index).size() != site(0).size()) return false;
+  }
+  return true;
+}
+
 int Team::site_of(int rank) const {
   return static_cast<int>(std::ranges::upper_bound(site_starts_, rank) - site_starts_.begin()) - 1;
 }

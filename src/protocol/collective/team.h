@@ -46,6 +46,7 @@ class Team {
   int sites() const { return static_cast<int>(site_starts_.size()) - 1; }
   RankRange site(int index) const { return {site_starts_[index], site_starts_[index + 1]}; }
   int site_of(int rank) const;
+  bool has_equal_sites() const;
   int own_site() const { return own_site_; }
 
   // Members start their operations in the same order, so they agree on these numbers.

@@ -3,6 +3,18 @@
 namespace sluice::collective {
 
 void Transfers::send(int peer, const View& data) {
+  send(peer, data, operation_.tuning().send_mode);
+}
+
+void Transfers::send_slice(int peer, const View& data) {
+  const Team& team = operation_.team();
+  const RankRange site = team.site(team.own_site());
+  const bool spares_the_agent =
+      data.bytes() >= team.tuning().rendezvous_bytes && site.size() > 1 && !site.contains(peer);
+  send(peer, data, spares_the_agent ? SendMode::kSynchronous : team.tuning().send_mode);
+}
+
+void Transfers::send(int peer, const View& data, SendMode mode) {
   // After a mismatch our data may be wrong. Sending none of it passes the error on.
   const View sent = operation_.mismatch() == Mismatch::kNone ? data : View();
   Slot& slot = *new (next_slot()) Slot(sent, std::in_place_type<SendRequest>);
@@ -11,7 +23,7 @@ void Transfers::send(int peer, const View& data) {
   send.context = operation_.team().context();
   send.tag = operation_.tag();
   send.data = slot.data.buffer();
-  send.mode = operation_.tuning().send_mode;
+  send.mode = mode;
   send.listener = operation_.listener_;
   operation_.endpoint_.start(send);
 }

@@ -28,6 +28,8 @@ class Transfers {
 
   // There must be room for these.
   void send(int peer, const View& data);
+  // For when every rank of the site sends at once, and the receives are posted or about to be.
+  void send_slice(int peer, const View& data);
   void receive(int peer, const View& buffer, bool may_be_short = false);
 
   // Until all but the newest `pending` are done.
@@ -53,6 +55,7 @@ class Transfers {
   };
 
   Slot* slot(int index) const { return reinterpret_cast<Slot*>(storage_.data()) + index; }
+  void send(int peer, const View& data, SendMode mode);
   void* next_slot();
   bool retire(const Slot& slot);
 

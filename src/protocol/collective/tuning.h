@@ -28,6 +28,11 @@ struct Tuning {
   // within one in pieces that are worth waking every rank for.
   std::size_t crossing_bytes = 64 * kKiB;
   std::size_t fan_out_bytes = 256 * kKiB;
+  // With enough data for every rank of a site, each rank carries pieces of this size.
+  std::size_t lane_bytes = 128 * kKiB;
+  // Between machines, the slices of a long reduction go by rendezvous from this size on. They can
+  // then travel from rank to rank, where eager ones would all pass through one agent.
+  std::size_t rendezvous_bytes = 32 * kKiB;
 
   // Blocks up to these sizes are bundled and forwarded, as long as a bundle fits in a segment.
   std::size_t bundled_gather_bytes = 2 * kKiB;

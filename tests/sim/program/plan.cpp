@@ -57,6 +57,8 @@ class Planner {
     tuning.piece_bytes = bytes();
     tuning.crossing_bytes = bytes();
     tuning.fan_out_bytes = bytes();
+    tuning.lane_bytes = bytes();
+    tuning.rendezvous_bytes = bytes();
     tuning.bundled_gather_bytes = bytes();
     tuning.bundled_allgather_bytes = bytes();
     tuning.bundled_alltoall_bytes = bytes();

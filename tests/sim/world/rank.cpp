@@ -3,6 +3,8 @@
 #include "base/mark.h"
 #include "engine/violation.h"
 #include "program/program.h"
+#include "protocol/bulk/tcp_path.h"
+#include "protocol/channel/receiving/delivery.h"
 #include "protocol/liveness.h"
 #include "world/world.h"
 
@@ -299,8 +301,8 @@ void Rank::commit(const PacketHeader& header) {
     packet.header.urgency = Urgency::kNormal;
     unhurried_.push_back(header.destination);
   }
-  SIM_EXPECT(is_local(header.destination) || !header.has(kEnvelopeOnly) ||
-                 packet.payload == ByteString(packet.payload.size()),
+  SIM_EXPECT(is_local(header.destination) || !header.has(kEnvelopeOnly) || packet.payload.empty() ||
+                 word_in(packet.payload) <= TcpPath::kKey,
              "P7: rank {} sent the address of a buffer to another machine", self_);
   SIM_TRACE(world_.timeline, "rank {} sends {}", self_, describe_packet(packet));
   world_.paths.on_sent(packet);

@@ -73,7 +73,7 @@ void Delivery::on_chunk(Channel& channel, const PacketHeader& header, ConstBytes
                   "chunk out of order");
   receive->buffer.write(receive->arrived_bytes, data);
   receive->arrived_bytes += data.size();
-  if (receive->matched.bytes > eager_bytes_ && !port_.is_local(channel.peer)) {
+  if (receive->matched.bytes >= least_bulk_bytes_ && !port_.is_local(channel.peer)) {
     counters_.bulk_bytes_by_agent += data.size();
   }
   if (receive->arrived_bytes == receive->pulled_bytes) {

@@ -10,7 +10,7 @@ class Delivery {
  public:
   Delivery(const EndpointConfig& config, Port& port, Channels& channels, const BulkPaths& paths,
            RankCounters& counters)
-      : eager_bytes_(config.max_payload),
+      : least_bulk_bytes_(config.bulk.least_bytes),
         port_(port),
         channels_(channels),
         paths_(paths),
@@ -28,7 +28,7 @@ class Delivery {
   bool send_pulls(Channel& channel);
 
  private:
-  std::size_t eager_bytes_;
+  std::size_t least_bulk_bytes_;
   Port& port_;
   Channels& channels_;
   const BulkPaths& paths_;

@@ -99,12 +99,7 @@ Step pass_round_in_lanes(Operation& op, const Blocks& blocks) {
 
 // Lanes take more messages, and so need large blocks.
 bool is_worth_lanes(const Operation& op, std::uint64_t total_bytes) {
-  const Team& team = op.team();
-  if (total_bytes < op.size() * op.tuning().piece_bytes) return false;
-  for (int site = 1; site < team.sites(); ++site) {
-    if (team.site(site).size() != team.site(0).size()) return false;
-  }
-  return true;
+  return total_bytes >= op.size() * op.tuning().piece_bytes && op.team().has_equal_sites();
 }
 
 // A ring takes a step for each site, so a long one pays only if each step carries a lot.

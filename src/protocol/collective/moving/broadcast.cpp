@@ -40,6 +40,13 @@ Step spread_long(Operation& op, View data, int root) {
   }
 }
 
+bool is_worth_lanes(const Operation& op, const View& data) {
+  const Team& team = op.team();
+  const int width = team.site(0).size();
+  return team.sites() > 1 && width > 1 && width <= op.tuning().window &&
+         data.bytes() >= width * op.tuning().lane_bytes / 2 && team.has_equal_sites();
+}
+
 }  // namespace
 
 // The last children have the furthest to go, so they are served first.
@@ -59,6 +66,7 @@ Step spread(Operation& op, View data, int parent, const Branches& children) {
 
 Step spread_from(Operation& op, View data, int root) {
   if (data.bytes() <= op.tuning().short_bytes) return spread_short(op, data, root);
+  if (is_worth_lanes(op, data)) return spread_in_lanes(op, data, root);
   return spread_long(op, data, root);
 }
 

@@ -35,6 +35,8 @@ Step spread(Operation& op, View data, int parent, const Branches& children);
 // The same for the rank through which a long broadcast enters its site, and leaves it for others.
 // Each piece goes on as soon as it is here.
 Step lead_site(Operation& op, View data, const Pipeline& pipeline);
+// A long broadcast among sites of one size.
+Step spread_in_lanes(Operation& op, View data, int root);
 // A broadcast, as a part of another operation.
 Step spread_from(Operation& op, View data, int root);
 
