@@ -108,6 +108,8 @@ These tests asserted behaviour of `sluice run` that was changed on purpose.
 | | Change | Verdict |
 |---|---|---|
 | B1 | The simulator lets an agent act on an old reading of its clock. That reading can no longer come from the middle of a fatal pause of that agent. One seed took it 10.88 s into a pause of 15.5 s, so the agent saw two pauses that were each only delay, and rightly finished, while the checker demanded a failure. A paused process reads no clock. Readings from before a pause, and all those around shorter pauses, are as they were | **Sound.** The old simulator did what no real process can do. Only readings from inside a fatal pause are excluded, and the checker is unchanged. |
+| B2 | The simulator's check that no buffer's address leaves a machine demanded 0 in an envelope's key. It now also allows 1, which says that the send is exposed on a connection | Not yet reviewed. |
+| B3 | The simulator's new check that a recovery drains the ranks' connections now counts only the direction that carries data, as the drain does. Pulls are left out, like the links' requests and credit. It had not failed; see [connections.md](connections.md) | Not yet reviewed. |
 
 ## Changes made with the checks of shared memory and `--silence-limit`
 

@@ -17,6 +17,8 @@ sluice_job_tests(fence OnTheNetwork 1)
 sluice_job_tests(shortcuts OnLoopback 2)
 sluice_job_tests(shortcuts OnTheNetwork 3)
 sluice_job_tests(shortcuts UnderOverflow 4)
+sluice_job_tests(large_messages OnlyDelay 2)
+sluice_job_tests(large_messages Fatal 2)
 sluice_job_tests(strangers OnTheNetwork 2)
 sluice_job_tests(strangers OnThisMachine 1)
 if(NOT SLUICE_SANITIZE)  # a sanitizer must be the first library loaded

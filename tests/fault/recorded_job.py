@@ -140,8 +140,10 @@ def stop_overlapping(first, second):
 
 
 class FaultTest(JobTest):
+    traffic = ()  # options of the client that change what is sent, and so the sums
+
     def job(self, *arguments, name="job", **options):
-        return RecordedJob(self.scratch / name, *arguments, **options)
+        return RecordedJob(self.scratch / name, *self.traffic, *arguments, **options)
 
     def busy_job(self, *arguments, **options):
         return self.job(*arguments, **options).start().advance()
@@ -202,8 +204,9 @@ class FaultTest(JobTest):
 
     def _reference(self, steps):
         folder = self.scratch / f"reference-{time.monotonic_ns()}"
-        report = self.run_job(CLIENT, folder, *FLOOD, "--steps", steps, "--step-ms", 0, ranks=RANKS,
-                              pool=64 * MIB, seconds=120 + steps / 20)
+        report = self.run_job(CLIENT, folder, *FLOOD, *self.traffic, "--steps", steps,
+                              "--step-ms", 0, ranks=RANKS, pool=64 * MIB,
+                              seconds=120 + steps / 20)
         self.assertEqual(report["recoveries"], 0)
         return read_records(folder)
 

@@ -86,6 +86,23 @@ def throw(target, datagrams):
     return b""
 
 
+def call_and_say(target, data):
+    connection = socket.create_connection(target, timeout=10)
+    connection.sendall(data)
+    return connection
+
+
+def replay(target, hello, rest):
+    """Sends `rest` once the hello has been answered. Returns all that comes before the hang-up."""
+    with call_and_say(target, hello) as connection:
+        answer = connection.recv(65536)
+        with contextlib.suppress(ConnectionError):
+            connection.sendall(rest)
+            while more := connection.recv(65536):
+                answer += more
+        return answer
+
+
 def scan(host):
     """Returns the open ports."""
     found = []

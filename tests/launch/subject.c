@@ -52,6 +52,18 @@ static int loop_until(const char* file) {
   return 1;
 }
 
+static void pass_large_message(void) {
+  enum { kWords = 1 << 19 };
+  static int out[kWords], in[kWords];
+  const int previous = (rank + size - 1) % size;
+  for (int i = 0; i < kWords; ++i) out[i] = i * size + rank;
+  MPI_Sendrecv(out, kWords, MPI_INT, (rank + 1) % size, 0, in, kWords, MPI_INT, previous, 0,
+               MPI_COMM_WORLD, MPI_STATUS_IGNORE);
+  for (int i = 0; i < kWords; ++i) {
+    if (in[i] != i * size + previous) MPI_Abort(MPI_COMM_WORLD, 1);
+  }
+}
+
 static void overflow_rank_zero(void) {
   static char message[8000];
   enum { kEach = 50 };
@@ -120,6 +132,7 @@ int main(int argc, char** argv) {
 
   if (strcmp(mode, "sum") == 0) print_sum();
   if (strcmp(mode, "place") == 0) print_place();
+  if (strcmp(mode, "large") == 0) pass_large_message();
   if (strcmp(mode, "overflow") == 0) overflow_rank_zero();
   if (strcmp(mode, "survive") == 0) survive(argv[2]);
   if (strcmp(mode, "stubborn") == 0) be_stubborn();

@@ -77,8 +77,7 @@ void choose_connections(Scenario& scenario, Random& random) {
   if (random.percent(30)) bulk.most_connections = random.between(1, 3);
   if (random.percent(50)) return;
   // Timers this short go off in the middle of healthy transfers.
-  bulk.dial_patience = random.spread(100us, 100ms);
-  bulk.frame_patience = random.spread(20us, 100ms);
+  bulk.patience = random.spread(20us, 100ms);
   bulk.idle_lifetime = random.spread(20us, 10ms);
   bulk.first_retry = bulk.longest_retry = random.spread(1us, 10ms);
 }

@@ -67,8 +67,8 @@ void WaitForOwnThread() {
 int main(int argc, char** argv) {
   const std::string scene = argv[1];
   int provided = 0;
-  MPI_Init_thread(&argc, &argv, scene == "thread" ? MPI_THREAD_MULTIPLE : MPI_THREAD_FUNNELED,
-                  &provided);
+  const bool has_threads = scene == "thread" || scene == "receive-first-with-threads";
+  MPI_Init_thread(&argc, &argv, has_threads ? MPI_THREAD_MULTIPLE : MPI_THREAD_FUNNELED, &provided);
   MPI_Barrier(MPI_COMM_WORLD);
   if (Rank() == 0) Raise("ready");
 
@@ -78,7 +78,7 @@ int main(int argc, char** argv) {
     SendFirst(kFloodCount, kResultBytes);
   } else if (scene == "large-send-first") {
     SendFirst(1, 1 << 20);
-  } else if (scene == "receive-first") {
+  } else if (scene.starts_with("receive-first")) {
     ReceiveFirst();
     return MPI_Finalize();
   } else if (Rank() != 0) {

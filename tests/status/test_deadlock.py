@@ -38,6 +38,10 @@ class Deadlock(SceneTest):
                       "12 ranks waiting in MPI_Finalize"):
             self.assertIn(words, output)
 
+    def test_the_thread_that_watches_a_ranks_connections_is_not_taken_for_the_programs(self):
+        self.run_until_aborted("receive-first-with-threads", ranks=2, local_nodes=2)
+        self.assertGreater(self.report()["bulk_bytes"]["tcp"], 0)
+
     def test_no_buffer_would_hold_a_large_send(self):
         output = self.run_until_aborted("large-send-first", ranks=8)
         self.assertRegex(output, "would not help.*over 64K")

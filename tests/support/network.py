@@ -137,6 +137,18 @@ class Network:
         return len(run(*self.on(machine), "ss", "--kill", "-Htn", "state", "established",
                        "not", "dst", HUB).splitlines())
 
+    def connections_of(self, machine, name):
+        """The local ports of the connections that processes of this name hold."""
+        lines = run(*self.on(machine), "ss", "-Htnp", "state", "established").splitlines()
+        return [int(line.split()[2].rpartition(":")[2]) for line in lines if f'"{name}' in line]
+
+    def silence_connections(self, machine, ports):
+        """For good, and both ways. Other connections between the same machines are not affected."""
+        listed = ", ".join(map(str, ports))
+        for end in "sd":
+            self._nft(f"add rule bridge faults forward ip {end}addr {address(machine)} "
+                      f"tcp {end}port {{ {listed} }} counter name hits drop")
+
     def listening_ports(self, machine, protocol="tcp"):
         return [port for _, port in listeners(self.on(machine), [protocol])]
 

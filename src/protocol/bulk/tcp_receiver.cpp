@@ -28,7 +28,7 @@ bool TcpReceiver::fetch(ReceiveRequest& receive, Time now) {
   Source* source = find(receive.matched.source);
   if (!source) source = dial(receive, now);
   if (!source) return false;
-  if (!source->stream && now >= source->last_progress + limits_.dial_patience) return false;
+  if (!source->stream && now >= source->last_progress + limits_.patience) return false;
   if (source->stream && !source->is_busy()) source->last_progress = now;
   source->unpulled.push_back(receive);
   return true;
@@ -187,9 +187,7 @@ Time TcpReceiver::deadline() const {
 }
 
 Time TcpReceiver::deadline_of(const Source& source) const {
-  if (source.is_busy()) {
-    return source.last_progress + (source.stream ? limits_.frame_patience : limits_.dial_patience);
-  }
+  if (source.is_busy()) return source.last_progress + limits_.patience;
   const bool is_in_the_way = source.stream && sources_.size() == limits_.most_connections;
   return is_in_the_way ? source.last_progress + limits_.idle_lifetime : kNever;
 }

@@ -22,6 +22,7 @@ struct Options {
   int step_ms = 50;
   int flood_mib = 96;
   double compute_seconds = 0;
+  int halo_kib = 0;
   bool errors_are_fatal = false;
 };
 
@@ -44,7 +45,9 @@ volatile std::sig_atomic_t pending_signal = 0;
 
 class Client {
  public:
-  explicit Client(const Options& options) : options_(options), mpi_(options.folder) {
+  explicit Client(const Options& options)
+      : options_(options),
+        mpi_(options.folder, std::max(kLargestMessage, options.halo_kib * 1024)) {
     for (int rank = 0; rank < mpi_.size(); ++rank) {
       if (rank == mpi_.rank()) index_ = static_cast<int>(workers_.size());
       if (RoleOf(rank) == kParkedKinds) workers_.push_back(rank);
@@ -132,7 +135,8 @@ class Client {
   }
 
   void ExchangeHalos() {
-    const int bytes = step_ % 8 == 0 ? kLargestMessage : 2000;
+    const int usual_bytes = options_.halo_kib > 0 ? options_.halo_kib * 1024 : 2000;
+    const int bytes = step_ % 8 == 0 ? kLargestMessage : usual_bytes;
     mpi_.StartSend(Worker(index_ - 1), kLeftward, bytes);
     mpi_.StartSend(Worker(index_ + 1), kRightward, bytes);
     mpi_.Receive(Worker(index_ - 1), kRightward, StyleNow());
@@ -197,6 +201,7 @@ int main(int argc, char** argv) {
   app.add_option("--step-ms", options.step_ms, "How late the collectors are");
   app.add_option("--flood-mib", options.flood_mib, "Must exceed pool plus send limit");
   app.add_option("--compute-seconds", options.compute_seconds, "One rank computes so long, once");
+  app.add_option("--halo-kib", options.halo_kib, "Large halos in every step");
   app.add_flag("--errors-are-fatal", options.errors_are_fatal, "Keep MPI's default error handler");
   CLI11_PARSE(app, argc, argv);
 

@@ -31,10 +31,11 @@ int Poll(Attempt attempt) {
 
 }  // namespace
 
-RecordedMpi::RecordedMpi(const std::string& folder)
+RecordedMpi::RecordedMpi(const std::string& folder, int largest_message)
     : rank_(AskWorld(MPI_Comm_rank)),
       size_(AskWorld(MPI_Comm_size)),
-      record_(folder, rank_, size_) {
+      record_(folder, rank_, size_),
+      inbox_(largest_message) {
   MPI_Comm_dup(MPI_COMM_WORLD, &results_);
 }
 
@@ -109,14 +110,15 @@ int RecordedMpi::Receive(int from, int tag, Style style) {
   const bool any_tag = tag == kAnyResultTag;
   if (any_tag) tag = MPI_ANY_TAG;
   MPI_Status status;
-  int room = kLargestMessage;
+  const int largest = static_cast<int>(inbox_.size());
+  int room = largest;
   if (style == Style::kProbe || style == Style::kIprobeLoop) {
     // The receive asks for just what the probe promised, so a wrong probe makes a wrong record.
     Probe(from, tag, comm, style, status);
     if (from == MPI_ANY_SOURCE) from = status.MPI_SOURCE;
     if (any_tag) tag = status.MPI_TAG;
     MPI_Get_count(&status, MPI_BYTE, &room);
-    room = std::min(room, kLargestMessage);
+    room = std::min(room, largest);
   }
   if (style == Style::kWait || style == Style::kTestLoop) {
     MPI_Request request;

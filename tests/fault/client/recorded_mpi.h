@@ -23,7 +23,7 @@ enum class Style { kBlocking, kWait, kTestLoop, kProbe, kIprobeLoop };
 
 class RecordedMpi {
  public:
-  explicit RecordedMpi(const std::string& folder);
+  RecordedMpi(const std::string& folder, int largest_message);
 
   int rank() const { return rank_; }
   int size() const { return size_; }
@@ -58,7 +58,7 @@ class RecordedMpi {
   bool failed_ = false;
   std::map<int, std::uint64_t> sent_;
   std::vector<std::pair<MPI_Request, Bytes>> started_;
-  Bytes inbox_ = Bytes(kLargestMessage);
+  Bytes inbox_;
   std::uint64_t received_fingerprint_ = 0;
 };
 

@@ -1,0 +1,118 @@
+"""The faults of the other modules, while most bytes travel on the ranks' own connections."""
+
+import time
+from signal import SIGKILL
+
+import stranger
+from recorded_job import (CLIENT, DEEP, FATAL_S, MACHINES, ONLY_DELAY_S, NetworkTest, machine_named,
+                          stop_for, strike)
+
+MACHINE, RANK = 5, 15  # the rank's left neighbour is on another machine
+
+
+class LargeHalos(NetworkTest):
+    traffic = ("--halo-kib", 300)  # two frames each
+
+    def connections(self, machine):
+        return self.network.connections_of(machine, CLIENT[:15])
+
+    def busy_job(self, *arguments, **options):
+        job = super().busy_job(*arguments, **options)
+        self.assertTrue(self.connections(MACHINE), "the ranks have no connections")
+        return job
+
+    def assert_only_delay(self, job, connections_lost=0):
+        report = super().assert_only_delay(job)
+        print(report["bulk_bytes"], report["bulk_connections_lost"], "connections were lost")
+        self.assertGreater(report["bulk_bytes"]["tcp"], 0)
+        self.assertGreaterEqual(report["bulk_connections_lost"], connections_lost)
+        return report
+
+
+class OnlyDelay(LargeHalos):
+    def test_resets(self):
+        job = self.busy_job("--step-ms", 1)
+        for turn in range(100):
+            self.network.reset_connections(turn * 3 % MACHINES)
+            time.sleep(0.03)
+        self.assert_only_delay(job, connections_lost=1)
+
+    def test_corruption(self):
+        job = self.busy_job()
+        self.network.corrupt(1)
+        time.sleep(8)
+        self.assert_only_delay(job, connections_lost=5)
+
+    def test_all_at_once_at_peak_traffic(self):
+        job = self.busy_job("--step-ms", 1, **DEEP)
+        self.network.lose(3)
+        self.network.duplicate(10)
+        self.network.corrupt(1)
+        for turn in range(5):
+            self.network.reset_connections(turn * 3 % MACHINES)
+            self.network.cut([turn * 5 % MACHINES], 0.1)
+            job.advance(2)
+        self.assert_only_delay(job, connections_lost=1)
+
+    def test_cut(self):
+        job = self.busy_job("--step-ms", 1)
+        self.network.cut([MACHINE], ONLY_DELAY_S)
+        time.sleep(ONLY_DELAY_S)
+        self.assert_only_delay(job)
+
+    def test_only_the_ranks_connections_fall_silent(self):
+        """The links work, so no verdict helps, and a strict recovery may not fence the path."""
+        job = self.busy_job("--step-ms", 1, recovery="strict")
+        for machine in range(MACHINES):
+            listening = self.network.listening_ports(machine)
+            dialled = [port for port in self.connections(machine) if port not in listening]
+            self.network.silence_connections(machine, dialled)
+        job.advance(20)
+        self.assertGreater(self.assert_only_delay(job, connections_lost=1)["bulk_bytes"]["agent"], 0)
+
+    def test_rank_and_agent_paused(self):
+        job = self.busy_job("--step-ms", 1)
+        for length in (0.03, 0.3, 2):
+            stop_for([job.agent_pid(MACHINE)], length)
+            job.advance(2)
+            stop_for(job.rank_pids([RANK]), length)
+            job.advance(2)
+        stop_for(job.rank_pids([RANK]), ONLY_DELAY_S)
+        self.assert_only_delay(job)
+
+    def test_replayed_and_forged_handshakes(self):
+        tap = stranger.Wiretap([f"port{MACHINE}"])
+        job = self.busy_job()
+        tap.close()
+        openings = [each for each in tap.openings() if each[1].startswith(b"sluiceR1")]
+        self.assertGreaterEqual(len(openings), 2)
+        for door, opening in openings:
+            self.network.reset_connections(MACHINE)
+            for data in [*stranger.forgeries(opening), opening[:96]]:
+                self.assertLessEqual(len(stranger.say(door, data)), 96, "told a stranger too much")
+            self.assertEqual(len(stranger.replay(door, opening[:96], opening[96:])), 96)
+        door, opening = openings[0]
+        crowd = [stranger.call_and_say(door, opening[:96]) for _ in range(400)]
+        job.advance()
+        for connection in crowd:
+            connection.close()
+        self.assert_only_delay(job)
+
+
+class Fatal(LargeHalos):
+    def test_rank_killed(self):
+        job = self.busy_job("--step-ms", 1)
+        self.network.corrupt(1)
+        at = strike(job.rank_pids([RANK]), SIGKILL)
+        self.assert_fatal(job, at, [RANK], rf"[Rr]ank {RANK}\b", range(MACHINES))
+
+    def test_agent_killed(self):
+        """Its ranks' connections still work, but they must not go on without it."""
+        job = self.busy_job("--step-ms", 1)
+        self.assert_fatal(job, strike([job.agent_pid(MACHINE)], SIGKILL), [], machine_named(MACHINE))
+
+    def test_cut_too_long(self):
+        job = self.busy_job("--step-ms", 1)
+        at = time.time()
+        self.network.cut([MACHINE], FATAL_S)
+        self.assert_fatal(job, at, [], machine_named(MACHINE), range(MACHINES))

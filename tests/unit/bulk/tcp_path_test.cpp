@@ -1,0 +1,134 @@
+#include <gtest/gtest.h>
+
+#include "connected_pair.h"
+#include "protocol/bulk/frames.h"
+
+namespace sluice::testing {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr std::size_t kBytes = 450;
+constexpr std::size_t kWholeFrame = bulk::kSealedHeaderBytes + 100 + link::kTagBytes;
+constexpr std::size_t kOnTheWire = 5 * kWholeFrame - 50;
+
+// Rank 0 sends to rank 1. When this has been made, all the frames are in flight.
+struct Transfer {
+  explicit Transfer(ConnectedPair& on) : pair(on) {
+    for (std::size_t i = 0; i < kBytes; ++i) out[i] = static_cast<std::byte>(i % 251 + 1);
+    pair.ranks[1].endpoint.start(receive);
+    pair.ranks[0].endpoint.start(send);
+    pair.pass_packets();
+    pair.pass_bytes();
+  }
+  bool has_succeeded() const { return send.done && receive.done && in == out; }
+  RankCounters counters() const { return pair.ranks[1].endpoint.counters(); }
+
+  ConnectedPair& pair;
+  Blob out = Blob(kBytes);
+  Blob in = Blob(kBytes);
+  SendRequest send{.destination = 1, .data = {out.data(), kBytes}};
+  ReceiveRequest receive{.buffer = {in.data(), kBytes}};
+};
+
+TEST(TcpPath, OnlyTheEnvelopeHasToPassThroughTheAgents) {
+  ConnectedPair pair;
+  const Transfer transfer(pair);
+  pair.pass_bytes();
+  pair.pass_bytes();
+  EXPECT_TRUE(transfer.has_succeeded());
+  EXPECT_EQ(transfer.counters().bulk_bytes_by_tcp, kBytes);
+  pair.run();  // the release is expected, once
+  EXPECT_THROW(
+      pair.ranks[0].endpoint.on_packet({.kind = PacketKind::kPull, .source = 1, .id = 1}, {}),
+      ProtocolViolation);
+}
+
+TEST(TcpPath, AnyDamagedByteCostsOnlyTheFramesFromItsOwnOn) {
+  for (std::size_t damaged = 0; damaged < kOnTheWire; ++damaged) {
+    ConnectedPair pair;
+    const Transfer transfer(pair);
+    ASSERT_EQ(pair.newest().from[0].in_flight.size(), kOnTheWire);
+    pair.newest().from[0].in_flight[damaged] ^= std::byte{0x10};
+    pair.pass_bytes();
+    ASSERT_FALSE(transfer.receive.done || transfer.send.done) << damaged;
+    pair.run();
+    ASSERT_TRUE(transfer.has_succeeded()) << damaged;
+    // A connection that never worked is not dialled again at once.
+    const bool had_worked = damaged >= kWholeFrame;
+    EXPECT_EQ(transfer.counters().bulk_bytes_by_tcp, had_worked ? kBytes : 0);
+    EXPECT_EQ(transfer.counters().bulk_bytes_by_agent, had_worked ? 0 : kBytes);
+    EXPECT_EQ(transfer.counters().bulk_connections_lost, 1U);
+  }
+}
+
+TEST(TcpPath, FramesThatAreSwappedAreRefused) {
+  ConnectedPair pair;
+  const Transfer transfer(pair);
+  const auto first = pair.newest().from[0].in_flight.begin();
+  std::swap_ranges(first + kWholeFrame, first + 2 * kWholeFrame, first + 2 * kWholeFrame);
+  pair.pass_bytes();
+  EXPECT_EQ(transfer.counters().bulk_bytes_by_tcp, 100U);
+  pair.run();
+  EXPECT_TRUE(transfer.has_succeeded());
+}
+
+TEST(TcpPath, AfterSilenceChunksBringTheRestAndLateBytesTouchNoBuffer) {
+  ConnectedPair pair;
+  pair.resets_arrive = false;
+  pair.window = 2 * kWholeFrame + 70;  // the sender is left in the middle of a frame
+  Transfer transfer(pair);
+  pair.window = 0;
+  pair.pass_bytes();
+  EXPECT_TRUE(pair.ranks[1].endpoint.status(true).has_work) << "it would look like a deadlock";
+  EXPECT_EQ(pair.ranks[1].endpoint.deadline(), pair.now + 1s);
+  pair.now += 1s;
+  for (int round = 0; round < 3; ++round) pair.pass_packets();
+  ASSERT_TRUE(transfer.has_succeeded());
+  EXPECT_EQ(transfer.counters().bulk_bytes_by_agent, kBytes - 200);
+  EXPECT_FALSE(pair.ranks[1].endpoint.status(true).has_work);
+
+  pair.window = 1000;
+  pair.ranks[0].pump();
+  EXPECT_TRUE(pair.newest().from[0].in_flight.empty()) << "a buffer was read after its send";
+  transfer.in.assign(kBytes, {});
+  pair.newest().from[0].in_flight.assign(100, std::byte{1});
+  pair.run();
+  EXPECT_EQ(transfer.in, Blob(kBytes));
+}
+
+TEST(TcpPath, ALostShortcutLeavesTheSendToItsRelease) {
+  ConnectedPair pair;
+  const Transfer transfer(pair);
+  pair.pass_bytes();
+  pair.newest().is_reset = true;
+  pair.pass_bytes();
+  EXPECT_TRUE(transfer.receive.done && !transfer.send.done);
+  pair.pass_packets();
+  EXPECT_TRUE(transfer.has_succeeded());
+}
+
+TEST(TcpPath, APeerThatCannotBeReachedIsDialledEverLessOften) {
+  ConnectedPair pair;
+  pair.refuses_dials = true;
+  for (int second = 0; second < 100; ++second, pair.now += 1s) {
+    const Transfer transfer(pair);
+    pair.run();
+    ASSERT_TRUE(transfer.has_succeeded());
+  }
+  EXPECT_EQ(pair.dials, 7U);  // at 0, 1, 3, 7, 15, 31 and 63 s
+}
+
+TEST(TcpPath, AnAuthenticPullBeyondTheBufferEndsTheJob) {
+  ConnectedPair pair;
+  const Transfer transfer(pair);
+  ConnectedPair::Rank& liar = pair.ranks[1];
+  liar.dial(0);
+  bulk::FrameWriter writer(liar, *liar.take_news());
+  writer.add({bulk::FrameHeader::Kind::kPull, transfer.receive.id, 1, kBytes});
+  writer.write();
+  EXPECT_THROW(pair.pass_bytes(), ProtocolViolation);
+}
+
+}  // namespace
+}  // namespace sluice::testing
