@@ -1,6 +1,7 @@
 #include "os/event_loop.h"
 
 #include <sys/epoll.h>
+#include <sys/syscall.h>
 
 #include <algorithm>
 #include <array>
@@ -15,6 +16,18 @@ int milliseconds_until(Time deadline) {
   if (deadline == Time{}) return 0;
   const Duration left = std::clamp<Duration>(deadline - now(), {}, std::chrono::hours(1));
   return static_cast<int>(std::chrono::ceil<milliseconds>(left).count());
+}
+
+// Rounding up would multiply a short wait. The finer call exists since Linux 5.11.
+int wait_until(Time deadline, int epoll, std::span<epoll_event> events) {
+  const int count = static_cast<int>(events.size());
+  const int milliseconds = milliseconds_until(deadline);
+  if (milliseconds == 1) {
+    const timespec left{.tv_nsec = std::max<Duration>(deadline - now(), {}).count()};
+    const long result = syscall(SYS_epoll_pwait2, epoll, events.data(), count, &left, nullptr, 0);
+    if (result >= 0 || errno == EINTR) return static_cast<int>(result);
+  }
+  return epoll_wait(epoll, events.data(), count, milliseconds);
 }
 
 }  // namespace
@@ -44,8 +57,7 @@ void EventLoop::control(int operation, int fd, std::uint32_t epoll_events) {
 
 int EventLoop::run_once(Time deadline) {
   std::array<epoll_event, 128> events;
-  const int count =
-      epoll_wait(epoll_.get(), events.data(), events.size(), milliseconds_until(deadline));
+  const int count = wait_until(deadline, epoll_.get(), events);
   if (count < 0 && errno == EINTR) return 0;
   for (const epoll_event& event : std::span(events).first(checked(count, "epoll_wait"))) {
     const Entry entry = entries_[static_cast<std::uint32_t>(event.data.u64)];

@@ -21,8 +21,8 @@ class EventLoop {
   void change(int fd, std::uint32_t epoll_events);
   void remove(int fd);  // before it is closed
 
-  // Waits until something is ready, or until the deadline rounded up to a millisecond, and runs the
-  // handlers. Returns how many ran.
+  // Waits until something is ready, or until the deadline, and runs the handlers. A wait of over a
+  // millisecond is rounded up to whole ones. Returns how many ran.
   int run_once(Time deadline);
 
  private:

@@ -5,6 +5,9 @@
 // its two ranks the socket and a fresh key for each direction. What the ranks send on it is their
 // own affair. A connection is only an opportunity: it may be refused or lost at any time, it is
 // never evidence that a peer has failed, and its user must always be able to fall back on packets.
+//
+// Data is meant to flow from the rank that was called to the one that dialled. A recovery drains
+// only that direction, just as on the links it waits for packets and not for requests and credit.
 #pragma once
 
 #include <optional>

@@ -16,7 +16,7 @@ constexpr std::size_t kMostUnprovedCallers = 128;
 // No event tells the agent that a socket has emptied, so it looks; less often as time passes.
 constexpr Duration kDrainLookInterval = std::chrono::microseconds(100);
 // How long a drain waits for a rank that has stopped reading, or stands still in a write.
-constexpr Duration kPatienceWithRanks = std::chrono::milliseconds(2);
+constexpr Duration kPatienceWithRanks = std::chrono::microseconds(500);
 
 template <class Message>
 ConstBytes bytes_of(const Message& message) {
@@ -203,6 +203,7 @@ void Switchboard::begin_drain(Time now) {
   drain_began_ = now;
   draining_.clear();
   for (auto& [id, connection] : open_) {
+    if (connection.is_dialer) continue;
     draining_.push_back(id);
     // One that was stuck at the last recovery, and still is, gets no more patience.
     if (connection.bytes_unsent == 0) connection.unchanged_since = now;

@@ -31,7 +31,7 @@ class Network {
   std::optional<std::size_t> write_as_rank(ConnectionId id, std::span<const ConstBytes> pieces);
   void reset_as_rank(ConnectionId id);
   Backlog backlog(ConnectionId id);
-  // The pairs of machines, from and to, between which bytes are in flight that a rank wrote before
+  // The pairs of machines, from and to, between which data is in flight that a rank wrote before
   // its machine's stop of this number.
   std::vector<std::pair<NodeId, NodeId>> paths_with_rank_bytes(std::uint64_t stop) const;
 
@@ -52,7 +52,7 @@ class Network {
   struct Segment {
     Instant due;
     ByteString bytes;                           // empty: the end of the stream
-    std::optional<std::uint64_t> stops_before;  // of its machine, if a rank wrote it
+    std::optional<std::uint64_t> stops_before;  // of its machine, if it is a rank's data
   };
 
   // One end of a connection, with all that is on its way to it.

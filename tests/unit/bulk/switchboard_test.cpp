@@ -98,7 +98,7 @@ TEST_F(Draining, WaitsForUnsentBytesOnlyWhileTheyMove) {
   b.switchboard.begin_drain(now);
   while (--b.every_backlog.bytes_unsent > 1) EXPECT_TRUE(is_open_after(1ms));
   EXPECT_TRUE(is_open_after(1ms));
-  EXPECT_FALSE(is_open_after(2ms));
+  EXPECT_FALSE(is_open_after(500us));
   b.switchboard.end_drain();
   b.switchboard.begin_drain(now += 1s);
   EXPECT_FALSE(is_open_after(0s)) << "the same paused rank has delayed a second recovery";
@@ -107,8 +107,8 @@ TEST_F(Draining, WaitsForUnsentBytesOnlyWhileTheyMove) {
 TEST_F(Draining, WaitsOnlyBrieflyForARankThatStandsStillInAWrite) {
   b.every_backlog = {.is_being_written = true};
   b.switchboard.begin_drain(now);
-  EXPECT_TRUE(is_open_after(1ms));
-  EXPECT_FALSE(is_open_after(1ms));
+  EXPECT_TRUE(is_open_after(250us));
+  EXPECT_FALSE(is_open_after(250us));
 }
 
 }  // namespace
