@@ -1,3 +1,5 @@
+#include <bit>
+
 #include "protocol/collective/collectives.h"
 #include "protocol/collective/moving/spread.h"
 #include "protocol/collective/run_ahead.h"
@@ -40,11 +42,18 @@ Step spread_long(Operation& op, View data, int root) {
   }
 }
 
+// The lanes of a site share its network, so each hop between sites takes as long as a whole round
+// of pieces. Many sites therefore need many rounds, or most of the time would go to filling the
+// pipeline.
 bool is_worth_lanes(const Operation& op, const View& data) {
+  constexpr int kFewSites = 4;
   const Team& team = op.team();
   const int width = team.site(0).size();
-  return team.sites() > 1 && width > 1 && width <= op.tuning().window &&
-         data.bytes() >= width * op.tuning().lane_bytes / 2 && team.has_equal_sites();
+  const std::uint64_t round_bytes = width * op.tuning().lane_bytes;
+  const std::uint64_t hops = std::bit_width(static_cast<unsigned>(team.sites()));
+  const std::uint64_t least = team.sites() <= kFewSites ? round_bytes / 2 : 2 * hops * round_bytes;
+  return team.sites() > 1 && width > 1 && width <= op.tuning().window && data.bytes() >= least &&
+         team.has_equal_sites();
 }
 
 }  // namespace
