@@ -52,6 +52,7 @@ The *starting design* is the sketch on paper from which the project began.
 | [launcher-crashes](launcher-crashes.md) | naming a crash during a long core dump, or below a wrapper script |
 | [launcher-signals](launcher-signals.md) | a collective checkpoint after SIGTERM or SIGUSR1 |
 | [launcher-system-library](launcher-system-library.md) | running the same program on MPICH, for comparison |
+| [files](files.md) | MPI-IO by linking ROMIO, and what it does when a disk fills |
 | [other-launchers](other-launchers.md) | running under srun and MPICH's mpiexec |
 
 | Speed | |

@@ -42,21 +42,23 @@ typedef int MPIX_Grequest_poll_function(void*, MPI_Status*);
 typedef int MPIX_Grequest_wait_function(int, void**, double, MPI_Status*);
 typedef int MPIX_Grequest_class;
 
-/* The rest serves unsupported functions only, so that programs which mention them compile. */
-typedef int MPI_Session;
-typedef int MPI_Win;
+/* Files */
 typedef struct ADIOI_FileD* MPI_File; /* the tag is part of C++ programs' mangled names */
-typedef MPI_Status MPI_F08_status;
-typedef MPI_Handler_function MPI_Win_errhandler_function, MPI_Win_errhandler_fn;
-typedef MPI_Handler_function MPI_Session_errhandler_function, MPI_Session_errhandler_fn;
-typedef MPI_Copy_function MPI_Win_copy_attr_function;
-typedef MPI_Delete_function MPI_Win_delete_attr_function;
 typedef void MPI_File_errhandler_function(MPI_File*, int*, ...);
 typedef MPI_File_errhandler_function MPI_File_errhandler_fn;
 typedef int MPI_Datarep_extent_function(MPI_Datatype, MPI_Aint*, void*);
 typedef int MPI_Datarep_conversion_function(void*, MPI_Datatype, int, void*, MPI_Offset, void*);
 typedef int MPI_Datarep_conversion_function_c(void*, MPI_Datatype, MPI_Count, void*, MPI_Offset,
                                               void*);
+
+/* The rest serves unsupported functions only, so that programs which mention them compile. */
+typedef int MPI_Session;
+typedef int MPI_Win;
+typedef MPI_Status MPI_F08_status;
+typedef MPI_Handler_function MPI_Win_errhandler_function, MPI_Win_errhandler_fn;
+typedef MPI_Handler_function MPI_Session_errhandler_function, MPI_Session_errhandler_fn;
+typedef MPI_Copy_function MPI_Win_copy_attr_function;
+typedef MPI_Delete_function MPI_Win_delete_attr_function;
 typedef struct sluice_tool_object* MPI_T_enum;
 typedef struct sluice_tool_object* MPI_T_cvar_handle;
 typedef struct sluice_tool_object* MPI_T_pvar_handle;

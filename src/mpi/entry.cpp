@@ -7,23 +7,32 @@
 
 namespace sluice::mpi {
 
-int raise_current_exception(const char* name, MPI_Comm comm) {
+int code_of_current_exception(const char* name) {
   const auto code_for = [&](int error_class, const char* detail) {
     return make_error_code(error_class, fmt::format("{}: {}", name, detail));
   };
+  try {
+    throw;
+  } catch (const JobFailed&) {
+    return kJobFailedCode;
+  } catch (const Error& error) {
+    return code_for(error.error_class, error.what());
+  } catch (const std::bad_alloc&) {
+    return code_for(MPI_ERR_NO_MEM, "out of memory");
+  } catch (const std::exception& error) {
+    return code_for(MPI_ERR_OTHER, error.what());
+  }
+}
+
+int raise_current_exception(const char* name, MPI_Comm comm) {
+  if (errors_unwind) throw;
   int code = MPI_SUCCESS;
   try {
     throw;
   } catch (const AlreadyRaised& raised) {
     return raised.code;
-  } catch (const JobFailed&) {
-    code = kJobFailedCode;
-  } catch (const Error& error) {
-    code = code_for(error.error_class, error.what());
-  } catch (const std::bad_alloc&) {
-    code = code_for(MPI_ERR_NO_MEM, "out of memory");
-  } catch (const std::exception& error) {
-    code = code_for(MPI_ERR_OTHER, error.what());
+  } catch (const std::exception&) {
+    code = code_of_current_exception(name);
   }
 
   const Communicator* owner = Communicator::find(comm);

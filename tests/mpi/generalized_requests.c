@@ -9,11 +9,17 @@ typedef struct {
   int queries, frees, cancels, was_complete_at_cancel, polls_left, query_result;
 } Work;
 
-/* Each callback that can communicate does, which would hang if a lock were held around it. */
+static int is_sluice_library;
+
+/* Each callback makes a call that would hang if a lock were held around it, as MPICH's is. */
+static int communicate(void) {
+  return is_sluice_library ? MPI_Send(NULL, 0, MPI_INT, MPI_PROC_NULL, 0, WORLD) : MPI_SUCCESS;
+}
+
 static int query(void* state, MPI_Status* status) {
   Work* work = state;
   ++work->queries;
-  MPI_Send(NULL, 0, MPI_INT, MPI_PROC_NULL, 0, WORLD);
+  communicate();
   MPI_Status_set_elements(status, MPI_INT, 7);
   MPI_Status_set_cancelled(status, work->cancels > 0);
   status->MPI_SOURCE = 3;
@@ -23,14 +29,14 @@ static int query(void* state, MPI_Status* status) {
 
 static int release(void* state) {
   ++((Work*)state)->frees;
-  return MPI_Send(NULL, 0, MPI_INT, MPI_PROC_NULL, 0, WORLD);
+  return communicate();
 }
 
 static int cancel(void* state, int is_complete) {
   Work* work = state;
   ++work->cancels;
   work->was_complete_at_cancel = is_complete;
-  return MPI_Send(NULL, 0, MPI_INT, MPI_PROC_NULL, 0, WORLD);
+  return communicate();
 }
 
 static int count_down(void* state, MPI_Status* status) {
@@ -149,6 +155,7 @@ static void polled_requests_are_waited_for_among_messages(void) {
 
 int main(void) {
   start_test(MPI_THREAD_MULTIPLE);
+  is_sluice_library = is_sluice();
   RUN(it_is_done_when_the_program_says_so);
   RUN(another_thread_ends_a_wait);
   RUN(it_is_freed_by_the_later_of_completing_and_freeing);

@@ -9,16 +9,10 @@ namespace {
 // In a function that has a communicator, its parameter hides this.
 constexpr MPI_Comm comm = MPI_COMM_WORLD;
 
-template <class Result>
-[[gnu::noinline]] Result refuse(const char* function, MPI_Comm owner) {
-  const int code = enter_any_time(function, owner, [] {
+[[gnu::noinline]] int refuse(const char* function, MPI_Comm owner) {
+  return enter_any_time(function, owner, [] {
     fail(MPI_ERR_UNSUPPORTED_OPERATION, "Sluice does not support this function");
   });
-  if constexpr (std::is_pointer_v<Result>) {
-    return nullptr;
-  } else {
-    return code;
-  }
 }
 
 std::array<int, 2> weight_markers;
@@ -26,14 +20,12 @@ std::array<int, 2> weight_markers;
 }  // namespace
 
 #define SLUICE_FUNCTION(Result, name, parameters) \
-  SLUICE_MPI_RETURNING(Result, name) parameters { return refuse<Result>(__func__, comm); }
+  SLUICE_MPI_RETURNING(Result, name) parameters { return refuse(__func__, comm); }
 #include <sluice_mpi/unsupported.h>
 
 // MPICH's own extensions. A linker insists on them, because its Fortran layer imports them.
-#define SLUICE_EXTENSION(name)                                   \
-  extern "C" [[gnu::visibility("default")]] int PMPIX_##name() { \
-    return refuse<int>(__func__, comm);                          \
-  }                                                              \
+#define SLUICE_EXTENSION(name)                                                                    \
+  extern "C" [[gnu::visibility("default")]] int PMPIX_##name() { return refuse(__func__, comm); } \
   extern "C" [[gnu::visibility("default"), gnu::alias("PMPIX_" #name)]] int MPIX_##name();
 SLUICE_EXTENSION(Comm_agree)
 SLUICE_EXTENSION(Comm_failure_ack)

@@ -41,8 +41,9 @@ SLUICE_MPI(Comm_create_errhandler)
 }
 
 SLUICE_MPI(Comm_set_errhandler)(MPI_Comm comm, MPI_Errhandler handler) {
-  return enter(__func__, comm,
-               [&] { Communicator::from(comm).error_handler.set(ErrorHandler::from(handler)); });
+  return enter(__func__, comm, [&] {
+    Communicator::from(comm).error_handler.set(ErrorHandler::for_communicator(handler));
+  });
 }
 
 SLUICE_MPI(Comm_get_errhandler)(MPI_Comm comm, MPI_Errhandler* handler) {

@@ -16,7 +16,7 @@ static void expect_refusal(const char* name_and_colon, void (*function)(void)) {
   const int returned = ((Caller*)function)(0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0);
   CHECK_CLASS(MPI_ERR_UNSUPPORTED_OPERATION, last_code);
   CHECK(text_has(last_code, name_and_colon));
-  CHECK(returned == last_code || strcmp(name_and_colon, "MPI_File_f2c:") == 0);
+  CHECK(returned == last_code);
 }
 
 int main(void) {

@@ -47,6 +47,22 @@ constexpr ClassDescription kClasses[] = {
     {MPI_ERR_UNSUPPORTED_OPERATION, "MPI_ERR_UNSUPPORTED_OPERATION", "unsupported operation"},
     {MPI_ERR_KEYVAL, "MPI_ERR_KEYVAL", "invalid attribute key"},
     {MPI_ERR_VALUE_TOO_LARGE, "MPI_ERR_VALUE_TOO_LARGE", "a value is too large for its type"},
+    {MPI_ERR_FILE, "MPI_ERR_FILE", "invalid file handle"},
+    {MPI_ERR_NOT_SAME, "MPI_ERR_NOT_SAME",
+     "the ranks gave different arguments to a collective call"},
+    {MPI_ERR_AMODE, "MPI_ERR_AMODE", "invalid access mode"},
+    {MPI_ERR_NO_SUCH_FILE, "MPI_ERR_NO_SUCH_FILE", "the file does not exist"},
+    {MPI_ERR_FILE_EXISTS, "MPI_ERR_FILE_EXISTS", "the file exists already"},
+    {MPI_ERR_BAD_FILE, "MPI_ERR_BAD_FILE", "invalid file name"},
+    {MPI_ERR_ACCESS, "MPI_ERR_ACCESS", "access to the file is denied"},
+    {MPI_ERR_NO_SPACE, "MPI_ERR_NO_SPACE", "the disk is full"},
+    {MPI_ERR_QUOTA, "MPI_ERR_QUOTA", "the disk quota is used up"},
+    {MPI_ERR_READ_ONLY, "MPI_ERR_READ_ONLY", "the file or its file system is read-only"},
+    {MPI_ERR_FILE_IN_USE, "MPI_ERR_FILE_IN_USE", "the file is in use"},
+    {MPI_ERR_DUP_DATAREP, "MPI_ERR_DUP_DATAREP", "the data representation is defined already"},
+    {MPI_ERR_UNSUPPORTED_DATAREP, "MPI_ERR_UNSUPPORTED_DATAREP", "unsupported data representation"},
+    {MPI_ERR_CONVERSION, "MPI_ERR_CONVERSION", "the data cannot be converted"},
+    {MPI_ERR_IO, "MPI_ERR_IO", "an input or output error"},
 };
 
 ClassDescription describe(int error_class) {

@@ -39,14 +39,37 @@ ErrorHandler& ErrorHandler::from(MPI_Errhandler handle) {
   return *handler;
 }
 
-int ErrorHandler::invoke(MPI_Comm comm, int code) const {
+Ref<ErrorHandler> ErrorHandler::create_for_files(MPI_File_errhandler_function* function) {
+  Ref<ErrorHandler> handler = create(reinterpret_cast<MPI_Comm_errhandler_function*>(function));
+  handler->is_for_files_ = true;
+  return handler;
+}
+
+ErrorHandler& ErrorHandler::for_communicator(MPI_Errhandler handle) {
+  ErrorHandler& handler = from(handle);
+  if (handler.is_for_files_) fail(MPI_ERR_ARG, "the error handler was made for files");
+  return handler;
+}
+
+ErrorHandler& ErrorHandler::for_file(MPI_Errhandler handle) {
+  ErrorHandler& handler = from(handle);
+  if (handler.function_ && !handler.is_for_files_) {
+    fail(MPI_ERR_ARG, "the error handler was made for communicators");
+  }
+  return handler;
+}
+
+int ErrorHandler::invoke_on(void* object, int code) const {
   int shown_code = code;
   if (cxx_caller) {
-    cxx_caller(0, &comm, &shown_code, function_);
+    cxx_caller(is_for_files_ ? 1 : 0, static_cast<int*>(object), &shown_code, function_);
     return MPI_SUCCESS;  // or the bindings would call the handler again
   }
-  if (function_) {
-    function_(&comm, &shown_code);
+  if (is_for_files_) {
+    reinterpret_cast<MPI_File_errhandler_function*>(function_)(static_cast<MPI_File*>(object),
+                                                               &shown_code);
+  } else if (function_) {
+    function_(static_cast<MPI_Comm*>(object), &shown_code);
   } else if (handle() != MPI_ERRORS_RETURN && handle() != kErrorsThrowExceptions) {
     end_process(code);
   }

@@ -11,18 +11,27 @@ inline constexpr MPI_Errhandler kErrorsThrowExceptions = 0x54000002;
 class ErrorHandler : public Object<ErrorHandler, MPI_ERRHANDLER_NULL> {
  public:
   explicit ErrorHandler(MPI_Comm_errhandler_function* function) : function_(function) {}
+  static Ref<ErrorHandler> create_for_files(MPI_File_errhandler_function* function);
   static ErrorHandler& from(MPI_Errhandler handle);
+  // These also check that the program made it for that kind of object.
+  static ErrorHandler& for_communicator(MPI_Errhandler handle);
+  static ErrorHandler& for_file(MPI_Errhandler handle);
 
   // Ends the process, returns, or calls the program: hold no Call around it. Gives the code that
   // the failed call is to return.
-  int invoke(MPI_Comm comm, int code) const;
+  int invoke(MPI_Comm comm, int code) const { return invoke_on(&comm, code); }
+  int invoke_for_file(MPI_File file, int code) const { return invoke_on(&file, code); }
 
-  // Set if the function was given to the C++ bindings. The kind of a communicator is 0.
+  // Set if the function was given to the C++ bindings. The kind is 0 for a communicator, and 1 for
+  // a file.
   using CxxCaller = void(int kind, int* handle, int* code, MPI_Comm_errhandler_function* function);
   CxxCaller* cxx_caller = nullptr;
 
  private:
+  int invoke_on(void* object, int code) const;
+
   MPI_Comm_errhandler_function* function_;  // null if predefined
+  bool is_for_files_ = false;  // then the function's first parameter is really an MPI_File*
 };
 
 }  // namespace sluice::mpi

@@ -1,0 +1,50 @@
+// One piece of work that ROMIO does for the program, and what has gone wrong in it.
+//
+// ROMIO is an ordinary user of MPI: it runs on the program's thread, and never holds the runtime's
+// lock while it waits for a disk. The progress thread serves the rank's messages meanwhile, as it
+// does when the program computes.
+#pragma once
+
+#include <mpi.h>
+
+#include <string>
+
+#include "base/function_ref.h"
+
+namespace sluice::mpi {
+
+class FileOperation {
+ public:
+  // The name is for the text of errors.
+  explicit FileOperation(std::string file_name) : file_name_(std::move(file_name)) {}
+
+  // Calls into ROMIO, which takes one thread at a time. The work returns ROMIO's code.
+  void run(FunctionRef<int()> work);
+  // The same, unless another thread is in ROMIO.
+  void run_if_free(FunctionRef<int()> work);
+
+  // Collective: if the file system has failed any rank, this operation fails on all of them.
+  void share_system_error(MPI_Comm comm);
+  // Fails if the operation has.
+  void check() const;
+  bool was_refused() const { return code_ != MPI_SUCCESS; }
+
+  // For the functions that ROMIO imports: the operation that this thread is running.
+  static FileOperation& current();
+  void note_error(int error_class, std::string detail);
+  // An errno, or 0. The first one counts.
+  void note_system_error(int system_error);
+  int system_error() const { return system_error_; }
+
+ private:
+  std::string file_name_;
+  int code_ = MPI_SUCCESS;
+  int system_error_ = 0;
+  // ROMIO recovers from some errors, so a note counts only if it returns that class.
+  int noted_class_ = MPI_SUCCESS;
+  std::string noted_detail_;
+};
+
+int class_of_system_error(int system_error);
+
+}  // namespace sluice::mpi
