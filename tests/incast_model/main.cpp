@@ -2,6 +2,7 @@
 #include <sys/prctl.h>
 
 #include <CLI/CLI.hpp>
+#include <numeric>
 
 #include "cluster.h"
 
@@ -17,7 +18,6 @@ class Incast {
  public:
   explicit Incast(const Settings& settings)
       : settings_(settings),
-        senders_(settings.job.shape.ranks - 1),
         cluster_(settings),
         collector_host_(cluster_.host_of(settings.collector())),
         collector_(*collector_host_.find(settings.collector())) {}
@@ -52,16 +52,28 @@ class Incast {
     cluster_.run_for(total > 0 ? 2s : kRest);
   }
 
+  std::vector<int> choose_bursts() {
+    std::vector<int> bursts(settings_.job.shape.ranks, settings_.burst);
+    for (int& burst : bursts) {
+      if (!settings_.is_uneven) break;
+      burst = random_.between(0, 2 * burst) * (random_.below(32) == 0 ? 8 : 1);
+    }
+    bursts[settings_.collector()] = 0;
+    return bursts;
+  }
+
   void run_step() {
     const Instant start = cluster_.timeline.now();
     const Host::Packets before = collector_host_.packets();
-    fire([this](RankId) { return settings_.burst; }, kResultTag);
+    const std::vector<int> bursts = choose_bursts();
+    const auto messages = std::accumulate(bursts.begin(), bursts.end(), std::int64_t{0});
+    fire([bursts = bursts.data()](RankId rank) { return bursts[rank]; }, kResultTag);
     cluster_.run_for(settings_.late);
-    collector_.collect(senders_ * settings_.burst, kResultTag);
+    collector_.collect(messages, kResultTag);
     collector_host_.wake();
     cluster_.run_until([&] { return !collector_.is_collecting(); });
 
-    const double megabytes = 1e-6 * senders_ * settings_.burst * settings_.message_bytes;
+    const double megabytes = 1e-6 * messages * settings_.message_bytes;
     const double receiving_ms = in_ms(cluster_.timeline.now() - start - settings_.late);
     fmt::print("  step: {:.0f} MB received in {:.0f} ms, {:.0f} MB/s; {} packets in, {} out\n",
                megabytes, receiving_ms, 1e3 * megabytes / receiving_ms,
@@ -96,7 +108,6 @@ class Incast {
   }
 
   const Settings settings_;
-  const std::int64_t senders_;
   sim::Random random_{1};
   Cluster cluster_;
   Host& collector_host_;
@@ -120,8 +131,11 @@ void declare_options(CLI::App& app, Settings& settings) {
       "--local", [&] { job.recovery = RecoveryScope::kLocal; }, "No quiesce");
   app.add_option("--lent", settings.credit.lent_total, "Credit on loan; half in a tight pool (4M)")
       ->transform(size);
+  app.add_option("--standing", settings.credit.standing_total, "Credit left with all senders (2M)")
+      ->transform(size);
   app.add_option("--steps", settings.steps);
   app.add_option("--burst", settings.burst, "Messages from each rank in a step");
+  app.add_flag("--uneven", settings.is_uneven, "Random bursts, and one in 32 is 8 times as long");
   app.add_option("--message", settings.message_bytes)->transform(size)->check(CLI::Range(1, 65536));
   app.add_option("--prefill", settings.prefill_bytes, "Left in the pool (56M)")->transform(size);
   app.add_flag("--at-root", settings.collector_at_root, "The first rank collects, not the last");

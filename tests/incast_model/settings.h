@@ -29,6 +29,7 @@ struct Settings {
   Costs costs;
   int steps = 3;
   int burst = 1;  // messages from each rank in a step
+  bool is_uneven = false;
   std::size_t message_bytes = 8 * kKiB;
   std::size_t prefill_bytes = 56 * kMiB;  // wanted only after the last step
   Duration late = 200ms;

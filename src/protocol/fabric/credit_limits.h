@@ -6,13 +6,19 @@
 #include "base/types.h"
 #include "protocol/pool_pressure.h"
 
+#include <cstdlib>
 namespace sluice {
+#define KNOB(n, d)                                         \
+  ([] {                                                    \
+    static const long v = getenv(n) ? atol(getenv(n)) : d; \
+    return v;                                              \
+  }())
 
 struct CreditLimits {
   // Split evenly among all other machines, each of which may use its part without asking.
   std::uint64_t standing_total = 2 * kMiB;
   // It grows up to this while the network is fast and the pools have room; see allowance.h.
-  std::uint64_t standing_ceiling = 12 * kMiB;
+  std::uint64_t standing_ceiling = KNOB("CEILING", 12) * kMiB;
   // What a heavy pair may use without asking, and how many such pairs a machine accepts.
   std::uint64_t standing_heavy = 256 * kKiB;
   std::uint32_t heavy_pairs = 24;
@@ -25,7 +31,7 @@ struct CreditLimits {
   Duration heavy_linger = std::chrono::milliseconds(300);  // before an unused link closes
   // Lent on request: in all, and over any one link.
   std::uint64_t lent_total = 4 * kMiB;
-  std::uint64_t lent_per_link = 512 * kKiB;
+  std::uint64_t lent_per_link = KNOB("PERLINK", 512) * kKiB;
   // Loans that a frozen machine holds stop counting against those two, up to this much.
   std::uint64_t overdue_total = 8 * kMiB;
   std::uint64_t overdue_per_link = 1 * kMiB;
@@ -37,7 +43,7 @@ struct CreditLimits {
 
   std::uint64_t lent_total_under(PoolPressure pressure) const {
     if (pressure == PoolPressure::kLow) return lent_total;
-    return lent_total / (pressure == PoolPressure::kTight ? 2 : 8);
+    return lent_total / (pressure == PoolPressure::kTight ? 2 : KNOB("BRIM", 8));
   }
 
   // What is on its way when a pool overflows is sent in vain, so a small pool gets less.

@@ -20,7 +20,8 @@ struct DataBody {
 struct WantBody {
   std::uint64_t position = 0;  // ahead of the data, if unused credit is being given back
   std::uint64_t target = 0;
-  std::uint64_t switching = 0;  // 1: the route is about to change, so say that this has arrived
+  std::uint32_t spare = 0;      // a loan should go this far beyond the target
+  std::uint32_t switching = 0;  // 1: the route is about to change, so say that this has arrived
 };
 
 struct CreditBody {  // followed by a RankNotice

@@ -65,9 +65,16 @@ void Inflows::on_want(NodeId origin, NodeId via, const WantBody& want) {
   Flow& flow = flow_from(origin, via);
   const std::uint64_t largest_loan = config_.credit.lent_per_link + credit_for(kMaxPayload);
   require_of_peer(want.position >= flow.arrived && want.position <= flow.limit &&
-                      want.target <= flow.limit + largest_loan,
+                      want.target <= flow.limit + largest_loan &&
+                      want.spare <= config_.credit.lent_per_link,
                   "impossible request for credit");
   flow.wanted = want.target;
+  flow.spare = want.spare;
+  // A credit that meets the request may be waiting for company on its link.
+  if (KNOB("TOPMS", 0) && want.target > want.position && want.target <= flow.limit) {
+    flow.is_awaited = true;
+    credit_due_.include(flow);
+  }
   on_delivered(flow, want.position - std::exchange(flow.arrived, want.position));
   if (want.switching) {
     flow.switching = true;
@@ -88,7 +95,9 @@ void Inflows::on_delivered(Flow& flow, std::uint64_t credit) {
   account_loan(flow);
   const std::uint64_t standing_limit = flow.delivered + flow.standing;
   const bool covers_want = flow.wanted > flow.limit && flow.wanted <= standing_limit;
-  if (covers_want || standing_limit > flow.limit + flow.standing / 2) credit_due_.include(flow);
+  if (covers_want || (standing_limit > flow.limit + flow.standing / 2 &&
+                      !(KNOB("QUIET", 0) && flow.wanted > flow.limit)))
+    credit_due_.include(flow);
 }
 
 void Inflows::account_loan(Flow& flow) {
@@ -169,27 +178,49 @@ void Inflows::update_notice() {
 }
 
 std::uint64_t Inflows::loan_needed(const Flow& flow) const {
-  return flow.wanted - std::min(flow.wanted, std::max(flow.limit, flow.delivered + flow.standing));
+  const std::uint64_t without_loan = std::max(flow.limit, flow.delivered + flow.standing);
+  return flow.wanted > without_loan ? flow.wanted + flow.spare - without_loan : 0;
 }
 
-// Links take turns, and each gets all that it can at once, which its relay packs into few frames.
+// How much to lend over this link at once: to as many of its flows as are worth waiting for.
+std::uint64_t Inflows::batch_for(const Entrance& entrance, std::uint64_t total) const {
+  const std::uint64_t most =
+      std::min(config_.credit.lent_per_link * KNOB("BATCH", 100) / 100, total / KNOB("PART", 4));
+  std::uint64_t batch = 0;
+  for (const Flow* flow = entrance.waiting.front(); flow; flow = flow->waiting.next) {
+    const std::uint64_t loan = loan_needed(*flow);
+    if (batch > 0 && batch + loan > most) break;
+    batch += loan;
+  }
+  return batch;
+}
+
+// A slow machine pays for each frame that it sends or receives, however small. So the links take
+// turns, and each waits until a whole batch can be lent: its credits then leave in one frame, and
+// its relay gets the data at about the same time and can merge that too.
 void Inflows::lend() {
   if (line_.empty()) return;
   const CreditLimits& limits = config_.credit;
   const std::uint64_t total = limits.lent_total_under(ranks_.pool_pressure());
+  const auto link_has_room = [&](const Entrance& entrance, std::uint64_t more) {
+    return entrance.lent.has_room(more, limits.lent_per_link, limits.overdue_per_link);
+  };
+  const auto machine_has_room = [&](std::uint64_t more) {
+    return lent_.has_room(more, total, limits.overdue_total);
+  };
   for (std::size_t turns = line_.size(); turns > 0; --turns) {
     Entrance& entrance = *line_.front();
-    bool served = false;
-    while (Flow* flow = entrance.waiting.front()) {
-      const std::uint64_t loan = loan_needed(*flow);
-      if (!entrance.lent.has_room(loan, limits.lent_per_link, limits.overdue_per_link)) break;
-      if (!lent_.has_room(loan, total, limits.overdue_total)) {
+    const std::uint64_t batch = batch_for(entrance, total);
+    if (link_has_room(entrance, batch)) {
+      if (!machine_has_room(batch)) {
         SLUICE_MARK("flow: the destination's budget is spent");
-        if (served) break;
         return;
       }
-      grant_want(*flow);
-      served = true;
+      while (Flow* flow = entrance.waiting.front()) {
+        const std::uint64_t loan = loan_needed(*flow);
+        if (!link_has_room(entrance, loan) || !machine_has_room(loan)) break;
+        grant_want(*flow);
+      }
     }
     line_.erase(entrance);
     if (!entrance.waiting.empty()) line_.push_back(entrance);
@@ -198,14 +229,19 @@ void Inflows::lend() {
 
 void Inflows::grant_want(Flow& flow) {
   flow.entrance->waiting.exclude(flow);
+  flow.is_awaited = true;
   flow.lent_at.reset();  // a new loan is timed afresh
   timed_.exclude(flow);
-  flow.loan_end = flow.limit = std::max(flow.limit, flow.wanted);
+  flow.loan_end = flow.limit =
+      std::max(flow.limit, flow.wanted + (loan_needed(flow) > 0 ? flow.spare : 0));
   account_loan(flow);
   credit_due_.include(flow);
 }
 
 void Inflows::send_credit(Flow& flow, std::uint64_t standing) {
+  const bool can_wait = !std::exchange(flow.is_awaited, false) && !flow.switching &&
+                        flow.told_notice == notice_number_ && flow.wanted <= flow.limit &&
+                        (KNOB("ALL", 0) || flow.entrance->neighbour != flow.origin);
   // A displaced pair's credit counts as a loan until it is given back, and is not given twice.
   const CreditLimits& limits = config_.credit;
   const bool is_heavy = heavy_pairs_.contains(flow.origin);
@@ -227,7 +263,8 @@ void Inflows::send_credit(Flow& flow, std::uint64_t standing) {
   writer_.send_via(flow.entrance->neighbour, flow.origin, RecordKind::kCredit,
                    CreditBody{flow.limit, flow.standing, notice_.closed.size(), ++flow.serial,
                               is_heavy, std::exchange(flow.switching, false)},
-                   std::as_bytes(std::span(tail)));
+                   std::as_bytes(std::span(tail)),
+                   can_wait ? std::chrono::milliseconds(KNOB("TOPMS", 0)) : Duration{});
 }
 
 }  // namespace sluice

@@ -150,7 +150,10 @@ bool Outflows::may_send(const Flow& flow, std::uint64_t credit) const {
 
 void Outflows::transmit(Flow& flow, const PacketHeader& header, ConstBytes payload) {
   writer_.send_via(flow.hop, flow.destination, RecordKind::kData,
-                   DataBody{flow.position, epochs_ended_, header}, payload);
+                   DataBody{flow.position, epochs_ended_, header}, payload,
+                   header.kind == PacketKind::kAck && header.urgency == Urgency::kQuiet
+                       ? std::chrono::milliseconds(KNOB("ACKMS", 0))
+                       : Duration{});
   flow.position += credit_for(payload.size());
   ++flow.packets;
   drain_.on_sent(flow.hop);
@@ -168,6 +171,9 @@ void Outflows::serve(Flow& flow) {
     parked_by_rank_[local(packet.header().source)] -= packet.credit();
     flow.parked.pop_front();
   }
+  if (flow.parked.empty() && std::exchange(flow.in_burst, false))
+    flow.last_burst =
+        std::max(flow.position - flow.burst_start, flow.last_burst * KNOB("DECAY", 50) / 100);
   request_credit(flow);
 }
 
@@ -185,18 +191,30 @@ void Outflows::request_credit(Flow& flow) {
   const bool must_revise = gives_back || (is_stale && is_waiting);
   if (!must_revise && (is_waiting || flow.parked.empty())) return;
 
-  const std::uint64_t largest = flow.limit + config_.credit.lent_per_link / 2;
+  const std::uint64_t largest =
+      flow.limit + config_.credit.lent_per_link * KNOB("LARGEST", 50) / 100;
   flow.wanted = flow.position;
   for (const ParkedPacket& packet : flow.parked) {
     if (flow.wanted > flow.position && flow.wanted + packet.credit() > largest) break;
     flow.wanted += packet.credit();
   }
+  if (!flow.parked.empty() && !flow.in_burst) {
+    flow.in_burst = true;
+    flow.burst_start = flow.position;
+  }
+  const std::uint64_t guess =
+      flow.parked.empty()
+          ? 0
+          : std::max(flow.wanted, flow.burst_start + flow.last_burst * KNOB("GUESS", 0) / 100) +
+                flow.standing * KNOB("TOPUP", 1);
+  flow.spare = std::max(flow.wanted, std::min(guess, largest)) - flow.wanted;
   send_want(flow, false);
 }
 
 void Outflows::send_want(const Flow& flow, bool is_switching) {
-  writer_.send_via(flow.hop, flow.destination, RecordKind::kWant,
-                   WantBody{flow.position, flow.wanted, is_switching});
+  writer_.send_via(
+      flow.hop, flow.destination, RecordKind::kWant,
+      WantBody{flow.position, flow.wanted, static_cast<std::uint32_t>(flow.spare), is_switching});
 }
 
 }  // namespace sluice

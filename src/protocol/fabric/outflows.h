@@ -53,6 +53,8 @@ class Outflows {
     std::uint64_t limit = 0;
     std::uint64_t standing = 0;
     std::uint64_t wanted = 0;  // the target of the last request
+    bool in_burst = false;
+    std::uint64_t spare = 0, burst_start = 0, last_burst = 0;
     bool want_is_stale = false;
     RankNotice notice;
     std::uint32_t credit_serial = 0;
