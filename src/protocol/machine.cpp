@@ -130,7 +130,6 @@ struct Machine::Parts final : LinkListener, Recovery::Traffic, Survey::Subject {
 
   void on_stop() override {
     outflows.stop();
-    links.hurry();  // the drain waits for every packet
     ranks.set_stopped(true);
     if (switchboard) switchboard->begin_drain(ranks.read_clock());
   }

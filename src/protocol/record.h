@@ -88,11 +88,11 @@ class RecordWriter {
   // A record's body is a fixed part and a tail.
   template <class Body>
   void send_via(NodeId hop, NodeId destination, RecordKind kind, const Body& body,
-                ConstBytes tail = {}, Duration patience = {}) {
+                ConstBytes tail = {}) {
     static_assert(std::has_unique_object_representations_v<Body>, "padding would leak memory");
     const RecordHeader header{kind, static_cast<std::uint32_t>(sizeof body + tail.size()), self_,
                               destination};
-    std::byte* out = links_.append(hop, sizeof header + header.body_bytes, patience).data();
+    std::byte* out = links_.append(hop, sizeof header + header.body_bytes).data();
     std::memcpy(out, &header, sizeof header);
     std::memcpy(out + sizeof header, &body, sizeof body);
     if (!tail.empty()) std::memcpy(out + sizeof header + sizeof body, tail.data(), tail.size());

@@ -1,7 +1,5 @@
 #include "shm/segment.h"
 
-#include "protocol/fabric/credit_limits.h"
-
 #include <fmt/format.h>
 
 namespace sluice::shm {
@@ -102,10 +100,9 @@ std::optional<PacketRing::Reservation> Segment::reserve_in_inbox(std::int32_t in
   constexpr std::uint32_t kNearOverflowBytes = 256 * kKiB;
   static_assert(kNearOverflowBytes >= 2 * kMaxPayload, "an empty ring must take any packet");
   RankBoard& owner = board(index);
-  const std::uint32_t usable_bytes =
-      owner.nears_overflow.load(std::memory_order_relaxed) && KNOB("SHRINK", 1)
-          ? kNearOverflowBytes
-          : PacketRing::kDataBytes;
+  const std::uint32_t usable_bytes = owner.nears_overflow.load(std::memory_order_relaxed)
+                                         ? kNearOverflowBytes
+                                         : PacketRing::kDataBytes;
   auto room = inbox(index).reserve(payload_bytes, filling_bytes_, usable_bytes);
   if (!room) [[unlikely]] {
     inbox_waiters(index)[writer / 64].fetch_or(std::uint64_t{1} << (writer % 64));

@@ -132,6 +132,7 @@ class MachineScript {
                    .heavy_after = 8 * kKiB,
                    .lent_total = 1500,
                    .lent_per_link = 1000,
+                   .largest_loan = 500,
                    .queued_total = 4000}};
     for (NodeId node = 0; node < kShape.nodes; ++node) {
       Switchboard::Socket& socket = board_.sockets.emplace_back(board_, node);

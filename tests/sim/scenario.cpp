@@ -53,6 +53,7 @@ CreditLimits choose_credit(const Scenario& scenario, Random& random) {
   credit.heavy_spacing = credit.heavy_after % 2 == 0 ? 0us : 100us;
   credit.heavy_tenure = credit.heavy_after % 3 * 500us;
   credit.heavy_linger = credit.heavy_after % 5 * 200us;
+  credit.largest_loan = credit.lent_per_link / 2;
   credit.overdue_total = credit.queued_total / 2;
   credit.set_aside_total = credit.lent_total;
   credit.overdue_per_link = credit.lent_per_link;

@@ -6,19 +6,13 @@
 #include "base/types.h"
 #include "protocol/pool_pressure.h"
 
-#include <cstdlib>
 namespace sluice {
-#define KNOB(n, d)                                         \
-  ([] {                                                    \
-    static const long v = getenv(n) ? atol(getenv(n)) : d; \
-    return v;                                              \
-  }())
 
 struct CreditLimits {
   // Split evenly among all other machines, each of which may use its part without asking.
   std::uint64_t standing_total = 2 * kMiB;
   // It grows up to this while the network is fast and the pools have room; see allowance.h.
-  std::uint64_t standing_ceiling = KNOB("CEILING", 12) * kMiB;
+  std::uint64_t standing_ceiling = 12 * kMiB;
   // What a heavy pair may use without asking, and how many such pairs a machine accepts.
   std::uint64_t standing_heavy = 256 * kKiB;
   std::uint32_t heavy_pairs = 24;
@@ -29,9 +23,10 @@ struct CreditLimits {
   Duration heavy_spacing = std::chrono::milliseconds(20);
   Duration heavy_tenure = std::chrono::seconds(1);
   Duration heavy_linger = std::chrono::milliseconds(300);  // before an unused link closes
-  // Lent on request: in all, and over any one link.
+  // Lent on request: in all, over any one link, and in one loan unless a packet needs more.
   std::uint64_t lent_total = 4 * kMiB;
-  std::uint64_t lent_per_link = KNOB("PERLINK", 512) * kKiB;
+  std::uint64_t lent_per_link = 1 * kMiB;
+  std::uint64_t largest_loan = 256 * kKiB;
   // Loans that a frozen machine holds stop counting against those two, up to this much.
   std::uint64_t overdue_total = 8 * kMiB;
   std::uint64_t overdue_per_link = 1 * kMiB;
@@ -43,7 +38,7 @@ struct CreditLimits {
 
   std::uint64_t lent_total_under(PoolPressure pressure) const {
     if (pressure == PoolPressure::kLow) return lent_total;
-    return lent_total / (pressure == PoolPressure::kTight ? 2 : KNOB("BRIM", 8));
+    return lent_total / (pressure == PoolPressure::kTight ? 2 : 8);
   }
 
   // What is on its way when a pool overflows is sent in vain, so a small pool gets less.
@@ -54,6 +49,7 @@ struct CreditLimits {
     limits.standing_heavy = std::min(limits.standing_heavy, share / 2);
     limits.lent_total = std::min(limits.lent_total, 2 * share);
     limits.lent_per_link = std::min(limits.lent_per_link, share);
+    limits.largest_loan = std::min(limits.largest_loan, share / 2);
     return limits;
   }
 };

@@ -63,18 +63,12 @@ void Inflows::on_data(NodeId origin, NodeId via, const DataBody& body, ConstByte
 
 void Inflows::on_want(NodeId origin, NodeId via, const WantBody& want) {
   Flow& flow = flow_from(origin, via);
-  const std::uint64_t largest_loan = config_.credit.lent_per_link + credit_for(kMaxPayload);
+  const std::uint64_t largest_loan = config_.credit.largest_loan + credit_for(kMaxPayload);
   require_of_peer(want.position >= flow.arrived && want.position <= flow.limit &&
-                      want.target <= flow.limit + largest_loan &&
-                      want.spare <= config_.credit.lent_per_link,
+                      want.target <= flow.limit + largest_loan && want.spare <= largest_loan,
                   "impossible request for credit");
   flow.wanted = want.target;
   flow.spare = want.spare;
-  // A credit that meets the request may be waiting for company on its link.
-  if (KNOB("TOPMS", 0) && want.target > want.position && want.target <= flow.limit) {
-    flow.is_awaited = true;
-    credit_due_.include(flow);
-  }
   on_delivered(flow, want.position - std::exchange(flow.arrived, want.position));
   if (want.switching) {
     flow.switching = true;
@@ -94,10 +88,10 @@ void Inflows::on_delivered(Flow& flow, std::uint64_t credit) {
   flow.delivered += credit;
   account_loan(flow);
   const std::uint64_t standing_limit = flow.delivered + flow.standing;
-  const bool covers_want = flow.wanted > flow.limit && flow.wanted <= standing_limit;
-  if (covers_want || (standing_limit > flow.limit + flow.standing / 2 &&
-                      !(KNOB("QUIET", 0) && flow.wanted > flow.limit)))
-    credit_due_.include(flow);
+  // A flow that has asked for more gets its standing credit along with the answer.
+  const bool is_due = flow.wanted > flow.limit ? flow.wanted <= standing_limit
+                                               : standing_limit > flow.limit + flow.standing / 2;
+  if (is_due) credit_due_.include(flow);
 }
 
 void Inflows::account_loan(Flow& flow) {
@@ -182,10 +176,8 @@ std::uint64_t Inflows::loan_needed(const Flow& flow) const {
   return flow.wanted > without_loan ? flow.wanted + flow.spare - without_loan : 0;
 }
 
-// How much to lend over this link at once: to as many of its flows as are worth waiting for.
-std::uint64_t Inflows::batch_for(const Entrance& entrance, std::uint64_t total) const {
-  const std::uint64_t most =
-      std::min(config_.credit.lent_per_link * KNOB("BATCH", 100) / 100, total / KNOB("PART", 4));
+// What the first flows in line need, up to `most`, or else what the very first one needs.
+std::uint64_t Inflows::batch_for(const Entrance& entrance, std::uint64_t most) const {
   std::uint64_t batch = 0;
   for (const Flow* flow = entrance.waiting.front(); flow; flow = flow->waiting.next) {
     const std::uint64_t loan = loan_needed(*flow);
@@ -210,7 +202,7 @@ void Inflows::lend() {
   };
   for (std::size_t turns = line_.size(); turns > 0; --turns) {
     Entrance& entrance = *line_.front();
-    const std::uint64_t batch = batch_for(entrance, total);
+    const std::uint64_t batch = batch_for(entrance, std::min(limits.lent_per_link, total / 4));
     if (link_has_room(entrance, batch)) {
       if (!machine_has_room(batch)) {
         SLUICE_MARK("flow: the destination's budget is spent");
@@ -229,19 +221,15 @@ void Inflows::lend() {
 
 void Inflows::grant_want(Flow& flow) {
   flow.entrance->waiting.exclude(flow);
-  flow.is_awaited = true;
   flow.lent_at.reset();  // a new loan is timed afresh
   timed_.exclude(flow);
-  flow.loan_end = flow.limit =
-      std::max(flow.limit, flow.wanted + (loan_needed(flow) > 0 ? flow.spare : 0));
+  const std::uint64_t spare = loan_needed(flow) > 0 ? flow.spare : 0;
+  flow.loan_end = flow.limit = std::max(flow.limit, flow.wanted + spare);
   account_loan(flow);
   credit_due_.include(flow);
 }
 
 void Inflows::send_credit(Flow& flow, std::uint64_t standing) {
-  const bool can_wait = !std::exchange(flow.is_awaited, false) && !flow.switching &&
-                        flow.told_notice == notice_number_ && flow.wanted <= flow.limit &&
-                        (KNOB("ALL", 0) || flow.entrance->neighbour != flow.origin);
   // A displaced pair's credit counts as a loan until it is given back, and is not given twice.
   const CreditLimits& limits = config_.credit;
   const bool is_heavy = heavy_pairs_.contains(flow.origin);
@@ -263,8 +251,7 @@ void Inflows::send_credit(Flow& flow, std::uint64_t standing) {
   writer_.send_via(flow.entrance->neighbour, flow.origin, RecordKind::kCredit,
                    CreditBody{flow.limit, flow.standing, notice_.closed.size(), ++flow.serial,
                               is_heavy, std::exchange(flow.switching, false)},
-                   std::as_bytes(std::span(tail)),
-                   can_wait ? std::chrono::milliseconds(KNOB("TOPMS", 0)) : Duration{});
+                   std::as_bytes(std::span(tail)));
 }
 
 }  // namespace sluice

@@ -60,7 +60,7 @@ class Inflows {
     std::uint64_t delivered = 0;  // a count of bytes: a full inbox holds back only its own
     std::uint64_t limit = 0;
     std::uint64_t wanted = 0;
-    std::uint64_t spare = 0;
+    std::uint64_t spare = 0;  // see WantBody
     Loans lent;
     std::optional<Duration> lent_at;  // on the loan timer, until the loan has been used
     std::uint64_t loan_end = 0;
@@ -68,7 +68,6 @@ class Inflows {
     std::uint64_t told_notice = 0;  // its number
     std::uint32_t serial = 0;
     bool switching = false;
-    bool is_awaited = false;
     ListHook<Flow> waiting;
     ListHook<Flow> timed;
     ListHook<Flow> credit_due;
@@ -88,7 +87,7 @@ class Inflows {
   void account_loan(Flow& flow);
   std::uint64_t loan_needed(const Flow& flow) const;
   void find_overdue_loans();
-  std::uint64_t batch_for(const Entrance& entrance, std::uint64_t total) const;
+  std::uint64_t batch_for(const Entrance& entrance, std::uint64_t most) const;
   void lend();
   void grant_want(Flow& flow);
   void update_notice();

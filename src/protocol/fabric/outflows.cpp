@@ -150,10 +150,7 @@ bool Outflows::may_send(const Flow& flow, std::uint64_t credit) const {
 
 void Outflows::transmit(Flow& flow, const PacketHeader& header, ConstBytes payload) {
   writer_.send_via(flow.hop, flow.destination, RecordKind::kData,
-                   DataBody{flow.position, epochs_ended_, header}, payload,
-                   header.kind == PacketKind::kAck && header.urgency == Urgency::kQuiet
-                       ? std::chrono::milliseconds(KNOB("ACKMS", 0))
-                       : Duration{});
+                   DataBody{flow.position, epochs_ended_, header}, payload);
   flow.position += credit_for(payload.size());
   ++flow.packets;
   drain_.on_sent(flow.hop);
@@ -171,14 +168,13 @@ void Outflows::serve(Flow& flow) {
     parked_by_rank_[local(packet.header().source)] -= packet.credit();
     flow.parked.pop_front();
   }
-  if (flow.parked.empty() && std::exchange(flow.in_burst, false))
-    flow.last_burst =
-        std::max(flow.position - flow.burst_start, flow.last_burst * KNOB("DECAY", 50) / 100);
+  if (flow.parked.empty()) flow.bursts.on_nothing_waiting(flow.position);
   request_credit(flow);
 }
 
-// A request ends on a packet's boundary, and a loan that cannot be used at once goes back. Else a
-// thousand flows, each holding part of a packet's worth, could pin the destination's whole budget.
+// A request's target is on a packet's boundary, and a loan that cannot be used at once goes back.
+// Else a thousand flows, each holding part of a packet's worth, could pin the destination's whole
+// budget.
 void Outflows::request_credit(Flow& flow) {
   const bool is_waiting = flow.wanted > flow.limit;
   const bool is_stale = std::exchange(flow.want_is_stale, false);
@@ -191,30 +187,25 @@ void Outflows::request_credit(Flow& flow) {
   const bool must_revise = gives_back || (is_stale && is_waiting);
   if (!must_revise && (is_waiting || flow.parked.empty())) return;
 
-  const std::uint64_t largest =
-      flow.limit + config_.credit.lent_per_link * KNOB("LARGEST", 50) / 100;
+  const std::uint64_t largest = flow.limit + config_.credit.largest_loan;
   flow.wanted = flow.position;
   for (const ParkedPacket& packet : flow.parked) {
     if (flow.wanted > flow.position && flow.wanted + packet.credit() > largest) break;
     flow.wanted += packet.credit();
   }
-  if (!flow.parked.empty() && !flow.in_burst) {
-    flow.in_burst = true;
-    flow.burst_start = flow.position;
-  }
-  const std::uint64_t guess =
+  // With the standing amount on top, no further credit has to follow the data.
+  const std::uint64_t hoped =
       flow.parked.empty()
           ? 0
-          : std::max(flow.wanted, flow.burst_start + flow.last_burst * KNOB("GUESS", 0) / 100) +
-                flow.standing * KNOB("TOPUP", 1);
-  flow.spare = std::max(flow.wanted, std::min(guess, largest)) - flow.wanted;
+          : std::max(flow.wanted, flow.bursts.expected_end(flow.position)) + flow.standing;
+  flow.spare =
+      static_cast<std::uint32_t>(std::max(flow.wanted, std::min(hoped, largest)) - flow.wanted);
   send_want(flow, false);
 }
 
 void Outflows::send_want(const Flow& flow, bool is_switching) {
-  writer_.send_via(
-      flow.hop, flow.destination, RecordKind::kWant,
-      WantBody{flow.position, flow.wanted, static_cast<std::uint32_t>(flow.spare), is_switching});
+  writer_.send_via(flow.hop, flow.destination, RecordKind::kWant,
+                   WantBody{flow.position, flow.wanted, flow.spare, is_switching});
 }
 
 }  // namespace sluice

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/intrusive_list.h"
+#include "protocol/fabric/burst_history.h"
 #include "protocol/fabric/flow.h"
 #include "protocol/fabric/grid.h"
 #include "protocol/fabric/heavy_pairs.h"
@@ -53,9 +54,9 @@ class Outflows {
     std::uint64_t limit = 0;
     std::uint64_t standing = 0;
     std::uint64_t wanted = 0;  // the target of the last request
-    bool in_burst = false;
-    std::uint64_t spare = 0, burst_start = 0, last_burst = 0;
+    std::uint32_t spare = 0;   // see WantBody
     bool want_is_stale = false;
+    BurstHistory bursts;
     RankNotice notice;
     std::uint32_t credit_serial = 0;
     std::list<ParkedPacket> parked;    // waiting for credit

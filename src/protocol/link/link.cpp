@@ -263,7 +263,7 @@ void Link::advance(Time now) {
 Time Link::deadline() const {
   if (!is_open_) return kNever;
   return std::min({loss_due(), refusals_end_start(), hopeless_due(), stuck_check_due(), dial_due(),
-                   rest_due(), empty_frame_due(), hold_ ? hold_->until : kNever});
+                   rest_due(), empty_frame_due()});
 }
 
 // Whichever is later.

@@ -49,8 +49,7 @@ class Link {
   void await_first_contact(Time since) {
     if (!is_up()) silence_.expect(true, since);
   }
-  Bytes append(std::size_t record_bytes, Duration patience);
-  void hurry() { hold_.reset(); }
+  Bytes append(std::size_t record_bytes) { return outgoing_.append(record_bytes); }
   NodeId peer() const { return peer_; }
   bool is_open() const { return is_open_; }
   bool is_up() const { return peer_incarnation_.has_value(); }
@@ -91,7 +90,6 @@ class Link {
   bool on_frame(const FrameHeader& header, ConstBytes records, Time now);
   void owe_acknowledgement(std::size_t bytes, Time now);
   void flush(Time now);
-  bool is_holding_back(Time now);
   bool write_some(Time now);
   void seal(Bytes frame, Time now);
   Time empty_frame_due() const;
@@ -146,14 +144,7 @@ class Link {
   Time next_stuck_check_ = kNever;
   bool was_stuck_ = false;  // the connection, at the last check
 
-  // While all the unwritten records can wait for others to share their frame.
-  struct Hold {
-    Time until = kNever;
-    std::optional<Duration> patience;  // of those that were appended since the last advance()
-  };
-
   ReplayBuffer outgoing_;
-  std::optional<Hold> hold_;
   Time last_sent_ = kNever;
   bool must_speak_ = false;  // a frame is due at once, even an empty one
 

@@ -111,14 +111,10 @@ bool LinkSet::is_up(NodeId peer) const {
   return link && link->is_up();
 }
 
-Bytes LinkSet::append(NodeId peer, std::size_t record_bytes, Duration patience) {
+Bytes LinkSet::append(NodeId peer, std::size_t record_bytes) {
   link::Link& link = parts_->links.touch(peer);
   SLUICE_CHECK(link.is_open() && record_bytes > 0 && record_bytes <= kMaxRecordBytes);
-  return link.append(record_bytes, patience);
-}
-
-void LinkSet::hurry() {
-  parts_->links.touch_all([](link::Link& link) { link.hurry(); });
+  return link.append(record_bytes);
 }
 
 bool LinkSet::is_delivered(NodeId peer) const {

@@ -64,11 +64,7 @@ class LinkSet {
   bool is_ready(NodeId peer) const;
   // Room for one record on an open link, up or not, to be filled before the next call. It never
   // refuses: the layer above bounds what it has in flight.
-  // A packet costs far more than its bytes, so a record with patience waits up to that long for
-  // another to leave with.
-  Bytes append(NodeId peer, std::size_t record_bytes, Duration patience = {});
-  // No record waits any longer.
-  void hurry();
+  Bytes append(NodeId peer, std::size_t record_bytes);
   // Whether the peer has acknowledged all that was appended.
   bool is_delivered(NodeId peer) const;
   // Whether the connection, if there is one, has taken all that was to be written.

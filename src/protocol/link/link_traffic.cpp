@@ -1,6 +1,5 @@
 // A link's frames, in and out: numbering, acknowledgements and heartbeats.
 #include "base/mark.h"
-#include "protocol/fabric/credit_limits.h"
 #include "protocol/link/link.h"
 
 namespace sluice::link {
@@ -70,7 +69,7 @@ bool Link::on_frame(const FrameHeader& header, ConstBytes records, Time now) {
 void Link::owe_acknowledgement(std::size_t bytes, Time now) {
   acknowledgement_due_ = std::min(acknowledgement_due_, now + kAcknowledgeAfter);
   unacknowledged_bytes_ += bytes;
-  if (unacknowledged_bytes_ >= kAcknowledgeBytes * 0 + KNOB("ACK", 384) * 1024) must_speak_ = true;
+  if (unacknowledged_bytes_ >= kAcknowledgeBytes) must_speak_ = true;
 }
 
 Time Link::empty_frame_due() const {
@@ -82,28 +81,7 @@ Time Link::empty_frame_due() const {
   return std::min(heartbeat, acknowledgement_due_);
 }
 
-Bytes Link::append(std::size_t record_bytes, Duration patience) {
-  if (patience == Duration::zero()) {
-    hold_.reset();
-  } else if (hold_ || !outgoing_.has_unwritten()) {
-    if (!hold_) hold_.emplace();
-    hold_->patience = std::min(hold_->patience.value_or(patience), patience);
-  }
-  return outgoing_.append(record_bytes);
-}
-
-bool Link::is_holding_back(Time now) {
-  if (!hold_) return false;
-  if (const auto patience = std::exchange(hold_->patience, std::nullopt)) {
-    hold_->until = std::min(hold_->until, now + *patience);
-  }
-  const bool writes_anyway = must_speak_ || now >= empty_frame_due() || context_.closing;
-  if (writes_anyway || now >= hold_->until) hold_.reset();
-  return hold_.has_value();
-}
-
 void Link::flush(Time now) {
-  if (is_holding_back(now)) return;
   if (connection_ && !connection_->blocked) {
     if (now >= empty_frame_due()) must_speak_ = true;
     if (context_.closing && unacknowledged_bytes_ > 0) must_speak_ = true;

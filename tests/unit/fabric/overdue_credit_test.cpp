@@ -10,7 +10,8 @@ class OverdueCredit : public ::testing::Test {
   static constexpr int kMachines = 16;
   static constexpr int kEach = 100;
 
-  explicit OverdueCredit(const CreditLimits& limits = {.standing_total = 0})
+  explicit OverdueCredit(const CreditLimits& limits = {.standing_total = 0,
+                                                       .lent_per_link = 512 * kKiB})
       : cluster({.shape = {.ranks = kMachines, .nodes = kMachines}, .routing = Routing::kRelayed},
                 limits) {}
 

@@ -78,6 +78,7 @@ std::size_t TestCluster::Host::write(ConnectionId connection, std::span<const Co
   std::vector<std::byte> bytes;
   for (const ConstBytes piece : pieces) bytes.insert(bytes.end(), piece.begin(), piece.end());
   const std::size_t size = bytes.size();
+  ++writes;
   bytes_written += size;
   cluster_.post(connection ^ 1, [connection, this, bytes = std::move(bytes)](LinkSet& links) {
     links.on_bytes(connection ^ 1, bytes, cluster_.now);

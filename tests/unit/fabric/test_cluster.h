@@ -54,6 +54,7 @@ class TestCluster {
     bool is_frozen = false;
     PoolPressure pressure = PoolPressure::kLow;
     std::vector<RankId> closed;
+    std::uint64_t writes = 0;
     std::uint64_t bytes_written = 0;
     std::set<ConnectionId> connections;
   };
