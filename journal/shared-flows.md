@@ -20,6 +20,11 @@ A rank is declared busy only after 10 ms. A collector's inbox is often full for 
 than two notices to each of a thousand senders. The test is whether the oldest packet has waited that long, and not whether the rank has
 taken nothing, so a rank that reads very slowly counts too.
 
+**The sender.** A rank whose packets fill its quota at the source is not read any further, so at first the rank that was sending to the
+busy one could reach nobody either. Withheld packets now do not count against the quota while the machine has queued less than 8 MiB.
+That moves the limit and does not remove it, and it does nothing for a rank that has filled its quota towards a frozen machine.
+The full cure is for the rank to keep such packets itself, channel by channel, and we have not built it.
+
 **The closed ranks** used to travel as 64 bits, indexed by the rank's position on its machine modulo 64. With 65 ranks on a machine,
 the messages for rank 64 were trimmed and rejected while rank 0 was full: 1,099 rejections where the full rank accounted for 128 at most.
 Both kinds of rank now travel as lists, which are nearly always empty.

@@ -34,6 +34,7 @@ struct CreditLimits {
   // the standing and lent credit together, so one busy rank never needs more.
   std::uint64_t set_aside_total = 24 * kMiB;
   // What a machine queues for its ranks while it waits for credit, split evenly among them.
+  // With packets that are withheld from busy ranks it can come to twice this; see queue_quota.h.
   std::uint64_t queued_total = 8 * kMiB;
 
   std::uint64_t lent_total_under(PoolPressure pressure) const {

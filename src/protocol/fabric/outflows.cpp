@@ -12,9 +12,7 @@ Outflows::Outflows(const MachineConfig& config, const Grid& grid, HeavyPairs& he
       links_(links),
       drain_(drain),
       writer_(links, config.self),
-      first_rank_(config.job.shape.first_rank(config.self)),
-      parked_by_rank_(config.job.shape.ranks_on(config.self)),
-      quota_(std::max<std::uint64_t>(config.credit.queued_total / parked_by_rank_.size(), 1)),
+      quota_(config.credit.queued_total, config.job.shape, config.self),
       flows_(config.job.shape.nodes) {}
 
 Outflows::Flow& Outflows::flow_to(NodeId destination) {
@@ -41,7 +39,9 @@ void Outflows::submit(PacketHeader header, ConstBytes payload) {
     return transmit(flow, header, payload);
   }
   std::list<ParkedPacket>& queue = is_withheld ? flow.withheld : flow.parked;
-  parked_by_rank_[local(header.source)] += queue.emplace_back(header, payload).credit();
+  const std::uint64_t bytes = queue.emplace_back(header, payload).credit();
+  quota_.add(header.source, bytes);
+  if (is_withheld) quota_.set_withheld(header.source, bytes, true);
   to_serve_.include(flow);
 }
 
@@ -59,7 +59,7 @@ void Outflows::trim_parked(Flow& flow) {
   for (ParkedPacket& packet : flow.parked) {
     PacketHeader header = packet.header();
     if (!trim(flow, header, packet.payload().size())) continue;
-    parked_by_rank_[local(header.source)] -= packet.payload().size();
+    quota_.remove(header.source, packet.payload().size());
     packet = ParkedPacket(header, {});
     flow.want_is_stale = true;
   }
@@ -71,6 +71,7 @@ void Outflows::on_notice(Flow& flow, RankNotice notice) {
     for (auto next = from.begin(); next != from.end();) {
       const auto packet = next++;
       if (notice.is_busy(packet->header().destination) != for_busy_ranks) continue;
+      quota_.set_withheld(packet->header().source, packet->credit(), for_busy_ranks);
       to.splice(to.end(), from, packet);
       flow.want_is_stale = true;
     }
@@ -165,7 +166,7 @@ void Outflows::serve(Flow& flow) {
   while (!flow.parked.empty() && may_send(flow, flow.parked.front().credit())) {
     const ParkedPacket& packet = flow.parked.front();
     transmit(flow, packet.header(), packet.payload());
-    parked_by_rank_[local(packet.header().source)] -= packet.credit();
+    quota_.remove(packet.header().source, packet.credit());
     flow.parked.pop_front();
   }
   if (flow.parked.empty()) flow.bursts.on_nothing_waiting(flow.position);

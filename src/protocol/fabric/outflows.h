@@ -10,6 +10,7 @@
 #include "protocol/fabric/flow.h"
 #include "protocol/fabric/grid.h"
 #include "protocol/fabric/heavy_pairs.h"
+#include "protocol/fabric/queue_quota.h"
 #include "protocol/fabric/rank_notice.h"
 #include "protocol/machine.h"
 #include "protocol/recovery/drain.h"
@@ -21,9 +22,7 @@ class Outflows {
   Outflows(const MachineConfig& config, const Grid& grid, HeavyPairs& heavy_pairs, LinkSet& links,
            Drain& drain);
 
-  bool accepts_from(RankId rank) const {
-    return !stopped_ && parked_by_rank_[local(rank)] < quota_;
-  }
+  bool accepts_from(RankId rank) const { return !stopped_ && quota_.has_room_for(rank); }
   void submit(PacketHeader header, ConstBytes payload);
 
   void on_credit(NodeId from, const CreditBody& credit, ConstBytes tail);
@@ -64,7 +63,6 @@ class Outflows {
     ListHook<Flow> to_serve;
   };
 
-  std::size_t local(RankId rank) const { return static_cast<std::size_t>(rank - first_rank_); }
   Flow& flow_to(NodeId destination);
   static bool trim(const Flow& flow, PacketHeader& header, std::size_t payload_bytes);
   void on_notice(Flow& flow, RankNotice notice);
@@ -84,9 +82,7 @@ class Outflows {
   LinkSet& links_;
   Drain& drain_;
   RecordWriter writer_;
-  RankId first_rank_;
-  std::vector<std::uint64_t> parked_by_rank_;
-  std::uint64_t quota_;
+  QueueQuota quota_;
   std::vector<std::unique_ptr<Flow>> flows_;
   IntrusiveList<Flow, &Flow::to_serve> to_serve_;
   bool stopped_ = false;

@@ -13,9 +13,9 @@ void SlowSum(void*, void*, int*, MPI_Datatype*) {
 }
 
 // On 6 ranks as 2 nodes. Two ranks chat while a flood waits for a rank that is busy.
+template <int kCaller, int kFloodCount>
 void BusyRank() {
-  constexpr int kFlooder = 0, kCaller = 1, kBusy = 3, kPartner = 4, kEcho = 5;
-  constexpr int kFloodCount = 2000;
+  constexpr int kFlooder = 0, kBusy = 3, kPartner = 4, kEcho = 5;
   MPI_Comm pair;
   MPI_Comm_split(MPI_COMM_WORLD, Rank() == kBusy || Rank() == kPartner ? 0 : MPI_UNDEFINED, 0,
                  &pair);
@@ -33,8 +33,8 @@ void BusyRank() {
     Sleep(0.1);
     for (int i = 0; i < kFloodCount; ++i) stream.StartSend(kBusy);
     Raise("flooded");
-    stream.FinishSends();
-  } else if (Rank() == kCaller || Rank() == kEcho) {
+  }
+  if (Rank() == kCaller || Rank() == kEcho) {
     ComputeUntil("flooded");
     Sleep(0.3);
     for (int i = 0; i < 500; ++i) {
@@ -44,6 +44,7 @@ void BusyRank() {
     }
     if (Rank() == kCaller) Raise("chatted");
   }
+  stream.FinishSends();
 }
 
 // On 130 ranks as 2 nodes, with a pool of under 1 MB. Only the messages to the full rank may be
@@ -75,7 +76,9 @@ void FullRank() {
 int main(int argc, char** argv) {
   MPI_Init(&argc, &argv);
   EXPECT(argc == 2);
-  const std::map<std::string, void (*)()> cases{{"busy-rank", BusyRank}, {"full-rank", FullRank}};
+  const std::map<std::string, void (*)()> cases{{"busy-rank", BusyRank<1, 2000>},
+                                                {"busy-rank-and-its-sender", BusyRank<0, 1200>},
+                                                {"full-rank", FullRank}};
   cases.at(argv[1])();
   return Finish();
 }

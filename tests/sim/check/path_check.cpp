@@ -21,7 +21,7 @@ std::uint64_t fabric_limit(const Scenario& scenario, Instant now) {
   const std::uint64_t standing = now < 90ms ? credit.standing_total : credit.standing_ceiling;
   const JobShape& shape = scenario.job.shape;
   const std::uint64_t packet = credit_for(scenario.max_payload);
-  const std::uint64_t one_machine = credit.queued_total + standing + credit.overdue_total +
+  const std::uint64_t one_machine = 2 * credit.queued_total + standing + credit.overdue_total +
                                     credit.set_aside_total +
                                     credit.heavy_pairs * credit.standing_heavy +
                                     std::max({credit.lent_total, credit.lent_per_link, packet});

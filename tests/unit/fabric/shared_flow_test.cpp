@@ -29,6 +29,19 @@ TEST_F(SharedFlow, PassesARankWhoseInboxStaysFull) {
   EXPECT_EQ(cluster.delivered(0, 100), kFlood);
 }
 
+TEST_F(SharedFlow, LetsTheSenderToABusyRankReachOthers) {
+  cluster.full_inboxes = {100};
+  cluster.send(0, 100, kFlood);
+  cluster.send(0, 101, 1);
+  cluster.run(200ms);
+  EXPECT_EQ(cluster.delivered(0, 101), 1);
+
+  cluster.send(0, 100, kFlood);
+  cluster.run(200ms);
+  EXPECT_FALSE(cluster[0].machine.accepts_from(0)) << "what is withheld has a limit";
+  EXPECT_TRUE(cluster[0].machine.accepts_from(1));
+}
+
 TEST_F(SharedFlow, KeepsItsOrderWhileRanksComeAndGo) {
   for (RankId round = 0; round < 12; ++round) {
     for (RankId to = 100; to < 103; ++to) cluster.send(round % 2, to, 100);
