@@ -14,6 +14,7 @@ The *starting design* is the sketch on paper from which the project began.
 | [news-with-a-tag](news-with-a-tag.md) | many pending receives past a full pool, at a linear cost |
 | [cancel-of-copies](cancel-of-copies.md) | cancelling a send that has been copied, or is in its receiver's pool |
 | [credit-end-to-end](credit-end-to-end.md) | why nothing is handed back, and how much to lend |
+| [collector-intake](collector-intake.md) | what limits the main job at scale, and which kinds of credit are still needed |
 | [quiet-recovery](quiet-recovery.md) | keeping credit out of a recovery's way, and timing it closely |
 | [fence](fence.md) | a recovery that goes on without a few frozen machines, and why some are still slow |
 | [frozen-senders](frozen-senders.md) | credit, slots and offers that a frozen machine holds |

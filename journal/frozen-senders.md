@@ -23,7 +23,7 @@ The destination is not told who is frozen, and no recovery need be running. It c
 | **Stop counting an overdue loan, up to a fixed amount** | No new record. The bound on memory grows by that amount. |
 
 The amount is 8 MiB, and 1 MiB for one link. A loan is at most 256 KiB, so that is 32 frozen senders that all had a full
-request waiting, or five frozen relays. Beyond it the others wait, as they did before: memory comes first.
+request waiting, or five frozen relays (four, since a link is lent 1 MiB). Beyond it the others wait, as they did before: memory comes first.
 
 A fixed timeout would be wrong on a slow network, where every loan would become overdue and the drain would grow by 8 MiB. So
 the timeout is four times the usual life of a loan, and at least 20 ms. Its clock stands still while the machine is stopped or frozen itself.
