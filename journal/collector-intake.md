@@ -74,3 +74,17 @@ nodes, in two runs each. The jobs are short and the pools are prefilled, which m
 
 The first two still earn their place, since it is eager messages that overflow a pool. So do the quotas at the source, which are all that bounds its memory,
 and the heavy pairs' credit, without which a halo on 1,000 machines would have 2 KiB.
+
+**Standing credit that grows is gone.** It followed the network's rate, up to 12 MiB. It doubled the bytes resent in a flood, and made three of the agent's memory
+bounds several times larger. These are p50 steps of the main job in ms, as the median and range of four alternating runs on a quiet 32-core machine. All digests agreed.
+
+| | before the new lending | with it | and with 2 MiB fixed |
+|---|---|---|---|
+| 512 ranks as 64 nodes | 19.95 (19.8 to 20.8) | 19.71 (19.3 to 19.9) | 19.59 (19.5 to 20.1) |
+| 128 as 16 | 4.86 (4.76 to 4.98) | 4.80 (4.71 to 4.87) | 4.93 (4.87 to 5.00) |
+| 32 as 4, little compute | 0.69 (0.44 to 0.70) | 0.55 (0.53 to 0.67) | 0.57 (0.48 to 0.70) |
+| 16 as 16 | 0.92 (0.92 to 0.96) | 0.90 (0.87 to 0.93) | 0.90 (0.85 to 0.93) |
+| 16 as 2, with 16 times the results | 3.39 (2.80 to 3.56) | 3.20 (2.93 to 3.35) | 3.51 (3.10 to 3.74) |
+
+Removing it probably costs 3% with 16 nodes, and perhaps 10% in the last row, where the ranges overlap. On the slow cluster it never grew. On a fast network of
+hundreds of machines it would have spared a lone 8 KiB message its round trip for credit, and we have no such network to measure that on.

@@ -13,7 +13,7 @@ whole machine's intake too.
 | **Tell the sources to withhold that rank's packets, and then return the credit** | It costs nothing until a rank is busy. |
 
 The credit that is returned carries the notice, so it cannot be spent on the same rank again. What is set aside for one
-rank is therefore at most the credit that was outstanding when it became busy. The limit for all ranks together is 24 MiB; beyond
+rank is therefore at most the credit that was outstanding when it became busy. The limit for all ranks together is 16 MiB; beyond
 it packets keep their credit, as before.
 
 A rank is declared busy only after 10 ms. A collector's inbox is often full for a moment, and the usual backpressure is cheaper

@@ -126,7 +126,6 @@ class MachineScript {
         .job = {.shape = kShape, .tree_radix = 2, .routing = static_cast<Routing>(choice / 2 % 3)},
         .self = self_,
         .credit = {.standing_total = 900,
-                   .standing_ceiling = 6000,
                    .standing_heavy = 2000,
                    .heavy_pairs = 1,
                    .heavy_after = 8 * kKiB,

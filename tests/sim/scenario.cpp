@@ -43,7 +43,6 @@ CreditLimits choose_credit(const Scenario& scenario, Random& random) {
   const std::uint64_t packet = sizeof(PacketHeader) + scenario.max_payload;
   const auto packets = [&](std::uint64_t most) { return random.spread(packet / 4, most * packet); };
   credit.standing_total = random.percent(15) ? 0 : packets(8) * scenario.job.shape.nodes;
-  credit.standing_ceiling = credit.standing_total + packets(8) * scenario.job.shape.nodes;
   credit.standing_heavy = packets(16);
   credit.heavy_pairs = random.between(0, 4);
   credit.heavy_after = packets(8);

@@ -11,8 +11,6 @@ namespace sluice {
 struct CreditLimits {
   // Split evenly among all other machines, each of which may use its part without asking.
   std::uint64_t standing_total = 2 * kMiB;
-  // It grows up to this while the network is fast and the pools have room; see allowance.h.
-  std::uint64_t standing_ceiling = 12 * kMiB;
   // What a heavy pair may use without asking, and how many such pairs a machine accepts.
   std::uint64_t standing_heavy = 256 * kKiB;
   std::uint32_t heavy_pairs = 24;
@@ -32,7 +30,7 @@ struct CreditLimits {
   std::uint64_t overdue_per_link = 1 * kMiB;
   // Packets that have arrived for busy ranks, and no longer hold their credit. It is more than all
   // the standing and lent credit together, so one busy rank never needs more.
-  std::uint64_t set_aside_total = 24 * kMiB;
+  std::uint64_t set_aside_total = 16 * kMiB;
   // What a machine queues for its ranks while it waits for credit, split evenly among them.
   // With packets that are withheld from busy ranks it can come to twice this; see queue_quota.h.
   std::uint64_t queued_total = 8 * kMiB;

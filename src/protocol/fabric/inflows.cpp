@@ -10,7 +10,7 @@ Inflows::Inflows(const MachineConfig& config, LinkSet& links, LocalRanks& ranks,
       writer_(links, config.self),
       ranks_(ranks),
       heavy_pairs_(heavy_pairs),
-      allowance_(config.credit),
+      standing_(standing_share(config.credit.standing_total, config.job.shape)),
       inboxes_(ranks, config.credit.set_aside_total),
       flows_(config.job.shape.nodes) {}
 
@@ -19,7 +19,7 @@ Inflows::Flow& Inflows::flow_from(NodeId origin, NodeId via) {
   if (!flow) [[unlikely]] {
     flow = std::make_unique<Flow>();
     flow->origin = origin;
-    flow->limit = flow->standing = standing_share(config_.credit.standing_total, config_.job.shape);
+    flow->limit = flow->standing = standing_;
     flow->serial = static_cast<std::uint32_t>(config_.counter_origin);
   }
   if (!flow->entrance || flow->entrance->neighbour != via) [[unlikely]] {
@@ -54,7 +54,6 @@ void Inflows::on_data(NodeId origin, NodeId via, const DataBody& body, ConstByte
                   "misrouted packet");
   flow.arrived += credit;
   ++flow.packets;
-  allowance_.on_arrival(credit);
   heavy_pairs_.on_received(origin, body.packet, payload.size());
 
   if (inboxes_.deliver(body.packet, payload)) return on_delivered(flow, credit);
@@ -123,7 +122,6 @@ void Inflows::find_overdue_loans() {
 
 void Inflows::advance(Time now) {
   deadline_ = kNever;  // unless credit is given too
-  allowance_.advance(now);
   inboxes_.advance(now, [&](const ParkedPacket& packet) {
     on_delivered(*flows_[config_.job.shape.node_of(packet.header().source)], packet.credit());
   });
@@ -141,11 +139,8 @@ void Inflows::give_credit(Time now) {
 
 // True if loans have thereby become standing credit, so that more can be lent.
 bool Inflows::send_due_credit() {
-  if (credit_due_.empty()) return false;
-  const std::uint64_t standing =
-      standing_share(allowance_.standing_total(ranks_.pool_pressure()), config_.job.shape);
   const std::uint64_t lent_before = lent_.bytes;
-  while (!credit_due_.empty()) send_credit(credit_due_.pop_front(), standing);
+  while (!credit_due_.empty()) send_credit(credit_due_.pop_front());
   return lent_.bytes < lent_before;
 }
 
@@ -164,9 +159,8 @@ void Inflows::update_notice() {
     }
   }
   if (std::ranges::includes(before.closed, notice_.closed)) return;
-  const std::uint64_t least = standing_share(config_.credit.standing_total, config_.job.shape);
   for (const std::unique_ptr<Flow>& flow : flows_) {
-    if (flow && (flow->waiting.linked || flow->limit - flow->delivered > least))
+    if (flow && (flow->waiting.linked || flow->limit - flow->delivered > standing_))
       credit_due_.include(*flow);
   }
 }
@@ -229,7 +223,8 @@ void Inflows::grant_want(Flow& flow) {
   credit_due_.include(flow);
 }
 
-void Inflows::send_credit(Flow& flow, std::uint64_t standing) {
+void Inflows::send_credit(Flow& flow) {
+  std::uint64_t standing = standing_;
   // A displaced pair's credit counts as a loan until it is given back, and is not given twice.
   const CreditLimits& limits = config_.credit;
   const bool is_heavy = heavy_pairs_.contains(flow.origin);

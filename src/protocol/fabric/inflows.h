@@ -6,7 +6,6 @@
 #include <vector>
 
 #include "base/intrusive_list.h"
-#include "protocol/fabric/allowance.h"
 #include "protocol/fabric/heavy_pairs.h"
 #include "protocol/fabric/inbox_queues.h"
 #include "protocol/fabric/loan_timer.h"
@@ -92,13 +91,13 @@ class Inflows {
   void grant_want(Flow& flow);
   void update_notice();
   bool send_due_credit();
-  void send_credit(Flow& flow, std::uint64_t standing);
+  void send_credit(Flow& flow);
 
   const MachineConfig& config_;
   RecordWriter writer_;
   LocalRanks& ranks_;
   HeavyPairs& heavy_pairs_;
-  Allowance allowance_;
+  const std::uint64_t standing_;  // of a flow that is not heavy
   InboxQueues inboxes_;
   std::vector<std::unique_ptr<Flow>> flows_;
   std::unordered_map<NodeId, Entrance> entrances_;

@@ -15,14 +15,12 @@ std::uint64_t least_bytes(const Packet& packet) {
 }
 
 // Each limit may be passed by one request, or else a limit below a packet's size would stop all.
-std::uint64_t fabric_limit(const Scenario& scenario, Instant now) {
+std::uint64_t fabric_limit(const Scenario& scenario) {
   const CreditLimits& credit = scenario.credit;
-  // Standing credit cannot grow before a rate has been measured, which most runs never get to.
-  const std::uint64_t standing = now < 90ms ? credit.standing_total : credit.standing_ceiling;
   const JobShape& shape = scenario.job.shape;
   const std::uint64_t packet = credit_for(scenario.max_payload);
-  const std::uint64_t one_machine = 2 * credit.queued_total + standing + credit.overdue_total +
-                                    credit.set_aside_total +
+  const std::uint64_t one_machine = 2 * credit.queued_total + credit.standing_total +
+                                    credit.overdue_total + credit.set_aside_total +
                                     credit.heavy_pairs * credit.standing_heavy +
                                     std::max({credit.lent_total, credit.lent_per_link, packet});
   return shape.nodes * one_machine + shape.ranks * packet;
@@ -56,7 +54,7 @@ void PathCheck::on_sent(const Packet& packet) {
 
 void PathCheck::on_submitted(const Packet& packet) {
   bytes_in_fabric_ += least_bytes(packet);
-  SIM_EXPECT(bytes_in_fabric_ <= fabric_limit(world_.scenario, world_.timeline.now()),
+  SIM_EXPECT(bytes_in_fabric_ <= fabric_limit(world_.scenario),
              "P5: the machines hold {} bytes, which is more than their credit", bytes_in_fabric_);
 }
 

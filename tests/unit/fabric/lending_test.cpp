@@ -12,8 +12,7 @@ class Lending : public ::testing::Test {
  protected:
   static constexpr int kMachines = 49;
   static constexpr NodeId kRelayed = kMachines - 1;
-  static constexpr CreditLimits kLimits{.standing_total = (kMachines - 1) * 2 * kKiB,
-                                        .standing_ceiling = (kMachines - 1) * 2 * kKiB};
+  static constexpr CreditLimits kLimits{.standing_total = (kMachines - 1) * 2 * kKiB};
 
   void all_send(int messages) {
     for (NodeId node = 1; node < kMachines; ++node) cluster.send(node, 0, messages, kResult);
