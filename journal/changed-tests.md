@@ -152,3 +152,4 @@ were not wrong: their promise changed. Someone who wrote none of them checked ea
 | R6 | The spin model of the recovery was replaced by two, `recovery.pml` and `drain.pml` | **One assertion was lost; restored for the strict rule.** The old model demanded that every recovery serves an overflow, and the new one allowed twice as many. **It is also weaker in one way that remains:** the trees and the packets are no longer in one model, so only the simulator checks them together. |
 | R7 | `recovery_test.cpp` ran only under the strict rule | **It left the default untested; widened.** It now runs under both rules. Its true time also ended at the child's resume, but the child is now the second root and may resume first, so it ends at the later of the two. One case stays with the strict rule, because it needs a child that waits for 9 s. Tried under the default, it suspended the child after its resume, and 25 ms were reported as 38. |
 | R8 | The simulator's bound on the bytes in the machines gained the overdue loans and the packets set aside (de4da3b, 124159f) | **Sound.** Both are fixed amounts, and both are in the memory table of docs/architecture.md. The planted bug `unbounded_queue` is still caught. |
+| R9 | `a_delayed_link_is_named` failed under ASan at a load of 140: the sender's own agent was starved, so the recovery fenced that machine, which covers its link. The test now accepts that, but only if the report shows an agent or a report that was at least 10 ms late | Not yet reviewed. |

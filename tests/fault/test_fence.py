@@ -206,7 +206,13 @@ class OnTheNetwork(FenceTest):
         self.assert_goes_on(job, cut_at, [], held_up=[self.SENDER])
         self.assertFalse(job.is_collected(self.SENDER), "the link was not delayed")
         first, *_ = self.assert_ends_right(job)
-        self.assertEqual(first["fenced_links"], [{"from": self.SENDER, "to": job.collector}])
+        if fenced(first) == [self.SENDER]:
+            # On a crowded host the sender may be silent as well, and its name then covers the link.
+            # The report must show that some agent or report was late; late data is not enough.
+            self.assertIn(first["stall"]["kind"], ("timer", "link"))
+            self.assertGreaterEqual(first["stall"]["ms"], 10)
+        else:
+            self.assertEqual(first["fenced_links"], [{"from": self.SENDER, "to": job.collector}])
 
     def test_a_fenced_machine_is_killed(self):
         """No launcher is left to see it die, so the others must find out over the network."""
