@@ -8,11 +8,6 @@
 #include <thread>
 
 namespace rtm {
-namespace {
-
-constexpr float kFixedPointOne = 0x1p32F;
-
-}  // namespace
 
 ImageStack::ImageStack(int rank, int ranks, int collectors, std::chrono::milliseconds lateness)
     : ranks_(ranks),

@@ -9,6 +9,8 @@ namespace rtm {
 
 // Fixed point: unlike floats, integers add up to the same bits in any order.
 using Image = Field<std::int64_t>;
+inline constexpr float kFixedPointOne = 0x1p32F;
+inline float amplitude_of(std::int64_t cell) { return static_cast<float>(cell) / kFixedPointOne; }
 
 // The sum of all contributions to the image. A few collectors each keep one strip of it.
 // All ranks make the same calls.
@@ -20,6 +22,8 @@ class ImageStack {
   // width from each of `teams` teams, and take the tiles as they come.
   void add(const Field<float>& contribution, int teams);
 
+  // What this rank keeps, which is nothing unless it is a collector.
+  [[nodiscard]] const Image& own_strip() const { return sum_; }
   // Only rank 0's result is filled in.
   [[nodiscard]] Image gather() const;
 

@@ -7,6 +7,7 @@
 
 #include "earth_model.h"
 #include "picture.h"
+#include "segy_file.h"
 #include "shot.h"
 
 namespace rtm {
@@ -17,6 +18,7 @@ struct Options {
   int collectors = 2;
   int late_ms = 20;
   std::string output = "rtm.png";
+  std::string segy;
 };
 
 Options parse_options(int argc, char** argv, int rank) {
@@ -30,6 +32,7 @@ Options parse_options(int argc, char** argv, int rank) {
   app.add_option("--late-ms", options.late_ms, "How late they are for each burst")
       ->check(CLI::NonNegativeNumber);
   app.add_option("--output", options.output, "The PNG file to write");
+  app.add_option("--segy", options.segy, "A SEG-Y file to write as well");
   try {
     app.parse(argc, argv);
   } catch (const CLI::ParseError& error) {
@@ -60,6 +63,13 @@ void show_progress(int done, int shots, double seconds) {
   std::fflush(stdout);
 }
 
+void show_peak(const Image& image) {
+  const std::span inside(image[kBorder], image[kColumns - kBorder]);
+  const auto peak = std::ranges::max_element(inside, {}, [](auto cell) { return std::abs(cell); });
+  std::printf("peak amplitude %.9g in trace %td\n", std::abs(amplitude_of(*peak)),
+              (peak - inside.begin()) / kImageRows + 1);
+}
+
 void migrate(const Options& options, int rank, int ranks) {
   const double start = MPI_Wtime();
   if (rank == 0) show_progress(0, options.shots, 0);
@@ -84,9 +94,11 @@ void migrate(const Options& options, int rank, int ranks) {
     if (rank == 0) show_progress(done, options.shots, MPI_Wtime() - start);
   }
 
+  if (!options.segy.empty()) write_segy(options.segy, stack.own_strip());
   const Image image = stack.gather();
   if (rank == 0) {
     write_picture(options.output, image, blurred_earth);
+    show_peak(image);
     std::printf("image digest %016" PRIx64 "\n", digest_of(image));
     std::fflush(stdout);
   }

@@ -6,7 +6,7 @@ import re
 import subprocess
 import unittest
 
-from job_test import BUILD, SLUICE, scratch_folder
+from job_test import BUILD, SLUICE, SOURCE, scratch_folder
 
 
 class ProgramTest(unittest.TestCase):
@@ -45,6 +45,28 @@ class Imaging(ProgramTest):
                 image, recoveries = self.migrate(f"{shape} --pool 64K")
                 self.assertGreater(recoveries, 0)
                 self.assertEqual(image, reference)
+
+    def test_segyio_reads_the_volume_whoever_wrote_it(self):
+        files = set()
+        for shape, collectors in ("-n 4", 1), ("-n 5 --pool 64K", 2), ("-n 6 --local-nodes 3", 6), \
+                                 ("-n 8 --local-nodes 4 --pool 64K", 3):
+            (self.folder / "rtm.sgy").write_bytes(bytes(1_000_000))  # longer than the new one
+            output, recoveries = self.run_job(
+                shape, f"examples/rtm --shots 1 --collectors {collectors} --segy rtm.sgy")
+            self.assertEqual(recoveries > 0, "--pool" in shape)
+            files.add((self.folder / "rtm.sgy").read_bytes())
+        self.assertEqual(len(files), 1)
+
+        volume = json.loads(subprocess.check_output(
+            ["/usr/bin/python3", SOURCE / "tests/programs/read_segy.py", self.folder / "rtm.sgy"]))
+        self.assertIn("C 1 REVERSE TIME MIGRATION", volume["text"])
+        self.assertEqual(volume["format"], "4-byte IEEE float")
+        self.assertEqual((volume["inlines"], volume["crosslines"]), ([1], list(range(1, 577))))
+        self.assertEqual(volume["x"], list(range(0, 5760, 10)))
+        self.assertEqual(volume["depths"], list(range(0, 2560, 10)))
+        # The program finds the peak in the image that it gathers for the picture.
+        self.assertGreater(volume["peak"], 0)
+        self.assertIn(f"peak amplitude {volume['peak']:.9g} in trace {volume['peak_trace']}\n", output)
 
 
 class MainJob(ProgramTest):
