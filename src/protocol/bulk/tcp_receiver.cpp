@@ -7,6 +7,10 @@ namespace {
 
 using Kind = FrameHeader::Kind;
 
+// No frame can come during a stop, so the wait for one begins again each time that it is looked at.
+// This keeps those looks apart, however short the wait is and however long the stop.
+constexpr Duration kAllowanceForStop = std::chrono::milliseconds(10);
+
 // A page fault inside a read would hold the socket's lock, and the kernel acknowledges nothing
 // while that is held, so a recovery would wait for it. Nor could the program's handler see such a
 // fault.
@@ -71,7 +75,7 @@ bool TcpReceiver::advance(Time now, RankConnections::Outlook& outlook) {
     Source& source = *next;
     const Turn turn = source.stream ? take_turn(source, now) : Turn::kNothing;
     if (source.stream && source.is_busy() && connections_.job_is_stopped()) {
-      source.last_progress = now;
+      source.last_progress = now + kAllowanceForStop;
     }
     const bool is_overdue = now >= deadline_of(source);
     progressed |= turn != Turn::kNothing || is_overdue;
