@@ -108,8 +108,8 @@ These tests asserted behaviour of `sluice run` that was changed on purpose.
 | | Change | Verdict |
 |---|---|---|
 | B1 | The simulator lets an agent act on an old reading of its clock. That reading can no longer come from the middle of a fatal pause of that agent. One seed took it 10.88 s into a pause of 15.5 s, so the agent saw two pauses that were each only delay, and rightly finished, while the checker demanded a failure. A paused process reads no clock. Readings from before a pause, and all those around shorter pauses, are as they were | **Sound.** The old simulator did what no real process can do. Only readings from inside a fatal pause are excluded, and the checker is unchanged. |
-| B2 | The simulator's check that no buffer's address leaves a machine demanded 0 in an envelope's key. It now also allows 1, which says that the send is exposed on a connection | Not yet reviewed. |
-| B3 | The simulator's new check that a recovery drains the ranks' connections now counts only the direction that carries data, as the drain does. Pulls are left out, like the links' requests and credit. It had not failed; see [connections.md](connections.md) | Not yet reviewed. |
+| B2 | The simulator's check that no buffer's address leaves a machine demanded 0 in an envelope's key. It now also allows 1, which says that the send is exposed on a connection | **Sound.** No buffer has the address 1, so every real address is still caught. |
+| B3 | The simulator's new check that a recovery drains the ranks' connections now counts only the direction that carries data, as the drain does. Pulls are left out, like the links' requests and credit. It had not failed; see [connections.md](connections.md) | **Sound.** A pull is a request of a few bytes and needs no slot, and docs/large-messages.md says that a recovery does not wait for it. All data is still checked. |
 
 ## Changes made with the checks of shared memory and `--silence-limit`
 
@@ -151,5 +151,5 @@ were not wrong: their promise changed. Someone who wrote none of them checked ea
 | R5 | The planted bugs `resume_before_drain` and `recovery_time_understated` were replaced | **As strict.** Their file is gone. Each makes the same mistake in the new code, and the checker must make the same complaint. So do `impatient_verdict` and `route_switched_early`, which followed other changes. |
 | R6 | The spin model of the recovery was replaced by two, `recovery.pml` and `drain.pml` | **One assertion was lost; restored for the strict rule.** The old model demanded that every recovery serves an overflow, and the new one allowed twice as many. **It is also weaker in one way that remains:** the trees and the packets are no longer in one model, so only the simulator checks them together. |
 | R7 | `recovery_test.cpp` ran only under the strict rule | **It left the default untested; widened.** It now runs under both rules. Its true time also ended at the child's resume, but the child is now the second root and may resume first, so it ends at the later of the two. One case stays with the strict rule, because it needs a child that waits for 9 s. Tried under the default, it suspended the child after its resume, and 25 ms were reported as 38. |
-| R8 | The simulator's bound on the bytes in the machines gained the overdue loans and the packets set aside (de4da3b, 124159f) | **Sound.** Both are fixed amounts, and both are in the memory table of docs/architecture.md. The planted bug `unbounded_queue` is still caught. |
-| R9 | `a_delayed_link_is_named` failed under ASan at a load of 140: the sender's own agent was starved, so the recovery fenced that machine, which covers its link. The test now accepts that, but only if the report shows an agent or a report that was at least 10 ms late | Not yet reviewed. |
+| R8 | The simulator's bound on the bytes in the machines gained the overdue loans, the packets set aside and those withheld from busy ranks (de4da3b, 124159f, 604ad95) | **Sound.** All are fixed amounts, and all are in the memory table of docs/architecture.md. The planted bug `unbounded_queue` is still caught. |
+| R9 | `a_delayed_link_is_named` failed under ASan at a load of 140: the sender's own agent was starved, so the recovery fenced that machine, which covers its link. The test now accepts that, but only if the report shows an agent or a report that was at least 10 ms late | **The old test was wrong, and the new one is sound.** P3 lets a recovery fence a silent machine. The late agent need not be the sender, since a report keeps only the longest delay. But on a quiet host nobody is late, so a recovery that always fenced the machine for its link would still fail. |
