@@ -34,6 +34,8 @@ and the bytes resent fall from 2.6% to 1.7%. The price is that a relay may hold 
 
 ## What lost
 
+Commit `a0d9c81` has these, and the switches of the last section, behind environment variables or options of `time_incast`.
+
 | Idea | Result |
 |---|---|
 | No round trip: 9 MiB of standing credit, which fits one result from each of 1,000 machines | 20% of the bytes were resent at an overflow, against 1.5%. Without an overflow it was slower too, 272 ms against 222, because more data came in small frames. The round trip costs an incast nothing, since the collector is busy meanwhile. |

@@ -23,7 +23,8 @@ class FreezingTest(JobTest):
 
 
 class FrozenSender(FreezingTest):
-    def collect(self, scene, order, ranks, nodes, frozen, cut_off=None, pool=256 * KIB):
+    def collect(self, scene, order, ranks, nodes, frozen, cut_off=None, pool=256 * KIB,
+                before_overflow=False):
         """Freezes the agents of the ranks `frozen`, after which `cut_off` cannot reach rank 0."""
         cut_off = cut_off or frozen
         for flag in self.scratch.iterdir():
@@ -32,13 +33,15 @@ class FrozenSender(FreezingTest):
             sluice_run("e2e_frozen", scene, order, cut_off.start, cut_off.stop, ranks=ranks,
                        local_nodes=nodes, pool=pool), cwd=self.scratch, stdin=subprocess.DEVNULL)
         self.await_all("ready", ranks)
-        if scene == "posted":  # so that the requests for credit are answered only after the freeze
+        if scene == "posted" or before_overflow:
+            # The requests for credit are then answered only after the freeze.
             self.signal_agents([0], signal.SIGSTOP)
         (self.scratch / "send").touch()
         self.await_all("sent", ranks)
         time.sleep(0.5)
         self.signal_agents(frozen, signal.SIGSTOP)
         self.signal_agents([0], signal.SIGCONT)
+        time.sleep(0.5 if before_overflow else 0)
         (self.scratch / "collect").touch()
         try:
             processes.wait_until(lambda: self.raised("heard-the-others"), 8, "the others' messages")
@@ -59,6 +62,16 @@ class FrozenSender(FreezingTest):
         for order, pool in (("any", 16 * KIB), ("any", 256 * KIB), ("rank", 256 * KIB)):
             with self.subTest(order=order, pool=pool):
                 self.collect("overflowed", order, ranks=24, nodes=3, frozen=range(8, 16), pool=pool)
+
+    def test_fenced_by_the_recovery(self):
+        for order in ("any", "rank"):
+            with self.subTest(order):
+                self.collect("overflowed", order, ranks=32, nodes=8, frozen=range(20, 24),
+                             pool=16 * KIB, before_overflow=True)
+
+    def test_relay_fenced_by_the_recovery(self):
+        self.collect("overflowed", "any", ranks=36, nodes=36, frozen=[12], cut_off=range(12, 18),
+                     before_overflow=True)
 
     def test_having_offered_a_message(self):
         self.collect("clogged", "any", ranks=24, nodes=3, frozen=range(8, 16))

@@ -6,6 +6,16 @@ using namespace sluice_test;
 
 namespace {
 
+void Chat(Stream& stream, int caller, int echo) {
+  constexpr int kTooLargeForADatagram = 40000;
+  for (int i = 0; i < 500; ++i) {
+    if (Rank() == caller) stream.Send(echo, kTooLargeForADatagram);
+    stream.Receive(caller + echo - Rank(), kTooLargeForADatagram);
+    if (Rank() == echo) stream.Send(caller, kTooLargeForADatagram);
+  }
+  if (Rank() == caller) Raise("chatted");
+}
+
 // Holds its rank inside an MPI call, where nothing reads the inbox.
 void SlowSum(void*, void*, int*, MPI_Datatype*) {
   Raise("busy");
@@ -37,12 +47,7 @@ void BusyRank() {
   if (Rank() == kCaller || Rank() == kEcho) {
     ComputeUntil("flooded");
     Sleep(0.3);
-    for (int i = 0; i < 500; ++i) {
-      if (Rank() == kCaller) stream.Send(kEcho);
-      stream.Receive(kCaller + kEcho - Rank());
-      if (Rank() == kEcho) stream.Send(kCaller);
-    }
-    if (Rank() == kCaller) Raise("chatted");
+    Chat(stream, kCaller, kEcho);
   }
   stream.FinishSends();
 }
@@ -62,12 +67,7 @@ void FullRank() {
   } else if (Rank() == kCaller || Rank() == kEcho) {
     ComputeUntil("flooded");
     Sleep(1);
-    for (int i = 0; i < 1000; ++i) {
-      if (Rank() == kCaller) stream.Send(kEcho);
-      stream.Receive(kCaller + kEcho - Rank());
-      if (Rank() == kEcho) stream.Send(kCaller);
-    }
-    if (Rank() == kCaller) Raise("chatted");
+    Chat(stream, kCaller, kEcho);
   }
 }
 

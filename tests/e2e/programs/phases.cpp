@@ -8,13 +8,14 @@ using namespace sluice_test;
 namespace {
 
 constexpr int kCaller = 11, kNeighbour = 99;
+constexpr int kTooLargeForADatagram = 40000;
 
 void Exchange(Stream& stream, int peer) {
   if (Rank() != kCaller && Rank() != peer) return;
   const int other = kCaller + peer - Rank();
-  for (int i = 0; i < 16; ++i) {
-    stream.Send(other, 8);
-    stream.Receive(other, 8);
+  for (int i = 0; i < 4; ++i) {
+    stream.Send(other, kTooLargeForADatagram);
+    stream.Receive(other, kTooLargeForADatagram);
   }
 }
 
