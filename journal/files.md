@@ -32,12 +32,23 @@ One rule removes the first three: **ROMIO is never told that a transfer has fail
 report success, and write nothing more for that operation. ROMIO finishes its protocol on every rank, and we report the error
 afterwards. A blocking collective call ends with one extra `MPI_Allreduce` of the error, so that all ranks get the same class.
 
-A nonblocking collective call cannot do the same simply. Several may be pending, and they finish in different orders on different
-ranks, so their reductions would not match. Its error is reported where it happened, and is shared in the next blocking collective call.
+A nonblocking collective call cannot do the same simply. Its reduction would be one more step that moves only while the program
+tests, after the data is safe. Its error is reported where it happened, and is shared in the next blocking collective call.
 
 For the fourth, errors of the MPI calls that ROMIO makes are thrown as C++ exceptions through its C frames, to the file call
 that the program made. Debian's objects have the unwinding tables for that. It leaks what ROMIO had allocated, which is
 a fair price in a job that has failed or a call that was wrong.
+
+## A hang that we had not foreseen
+
+MPICH's test `i_aggregation1` starts four nonblocking collective writes on one file, and hung on Sluice. ROMIO gives each a state machine
+that starts its next `MPI_Ialltoall` or `MPI_Iallreduce` on the file's communicator whenever it finds the last one finished. With
+several machines running, ranks find them finished in different orders, and then match one call's collectives with another's. The calls
+also share the file's one collective buffer. By our reading MPICH has the same race, and passes when its messages happen to arrive in order.
+
+So a file's nonblocking collective calls now wait in a queue, and ROMIO sees one at a time. A call that has to wait moves the file
+pointer at once, and is later made with an explicit offset. A blocking collective call first empties the queue. Testing any of these requests
+advances the queues of all files, so ranks may wait for them in different orders.
 
 ## Smaller choices
 

@@ -100,6 +100,30 @@ static void every_form_of_access_moves_the_same_data(void) {
   CHECK(file == MPI_FILE_NULL);
 }
 
+/* The ranks test at different times and wait in different orders. */
+static void collective_calls_may_be_pending_together(void) {
+  enum { kPart = kShare / 4 };
+  int* out = numbered(kShare, rank);
+  MPI_File file = open_striped(path, kCreate), other = open_striped("/dev/null", MPI_MODE_RDWR);
+  MPI_Request requests[3];
+  MPI_File_iwrite_all(other, out, kShare, MPI_INT, &requests[2]);
+  for (int part = 0; part < 2; ++part) {
+    SUCCEEDS(MPI_File_iwrite_all(file, out + part * kPart, kPart, MPI_INT, &requests[part]));
+    for (int tests = 0, is_done; tests < 3 * rank; ++tests) {
+      MPI_Test(&requests[part], &is_done, MPI_STATUS_IGNORE);
+      usleep(300);
+    }
+  }
+  for (int i = 0; i < 3; ++i) SUCCEEDS(MPI_Wait(&requests[(i + rank) % 3], MPI_STATUS_IGNORE));
+  SUCCEEDS(MPI_File_iwrite_all(file, out + 2 * kPart, kPart, MPI_INT, &requests[0]));
+  SUCCEEDS(MPI_File_write_all(file, out + 3 * kPart, kPart, MPI_INT, MPI_STATUS_IGNORE));
+  SUCCEEDS(MPI_Wait(&requests[0], MPI_STATUS_IGNORE));
+  check_stripes_on_disk(out);
+  MPI_File_close(&other);
+  MPI_File_close(&file);
+  free(out);
+}
+
 static void a_dense_type_that_is_out_of_order_is_not_taken_for_plain_bytes(void) {
   const int values[2] = {rank, -rank - 1}, lengths[2] = {1, 1}, places[2] = {1, 0};
   MPI_File file = open_file(path, kCreate);
@@ -287,6 +311,7 @@ int main(void) {
   MPI_Bcast(folder, sizeof folder, MPI_CHAR, 0, WORLD);
   snprintf(path, sizeof path, "%s/data", folder);
   RUN(every_form_of_access_moves_the_same_data);
+  if (is_sluice()) RUN(collective_calls_may_be_pending_together);
   RUN(a_dense_type_that_is_out_of_order_is_not_taken_for_plain_bytes);
   RUN(a_distributed_array_is_a_view);
   if (is_sluice()) RUN(types_from_large_count_constructors_are_taken_apart);

@@ -42,6 +42,8 @@ struct Items {
 // `transfer` calls ROMIO with a count, a type, and the call's last argument.
 using Blocking = FunctionRef<int(int, MPI_Datatype, MPI_Status*)>;
 using Nonblocking = FunctionRef<int(int, MPI_Datatype, MPI_Request*)>;
+// With no offset, it uses the file pointer.
+using Collective = std::function<int(std::optional<MPI_Offset>, int, MPI_Datatype, MPI_Request*)>;
 
 int access(const char* function, MPI_File file, Party party, MPI_Count count, MPI_Datatype type,
            MPI_Status* status, Blocking transfer) {
@@ -54,6 +56,7 @@ int access(const char* function, MPI_File file, Party party, MPI_Count count, MP
   });
 }
 
+// For independent calls, which start at once.
 int access(const char* function, MPI_File file, Party party, MPI_Count count, MPI_Datatype type,
            MPI_Request* request, Nonblocking transfer) {
   return enter_file(function, file, [&] {
@@ -63,6 +66,34 @@ int access(const char* function, MPI_File file, Party party, MPI_Count count, MP
     *request = start_file_request(function + 1, open, party, items.type, [&](MPI_Request* inner) {
       return transfer(items.count, items.type->handle(), inner);
     });
+  });
+}
+
+// Moves the file pointer past the items, and returns where it was.
+MPI_Offset reserve_at_pointer(OpenFile& file, const Items& items) {
+  MPI_Offset position = 0;
+  file.run(Party::kOneRank, [&] {
+    const int code = SLUICE_ROMIO(File_get_position)(file.handle, &position);
+    if (code != MPI_SUCCESS) return code;
+    const auto units = static_cast<MPI_Offset>(items.count * items.type->size() / file.unit_bytes);
+    return SLUICE_ROMIO(File_seek)(file.handle, position + units, MPI_SEEK_SET);
+  });
+  return position;
+}
+
+// The call may have to wait its turn, but the file pointer must move now.
+int start_collective(const char* function, MPI_File file, std::optional<MPI_Offset> offset,
+                     MPI_Count count, MPI_Datatype type, MPI_Request* request,
+                     const Collective& transfer) {
+  return enter_file(function, file, [&] {
+    const std::shared_ptr<OpenFile> open = OpenFile::from(file);
+    const Items items(count, type);
+    required(request, "request") = MPI_REQUEST_NULL;
+    if (!offset && has_pending_collectives(*open)) offset = reserve_at_pointer(*open, items);
+    *request = start_file_request(
+        function + 1, open, Party::kAllRanks, items.type, [=](MPI_Request* inner) {
+          return transfer(offset, items.count, items.type->handle(), inner);
+        });
   });
 }
 
@@ -86,6 +117,27 @@ int access(const char* function, MPI_File file, Party party, MPI_Count count, MP
                         return SLUICE_ROMIO(name)(file, offset, data, n, item, end);              \
                       });                                                                         \
       })
+
+#define SLUICE_COLLECTIVE_TRANSFER(at_pointer, at_offset)                              \
+  [=](std::optional<MPI_Offset> place, int n, MPI_Datatype item, MPI_Request* inner) { \
+    return place ? SLUICE_ROMIO(at_offset)(file, *place, data, n, item, inner)         \
+                 : SLUICE_ROMIO(at_pointer)(file, data, n, item, inner);               \
+  }
+
+#define SLUICE_START_COLLECTIVE(at_pointer, at_offset, Data)                                     \
+  SLUICE_MPI_AND_C(                                                                              \
+      at_pointer,                                                                                \
+      (MPI_File file, Data data, Count count, MPI_Datatype type, MPI_Request * request), {       \
+        return start_collective(__func__, file, std::nullopt, count, type, request,              \
+                                SLUICE_COLLECTIVE_TRANSFER(at_pointer, at_offset));              \
+      })                                                                                         \
+  SLUICE_MPI_AND_C(at_offset,                                                                    \
+                   (MPI_File file, MPI_Offset offset, Data data, Count count, MPI_Datatype type, \
+                    MPI_Request * request),                                                      \
+                   {                                                                             \
+                     return start_collective(__func__, file, offset, count, type, request,       \
+                                             SLUICE_COLLECTIVE_TRANSFER(at_pointer, at_offset)); \
+                   })
 
 // ROMIO does all the work of a split collective call in its first half.
 #define SLUICE_BEGIN_AT_POINTER(name, Data)                                            \
@@ -112,23 +164,22 @@ int access(const char* function, MPI_File file, Party party, MPI_Count count, MP
     });                                                                           \
   }
 
-#define SLUICE_DATA_ACCESS(verb, Data)                                   \
-  SLUICE_AT_POINTER(File_##verb, Data, MPI_Status*, kOneRank)            \
-  SLUICE_AT_POINTER(File_##verb##_shared, Data, MPI_Status*, kOneRank)   \
-  SLUICE_AT_POINTER(File_##verb##_all, Data, MPI_Status*, kAllRanks)     \
-  SLUICE_AT_POINTER(File_##verb##_ordered, Data, MPI_Status*, kAllRanks) \
-  SLUICE_AT_POINTER(File_i##verb, Data, MPI_Request*, kOneRank)          \
-  SLUICE_AT_POINTER(File_i##verb##_shared, Data, MPI_Request*, kOneRank) \
-  SLUICE_AT_POINTER(File_i##verb##_all, Data, MPI_Request*, kAllRanks)   \
-  SLUICE_AT_OFFSET(File_##verb##_at, Data, MPI_Status*, kOneRank)        \
-  SLUICE_AT_OFFSET(File_##verb##_at_all, Data, MPI_Status*, kAllRanks)   \
-  SLUICE_AT_OFFSET(File_i##verb##_at, Data, MPI_Request*, kOneRank)      \
-  SLUICE_AT_OFFSET(File_i##verb##_at_all, Data, MPI_Request*, kAllRanks) \
-  SLUICE_BEGIN_AT_POINTER(File_##verb##_all_begin, Data)                 \
-  SLUICE_BEGIN_AT_POINTER(File_##verb##_ordered_begin, Data)             \
-  SLUICE_BEGIN_AT_OFFSET(File_##verb##_at_all_begin, Data)               \
-  SLUICE_END(File_##verb##_all_end, Data)                                \
-  SLUICE_END(File_##verb##_ordered_end, Data)                            \
+#define SLUICE_DATA_ACCESS(verb, Data)                                     \
+  SLUICE_AT_POINTER(File_##verb, Data, MPI_Status*, kOneRank)              \
+  SLUICE_AT_POINTER(File_##verb##_shared, Data, MPI_Status*, kOneRank)     \
+  SLUICE_AT_POINTER(File_##verb##_all, Data, MPI_Status*, kAllRanks)       \
+  SLUICE_AT_POINTER(File_##verb##_ordered, Data, MPI_Status*, kAllRanks)   \
+  SLUICE_AT_POINTER(File_i##verb, Data, MPI_Request*, kOneRank)            \
+  SLUICE_AT_POINTER(File_i##verb##_shared, Data, MPI_Request*, kOneRank)   \
+  SLUICE_START_COLLECTIVE(File_i##verb##_all, File_i##verb##_at_all, Data) \
+  SLUICE_AT_OFFSET(File_##verb##_at, Data, MPI_Status*, kOneRank)          \
+  SLUICE_AT_OFFSET(File_##verb##_at_all, Data, MPI_Status*, kAllRanks)     \
+  SLUICE_AT_OFFSET(File_i##verb##_at, Data, MPI_Request*, kOneRank)        \
+  SLUICE_BEGIN_AT_POINTER(File_##verb##_all_begin, Data)                   \
+  SLUICE_BEGIN_AT_POINTER(File_##verb##_ordered_begin, Data)               \
+  SLUICE_BEGIN_AT_OFFSET(File_##verb##_at_all_begin, Data)                 \
+  SLUICE_END(File_##verb##_all_end, Data)                                  \
+  SLUICE_END(File_##verb##_ordered_end, Data)                              \
   SLUICE_END(File_##verb##_at_all_end, Data)
 
 SLUICE_DATA_ACCESS(read, void*)

@@ -1,7 +1,6 @@
 #include "mpi/files/file_operation.h"
 
 #include <cerrno>
-#include <mutex>
 #include <system_error>
 
 #include "base/check.h"
@@ -12,25 +11,23 @@
 namespace sluice::mpi {
 namespace {
 
-// Recursive, because ROMIO calls our MPI_File_set_errhandler, and may run the program's attribute
-// callbacks.
-std::recursive_mutex romio_mutex;
 constinit thread_local FileOperation* current_operation = nullptr;
 
 }  // namespace
 
+std::recursive_mutex& romio_mutex() {
+  static std::recursive_mutex instance;
+  return instance;
+}
+
 // ROMIO ignores the codes of most MPI calls that it makes. If the job failed, it would go on with
 // offsets that it has never received. So their errors are thrown past it instead.
 void FileOperation::run(FunctionRef<int()> work) {
-  const std::lock_guard lock(romio_mutex);
+  const std::lock_guard lock(romio_mutex());
   const ScopedValue as_current(current_operation, this);
   const ScopedValue unwinding(errors_unwind, true);
   const int code = work();
   if (code_ == MPI_SUCCESS) code_ = code;
-}
-
-void FileOperation::run_if_free(FunctionRef<int()> work) {
-  if (const std::unique_lock lock(romio_mutex, std::try_to_lock); lock) run(work);
 }
 
 void FileOperation::share_system_error(MPI_Comm comm) {

@@ -7,21 +7,23 @@
 
 #include <mpi.h>
 
+#include <mutex>
 #include <string>
 
 #include "base/function_ref.h"
 
 namespace sluice::mpi {
 
+// ROMIO takes one thread at a time. Take this before the runtime's lock, never after it.
+std::recursive_mutex& romio_mutex();
+
 class FileOperation {
  public:
   // The name is for the text of errors.
   explicit FileOperation(std::string file_name) : file_name_(std::move(file_name)) {}
 
-  // Calls into ROMIO, which takes one thread at a time. The work returns ROMIO's code.
+  // Calls into ROMIO, under its lock. The work returns ROMIO's code.
   void run(FunctionRef<int()> work);
-  // The same, unless another thread is in ROMIO.
-  void run_if_free(FunctionRef<int()> work);
 
   // Collective: if the file system has failed any rank, this operation fails on all of them.
   void share_system_error(MPI_Comm comm);

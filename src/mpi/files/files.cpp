@@ -2,6 +2,7 @@
 #include "mpi/entry.h"
 #include "mpi/files/open_file.h"
 #include "mpi/files/romio/library.h"
+#include "mpi/objects/datatype/datatype.h"
 
 namespace sluice::mpi {
 namespace {
@@ -44,6 +45,18 @@ SLUICE_MPI(File_delete)(const char* name, MPI_Info info) {
   });
 }
 
+SLUICE_MPI(File_set_view)
+(MPI_File file, MPI_Offset start, MPI_Datatype unit, MPI_Datatype tile, const char* representation,
+ MPI_Info info) {
+  return enter_file(__func__, file, [&] {
+    const std::shared_ptr<OpenFile> open = OpenFile::from(file);
+    open->run(Party::kOneRank, [&] {
+      return SLUICE_ROMIO(File_set_view)(file, start, unit, tile, representation, info);
+    });
+    open->unit_bytes = std::max<std::uint64_t>(Datatype::from(unit).size(), 1);
+  });
+}
+
 #define SLUICE_REGISTER_DATAREP(function, Conversion)                                              \
   SLUICE_MPI(function)                                                                             \
   (const char* name, Conversion* read, Conversion* write, MPI_Datarep_extent_function* extent,     \
@@ -76,9 +89,6 @@ SLUICE_PASS_ON(File_get_info, kOneRank, (MPI_File file, MPI_Info* info), (file, 
 SLUICE_PASS_ON(File_set_atomicity, kOneRank, (MPI_File file, int flag), (file, flag))
 SLUICE_PASS_ON(File_get_atomicity, kOneRank, (MPI_File file, int* flag), (file, flag))
 SLUICE_PASS_ON(File_sync, kOneRank, (MPI_File file), (file))
-SLUICE_PASS_ON(File_set_view, kOneRank,
-    (MPI_File file, MPI_Offset start, MPI_Datatype unit, MPI_Datatype tile, const char* representation,
-     MPI_Info info), (file, start, unit, tile, representation, info))
 SLUICE_PASS_ON(File_get_view, kOneRank,
     (MPI_File file, MPI_Offset* start, MPI_Datatype* unit, MPI_Datatype* tile, char* representation),
     (file, start, unit, tile, representation))

@@ -5,6 +5,7 @@
 
 #include "base/scoped_value.h"
 #include "mpi/entry.h"
+#include "mpi/files/file_request.h"
 #include "mpi/files/romio/library.h"
 
 namespace sluice::mpi {
@@ -70,6 +71,7 @@ void OpenFile::remove(MPI_File handle) {
 }
 
 void OpenFile::run(Party party, FunctionRef<int()> work) {
+  if (party == Party::kAllRanks) finish_pending_collectives(*this);
   FileOperation operation(name);
   operation.run(work);
   if (party == Party::kAllRanks) {

@@ -31,6 +31,7 @@ struct OpenFile {
   // The ranks that opened it. This communicator's errors return, so the file's requests belong to
   // it: their errors are for the file's handler alone.
   Ref<Communicator> ranks;
+  std::uint64_t unit_bytes = 1;  // of the view's elementary type, in which positions are counted
   // The errno with which a nonblocking collective call failed on this rank, perhaps while it was
   // writing other ranks' data. They learn of it in the next blocking collective call.
   std::atomic<int> unshared_error = 0;
