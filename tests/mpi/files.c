@@ -285,6 +285,7 @@ static int handled_class;
 static void record(MPI_File* file, int* code, ...) {
   blamed_file = *file;
   handled_class = class_of(*code);
+  if (handled_class == MPI_ERR_NO_SUCH_FILE) *code = MPI_SUCCESS;
 }
 
 static void a_file_inherits_the_default_error_handler(void) {
@@ -292,7 +293,7 @@ static void a_file_inherits_the_default_error_handler(void) {
   MPI_File_create_errhandler(record, &handler);
   MPI_File_set_errhandler(MPI_FILE_NULL, handler);
   MPI_Errhandler_free(&handler);
-  MPI_File_delete(path, MPI_INFO_NULL);
+  SUCCEEDS(MPI_File_delete(path, MPI_INFO_NULL));
   CHECK(handled_class == MPI_ERR_NO_SUCH_FILE && blamed_file == MPI_FILE_NULL);
   MPI_Barrier(WORLD);
 

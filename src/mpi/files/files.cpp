@@ -1,6 +1,6 @@
 // Opening and closing files, their settings and positions, and their error handlers.
 #include "mpi/entry.h"
-#include "mpi/files/open_file.h"
+#include "mpi/files/file_request.h"
 #include "mpi/files/romio/library.h"
 #include "mpi/objects/datatype/datatype.h"
 
@@ -50,6 +50,8 @@ SLUICE_MPI(File_set_view)
  MPI_Info info) {
   return enter_file(__func__, file, [&] {
     const std::shared_ptr<OpenFile> open = OpenFile::from(file);
+    // None should be pending, but MPICH lets that pass, and they were started with the old view.
+    finish_pending_collectives(*open);
     open->run(Party::kOneRank, [&] {
       return SLUICE_ROMIO(File_set_view)(file, start, unit, tile, representation, info);
     });

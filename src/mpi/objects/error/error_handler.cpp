@@ -68,7 +68,9 @@ int ErrorHandler::invoke_on(void* object, int code) const {
   if (is_for_files_) {
     reinterpret_cast<MPI_File_errhandler_function*>(function_)(static_cast<MPI_File*>(object),
                                                                &shown_code);
-  } else if (function_) {
+    return shown_code;  // as in MPICH, a file's handler may change it
+  }
+  if (function_) {
     function_(static_cast<MPI_Comm*>(object), &shown_code);
   } else if (handle() != MPI_ERRORS_RETURN && handle() != kErrorsThrowExceptions) {
     end_process(code);
