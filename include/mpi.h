@@ -40,6 +40,8 @@ SLUICE_EXTENSION(Grequest_class_allocate, (MPIX_Grequest_class, void*, MPI_Reque
 extern MPI_Copy_function MPIR_Dup_fn; /* the binary interface's name for MPI_DUP_FN */
 extern MPI_Fint* MPI_F_STATUS_IGNORE;
 extern MPI_Fint* MPI_F_STATUSES_IGNORE;
+extern MPI_F08_status* MPI_F08_STATUS_IGNORE;
+extern MPI_F08_status* MPI_F08_STATUSES_IGNORE;
 extern struct sluice_tool_object* const MPI_T_PVAR_ALL_HANDLES;
 extern int* const MPI_UNWEIGHTED;
 extern int* const MPI_WEIGHTS_EMPTY;

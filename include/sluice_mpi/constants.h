@@ -108,6 +108,7 @@
 #define MPI_FLOAT ((MPI_Datatype)0x4c00040a)
 #define MPI_DOUBLE ((MPI_Datatype)0x4c00080b)
 #define MPI_LONG_DOUBLE ((MPI_Datatype)0x4c00100c)
+#define MPIX_C_FLOAT16 ((MPI_Datatype)0x4c000246)
 #define MPI_C_COMPLEX ((MPI_Datatype)0x4c000840)
 #define MPI_C_FLOAT_COMPLEX ((MPI_Datatype)0x4c000840)
 #define MPI_C_DOUBLE_COMPLEX ((MPI_Datatype)0x4c001041)

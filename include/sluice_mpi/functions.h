@@ -63,6 +63,11 @@ SLUICE_FUNCTION(int, Recv_init, (void* buf, int count, MPI_Datatype datatype, in
     MPI_Comm comm, MPI_Request* request))
 SLUICE_FUNCTION(int, Start, (MPI_Request* request))
 SLUICE_FUNCTION(int, Startall, (int count, MPI_Request requests[]))
+SLUICE_FUNCTION(int, Isendrecv, (const void* sendbuf, int sendcount, MPI_Datatype sendtype,
+    int dest, int sendtag, void* recvbuf, int recvcount, MPI_Datatype recvtype, int source,
+    int recvtag, MPI_Comm comm, MPI_Request* request))
+SLUICE_FUNCTION(int, Isendrecv_replace, (void* buf, int count, MPI_Datatype datatype, int dest,
+    int sendtag, int source, int recvtag, MPI_Comm comm, MPI_Request* request))
 
 /* Completion */
 SLUICE_FUNCTION(int, Wait, (MPI_Request* request, MPI_Status* status))
@@ -109,6 +114,10 @@ SLUICE_FUNCTION(int, Status_set_elements_x, (MPI_Status* status, MPI_Datatype da
 SLUICE_FUNCTION(int, Status_set_cancelled, (MPI_Status* status, int flag))
 SLUICE_FUNCTION(int, Status_c2f, (const MPI_Status* c_status, MPI_Fint* f_status))
 SLUICE_FUNCTION(int, Status_f2c, (const MPI_Fint* f_status, MPI_Status* c_status))
+SLUICE_FUNCTION(int, Status_c2f08, (const MPI_Status* c_status, MPI_F08_status* f08_status))
+SLUICE_FUNCTION(int, Status_f082c, (const MPI_F08_status* f08_status, MPI_Status* c_status))
+SLUICE_FUNCTION(int, Status_f2f08, (const MPI_Fint* f_status, MPI_F08_status* f08_status))
+SLUICE_FUNCTION(int, Status_f082f, (const MPI_F08_status* f08_status, MPI_Fint* f_status))
 
 /* Collectives */
 SLUICE_FUNCTION(int, Barrier, (MPI_Comm comm))
@@ -325,6 +334,9 @@ SLUICE_FUNCTION(int, Type_create_resized, (MPI_Datatype oldtype, MPI_Aint lb, MP
 SLUICE_FUNCTION(int, Type_dup, (MPI_Datatype oldtype, MPI_Datatype* newtype))
 SLUICE_FUNCTION(int, Type_commit, (MPI_Datatype* datatype))
 SLUICE_FUNCTION(int, Type_free, (MPI_Datatype* datatype))
+SLUICE_FUNCTION(int, Type_create_f90_integer, (int r, MPI_Datatype* newtype))
+SLUICE_FUNCTION(int, Type_create_f90_real, (int p, int r, MPI_Datatype* newtype))
+SLUICE_FUNCTION(int, Type_create_f90_complex, (int p, int r, MPI_Datatype* newtype))
 
 /* Asking about datatypes */
 SLUICE_FUNCTION(int, Type_size, (MPI_Datatype datatype, int* size))
@@ -352,6 +364,12 @@ SLUICE_FUNCTION(int, Pack, (const void* inbuf, int incount, MPI_Datatype datatyp
 SLUICE_FUNCTION(int, Unpack, (const void* inbuf, int insize, int* position, void* outbuf,
     int outcount, MPI_Datatype datatype, MPI_Comm comm))
 SLUICE_FUNCTION(int, Pack_size, (int incount, MPI_Datatype datatype, MPI_Comm comm, int* size))
+SLUICE_FUNCTION(int, Pack_external, (const char* datarep, const void* inbuf, int incount,
+    MPI_Datatype datatype, void* outbuf, MPI_Aint outsize, MPI_Aint* position))
+SLUICE_FUNCTION(int, Unpack_external, (const char* datarep, const void* inbuf, MPI_Aint insize,
+    MPI_Aint* position, void* outbuf, int outcount, MPI_Datatype datatype))
+SLUICE_FUNCTION(int, Pack_external_size, (const char* datarep, int incount, MPI_Datatype datatype,
+    MPI_Aint* size))
 
 /* Attributes */
 SLUICE_FUNCTION(int, Comm_create_keyval, (MPI_Comm_copy_attr_function* comm_copy_attr_fn,
@@ -608,6 +626,17 @@ SLUICE_FUNCTION(int, Unpack_c, (const void* inbuf, MPI_Count insize, MPI_Count* 
     void* outbuf, MPI_Count outcount, MPI_Datatype datatype, MPI_Comm comm))
 SLUICE_FUNCTION(int, Pack_size_c, (MPI_Count incount, MPI_Datatype datatype, MPI_Comm comm,
     MPI_Count* size))
+SLUICE_FUNCTION(int, Isendrecv_c, (const void* sendbuf, MPI_Count sendcount, MPI_Datatype sendtype,
+    int dest, int sendtag, void* recvbuf, MPI_Count recvcount, MPI_Datatype recvtype, int source,
+    int recvtag, MPI_Comm comm, MPI_Request* request))
+SLUICE_FUNCTION(int, Isendrecv_replace_c, (void* buf, MPI_Count count, MPI_Datatype datatype,
+    int dest, int sendtag, int source, int recvtag, MPI_Comm comm, MPI_Request* request))
+SLUICE_FUNCTION(int, Pack_external_c, (const char* datarep, const void* inbuf, MPI_Count incount,
+    MPI_Datatype datatype, void* outbuf, MPI_Count outsize, MPI_Count* position))
+SLUICE_FUNCTION(int, Unpack_external_c, (const char* datarep, const void* inbuf, MPI_Count insize,
+    MPI_Count* position, void* outbuf, MPI_Count outcount, MPI_Datatype datatype))
+SLUICE_FUNCTION(int, Pack_external_size_c, (const char* datarep, MPI_Count incount,
+    MPI_Datatype datatype, MPI_Count* size))
 
 /* Files */
 SLUICE_FUNCTION(MPI_Fint, File_c2f, (MPI_File))

@@ -25,6 +25,7 @@ typedef struct MPI_Status {
   int MPI_TAG;
   int MPI_ERROR;
 } MPI_Status;
+typedef MPI_Status MPI_F08_status;
 
 /* Callbacks. Since handles are integers, those of all kinds of object have the same types. */
 typedef void MPI_User_function(void* in, void* in_out, int* count, MPI_Datatype* type);
@@ -54,7 +55,6 @@ typedef int MPI_Datarep_conversion_function_c(void*, MPI_Datatype, MPI_Count, vo
 /* The rest serves unsupported functions only, so that programs which mention them compile. */
 typedef int MPI_Session;
 typedef int MPI_Win;
-typedef MPI_Status MPI_F08_status;
 typedef MPI_Handler_function MPI_Win_errhandler_function, MPI_Win_errhandler_fn;
 typedef MPI_Handler_function MPI_Session_errhandler_function, MPI_Session_errhandler_fn;
 typedef MPI_Copy_function MPI_Win_copy_attr_function;

@@ -210,33 +210,6 @@ SLUICE_FUNCTION(int, Precv_init, (void*, int, MPI_Count, MPI_Datatype, int, int,
 SLUICE_FUNCTION(int, Psend_init, (const void*, int, MPI_Count, MPI_Datatype, int, int,
     MPI_Comm comm, MPI_Info, MPI_Request*))
 
-/* Large counts */
-SLUICE_FUNCTION(int, Isendrecv_c, (const void*, MPI_Count, MPI_Datatype, int, int, void*, MPI_Count,
-    MPI_Datatype, int, int, MPI_Comm comm, MPI_Request*))
-SLUICE_FUNCTION(int, Isendrecv_replace_c, (void*, MPI_Count, MPI_Datatype, int, int, int, int,
-    MPI_Comm comm, MPI_Request*))
-SLUICE_FUNCTION(int, Pack_external_c, (const char*, const void*, MPI_Count, MPI_Datatype, void*,
-    MPI_Count, MPI_Count*))
-SLUICE_FUNCTION(int, Pack_external_size_c, (const char*, MPI_Count, MPI_Datatype, MPI_Count*))
-SLUICE_FUNCTION(int, Unpack_external_c, (const char*, const void*, MPI_Count, MPI_Count*, void*,
-    MPI_Count, MPI_Datatype))
-
 /* Others */
 SLUICE_FUNCTION(int, Comm_idup, (MPI_Comm comm, MPI_Comm*, MPI_Request*))
 SLUICE_FUNCTION(int, Comm_idup_with_info, (MPI_Comm comm, MPI_Info, MPI_Comm*, MPI_Request*))
-SLUICE_FUNCTION(int, Isendrecv, (const void*, int, MPI_Datatype, int, int, void*, int, MPI_Datatype,
-    int, int, MPI_Comm comm, MPI_Request*))
-SLUICE_FUNCTION(int, Isendrecv_replace, (void*, int, MPI_Datatype, int, int, int, int,
-    MPI_Comm comm, MPI_Request*))
-SLUICE_FUNCTION(int, Pack_external, (const char*, const void*, int, MPI_Datatype, void*, MPI_Aint,
-    MPI_Aint*))
-SLUICE_FUNCTION(int, Pack_external_size, (const char*, int, MPI_Datatype, MPI_Aint*))
-SLUICE_FUNCTION(int, Status_c2f08, (const MPI_Status*, MPI_F08_status*))
-SLUICE_FUNCTION(int, Status_f082c, (const MPI_F08_status*, MPI_Status*))
-SLUICE_FUNCTION(int, Status_f082f, (const MPI_F08_status*, MPI_Fint*))
-SLUICE_FUNCTION(int, Status_f2f08, (const MPI_Fint*, MPI_F08_status*))
-SLUICE_FUNCTION(int, Type_create_f90_complex, (int, int, MPI_Datatype*))
-SLUICE_FUNCTION(int, Type_create_f90_integer, (int, MPI_Datatype*))
-SLUICE_FUNCTION(int, Type_create_f90_real, (int, int, MPI_Datatype*))
-SLUICE_FUNCTION(int, Unpack_external, (const char*, const void*, MPI_Aint, MPI_Aint*, void*, int,
-    MPI_Datatype))

@@ -32,6 +32,10 @@ class Fortran(LanguageTest):
     def test_use_mpi(self):
         self.run_everywhere(self.build(MPIFORT, "use_mpi.f90", "attributes_in_c.c"))
 
+    def test_use_mpi_f08(self):
+        for compiler in MPIFORT, "mpifort.mpich":
+            self.run_everywhere(self.build(compiler, "use_mpi_f08.f90", "f08_statuses.c"))
+
     def test_mpif_h(self):
         self.run_everywhere(self.build(BUILD / "bin/mpif77", "mpif_h.f"))
 

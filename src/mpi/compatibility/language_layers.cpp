@@ -61,7 +61,29 @@ int MPII_Win_get_attr(MPI_Win window, int key, void* value, int* flag, ValueKind
   return PMPI_Win_get_attr(window, key, value, flag);
 }
 
+// The mpi_f08 module's MPI_STATUS_IGNORE and the like are variables, which it tells by their
+// addresses. It defines them too, and the dynamic linker makes both libraries use the same ones.
+MPI_F08_status MPIR_F08_MPI_STATUS_IGNORE_OBJ;
+MPI_F08_status MPIR_F08_MPI_STATUSES_IGNORE_OBJ;
+MPI_F08_status* MPI_F08_STATUS_IGNORE;
+MPI_F08_status* MPI_F08_STATUSES_IGNORE;
+int* MPIR_C_MPI_UNWEIGHTED;
+int* MPIR_C_MPI_WEIGHTS_EMPTY;
+
 }  // extern "C"
 #pragma GCC visibility pop
+
+namespace {
+
+// An initial value would not do: the linker may choose the Fortran library's definition, which has
+// none.
+[[gnu::constructor]] void set_markers_for_mpi_f08() {
+  MPI_F08_STATUS_IGNORE = &MPIR_F08_MPI_STATUS_IGNORE_OBJ;
+  MPI_F08_STATUSES_IGNORE = &MPIR_F08_MPI_STATUSES_IGNORE_OBJ;
+  MPIR_C_MPI_UNWEIGHTED = MPI_UNWEIGHTED;
+  MPIR_C_MPI_WEIGHTS_EMPTY = MPI_WEIGHTS_EMPTY;
+}
+
+}  // namespace
 
 }  // namespace sluice::mpi

@@ -50,8 +50,6 @@ SLUICE_GPU_QUERY(Query_ze_support)
 extern "C" {
 MPI_Fint* MPI_F_STATUS_IGNORE = nullptr;
 MPI_Fint* MPI_F_STATUSES_IGNORE = nullptr;
-MPI_F08_status* MPI_F08_STATUS_IGNORE = nullptr;
-MPI_F08_status* MPI_F08_STATUSES_IGNORE = nullptr;
 extern int* const MPI_UNWEIGHTED = &weight_markers[0];
 extern int* const MPI_WEIGHTS_EMPTY = &weight_markers[1];
 }

@@ -1,6 +1,9 @@
-// Addresses, and packing by hand. Packed data is exactly the stream that a message would carry.
+// Addresses, and packing by hand. Packed data is exactly the stream that a message would carry,
+// except in the _external functions.
+#include <string_view>
 #include <utility>
 
+#include "mpi/datatypes/external32.h"
 #include "mpi/entry.h"
 #include "mpi/objects/communicator/communicator.h"
 #include "mpi/objects/datatype/datatype.h"
@@ -21,6 +24,36 @@ std::span<Byte> advance(Byte* packed, Count size, Count* position, std::uint64_t
   }
   *position += static_cast<Count>(bytes);
   return {packed + begin, bytes};
+}
+
+MPI_Count external_size(const char* representation, MPI_Count count, const Datatype& type) {
+  if (std::string_view(&required(representation, "data representation")) != "external32") {
+    fail(MPI_ERR_UNSUPPORTED_DATAREP, "the data representation must be external32");
+  }
+  return total_count(count, static_cast<MPI_Count>(external32::size_of(type)));
+}
+
+int pack_external(const char* function, const char* representation, const void* data,
+                  MPI_Count count, MPI_Datatype datatype, void* packed, MPI_Count size,
+                  MPI_Count* position) {
+  return enter(function, [&] {
+    const Datatype& type = Datatype::committed(datatype);
+    const Buffer buffer = type.buffer(data, count);
+    const MPI_Count bytes = external_size(representation, count, type);
+    external32::pack(type, buffer, advance(static_cast<std::byte*>(packed), size, position, bytes));
+  });
+}
+
+int unpack_external(const char* function, const char* representation, const void* packed,
+                    MPI_Count size, MPI_Count* position, void* data, MPI_Count count,
+                    MPI_Datatype datatype) {
+  return enter(function, [&] {
+    const Datatype& type = Datatype::committed(datatype);
+    const Buffer buffer = type.buffer(data, count);
+    const MPI_Count bytes = external_size(representation, count, type);
+    external32::unpack(type, advance(static_cast<const std::byte*>(packed), size, position, bytes),
+                       buffer);
+  });
 }
 
 }  // namespace
@@ -58,6 +91,30 @@ SLUICE_MPI_AND_C(Pack_size, (Count count, MPI_Datatype type, MPI_Comm comm, Coun
     }
   });
 })
+
+SLUICE_MPI_AND_C(Pack_external,
+                 (const char* representation, const void* data, Count count, MPI_Datatype type,
+                  void* packed, MPI_Aint size, MPI_Aint* position),
+                 {
+                   return pack_external(__func__, representation, data, count, type, packed, size,
+                                        position);
+                 })
+
+SLUICE_MPI_AND_C(Unpack_external,
+                 (const char* representation, const void* packed, MPI_Aint size, MPI_Aint* position,
+                  void* data, Count count, MPI_Datatype type),
+                 {
+                   return unpack_external(__func__, representation, packed, size, position, data,
+                                          count, type);
+                 })
+
+SLUICE_MPI_AND_C(Pack_external_size,
+                 (const char* representation, Count count, MPI_Datatype type, MPI_Aint* size), {
+                   return enter(__func__, [&] {
+                     required(size, "size") =
+                         external_size(representation, count, Datatype::from(type));
+                   });
+                 })
 
 SLUICE_MPI(Get_address)(const void* location, MPI_Aint* address) {
   return enter_any_time(__func__, MPI_COMM_WORLD, [&] {

@@ -60,6 +60,14 @@ class Object {
     return object;
   }
 
+  // The same, for one that has no fixed handle.
+  template <class... Arguments>
+  static T& create_permanent(Arguments&&... arguments) {
+    T& object = create_predefined(kNullHandle, std::forward<Arguments>(arguments)...);
+    object.handle_ = table_.insert(object);
+    return object;
+  }
+
   // Null unless the handle is of a live object from create().
   static T* find_created(int handle) { return table_.find(handle); }
 

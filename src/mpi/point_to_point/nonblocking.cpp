@@ -54,6 +54,38 @@ int create_receive(const char* function, void* buffer, MPI_Count count, MPI_Data
   });
 }
 
+// One half of an MPI_Isendrecv.
+struct Half {
+  const void* address;
+  MPI_Count count;
+  MPI_Datatype type;
+  int peer;
+  int tag;
+};
+
+enum class Buffers : std::uint8_t { kApart, kSame };
+
+int create_send_and_receive(const char* function, Buffers buffers, const Half& out, const Half& in,
+                            MPI_Comm comm, MPI_Request* handle) {
+  return enter(function, comm, [&](const char* name) {
+    Communicator& communicator = Communicator::from(comm);
+    Datatype& send_type = Datatype::committed(out.type);
+    Datatype& receive_type = Datatype::committed(in.type);
+    const Buffer data = send_type.buffer(out.address, out.count);
+    auto both = std::make_unique<SendAndReceive>(SendAndReceive{
+        send_of(communicator, out.peer, out.tag, data, SendMode::kNonblocking),
+        {pattern_of(communicator, in.peer, in.tag), receive_type.buffer(in.address, in.count)},
+        send_type});
+    if (buffers == Buffers::kSame && out.peer != MPI_PROC_NULL && in.peer != MPI_PROC_NULL) {
+      both->copy = std::make_unique_for_overwrite<std::byte[]>(data.bytes);
+      data.read(0, {both->copy.get(), data.bytes});
+      both->send.data = {both->copy.get(), data.bytes};
+    }
+    create_request(name, communicator, receive_type, Use::kOnce, handle,
+                   [&] { return std::move(both); });
+  });
+}
+
 // Calls act(call, request) for each handle. Errors go to that request's communicator.
 template <class Act>
 int act_on_requests(const char* function, MPI_Request* handles, int count, const Act& act) {
@@ -159,6 +191,26 @@ SLUICE_MPI_AND_C(Recv_init,
                  {
                    return create_receive(__func__, buffer, count, type, source, tag, comm, request,
                                          Use::kPersistent);
+                 })
+
+SLUICE_MPI_AND_C(Isendrecv,
+                 (const void* data, Count send_count, MPI_Datatype send_type, int destination,
+                  int send_tag, void* buffer, Count receive_count, MPI_Datatype receive_type,
+                  int source, int receive_tag, MPI_Comm comm, MPI_Request* request),
+                 {
+                   return create_send_and_receive(
+                       __func__, Buffers::kApart,
+                       {data, send_count, send_type, destination, send_tag},
+                       {buffer, receive_count, receive_type, source, receive_tag}, comm, request);
+                 })
+
+SLUICE_MPI_AND_C(Isendrecv_replace,
+                 (void* buffer, Count count, MPI_Datatype type, int destination, int send_tag,
+                  int source, int receive_tag, MPI_Comm comm, MPI_Request* request),
+                 {
+                   return create_send_and_receive(
+                       __func__, Buffers::kSame, {buffer, count, type, destination, send_tag},
+                       {buffer, count, type, source, receive_tag}, comm, request);
                  })
 
 SLUICE_MPI(Start)(MPI_Request* handle) {

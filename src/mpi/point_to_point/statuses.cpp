@@ -35,6 +35,14 @@ int set_elements(const char* function, MPI_Status* status, MPI_Datatype type, MP
   });
 }
 
+// A status is the same five integers in C and in both of Fortran's interfaces.
+int copy_status(const char* function, const void* from, void* to) {
+  return enter(function, [&] {
+    std::memcpy(&real(static_cast<MPI_Status*>(to)), &real(static_cast<const MPI_Status*>(from)),
+                sizeof(MPI_Status));
+  });
+}
+
 }  // namespace
 
 SLUICE_MPI_AND_C(Get_count, (const MPI_Status* status, MPI_Datatype type, Count* count), {
@@ -71,14 +79,28 @@ SLUICE_MPI(Status_set_cancelled)(MPI_Status* status, int flag) {
   return enter(__func__, [&] { set_outcome(real(status), bytes_in(real(status)), flag != 0); });
 }
 
-SLUICE_MPI(Status_c2f)(const MPI_Status* status, MPI_Fint* array) {
-  return enter(__func__,
-               [&] { std::memcpy(&required(array, "array"), &real(status), sizeof *status); });
+SLUICE_MPI(Status_c2f)(const MPI_Status* from, MPI_Fint* to) {
+  return copy_status(__func__, from, to);
 }
 
-SLUICE_MPI(Status_f2c)(const MPI_Fint* array, MPI_Status* status) {
-  return enter(__func__,
-               [&] { std::memcpy(&real(status), &required(array, "array"), sizeof *status); });
+SLUICE_MPI(Status_f2c)(const MPI_Fint* from, MPI_Status* to) {
+  return copy_status(__func__, from, to);
+}
+
+SLUICE_MPI(Status_c2f08)(const MPI_Status* from, MPI_F08_status* to) {
+  return copy_status(__func__, from, to);
+}
+
+SLUICE_MPI(Status_f082c)(const MPI_F08_status* from, MPI_Status* to) {
+  return copy_status(__func__, from, to);
+}
+
+SLUICE_MPI(Status_f2f08)(const MPI_Fint* from, MPI_F08_status* to) {
+  return copy_status(__func__, from, to);
+}
+
+SLUICE_MPI(Status_f082f)(const MPI_F08_status* from, MPI_Fint* to) {
+  return copy_status(__func__, from, to);
 }
 
 }  // namespace sluice::mpi

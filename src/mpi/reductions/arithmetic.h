@@ -11,6 +11,13 @@
 
 namespace sluice::mpi::arithmetic {
 
+// Fortran's REAL*16.
+#ifdef __SIZEOF_FLOAT128__
+using Quadruple = __float128;
+#else
+using Quadruple = long double;
+#endif
+
 template <class T>
 struct Complex {
   T real;

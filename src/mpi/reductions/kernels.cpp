@@ -12,13 +12,6 @@ using namespace arithmetic;  // NOLINT(google-build-using-namespace)
 
 static_assert(sizeof(int) == 4 && sizeof(long) == 8 && sizeof(bool) == 1);
 
-// Fortran's REAL*16.
-#ifdef __SIZEOF_FLOAT128__
-using Quadruple = __float128;
-#else
-using Quadruple = long double;
-#endif
-
 template <class T, class Operator>
 [[gnu::noinline]] void loop(const std::byte* left, const std::byte* right, std::byte* out,
                             std::size_t bytes) {
@@ -49,8 +42,8 @@ void in_default_modes(const std::byte* left, const std::byte* right, std::byte* 
   if constexpr (std::is_integral_v<Number>) {
     loop<T, Operator>(left, right, out, bytes);
   } else {
-    constexpr bool kIsWide = sizeof(Number) > sizeof(double);
-    const std::conditional_t<kIsWide, FloatEnvironment, SseFloatEnvironment> defaults;
+    constexpr bool kIsSse = std::is_same_v<Number, float> || std::is_same_v<Number, double>;
+    const std::conditional_t<kIsSse, SseFloatEnvironment, FloatEnvironment> defaults;
     loop<T, Operator>(left, right, out, bytes);
   }
 }
@@ -125,6 +118,10 @@ Kernel find_kernel(MPI_Op op, MPI_Datatype element) {
       return logical<std::uint8_t>(op);
     case MPI_LOGICAL:
       return logical<std::int32_t>(op);
+#ifdef __FLT16_MAX__
+    case MPIX_C_FLOAT16:
+      return real<_Float16>(op);
+#endif
     case MPI_FLOAT: case MPI_REAL: case MPI_REAL4:
       return real<float>(op);
     case MPI_DOUBLE: case MPI_DOUBLE_PRECISION: case MPI_REAL8:

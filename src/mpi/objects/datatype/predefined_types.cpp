@@ -27,6 +27,7 @@ constexpr Named kScalars[] = {
     NAMED(MPI_INTEGER1),      NAMED(MPI_INTEGER2),      NAMED(MPI_INTEGER4),
     NAMED(MPI_INTEGER8),      NAMED(MPI_REAL),          NAMED(MPI_DOUBLE_PRECISION),
     NAMED(MPI_REAL4),         NAMED(MPI_REAL8),         NAMED(MPI_REAL16),
+    NAMED(MPIX_C_FLOAT16),
 };
 
 constexpr Named kComplexNumbers[] = {

@@ -8,6 +8,7 @@ namespace sluice::mpi {
 namespace {
 
 using OwnedTask = std::unique_ptr<RequestTask>;
+using BothHalves = std::unique_ptr<SendAndReceive>;
 
 class RequestPool {
  public:
@@ -135,6 +136,9 @@ void Request::start(Call& call) {
   } else if (auto* send = std::get_if<SendRequest>(&work)) {
     if (send->done) *send = {send->destination, send->context, send->tag, send->data, send->mode};
     mpi::start(call, *send);
+  } else if (auto* both = std::get_if<BothHalves>(&work)) {
+    mpi::start(call, (*both)->receive);
+    mpi::start(call, (*both)->send);
   } else if (auto* task = std::get_if<OwnedTask>(&work)) {
     (*task)->prepare_next_run(call);
     call.start(**task);
@@ -151,6 +155,9 @@ void Request::cancel(Call& call) {
   if (std::holds_alternative<OwnedTask>(work)) {
     fail(MPI_ERR_REQUEST, "a collective cannot be cancelled");
   }
+  if (std::holds_alternative<BothHalves>(work)) {
+    fail(MPI_ERR_REQUEST, "a combined send and receive cannot be cancelled");
+  }
   if (!is_active || was_seen_done) return;
   if (auto* send = std::get_if<SendRequest>(&work)) return cancel_send(call, *send);
   if (auto* buffered = std::get_if<BufferedSend>(&work)) return cancel_buffered(call, *buffered);
@@ -160,6 +167,9 @@ void Request::cancel(Call& call) {
 void Request::report(MPI_Status* status) const {
   if (const auto* receive = std::get_if<ReceiveRequest>(&work)) {
     return mpi::report(*communicator, *receive, status);
+  }
+  if (const auto* both = std::get_if<BothHalves>(&work)) {
+    return mpi::report(*communicator, (*both)->receive, status);
   }
   const auto* send = std::get_if<SendRequest>(&work);
   if (const auto* buffered = std::get_if<BufferedSend>(&work)) send = buffered->sent.get();

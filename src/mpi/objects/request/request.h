@@ -17,10 +17,20 @@ struct BufferedSend {
   bool cancelling = false;
 };
 
+// Both halves of an MPI_Isendrecv. Request::datatype is that of the receive.
+struct SendAndReceive {
+  SendRequest send;
+  ReceiveRequest receive;
+  Ref<Datatype> send_type;
+  std::unique_ptr<std::byte[]> copy =
+      nullptr;  // of the outgoing data, if the receive overwrites it
+};
+
 struct Request {
   // The first is for a request that is back in the pool.
   using Work = std::variant<std::monostate, SendRequest, ReceiveRequest, BufferedSend,
-                            std::unique_ptr<RequestTask>, GeneralizedRequest>;
+                            std::unique_ptr<SendAndReceive>, std::unique_ptr<RequestTask>,
+                            GeneralizedRequest>;
 
   // The Call is the proof that the lock is held.
   static Request& create(Call& call, Communicator& communicator);
@@ -43,6 +53,9 @@ struct Request {
     if (const auto* send = std::get_if<SendRequest>(&work)) return send->done;
     if (const auto* buffered = std::get_if<BufferedSend>(&work)) {
       return !buffered->cancelling || buffered->sent->done;
+    }
+    if (const auto* both = std::get_if<std::unique_ptr<SendAndReceive>>(&work)) {
+      return (*both)->send.done && (*both)->receive.done;
     }
     if (const auto* own = std::get_if<GeneralizedRequest>(&work)) return own->is_complete;
     const auto* task = std::get_if<std::unique_ptr<RequestTask>>(&work);
