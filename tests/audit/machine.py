@@ -7,6 +7,7 @@ import os
 import signal
 import subprocess
 import time
+import uuid
 from pathlib import Path
 
 KIB = 1024
@@ -25,6 +26,8 @@ class Job:
     overflows: bool = True
     aim: str = "load"  # where faults strike: "start", "load" or "end"
     launcher: str = "sluice"  # or one of hosted.py's
+    cores: int = 0  # if set, each launcher is confined to so many
+    mtu: int = 1500
 
 
 def all_processes():
@@ -35,6 +38,14 @@ def all_processes():
             state, parent, _, session = tail.split()[:4]
             if state not in "ZX":
                 yield int(path.parent.name), int(parent), int(session), head.partition("(")[2]
+
+
+def confinement(job, number):
+    """Machines get different cores while they last, and jobs that run at once start elsewhere."""
+    ours = sorted(os.sched_getaffinity(0))
+    first = (os.getpid() * job.machines + number) * job.cores
+    cores = {ours[(first + each) % len(ours)] for each in range(job.cores)}
+    return ("taskset", "-c", ",".join(map(str, cores))) if cores else ()
 
 
 def send_signal(pids, number):
@@ -53,6 +64,8 @@ class Machine:
         place = ["--nodes", job.machines, "--node-id", number, "--join", join]
         command = [
             *prefix,
+            *confinement(job, number),
+            *(self.own_boot_id() if job.cores and join else ()),
             Path(build) / "bin/sluice",
             "run",
             "-n",
@@ -80,6 +93,12 @@ class Machine:
                 env=os.environ | ({"SLUICE_SECRET": secret} if secret else {}),
                 start_new_session=True,
             )
+
+    def own_boot_id(self):
+        """Machines with the same one take themselves for one host, whose cores they must share."""
+        (self.folder / "boot_id").write_text(f"{uuid.uuid4()}\n")
+        script = 'mount --bind "$0" /proc/sys/kernel/random/boot_id && exec "$@"'
+        return ("unshare", "-m", "sh", "-c", script, self.folder / "boot_id")
 
     def prepare(self, folder, job, number, stranger=False):
         self.folder, self.number, self.faults = Path(folder), number, []

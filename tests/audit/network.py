@@ -27,6 +27,36 @@ table ip resets {
 """
 
 
+# A connection between two ranks uses the links' port, and is known by the start of its greeting.
+# Packets that belong to one pass through the chain `ranks`, and all other TCP through `links`.
+PATHS = """
+table ip paths {
+  set dialers { type ipv4_addr . inet_service . ipv4_addr; flags dynamic; size 65535; }
+  chain ranks {}
+  chain links {}
+  chain datagrams {}
+  chain own_datagrams {}
+  chain learn {
+    tcp flags syn delete @dialers { ip saddr . tcp sport . ip daddr }
+    tcp dport 7001 @th,256,64 0x736c756963655231 add @dialers { ip saddr . tcp sport . ip daddr }
+  }
+  chain leaving {
+    type filter hook output priority 0;
+    ip protocol udp goto own_datagrams
+    jump learn
+  }
+  chain arriving {
+    type filter hook input priority 0;
+    ip protocol udp goto datagrams
+    jump learn
+    ip saddr . tcp sport . ip daddr @dialers goto ranks
+    ip daddr . tcp dport . ip saddr @dialers goto ranks
+    ip protocol tcp goto links
+  }
+}
+"""
+
+
 def is_possible():
     return (
         subprocess.run("unshare -n nft list ruleset", shell=True, capture_output=True).returncode
@@ -55,13 +85,14 @@ class Namespace:
 
 
 class Network:
-    def __init__(self, hosts):
+    def __init__(self, hosts, mtu):
         self.switch = Namespace()
         self.hosts = [Namespace() for _ in range(hosts)]
         self.switch.ip("link add name switch type bridge", "link set dev switch up")
         for number, host in enumerate(self.hosts):
             self.switch.ip(
-                f"link add name port{number} type veth peer name eth0 netns {host.holder.pid}",
+                f"link add name port{number} mtu {mtu} type veth "
+                f"peer name eth0 mtu {mtu} netns {host.holder.pid}",
                 f"link set dev port{number} master switch up",
             )
             host.ip(
@@ -70,6 +101,20 @@ class Network:
                 "link set dev lo up",
             )
         self.switch.nft(RULES)
+
+    def tell_paths_apart(self):
+        """Must come before the job starts."""
+        for host in self.hosts[:-1]:
+            host.nft(PATHS)
+
+    def filter_paths(self, rules, machines=None):
+        """Replaces the rule of each of the chains of PATHS that `rules` names."""
+        script = "".join(
+            f"flush chain ip paths {chain}\n" + (f"add rule ip paths {chain} {rule}\n" * bool(rule))
+            for chain, rule in rules.items()
+        )
+        for number in machines or range(len(self.hosts) - 1):
+            self.hosts[number].nft(script)
 
     @staticmethod
     def address(number):

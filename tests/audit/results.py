@@ -15,6 +15,7 @@ CHECKS = {
     "status": "status, metrics and advice are true",
     "ending": "exit code, one line, nothing left",
     "strangers": "P7 strangers stay out",
+    "paths": "the job took the paths that were to be tested",
     "input": "bad arguments are errors",
     "checker": "the checker rejects doctored records",
 }
@@ -25,7 +26,9 @@ def describe(name, outcome):
     told = f", all told after {figures['told']:.1f} s" if "told" in figures else ""
     lines = [
         f"{'FAILED' if outcome['complaints'] else 'kept':6} {name}: {outcome['steps']} steps, "
-        f"{figures['messages']:,} messages, {figures['recoveries']} recoveries{told}"
+        f"{figures['messages']:,} messages, {figures['recoveries']} recoveries, "
+        f"{figures['fenced']} fenced, {figures['datagrams']:,} datagrams, "
+        f"{figures['rank to rank'] >> 20} MiB between ranks{told}"
     ]
     return "\n".join(
         lines + [f"         {check}: {text}" for check, text in outcome["complaints"][:6]]
@@ -54,6 +57,9 @@ def table(outcomes):
         f"\n{total['messages']:,} messages, {total['probes']:,} probes, "
         f"{total['cancels']:,} cancels, {total['blocks']:,} blocks of collectives, "
         f"{total['reductions']:,} reductions, {total['recoveries']:,} recoveries. "
+        f"{total['fenced']:,} machines and links were fenced. Ranks sent {total['datagrams']:,} "
+        f"datagrams, repeated {total['repeats']:,} of them, moved {total['rank to rank'] >> 20:,} "
+        f"MiB on their own connections and lost {total['connections lost']:,} of those. "
         f"The slowest survivor was told after {most['told']:.1f} s."
     )
     return "\n".join(rows)

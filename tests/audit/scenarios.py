@@ -4,6 +4,7 @@ import signal
 
 from machine import KIB, Job
 from observer import METRICS, watching
+from paths import PATHS
 from scripts import (
     CORRUPT,
     DROP_LONG_PACKETS,
@@ -201,4 +202,6 @@ OBSERVED = {
     "status-paused-machine": under_load(watching(pause(3, "machine", SHORT)), job=WATCHED),
 }
 
-SCENARIOS = STRANGERS | ONLY_DELAY | FATAL | HOSTED | OBSERVED | JUMBLES | PLACEMENTS | CORNERS
+SCENARIOS = (
+    PATHS | STRANGERS | ONLY_DELAY | FATAL | HOSTED | OBSERVED | JUMBLES | PLACEMENTS | CORNERS
+)

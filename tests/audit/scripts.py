@@ -34,6 +34,7 @@ class Scenario:
     script: callable = operator.methodcaller("start")
     networked: bool = False
     evidence: str = ""  # a count in the report which shows that the script had an effect
+    figures: tuple = ()  # those of the verdict's that show which paths the job took
 
     def play(self, folder):
         kind = Stage if self.job.launcher == "sluice" else HostedStage
@@ -47,6 +48,8 @@ class Scenario:
             verdict.expect(
                 "strangers", verdict.report.get(self.evidence), f"no {self.evidence} reported"
             )
+        for name in self.figures if "recoveries" in verdict.report else ():
+            verdict.expect("paths", verdict.figures[name], f"the report has nothing for '{name}'")
         return verdict
 
 

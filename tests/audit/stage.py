@@ -26,7 +26,7 @@ class Stage:
     def __init__(self, folder, job, networked):
         self.folder, self.job = Path(folder), job
         self.secret = secrets.token_hex(16)
-        self.network = Network(job.machines + 1) if networked else None
+        self.network = Network(job.machines + 1, job.mtu) if networked else None
         self.machines, self.strangers, self.facts = {}, [], []
 
     def launch(self, number, host, name, job, secret, stranger=False):

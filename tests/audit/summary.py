@@ -55,6 +55,7 @@ class RankReader:
             "facts": [],
             "times": {},
             "memory": {},
+            "descriptors": [],  # of the rank and of its parent: the first counts, and the most
             "error": None,
             "later": [],
             "stalled": 0,
@@ -178,6 +179,14 @@ class RankReader:
 
     def on_memory(self, when, rank_kib, agent_kib):
         self.summary["memory"][when] = (int(rank_kib) << 10, int(agent_kib) << 10)
+
+    def on_descriptors(self, *counts):
+        counts = list(map(int, counts))
+        first, most = self.summary["descriptors"] or (counts, counts)
+        self.summary["descriptors"] = (first, list(map(max, most, counts)))
+
+    def on_round(self, number):
+        """Only scripts look at these."""
 
     def on_stalled(self, seconds):
         self.summary["stalled"] = float(seconds)

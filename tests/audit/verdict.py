@@ -12,7 +12,16 @@ TOLD_WITHIN_SECONDS = 30
 GRACE_SECONDS = 10
 MIB = 1 << 20
 # The programs that overflow in every step, and room for their own buffers beyond the plain load's.
-LOADS = {"load": 0, "jumble": 32 * MIB, "threads": 64 * MIB}
+LOADS = {
+    "load": 0,
+    "jumble": 32 * MIB,
+    "threads": 64 * MIB,
+    "chatter": 24 * MIB,
+    "absent-chatter": 24 * MIB,
+    "chatter-threads": 48 * MIB,
+}
+CONNECTIONS_OF_A_RANK = 24
+MOST_STRANGERS = 256
 
 CHECK_OF_FACT = {
     "P1": "once",
@@ -23,8 +32,12 @@ CHECK_OF_FACT = {
 }
 
 
-def is_fatal(fault):
-    seconds = fault.get("seconds", math.inf)
+def option(job, name, default):
+    return dict(zip(job["options"][::2], job["options"][1::2])).get(name, default)
+
+
+def is_fatal(fault, leeway):
+    seconds = fault.get("seconds", math.inf) - leeway
     if ONLY_DELAY_SECONDS <= seconds < FATAL_SECONDS:
         raise ValueError(f"nothing is promised for {fault}")
     return seconds >= FATAL_SECONDS
@@ -51,7 +64,12 @@ class Verdict:
                 for record in machine["records"]
                 if "crash" in record["times"]
             ]
-        self.fatal_at = min((fault["at"] for fault in self.faults if is_fatal(fault)), default=None)
+        # A higher limit on silence moves both of the promised times.
+        self.leeway = option(self.job, "--silence-limit", ONLY_DELAY_SECONDS) - ONLY_DELAY_SECONDS
+        self.fatal_at = min(
+            (fault["at"] + self.leeway for fault in self.faults if is_fatal(fault, self.leeway)),
+            default=None,
+        )
         self.report = next(
             (machine["report"] for machine in self.machines if machine["report"]), {}
         )
@@ -69,6 +87,7 @@ class Verdict:
         self.check_records()
         self.check_delivery()
         self.check_strangers()
+        self.check_descriptors()
         if self.fatal_at is None:
             self.check_success()
             self.check_memory()
@@ -174,6 +193,8 @@ class Verdict:
         allowed = job["pool"] + job["send_limit"] + (neighbours + 1) * 2.1 * MIB + 8 * MIB
         if job["program"] in LOADS:  # the buffers of the client itself
             allowed += job["ranks"] * 6 * 66_000 + 2 * MIB + LOADS[job["program"]]
+        elif job["program"].endswith("bystanders"):
+            allowed += 18 * MIB
         elif job["program"] == "deep-backlog":
             allowed += job["ranks"] * 400 * 8000
         for record in self.records:
@@ -182,6 +203,20 @@ class Verdict:
                 self.expect(
                     "memory", growth <= allowed, f"rank {record['rank']} grew by {growth} bytes"
                 )
+
+    def check_descriptors(self):
+        job = self.job
+        ranks_each = math.ceil(job["ranks"] / job["machines"])
+        # A link may have six dials beside its connection, and so may its peer.
+        of_agent = 13 * job["machines"] + ranks_each * CONNECTIONS_OF_A_RANK
+        of_agent += MOST_STRANGERS * bool(self.report.get("strangers_dropped", 1))
+        for record in self.records:
+            if record["descriptors"] and job["launcher"] == "sluice":
+                first, most = record["descriptors"]
+                holds = most[0] - first[0] <= CONNECTIONS_OF_A_RANK + 8
+                holds &= most[1] - first[1] <= of_agent
+                text = f"descriptors of rank {record['rank']} and its agent: {first}, later {most}"
+                self.expect("memory", holds, text)
 
     def check_peaks(self):
         job = self.job
@@ -310,11 +345,22 @@ class Verdict:
             "the maximum": max(totals, default=0) <= (times["max"] or 0) + 0.01,
             "the count over 100 ms": sum(total > 100 for total in totals) <= over,
         }
+        most_fenced = 0 if report["recovery"] == "strict" else max(1, job["machines"] // 50)
+        claims["the fence"] = all(
+            len(each["fenced_machines"]) + len(each["fenced_links"]) <= most_fenced
+            for each in latest
+        )
+        claims["the strict time"] = all(each["strict_ms"] >= each["total_ms"] for each in latest)
         if self.fatal_at is None:
             claims |= self.claims_of_finished_job()
         for what, holds in claims.items():
             self.expect("report", holds, f"the report is wrong about {what}")
         self.figures["recoveries"] = count
+        self.figures["datagrams"] = report["shortcut_packets"]
+        self.figures["repeats"] = report["shortcut_repeats"]
+        self.figures["rank to rank"] = report["bulk_bytes"]["tcp"]
+        self.figures["connections lost"] = report["bulk_connections_lost"]
+        self.figures["fenced"] = report["machines_fenced"] + report["links_fenced"]
         if not self.faults and job["program"] in LOADS and not job["quirk"]:
             unexcused = [
                 r for r in slow if r["total_ms"] - (r.get("stall") or {}).get("ms", 0) > 100
@@ -330,6 +376,7 @@ class Verdict:
         )
         claims = {
             "bytes delivered": report["bytes_delivered"] >= self.figures["bytes"],
+            "unconfirmed recoveries": report["recoveries_unconfirmed"] == 0,
             "the ending": report["exit_code"] == 0 and report["fatal_error"] is None,
         }
         if job["launcher"] == "sluice":  # only then is the agent a rank's parent

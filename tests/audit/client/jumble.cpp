@@ -2,7 +2,9 @@
 // can receive in any order and with any pattern, and the program is still sure to finish.
 #include <algorithm>
 #include <atomic>
+#include <utility>
 
+#include "any_way.h"
 #include "exchange.h"
 #include "lane.h"
 #include "programs.h"
@@ -22,12 +24,6 @@ constexpr Mode kModes[] = {Mode::kNonblocking, Mode::kNonblocking, Mode::kNonblo
                            Mode::kBuffered};
 
 enum Spread { kIncast, kAllToAll, kFountain, kDeepPair, kSkewed, kElephants, kSpreads };
-
-struct Message {
-  int source;
-  int tag;
-  int length;
-};
 
 int count_messages(uint64_t plan, int from, int to) {
   const int one = scramble(plan, 1) % world.size;
@@ -69,20 +65,16 @@ class Jumble {
   void run(int step);
 
  private:
-  uint64_t roll() { return scramble(plan_, world.rank, ++rolls_); }
-  uint64_t roll_shape() { return roll() % 2 ? roll() : 0; }
+  uint64_t roll() { return dice_.roll(); }
+  uint64_t roll_shape() { return dice_.roll_shape(); }
   void send_all();
-  Pattern pick_pattern();
-  void strike_off(const MPI_Status& status);
-  void post_and_thin_out();
-  void receive_some();
   void send_and_doubt();
 
   int number_;
   Lane lane_;
   Lane doubts_;
   uint64_t plan_ = 0;
-  uint64_t rolls_ = 0;
+  Dice dice_;
   std::vector<Message> expected_;
 };
 
@@ -97,53 +89,6 @@ void Jumble::send_all() {
     for (int i = 0; i < count_messages(plan_, peer, world.rank); ++i) {
       expected_.push_back(plan_message(plan_, peer, world.rank, i));
     }
-  }
-}
-
-// One that fits a message still to come, with room for any that it fits.
-Pattern Jumble::pick_pattern() {
-  const Message& aim = expected_[roll() % expected_.size()];
-  Pattern pattern = {roll() % 2 ? aim.source : MPI_ANY_SOURCE, roll() % 4 ? aim.tag : MPI_ANY_TAG,
-                     0, roll_shape()};
-  for (const Message& message : expected_) {
-    if ((pattern.source == MPI_ANY_SOURCE || pattern.source == message.source) &&
-        (pattern.tag == MPI_ANY_TAG || pattern.tag == message.tag)) {
-      pattern.capacity = std::max(*pattern.capacity, message.length);
-    }
-  }
-  return pattern;
-}
-
-void Jumble::strike_off(const MPI_Status& status) {
-  const auto found = std::ranges::find_if(expected_, [&](const Message& message) {
-    return message.source == status.MPI_SOURCE && message.tag == status.MPI_TAG;
-  });
-  if (found == expected_.end()) return record_fact("P1", "messages_never_planned", 1, 0, 0);
-  expected_.erase(found);
-}
-
-// A receive that can be cancelled after a later one has got a message that fits it was passed over.
-void Jumble::post_and_thin_out() {
-  const int receives = expected_.size() > 500 && roll() % 16 == 0 ? 300 : 1 + roll() % 6;
-  for (int i = 0; i < receives; ++i) lane_.post(pick_pattern());
-  strike_off(lane_.wait_for_any_receive());
-  while (lane_.has_receives()) {
-    if (const auto status = lane_.cancel_earliest_receive()) strike_off(*status);
-  }
-}
-
-void Jumble::receive_some() {
-  const int way = roll() % 7;
-  if (way >= 5) return post_and_thin_out();
-  const Pattern pattern = pick_pattern();
-  if (way == 0) return strike_off(lane_.receive(pattern));
-  if (way == 1) return strike_off(lane_.probe_and_receive(pattern));
-  if (way == 2) return strike_off(lane_.match_and_receive(pattern));
-  // Some polls are given up, and others go on until they succeed.
-  for (const bool insists = roll() % 2;; sleep_for(0.0001)) {
-    const auto status = way == 3 ? lane_.poll_and_receive(pattern) : lane_.poll_and_match(pattern);
-    if (status) return strike_off(*status);
-    if (!insists) return;
   }
 }
 
@@ -168,6 +113,7 @@ void Jumble::send_and_doubt() {
 
 void Jumble::run(int step) {
   plan_ = scramble(step, number_, world.size);
+  dice_.seed = plan_;
   lane_.forget_freed_sends();
   MPI_Comm group;
   CHECKED(MPI_Comm_dup, lane_.communicator(), &group);
@@ -181,7 +127,7 @@ void Jumble::run(int step) {
   if (step % 2) subtract(group, step);
   CHECKED(MPI_Comm_free, &group);
   send_and_doubt();
-  while (!expected_.empty()) receive_some();
+  receive_in_any_way(lane_, dice_, std::exchange(expected_, {}));
   lane_.wait_for_all();
   doubts_.wait_for_all();
   for (; !exchanges.empty(); exchanges.pop_back()) exchanges.back().finish();

@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <cfenv>
 #include <cstdlib>
 
 #include "lane.h"
@@ -134,6 +135,18 @@ void interrupt_often() {
   setitimer(ITIMER_REAL, &every_millisecond, nullptr);
 }
 
+// The program's rounding mode must not reach a predefined reduction.
+int odd_rounding() { return world.rank % 2 ? FE_UPWARD : FE_TOWARDZERO; }
+
+volatile sig_atomic_t was_terminated = 0;
+
+void catch_termination() {
+  struct sigaction action = {};
+  action.sa_handler = [](int) { was_terminated = 1; };
+  action.sa_flags = SA_RESTART;
+  sigaction(SIGTERM, &action, nullptr);
+}
+
 void crash(const std::string& how) {
   record("crash %.4f", now());
   if (how == "exit") std::exit(0);
@@ -163,9 +176,12 @@ void run_load(double seconds, const std::string& quirk, const Sideline& sideline
   MPI_Comm shuffled;
   CHECKED(MPI_Comm_split, MPI_COMM_WORLD, world.rank % 3 == 1, scramble(world.rank) % 1000,
           &shuffled);
+  if (quirk == "rounding") std::fesetround(odd_rounding());
+  if (quirk == "checkpoint" || quirk == "outstay") catch_termination();
   const double end = now() + seconds;
   for (int step = 1, stop = 0; !stop; ++step) {
     record_step(step);
+    if (step % 4 == 1) record_descriptors();
     if (step == kQuirkStep) show_quirk(quirk);
     const int collector = scramble(step) % world.size;
     exchange_halos(halos, step);
@@ -176,6 +192,13 @@ void run_load(double seconds, const std::string& quirk, const Sideline& sideline
     await_helpers();
     stop = world.rank == 0 && step > kQuirkStep && (now() > end || flag_is_up("stop"));
     CHECKED(MPI_Allreduce, MPI_IN_PLACE, &stop, 1, MPI_INT, MPI_MAX, MPI_COMM_WORLD);
+    if (quirk == "checkpoint") {  // the job ends only once every rank has had the signal
+      stop = was_terminated;
+      CHECKED(MPI_Allreduce, MPI_IN_PLACE, &stop, 1, MPI_INT, MPI_MIN, MPI_COMM_WORLD);
+    }
+  }
+  if (quirk == "rounding") {
+    record_fact("input", "rounding_mode", std::fegetround(), odd_rounding(), odd_rounding());
   }
 }
 

@@ -19,7 +19,7 @@ void dawdle_if(bool wanted) {
 
 void start(const std::string& program) {
   int level = MPI_THREAD_SINGLE;
-  if (program == "threads") {
+  if (program.ends_with("threads")) {
     CHECKED(MPI_Init_thread, nullptr, nullptr, MPI_THREAD_MULTIPLE, &level);
     record_fact("input", "thread_level", level, MPI_THREAD_MULTIPLE, MPI_THREAD_MULTIPLE);
   } else {
@@ -59,21 +59,28 @@ void finish(const std::string& quirk) {
 
 int main(int argc, char** argv) {
   using namespace audit;
-  const std::map<std::string, void (*)()> corners = {{"starvation", run_starvation},
-                                                     {"clogged", run_clogged_starvation},
-                                                     {"deep-backlog", run_deep_backlog},
-                                                     {"buffering", run_buffering},
-                                                     {"flood", run_flood},
-                                                     {"churn", run_churn},
-                                                     {"bad-arguments", run_bad_arguments},
-                                                     {"probing", run_probing_starvation},
-                                                     {"matching", run_matching_starvation},
-                                                     {"many-patterns", run_many_patterns},
-                                                     {"stopped-receiver", run_stopped_receiver},
-                                                     {"tableau", run_tableau},
-                                                     {"deadlock", run_deadlock}};
-  const std::map<std::string, Sideline (*)()> loads = {
-      {"load", [] { return Sideline(); }}, {"jumble", make_jumble}, {"threads", make_threads}};
+  const std::map<std::string, void (*)()> corners = {
+      {"starvation", run_starvation},
+      {"clogged", run_clogged_starvation},
+      {"deep-backlog", run_deep_backlog},
+      {"buffering", run_buffering},
+      {"flood", run_flood},
+      {"churn", run_churn},
+      {"bad-arguments", run_bad_arguments},
+      {"probing", run_probing_starvation},
+      {"matching", run_matching_starvation},
+      {"many-patterns", run_many_patterns},
+      {"stopped-receiver", run_stopped_receiver},
+      {"bystanders", run_bystanders},
+      {"clogging-bystanders", run_clogging_bystanders},
+      {"tableau", run_tableau},
+      {"deadlock", run_deadlock}};
+  const std::map<std::string, Sideline (*)()> loads = {{"load", [] { return Sideline(); }},
+                                                       {"jumble", make_jumble},
+                                                       {"threads", make_threads},
+                                                       {"chatter", make_chatter},
+                                                       {"absent-chatter", make_absent_chatter},
+                                                       {"chatter-threads", make_chatter_threads}};
   const std::string program = argc > 2 ? argv[2] : "";
   const std::string quirk = argc > 4 ? argv[4] : "";
   if (!(loads.contains(program) && argc > 3) && !corners.contains(program)) {

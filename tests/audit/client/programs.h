@@ -9,6 +9,9 @@ namespace audit {
 using Sideline = std::function<void(int step)>;
 Sideline make_jumble();
 Sideline make_threads();
+Sideline make_chatter();
+Sideline make_absent_chatter();  // uses flags, so its ranks must share a host
+Sideline make_chatter_threads();
 
 // Time steps like the main job's, until `seconds` have passed or the flag "stop" is up. One rank
 // shows the `quirk`, if it is one of those in load.cpp, in its twentieth step.
@@ -28,6 +31,10 @@ void run_probing_starvation();
 void run_matching_starvation();
 void run_many_patterns();
 void run_stopped_receiver();
+
+// In bystanders.cpp. In the second, the bystanders also fill the workers' pools.
+void run_bystanders();
+void run_clogging_bystanders();
 
 // In poses.cpp. These stand still in a known state, which the job must then describe.
 void run_tableau();

@@ -8,6 +8,7 @@
 #include <cstdarg>
 #include <cstdio>
 #include <cstdlib>
+#include <filesystem>
 #include <fstream>
 #include <thread>
 
@@ -51,6 +52,17 @@ int current_step() { return step_now; }
 
 void record_memory(const char* when) {
   record("memory %s %ld %ld", when, status_kib(getpid(), "VmHWM"), status_kib(getppid(), "VmHWM"));
+}
+
+void record_descriptors() {
+  const auto count = [](int pid) {
+    long open = 0;
+    std::error_code gone;
+    std::filesystem::directory_iterator each("/proc/" + std::to_string(pid) + "/fd", gone);
+    for (; !gone && each != end(each); each.increment(gone)) ++open;
+    return open;
+  };
+  record("descriptors %ld %ld", count(getpid()), count(getppid()));
 }
 
 void record_fact(const char* promise, const char* name, double value, double least, double most) {

@@ -10,6 +10,7 @@ void open_record(const std::string& folder);
 void record_step(int step);
 int current_step();
 void record_memory(const char* when);
+void record_descriptors();  // how many this rank and its parent have open
 
 // Something that the client measured, and the range in which `promise` holds.
 void record_fact(const char* promise, const char* name, double value, double least, double most);

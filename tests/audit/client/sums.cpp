@@ -1,6 +1,7 @@
 #include "sums.h"
 
 #include <bit>
+#include <cfenv>
 #include <cinttypes>
 #include <cmath>
 
@@ -65,9 +66,12 @@ std::vector<double> operands(MPI_Comm group, int step, int length) {
   int rank = 0;
   MPI_Comm_rank(group, &rank);
   std::vector<double> values(length);
+  const int rounding = std::fegetround();  // the checker rounds its operands to nearest
+  std::fesetround(FE_TONEAREST);
   for (int i = 0; i < length; ++i) {
     values[i] = i < kPeriod ? operand(rank, step, i) : values[i - kPeriod];
   }
+  std::fesetround(rounding);
   return values;
 }
 

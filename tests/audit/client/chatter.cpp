@@ -1,0 +1,163 @@
+// Many short exchanges between the same few partners, which is what opens datagram shortcuts,
+// connections between ranks and direct links. Longer messages are mixed in, so that neighbouring
+// messages of one channel travel by different paths. The partners change every few steps.
+#include <algorithm>
+#include <set>
+
+#include "any_way.h"
+#include "programs.h"
+#include "record.h"
+#include "sums.h"
+
+namespace audit {
+namespace {
+
+constexpr int kRounds = 16;
+constexpr int kStrokes = 60;
+constexpr int kStepsWithSamePartners = 5;
+constexpr int kLongest = 1500 * kKiB;
+constexpr int kMoreThanAWindow = 45;  // a shortcut has at most 32 packets unacknowledged
+constexpr double kPatienceSeconds = 8;
+// Around what fits in a datagram, with an MTU of 1,500 or of 9,000 or with none, and in a copy.
+constexpr int kEdges[] = {1300, 1380, 1420, 1473, 8850, 8950, 32768, 32769, 65536, 65537};
+constexpr Mode kRareModes[] = {Mode::kSynchronous, Mode::kPersistent, Mode::kFreed};
+
+int draw_length(uint64_t dice) {
+  const uint64_t more = dice / 256;
+  if (dice % 256 < 2) return 64 * kKiB + more % (kLongest - 64 * kKiB);
+  if (dice % 256 < 14) return kEdges[more % std::size(kEdges)];
+  return dice % 256 < 18 ? more % kSmallestMessage : kSmallestMessage + more / 8 % (8 << more % 8);
+}
+
+class Chatter {
+ public:
+  explicit Chatter(int number)
+      : number_(number),
+        lanes_{{"even" + std::to_string(number), 0}, {"odd" + std::to_string(number), 0}},
+        rally_("rally" + std::to_string(number), 0) {}
+
+  void run(int step);
+  void send_and_stay_away(int step);
+
+ private:
+  // In each pairing every rank is its partner's partner. Some may be their own.
+  int partner(int step, int pairing) const {
+    const int sum = scramble(step / kStepsWithSamePartners, pairing) % world.size;
+    return (sum + world.size - world.rank) % world.size;
+  }
+  void exchange(Lane& lane, const std::set<int>& partners, uint64_t plan);
+  void rally(int partner, uint64_t plan);
+  void send_and_doubt(int partner);
+
+  int number_;
+  Lane lanes_[2];  // used in turn, because a partner may be one round ahead
+  Lane rally_;
+  Dice dice_;
+};
+
+void Chatter::exchange(Lane& lane, const std::set<int>& partners, uint64_t plan) {
+  const auto messages = [&](int from, int to) {
+    const uint64_t dice = scramble(plan, from, to);
+    std::vector<Message> planned(dice % 32 ? 1 + dice / 32 % 4 : kMoreThanAWindow);
+    for (int i = 0; Message & message : planned) {
+      const uint64_t each = scramble(dice, ++i);
+      message = {from, static_cast<int>(each % 3), draw_length(each / 3)};
+    }
+    return planned;
+  };
+  std::vector<Message> expected;
+  for (const int peer : partners) {
+    for (const Message& message : messages(world.rank, peer)) {
+      Mode mode = Mode::kNonblocking;
+      if (dice_.roll() % 16 == 0 && message.length <= 64 * kKiB) {
+        mode = kRareModes[dice_.roll() % std::size(kRareModes)];
+      }
+      lane.send(peer, message.tag, message.length, mode, dice_.roll_shape());
+    }
+    std::ranges::copy(messages(peer, world.rank), std::back_inserter(expected));
+  }
+  receive_in_any_way(lane, dice_, std::move(expected));
+  lane.wait_for_all();
+}
+
+// Blocking calls only. The turn to send passes to and fro.
+void Chatter::rally(int partner, uint64_t plan) {
+  for (int stroke = 0; stroke < kStrokes; ++stroke) {
+    const uint64_t dice = scramble(plan, world.rank + partner, stroke);
+    const int length = draw_length(dice);
+    if ((scramble(dice) % 2 == 0) == (world.rank < partner)) {
+      rally_.send(partner, stroke % 3, length, Mode::kBlocking, dice_.roll_shape());
+    } else {
+      rally_.receive({partner, MPI_ANY_TAG, length, dice_.roll_shape()});
+    }
+  }
+}
+
+// Cancels sends that may be on their way as datagrams. The last message has a tag of its own.
+void Chatter::send_and_doubt(int partner) {
+  constexpr int kLast = 9;
+  for (int i = 0; i < 6; ++i) {
+    rally_.send(partner, i, kSmallestMessage + dice_.roll() % 500, Mode::kNonblocking);
+    if (dice_.roll() % 2) rally_.cancel_latest_send();
+  }
+  rally_.send(partner, kLast, kSmallestMessage, Mode::kNonblocking);
+  while (rally_.receive({partner, MPI_ANY_TAG, kKiB}).MPI_TAG != kLast) continue;
+  rally_.wait_for_all();
+}
+
+void Chatter::run(int step) {
+  const uint64_t plan = scramble(step, number_, world.size);
+  dice_.seed = plan;
+  const std::set<int> partners = {partner(step, 0), partner(step, 1), partner(step, 2)};
+  for (Lane& lane : lanes_) lane.forget_freed_sends();
+  for (int round = 0; round < kRounds; ++round) {
+    exchange(lanes_[round % 2], partners, scramble(plan, round));
+    if (round % 4 == 0) reduce(rally_.communicator(), step * kRounds + round / 4 * 2);
+  }
+  if (const int other = partner(step, 0); other != world.rank) {
+    rally(other, plan);
+    send_and_doubt(other);
+  }
+}
+
+// A message must arrive although its sender makes no further MPI call, even if its first path
+// fails.
+void Chatter::send_and_stay_away(int step) {
+  const int other = partner(step, 0);
+  if (other == world.rank) return;
+  const int length = step % 2 ? 100 : kLongest;
+  const std::string flag =
+      "../arrived-" + std::to_string(step) + "-" + std::to_string(std::min(world.rank, other));
+  if (world.rank < other) {
+    rally_.send(other, 0, length, step % 2 ? Mode::kBlocking : Mode::kNonblocking);
+    record_fact("P2", "arrived_while_its_sender_was_away", await_flag(flag, kPatienceSeconds), 1,
+                1);
+    rally_.wait_for_all();
+  } else {
+    rally_.receive({other, 0, length});
+    raise_flag(flag);
+  }
+}
+
+}  // namespace
+
+// None is ever deleted: sends that were freed may be read until MPI_Finalize.
+Sideline make_chatter() {
+  return [chatter = new Chatter(0)](int step) { chatter->run(step); };
+}
+
+Sideline make_absent_chatter() {
+  return [chatter = new Chatter(0)](int step) {
+    chatter->run(step);
+    chatter->send_and_stay_away(step);
+  };
+}
+
+Sideline make_chatter_threads() {
+  return [first = new Chatter(1), second = new Chatter(2)](int step) {
+    start_helper([=] { first->run(step); });
+    start_helper([=] { second->run(step); });
+  };
+}
+
+}  // namespace audit

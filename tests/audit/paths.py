@@ -1,0 +1,335 @@
+"""Scenarios for the paths that pass the agents by, which are datagrams and connections from rank
+to rank, and for what a job does about frozen machines. Most have exactly one core for each rank."""
+
+import concurrent.futures
+import contextlib
+import dataclasses
+import random
+import signal
+import subprocess
+import sys
+import time
+from pathlib import Path
+
+import scripts
+from machine import KIB, Job, send_signal
+from scripts import LONG, SHORT, Scenario, cut, kill, pause, reset, spoil
+from verdict import TOLD_WITHIN_SECONDS, option
+
+MIB = 1024 * KIB
+CHATTER = Job(ranks=8, cores=2, program="chatter", seconds=120)
+BOTH_PATHS = ("datagrams", "rank to rank")
+EVERY_TRICK = ("double", "reorder", "alter", "replay", "misdeliver")
+STRICT = ("--recovery", "strict")
+RESET = "ip protocol tcp numgen random mod %d == 0 reject with tcp reset"
+LOSE = "numgen random mod 100 < %d drop"
+
+
+def chatter(**changes):
+    return dataclasses.replace(CHATTER, **changes)
+
+
+ROOMY = chatter(pool=64 * MIB, send_limit=16 * MIB, overflows=False)
+TINY = chatter(pool=16 * KIB, send_limit=16 * KIB, mtu=9000)
+THREADS = chatter(program="chatter-threads", mtu=60_000)
+ABSENT = chatter(program="absent-chatter")
+# More peers than a rank has shortcuts or connections for, and more than 32 machines.
+CROWD = chatter(ranks=24, machines=12)
+GRID = chatter(ranks=40, machines=40, cores=1)
+
+
+def on_paths(*actions, job=CHATTER, figures=BOTH_PATHS, firewall=None):
+    """The firewall's rules are there from the start."""
+    script = scripts.under_load(*actions, job=job).script
+
+    def prepare_and_play(stage):
+        stage.network.tell_paths_apart()
+        if firewall:
+            stage.network.filter_paths(firewall)
+        script(stage)
+
+    return Scenario(job, prepare_and_play, networked=True, figures=figures)
+
+
+def note_harmless(stage, kind):
+    """However long it lasts, such a fault must be only delay."""
+    stage.machines[0].note(kind=kind, at=time.time(), seconds=0)
+
+
+def filtering(seconds, machines=None, **rules):
+    """Spoils only paths that the job can do without. With no seconds, it does so for good."""
+
+    def action(stage):
+        note_harmless(stage, f"filter {rules}")
+        stage.network.filter_paths(rules, machines)
+        if seconds:
+            time.sleep(seconds)
+            stage.network.filter_paths(dict.fromkeys(rules), machines)
+
+    return action
+
+
+def cut_links_alone(stage):
+    """Datagrams and the ranks' connections still pass, and must not hide the cut."""
+    stage.machines[0].note(kind="cut", at=time.time())
+    stage.network.filter_paths({"links": "drop"}, [2])
+
+
+def wait(seconds):
+    return lambda stage: time.sleep(seconds)
+
+
+def goes_on(stage):
+    """The job must make headway in the state that it is in, and not only once that has ended."""
+    record = next(iter(stage.machines[0].records().values()))
+    steps = record.read_text().count("\nstep ")
+    stage.wait_for(f"\nstep {steps + 10} ", stage.job.ranks)
+
+
+def together(*actions):
+    def action(stage):
+        with concurrent.futures.ThreadPoolExecutor() as pool:
+            list(pool.map(lambda each: each(stage), actions))
+
+    return action
+
+
+def stutter(seconds, targets=("rank", "agent", "machine"), seed=0):
+    """Freezes one victim after another, for about as long as the runtime's own timers run."""
+
+    def action(stage):
+        note_harmless(stage, "stutter")
+        dice, end = random.Random(seed), time.time() + seconds
+        victims = [each.victims(target) for each in stage.machines.values() for target in targets]
+        while time.time() < end:
+            pids = dice.choice(victims)
+            send_signal(pids, signal.SIGSTOP)
+            time.sleep(dice.choice((0.01, 0.022, 0.03, 0.04, 0.06, 0.1) * 3 + (0.27, 0.32, 1.05)))
+            send_signal(pids, signal.SIGCONT)
+            time.sleep(dice.uniform(0, 0.04))
+
+    return action
+
+
+def helper(namespace, script, *arguments):
+    command = [*namespace.prefix, sys.executable, Path(__file__).with_name(script), *arguments]
+    return subprocess.run(list(map(str, command)), capture_output=True, text=True)
+
+
+def meddle(seconds, *tricks):
+    def action(stage):
+        note_harmless(stage, f"meddling {tricks}")
+        with concurrent.futures.ThreadPoolExecutor() as pool:
+            meddler = pool.submit(helper, stage.network.switch, "meddler.py", seconds, *tricks)
+            time.sleep(0.3)
+            stage.network.spoil("ip protocol udp drop", seconds - 0.5)
+        result = meddler.result()
+        holds = result.returncode == 0 and int(result.stdout) > 0
+        stage.facts.append(("paths", holds, f"no datagram was meddled with: {result.stderr[-300:]}"))
+
+    return action
+
+
+def flood_ranks(seconds):
+    def action(stage):
+        note_harmless(stage, "flood of datagrams")
+        ports = [
+            line.split()[3]
+            for host in stage.network.hosts[:-1]
+            for line in subprocess.check_output([*host.prefix, "ss", "-Huan"], text=True).splitlines()
+        ]
+        stage.facts.append(("paths", ports, "no rank has a port"))
+        result = helper(stage.network.hosts[-1], "stranger.py", "datagrams", seconds, *ports)
+        stage.facts.append(("strangers", result.returncode == 0, result.stderr[-300:]))
+
+    return action
+
+
+def ask_for_checkpoint(stage):
+    """SIGTERM for one launcher must reach every rank, and MPI must keep working meanwhile."""
+    stage.start_load()
+    stage.machines[2].launcher.terminate()
+
+
+def outstay_grace(stage):
+    """Every rank has had its grace, so all are killed and none counts as a survivor."""
+    stage.start_load()
+    end = time.time() + option(dataclasses.asdict(stage.job), "--grace", None)
+    stage.machines[1].launcher.terminate()
+    stage.machines[0].note(kind="end of the grace", at=end, machines=list(stage.machines))
+    for machine in stage.machines.values():
+        code = machine.launcher.wait(TOLD_WITHIN_SECONDS)
+        holds = code == 128 + signal.SIGTERM and time.time() >= end
+        stage.facts.append(("ending", holds, f"{code}, {time.time() - end:.1f} s after the grace"))
+
+
+def rounds_worked(stage):
+    records = stage.machines[0].records().values()
+    return max((path.read_bytes().count(b"\nround ") for path in records), default=0)
+
+
+def beside_bystanders(strike, program="bystanders", figures=BOTH_PATHS, **changes):
+    """Again and again, `strike` holds for as long as the workers need for a few more rounds."""
+
+    def work_on(stage, seconds):
+        goal, end = rounds_worked(stage) + 5, time.time() + seconds
+        while rounds_worked(stage) < goal and time.time() < end:
+            time.sleep(0.02)
+        return time.time() < end
+
+    def script(stage):
+        stage.network.tell_paths_apart()
+        stage.start()
+        stage.wait_for("step 1 ", stage.job.ranks)
+        dice, end = random.Random(1), time.time() + 20
+        while time.time() < end and work_on(stage, 30) and work_on(stage, 30):
+            note_harmless(stage, strike.__name__)
+            began = time.time()
+            with strike(stage, dice):
+                went_on = work_on(stage, 8)
+            print(f"{stage.folder.name} {time.time() - began:.2f}", file=open("/tmp/audit-times", "a"))
+            stage.facts.append(("progress", went_on, f"the workers waited for {strike.__name__}"))
+        stage.stop_load()
+
+    return Scenario(chatter(program=program, **changes), script, networked=True, figures=figures)
+
+
+@contextlib.contextmanager
+def stopping(pids):
+    send_signal(pids, signal.SIGSTOP)
+    yield
+    send_signal(pids, signal.SIGCONT)
+
+
+def stopped_ranks(stage, dice):
+    """No recovery waits for a rank, so there may be any number of these."""
+    pids = [
+        pid
+        for machine in stage.machines.values()
+        for pid in machine.records().keys() - machine.ranks_that_wrote("\nround ")
+    ]
+    return stopping(dice.sample(pids, dice.randint(2, len(pids))))
+
+
+def a_frozen_machine(stage, dice):
+    return stopping(stage.machines[3].victims(dice.choice(("machine", "agent"))))
+
+
+@contextlib.contextmanager
+def a_machine_cut_off(stage, dice):
+    way = dice.choice(("iifname", "oifname"))
+    stage.network.switch.nft(f"add rule bridge audit spoil {way} port3 drop")
+    yield
+    stage.network.switch.nft("flush chain bridge audit spoil")
+    time.sleep(1)
+
+
+@contextlib.contextmanager
+def silent_connections(stage, dice):
+    stage.network.filter_paths({"ranks": "drop"})
+    yield
+    stage.network.filter_paths({"ranks": None})
+    time.sleep(2)
+
+
+DATAGRAMS = {
+    "chatter": on_paths(wait(2)),
+    "chatter-roomy": on_paths(wait(2), job=ROOMY),
+    "chatter-tiny": on_paths(wait(2), job=TINY),
+    "chatter-threads": on_paths(wait(2), job=THREADS),
+    "chatter-local-nodes": Scenario(chatter(cores=8, seconds=3), figures=BOTH_PATHS),
+    "chatter-rounding": on_paths(stutter(3), job=chatter(quirk="rounding")),
+    "datagrams-meddled": on_paths(meddle(6, *EVERY_TRICK)),
+    "datagrams-meddled-roomy": on_paths(meddle(6, *EVERY_TRICK), job=ROOMY),
+    "datagrams-meddled-threads": on_paths(meddle(6, *EVERY_TRICK), job=THREADS),
+    "datagrams-late": on_paths(meddle(8, *["reorder"] * 20, "hold", "lose"), job=TINY),
+    "datagrams-lost-sender-away": on_paths(filtering(8, datagrams=LOSE % 5), job=ABSENT),
+    "datagrams-blocked-one-way": on_paths(filtering(None, [1, 2], datagrams="drop"), goes_on),
+    "datagrams-refused": on_paths(filtering(None, datagrams="reject"), goes_on),
+    "datagrams-forbidden": on_paths(filtering(None, own_datagrams="drop"), goes_on),
+    "datagrams-long-ones-dropped": on_paths(
+        filtering(None, datagrams="ip length > 500 drop"), goes_on, job=TINY
+    ),
+    "datagrams-flood": on_paths(together(flood_ranks(13), lambda stage: stage.pester(13), goes_on)),
+}
+
+LOST = (*BOTH_PATHS, "connections lost")
+CONNECTIONS = {
+    "connections-reset": on_paths(filtering(8, ranks=RESET % 30), figures=LOST),
+    "connections-reset-threads": on_paths(filtering(8, ranks=RESET % 30), job=THREADS, figures=LOST),
+    "connections-corrupted": on_paths(
+        filtering(8, ranks=scripts.CORRUPT.replace("mod 100", "mod 10")), figures=LOST
+    ),
+    "connections-silent": on_paths(filtering(None, ranks="drop"), goes_on, figures=LOST),
+    "connections-silent-one-way": on_paths(
+        filtering(None, [0, 3], ranks="drop"), goes_on, job=ABSENT, figures=LOST
+    ),
+    "connections-silent-strict": on_paths(
+        filtering(None, ranks="ip length > 1400 drop"),
+        goes_on,
+        job=chatter(options=STRICT),
+        figures=LOST,
+    ),
+    "connections-lossy": on_paths(filtering(8, ranks=LOSE % 20), job=ABSENT),
+    "connections-replayed": Scenario(
+        CHATTER, scripts.replay_while_links_reconnect, networked=True, figures=BOTH_PATHS
+    ),
+    "firewall": on_paths(goes_on, figures=(), firewall={"ranks": "drop", "datagrams": "drop"}),
+    "firewall-refusing": on_paths(
+        goes_on, figures=(), firewall={"ranks": RESET % 1, "datagrams": "reject"}
+    ),
+}
+
+FENCED = (*BOTH_PATHS, "fenced")
+ONLY_DELAY = {
+    "chatter-short-pause-rank": on_paths(pause(1, "rank", SHORT), goes_on),
+    "chatter-short-pause-agent": on_paths(pause(2, "agent", SHORT), goes_on, job=ROOMY),
+    "chatter-short-pause-root": on_paths(pause(0, "machine", SHORT), goes_on, job=THREADS),
+    "chatter-short-cut": on_paths(cut([3], seconds=SHORT), goes_on, job=TINY),
+    "chatter-short-cut-one-way": on_paths(cut([0], seconds=SHORT, both_ways=False), goes_on),
+    "chatter-flapping": on_paths(scripts.flap, reset(2), spoil(scripts.LOSE, 3)),
+    "stutter": on_paths(stutter(10), figures=FENCED),
+    "stutter-twice-threads": on_paths(together(stutter(10), stutter(10, seed=1)), job=THREADS),
+    "stutter-meddled": on_paths(together(stutter(10), meddle(10, *EVERY_TRICK)), job=TINY),
+    "stutter-strict": on_paths(stutter(6), job=chatter(options=STRICT)),
+    "stutter-crowd": on_paths(stutter(10), goes_on, job=CROWD, figures=FENCED),
+    "stutter-grid": on_paths(stutter(10), reset(2), cut([7], seconds=SHORT), job=GRID),
+    "raised-limit": on_paths(
+        pause(1, "rank", 14),
+        cut([2], seconds=14.5),
+        pause(0, "machine", 14),
+        job=chatter(options=("--silence-limit", 15)),
+    ),
+    "checkpoint": Scenario(chatter(quirk="checkpoint"), ask_for_checkpoint, networked=True),
+}
+
+FATAL = {
+    "chatter-kill-rank": on_paths(wait(2), kill(1, "rank"), job=THREADS),
+    "chatter-kill-agent": on_paths(wait(2), kill(2, "agent"), job=ROOMY),
+    "chatter-kill-machine": on_paths(wait(2), kill(3, "machine"), scripts.restart(3)),
+    "chatter-stop-rank": on_paths(wait(2), kill(1, "rank", signal.SIGSTOP), job=TINY),
+    "chatter-long-pause-agent": on_paths(wait(2), pause(1, "agent", LONG), job=ROOMY),
+    "chatter-long-cut-one-way": on_paths(wait(2), cut([1], seconds=LONG, both_ways=False)),
+    "chatter-links-cut-alone": on_paths(wait(2), cut_links_alone, job=ROOMY),
+    "chatter-kill-in-flood": on_paths(together(flood_ranks(14), kill(3, "machine"))),
+    "raised-limit-passed": on_paths(
+        pause(1, "machine", 16.5), job=chatter(options=("--silence-limit", 15))
+    ),
+    "grace-outstayed": Scenario(
+        chatter(quirk="outstay", options=("--grace", 3)), outstay_grace, networked=True
+    ),
+}
+
+CLOGGING = "clogging-bystanders"
+BYSTANDERS = {
+    "beside-stopped-ranks": beside_bystanders(stopped_ranks),
+    "beside-stopped-ranks-strict": beside_bystanders(stopped_ranks, options=STRICT),
+    "beside-stopped-senders": beside_bystanders(stopped_ranks, CLOGGING),
+    "beside-frozen-machine": beside_bystanders(a_frozen_machine, figures=FENCED),
+    "beside-frozen-senders": beside_bystanders(a_frozen_machine, CLOGGING),
+    "beside-cut-machine": beside_bystanders(a_machine_cut_off, figures=FENCED),
+    "beside-cut-senders": beside_bystanders(a_machine_cut_off, CLOGGING),
+    "beside-silent-connections": beside_bystanders(silent_connections),
+}
+
+PATHS = BYSTANDERS | ONLY_DELAY | FATAL | CONNECTIONS | DATAGRAMS
