@@ -73,6 +73,7 @@ Json describe(const RecoveryFigures& log, const Report& report) {
           {"recoveries_unconfirmed", log.unconfirmed},
           {"machines_fenced", log.machines_fenced},
           {"links_fenced", log.links_fenced},
+          {"largest_fence", log.largest_fence},
           {"most_fenced_machines", most_fenced},
           {"quiesced_ms", milliseconds(log.quiesced)}};
 }

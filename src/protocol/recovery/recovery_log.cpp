@@ -59,6 +59,7 @@ void RecoveryLog::add_fence(std::uint64_t epoch, const Fence& fence) {
   const std::size_t links_before = known.links.size();
   known.merge(fence);
   links_fenced_ += known.links.size() - links_before;
+  largest_fence_ = std::max<std::uint64_t>(largest_fence_, fence.size());
 }
 
 void RecoveryLog::add(RecoveryRecord record) {
@@ -86,7 +87,8 @@ RecoveryFigures RecoveryLog::figures() const {
                           .strict_time = strict_times_.figures(),
                           .quiesced = quiesced_,
                           .unconfirmed = unconfirmed_.size(),
-                          .links_fenced = links_fenced_};
+                          .links_fenced = links_fenced_,
+                          .largest_fence = largest_fence_};
   for (const auto& [node, times] : times_fenced_) {
     figures.machines_fenced += times;
     figures.most_fenced.add({node, times});

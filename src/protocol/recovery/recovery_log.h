@@ -61,10 +61,11 @@ struct RecoveryFigures {
   TimeFigures strict_time;
   Duration quiesced{};
   // Recoveries that have ended but have no time yet, because some machine has not confirmed them.
-  // They are not in `count`, but their fences are in the three figures below.
+  // They are not in `count`, but their fences are in the figures below.
   std::uint64_t unconfirmed = 0;
   std::uint64_t machines_fenced = 0;  // summed over recoveries
   std::uint64_t links_fenced = 0;
+  std::uint64_t largest_fence = 0;  // the most machines and links that one root left out at once
   Leaders most_fenced;  // machines, in the place of ranks
 };
 
@@ -123,6 +124,7 @@ class RecoveryLog {
   std::deque<Fence> unconfirmed_;  // of the epochs after `count_`
   std::map<NodeId, std::uint64_t> times_fenced_;
   std::uint64_t links_fenced_ = 0;
+  std::uint64_t largest_fence_ = 0;
   std::deque<RecoveryRecord> latest_;
   std::vector<RecoveryRecord> slow_;
 };

@@ -83,6 +83,7 @@ TEST(RecoveryLog, AFenceIsNamedBeforeItsRecoveryHasBeenTimed) {
   EXPECT_EQ(figures.unconfirmed, 2u);
   EXPECT_EQ(figures.machines_fenced, 3u);
   EXPECT_EQ(figures.links_fenced, 1u);
+  EXPECT_EQ(figures.largest_fence, 3u);
   EXPECT_EQ(figures.most_fenced.entries().front().rank, 7);
 
   log.add({});
