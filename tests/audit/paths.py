@@ -21,7 +21,9 @@ CHATTER = Job(ranks=8, cores=2, program="chatter", seconds=120)
 BOTH_PATHS = ("datagrams", "rank to rank")
 EVERY_TRICK = ("double", "reorder", "alter", "replay", "misdeliver")
 STRICT = ("--recovery", "strict")
+END_DEADLOCKS = ("--on-deadlock", "abort")
 RESET = "ip protocol tcp numgen random mod %d == 0 reject with tcp reset"
+DROP_ACKNOWLEDGEMENTS = "ip length < 70 drop"
 LOSE = "numgen random mod 100 < %d drop"
 
 
@@ -163,6 +165,25 @@ def outstay_grace(stage):
         stage.facts.append(("ending", holds, f"{code}, {time.time() - end:.1f} s after the grace"))
 
 
+def last_words(job, figures, **rules):
+    def script(stage):
+        stage.network.tell_paths_apart()
+        stage.start()
+        stage.wait_for("step 2 ", stage.job.ranks)
+        filtering(None, **rules)(stage)
+        stage.raise_flag("go")
+
+    return Scenario(job, script, networked=True, figures=figures)
+
+
+def run_into_deadlock(stage):
+    """Its proof counts packets, which the faults before it must not have thrown off."""
+    stage.raise_flag("stop")
+    stage.wait_for("\nstuck", stage.job.ranks)
+    stage.machines[0].note(kind="deadlock", at=time.time() + 4)  # "blocked for 5 s"
+    stage.wait_for("job-fatal error: deadlock", stage.job.ranks)
+
+
 def rounds_worked(stage):
     records = stage.machines[0].records().values()
     return max((path.read_bytes().count(b"\nround ") for path in records), default=0)
@@ -250,6 +271,9 @@ DATAGRAMS = {
     "datagrams-long-ones-dropped": on_paths(
         filtering(None, datagrams="ip length > 500 drop"), goes_on, job=TINY
     ),
+    "datagrams-lost-last": last_words(
+        chatter(program="last-short-words", overflows=False), ("repeats",), datagrams="drop"
+    ),
     "datagrams-flood": on_paths(together(flood_ranks(13), lambda stage: stage.pester(13), goes_on)),
 }
 
@@ -270,6 +294,15 @@ CONNECTIONS = {
         job=chatter(options=STRICT),
         figures=LOST,
     ),
+    "connections-unacknowledged": on_paths(
+        filtering(None, ranks=DROP_ACKNOWLEDGEMENTS), goes_on, job=chatter(options=STRICT)
+    ),
+    "connections-unacknowledged-last": last_words(
+        chatter(program="last-long-words"), ("rank to rank",), ranks=DROP_ACKNOWLEDGEMENTS
+    ),
+    "connections-silent-last": last_words(
+        chatter(program="last-long-words"), ("rank to rank",), ranks="drop"
+    ),
     "connections-lossy": on_paths(filtering(8, ranks=LOSE % 20), job=ABSENT),
     "connections-replayed": Scenario(
         CHATTER, scripts.replay_while_links_reconnect, networked=True, figures=BOTH_PATHS
@@ -287,6 +320,11 @@ ONLY_DELAY = {
     "chatter-short-pause-root": on_paths(pause(0, "machine", SHORT), goes_on, job=THREADS),
     "chatter-short-cut": on_paths(cut([3], seconds=SHORT), goes_on, job=TINY),
     "chatter-short-cut-one-way": on_paths(cut([0], seconds=SHORT, both_ways=False), goes_on),
+    "chatter-no-deadlock": on_paths(
+        cut([1, 2], seconds=SHORT), goes_on, job=chatter(options=END_DEADLOCKS)
+    ),
+    "chatter-signals": on_paths(goes_on, filtering(3, ranks=RESET % 30), job=chatter(quirk="signals")),
+    "chatter-hydra": on_paths(meddle(3, *EVERY_TRICK), reset(2), job=chatter(launcher="hydra")),
     "chatter-flapping": on_paths(scripts.flap, reset(2), spoil(scripts.LOSE, 3)),
     "stutter": on_paths(stutter(10), figures=FENCED),
     "stutter-twice-threads": on_paths(together(stutter(10), stutter(10, seed=1)), job=THREADS),
@@ -312,6 +350,13 @@ FATAL = {
     "chatter-long-cut-one-way": on_paths(wait(2), cut([1], seconds=LONG, both_ways=False)),
     "chatter-links-cut-alone": on_paths(wait(2), cut_links_alone, job=ROOMY),
     "chatter-kill-in-flood": on_paths(together(flood_ranks(14), kill(3, "machine"))),
+    "chatter-orphan": Scenario(chatter(quirk="orphan"), networked=True, figures=BOTH_PATHS),
+    "chatter-deadlock": on_paths(
+        together(meddle(4, *EVERY_TRICK, "lose"), filtering(4, ranks=RESET % 30), stutter(4)),
+        run_into_deadlock,
+        job=chatter(quirk="deadlock", options=END_DEADLOCKS),
+    ),
+    "chatter-srun-kill-rank": on_paths(wait(2), kill(0, "rank"), job=chatter(launcher="srun")),
     "raised-limit-passed": on_paths(
         pause(1, "machine", 16.5), job=chatter(options=("--silence-limit", 15))
     ),

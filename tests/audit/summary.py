@@ -188,6 +188,9 @@ class RankReader:
     def on_round(self, number):
         """Only scripts look at these."""
 
+    def on_stuck(self):
+        """Nor does anything else look at this."""
+
     def on_stalled(self, seconds):
         self.summary["stalled"] = float(seconds)
 

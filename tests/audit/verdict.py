@@ -346,8 +346,9 @@ class Verdict:
             "the count over 100 ms": sum(total > 100 for total in totals) <= over,
         }
         most_fenced = 0 if report["recovery"] == "strict" else max(1, job["machines"] // 50)
-        claims["the fence"] = all(
-            len(each["fenced_machines"]) + len(each["fenced_links"]) <= most_fenced
+        # A recovery lists the fences of both roots.
+        claims["the fence"] = report["largest_fence"] <= most_fenced and all(
+            len(each["fenced_machines"]) + len(each["fenced_links"]) <= 2 * report["largest_fence"]
             for each in latest
         )
         claims["the strict time"] = all(each["strict_ms"] >= each["total_ms"] for each in latest)

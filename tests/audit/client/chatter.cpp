@@ -141,6 +141,42 @@ void Chatter::send_and_stay_away(int step) {
 
 }  // namespace
 
+// Pairs warm their paths up, and wait for the flag "go". Then each sends a message that it does not
+// wait for, and `after` follows.
+static void have_last_word(int length, void (*after)(Lane&)) {
+  Lane& lane = *new Lane("words", 0);
+  const int other = (world.rank + world.size / 2) % world.size;
+  record_step(1);
+  for (int i = 0; i < 300; ++i) {
+    lane.post({other, 0, length});
+    lane.send(other, 0, length, Mode::kNonblocking);
+    lane.wait_for_all();
+  }
+  record_step(2);
+  await_flag("go", 60);
+  lane.send(other, 0, length, Mode::kFreed);
+  lane.receive({other, 0, length});
+  after(lane);
+}
+
+void run_last_short_words() {
+  have_last_word(100, [](Lane&) {});
+}
+
+// The connections have no further use, but a recovery must find them drained.
+void run_last_long_words() {
+  have_last_word(70 * kKiB, [](Lane& lane) {
+    CHECKED(MPI_Barrier, lane.communicator());
+    constexpr int kBurst = 8;
+    for (int i = 0; i < kBurst; ++i) lane.send(0, 1, 60 * kKiB, Mode::kNonblocking);
+    if (world.rank == 0) sleep_for(0.2);
+    for (int i = 0; world.rank == 0 && i < kBurst * world.size; ++i) {
+      lane.receive({MPI_ANY_SOURCE, 1, 60 * kKiB});
+    }
+    lane.wait_for_all();
+  });
+}
+
 // None is ever deleted: sends that were freed may be read until MPI_Finalize.
 Sideline make_chatter() {
   return [chatter = new Chatter(0)](int step) { chatter->run(step); };

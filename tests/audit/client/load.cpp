@@ -192,6 +192,10 @@ void run_load(double seconds, const std::string& quirk, const Sideline& sideline
     await_helpers();
     stop = world.rank == 0 && step > kQuirkStep && (now() > end || flag_is_up("stop"));
     CHECKED(MPI_Allreduce, MPI_IN_PLACE, &stop, 1, MPI_INT, MPI_MAX, MPI_COMM_WORLD);
+    if (stop && quirk == "deadlock") {
+      record("stuck");
+      halos.receive({(world.rank + 1) % world.size, 0});
+    }
     if (quirk == "checkpoint") {  // the job ends only once every rank has had the signal
       stop = was_terminated;
       CHECKED(MPI_Allreduce, MPI_IN_PLACE, &stop, 1, MPI_INT, MPI_MIN, MPI_COMM_WORLD);

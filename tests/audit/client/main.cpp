@@ -73,6 +73,8 @@ int main(int argc, char** argv) {
       {"stopped-receiver", run_stopped_receiver},
       {"bystanders", run_bystanders},
       {"clogging-bystanders", run_clogging_bystanders},
+      {"last-short-words", run_last_short_words},
+      {"last-long-words", run_last_long_words},
       {"tableau", run_tableau},
       {"deadlock", run_deadlock}};
   const std::map<std::string, Sideline (*)()> loads = {{"load", [] { return Sideline(); }},

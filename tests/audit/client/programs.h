@@ -32,6 +32,10 @@ void run_matching_starvation();
 void run_many_patterns();
 void run_stopped_receiver();
 
+// In chatter.cpp. These use a path for the last time just after it has failed.
+void run_last_short_words();
+void run_last_long_words();
+
 // In bystanders.cpp. In the second, the bystanders also fill the workers' pools.
 void run_bystanders();
 void run_clogging_bystanders();
