@@ -19,7 +19,10 @@ from scenarios import SCENARIOS
 
 
 def find(name):
-    return SCENARIOS.get(name) or chance.draw(int(name.removeprefix("seed-")))
+    kind, _, seed = name.rpartition("-")
+    return SCENARIOS.get(name) or {"seed": chance.draw, "paths": chance.draw_on_paths}[kind](
+        int(seed)
+    )
 
 
 def play(name, folder):
@@ -60,6 +63,9 @@ def main():
         "--seeds", type=int, nargs=2, metavar=("FIRST", "END"), help="play random scenarios instead"
     )
     parser.add_argument(
+        "--paths", action="store_true", help="aim the seeds at the paths from rank to rank"
+    )
+    parser.add_argument(
         "--jobs", type=int, default=max(1, os.cpu_count() // 4), help="scenarios at a time"
     )
     arguments = parser.parse_args()
@@ -69,7 +75,8 @@ def main():
         if any(fnmatch.fnmatch(name, each) for each in arguments.patterns)
     ]
     if arguments.seeds:
-        names = [f"seed-{seed}" for seed in range(*arguments.seeds)]
+        kind = "paths" if arguments.paths else "seed"
+        names = [f"{kind}-{seed}" for seed in range(*arguments.seeds)]
     if not names:
         sys.exit("the scenarios are: " + " ".join(SCENARIOS))
     if any(find(name).networked for name in names) and not network.is_possible():

@@ -3,6 +3,7 @@
 import random
 import signal
 
+import paths
 import scripts
 from machine import KIB, Job
 
@@ -65,3 +66,54 @@ def draw(seed):
     actions = [draw_delay(dice, job) for _ in range(dice.randint(1, 3))]
     actions += [draw_death(dice, job)] * dice.randrange(2)
     return scripts.under_load(*actions, job=job)
+
+
+def draw_job_on_paths(dice):
+    machines = dice.choice((2, 2, 3, 3, 4, 4, 5, 8, 34))
+    ranks_each = dice.choice((2, 2, 3, 4)) if machines < 5 else 1 + (machines < 30)
+    pool = dice.choice((16 * KIB, 66 * KIB, 100_000, 65_536 * KIB))
+    options = (
+        *("--routing", dice.choice(("auto", "auto", "relayed"))),
+        *("--tree-radix", dice.choice((2, 16))),
+        *("--recovery", dice.choice(("global", "global", "strict", "local"))),
+        *paths.END_DEADLOCKS,
+    )
+    return paths.chatter(
+        ranks=machines * max(ranks_each, -(-5 // machines)),
+        machines=machines,
+        cores=max(ranks_each, -(-5 // machines)) + (dice.randrange(4) == 0),
+        program=dice.choice(("chatter", "chatter", "chatter-threads")),
+        pool=pool,
+        send_limit=dice.choice((16 * KIB, 66 * KIB, 16_384 * KIB)),
+        overflows=pool < 1024 * KIB,
+        options=options,
+        mtu=dice.choice((1500, 9000, 60_000)),
+    )
+
+
+def draw_trouble_on_paths(dice, job):
+    """Four things at once: to datagrams, to the ranks' connections, to processes and to links."""
+    some = dice.sample(range(job.machines), dice.randint(1, job.machines))
+    datagrams = dice.choice(
+        (
+            paths.meddle(4, *paths.EVERY_TRICK),
+            paths.meddle(4, *["forward"] * 30, "reorder", "hold", "lose"),
+            paths.filtering(4, some, datagrams=paths.LOSE % dice.choice((1, 10, 100))),
+            paths.wait(1),
+        )
+    )
+    rule = dice.choice(
+        (paths.RESET % 10, paths.RESET % 200, paths.LOSE % 10, "drop", paths.CORRUPT)
+    )
+    connections = paths.filtering(dice.choice((0.3, 1.2, 4)), some, ranks=rule)
+    freezes = paths.stutter(dice.choice((0, 4)), seed=dice.random())
+    links = paths.filtering(2, some, links=dice.choice((None, paths.RESET % 100, paths.LOSE % 2)))
+    return paths.together(datagrams, connections, freezes, links)
+
+
+def draw_on_paths(seed):
+    dice = random.Random(seed)
+    job = draw_job_on_paths(dice)
+    actions = [draw_trouble_on_paths(dice, job), draw_delay(dice, job)]
+    actions += dice.choice(([draw_trouble_on_paths(dice, job)], [draw_death(dice, job)]))
+    return paths.on_paths(*actions, job=job)

@@ -6,11 +6,13 @@ import json
 import os
 import signal
 import subprocess
+import threading
 import time
 import uuid
 from pathlib import Path
 
 KIB = 1024
+NOTING = threading.Lock()  # several faults may strike at once
 
 
 @dataclasses.dataclass
@@ -28,6 +30,7 @@ class Job:
     launcher: str = "sluice"  # or one of hosted.py's
     cores: int = 0  # if set, each launcher is confined to so many
     mtu: int = 1500
+    descriptors: int = 0  # if set, the hard limit on each process's
 
 
 def all_processes():
@@ -65,6 +68,7 @@ class Machine:
         command = [
             *prefix,
             *confinement(job, number),
+            *(("prlimit", f"--nofile={job.descriptors}") if job.descriptors else ()),
             *(self.own_boot_id() if job.cores and join else ()),
             Path(build) / "bin/sluice",
             "run",
@@ -143,8 +147,9 @@ class Machine:
         ]
 
     def note(self, **fault):
-        self.faults.append(fault)
-        (self.folder / "faults.json").write_text(json.dumps(self.faults))
+        with NOTING:
+            self.faults.append(fault)
+            (self.folder / "faults.json").write_text(json.dumps(self.faults))
 
     def kill(self, target, number=signal.SIGKILL):
         """With SIGSTOP, a pause that never ends."""

@@ -4,6 +4,7 @@ to rank, and for what a job does about frozen machines. Most have exactly one co
 import concurrent.futures
 import contextlib
 import dataclasses
+import os
 import random
 import signal
 import subprocess
@@ -13,6 +14,7 @@ from pathlib import Path
 
 import scripts
 from machine import KIB, Job, send_signal
+from network import Network
 from scripts import LONG, SHORT, Scenario, cut, kill, pause, reset, spoil
 from verdict import TOLD_WITHIN_SECONDS, option
 
@@ -24,7 +26,9 @@ STRICT = ("--recovery", "strict")
 END_DEADLOCKS = ("--on-deadlock", "abort")
 RESET = "ip protocol tcp numgen random mod %d == 0 reject with tcp reset"
 DROP_ACKNOWLEDGEMENTS = "ip length < 70 drop"
-LOSE = "numgen random mod 100 < %d drop"
+CORRUPT = scripts.CORRUPT.replace("mod 100", "mod 10")
+SPARE_STRANGER = f"ip saddr != {Network.address(CHATTER.machines)}"  # a reset would stop its script
+LOSE = "numgen random mod 101 < %d drop"
 
 
 def chatter(**changes):
@@ -77,6 +81,15 @@ def cut_links_alone(stage):
     stage.network.filter_paths({"links": "drop"}, [2])
 
 
+def is_bound(stage):
+    for machine in stage.machines.values():
+        shares = [os.sched_getaffinity(pid) for pid in machine.records()]
+        holds = all(len(share) == 1 for share in shares) and len(set().union(*shares)) == len(
+            shares
+        )
+        stage.facts.append(("paths", holds, f"ranks are not on a core each, but on {shares}"))
+
+
 def wait(seconds):
     return lambda stage: time.sleep(seconds)
 
@@ -120,14 +133,16 @@ def helper(namespace, script, *arguments):
 
 def meddle(seconds, *tricks):
     def action(stage):
-        note_harmless(stage, f"meddling {tricks}")
+        note_harmless(stage, f"meddling: {sorted(set(tricks))}")
         with concurrent.futures.ThreadPoolExecutor() as pool:
             meddler = pool.submit(helper, stage.network.switch, "meddler.py", seconds, *tricks)
             time.sleep(0.3)
             stage.network.spoil("ip protocol udp drop", seconds - 0.5)
         result = meddler.result()
         holds = result.returncode == 0 and int(result.stdout) > 0
-        stage.facts.append(("paths", holds, f"no datagram was meddled with: {result.stderr[-300:]}"))
+        stage.facts.append(
+            ("paths", holds, f"no datagram was meddled with: {result.stderr[-300:]}")
+        )
 
     return action
 
@@ -138,7 +153,9 @@ def flood_ranks(seconds):
         ports = [
             line.split()[3]
             for host in stage.network.hosts[:-1]
-            for line in subprocess.check_output([*host.prefix, "ss", "-Huan"], text=True).splitlines()
+            for line in subprocess.check_output(
+                [*host.prefix, "ss", "-Huan"], text=True
+            ).splitlines()
         ]
         stage.facts.append(("paths", ports, "no rank has a port"))
         result = helper(stage.network.hosts[-1], "stranger.py", "datagrams", seconds, *ports)
@@ -151,6 +168,13 @@ def ask_for_checkpoint(stage):
     """SIGTERM for one launcher must reach every rank, and MPI must keep working meanwhile."""
     stage.start_load()
     stage.machines[2].launcher.terminate()
+
+
+def ask_for_checkpoint_behind_cut(stage):
+    stage.start_load()
+    together(
+        cut([2], seconds=3), lambda _: (time.sleep(1), stage.machines[2].launcher.terminate())
+    )(stage)
 
 
 def outstay_grace(stage):
@@ -205,10 +229,8 @@ def beside_bystanders(strike, program="bystanders", figures=BOTH_PATHS, **change
         dice, end = random.Random(1), time.time() + 20
         while time.time() < end and work_on(stage, 30) and work_on(stage, 30):
             note_harmless(stage, strike.__name__)
-            began = time.time()
             with strike(stage, dice):
                 went_on = work_on(stage, 8)
-            print(f"{stage.folder.name} {time.time() - began:.2f}", file=open("/tmp/audit-times", "a"))
             stage.facts.append(("progress", went_on, f"the workers waited for {strike.__name__}"))
         stage.stop_load()
 
@@ -254,7 +276,7 @@ def silent_connections(stage, dice):
 
 
 DATAGRAMS = {
-    "chatter": on_paths(wait(2)),
+    "chatter": on_paths(wait(2), is_bound),
     "chatter-roomy": on_paths(wait(2), job=ROOMY),
     "chatter-tiny": on_paths(wait(2), job=TINY),
     "chatter-threads": on_paths(wait(2), job=THREADS),
@@ -280,10 +302,10 @@ DATAGRAMS = {
 LOST = (*BOTH_PATHS, "connections lost")
 CONNECTIONS = {
     "connections-reset": on_paths(filtering(8, ranks=RESET % 30), figures=LOST),
-    "connections-reset-threads": on_paths(filtering(8, ranks=RESET % 30), job=THREADS, figures=LOST),
-    "connections-corrupted": on_paths(
-        filtering(8, ranks=scripts.CORRUPT.replace("mod 100", "mod 10")), figures=LOST
+    "connections-reset-threads": on_paths(
+        filtering(8, ranks=RESET % 30), job=THREADS, figures=LOST
     ),
+    "connections-corrupted": on_paths(filtering(8, ranks=CORRUPT), figures=LOST),
     "connections-silent": on_paths(filtering(None, ranks="drop"), goes_on, figures=LOST),
     "connections-silent-one-way": on_paths(
         filtering(None, [0, 3], ranks="drop"), goes_on, job=ABSENT, figures=LOST
@@ -323,9 +345,14 @@ ONLY_DELAY = {
     "chatter-no-deadlock": on_paths(
         cut([1, 2], seconds=SHORT), goes_on, job=chatter(options=END_DEADLOCKS)
     ),
-    "chatter-signals": on_paths(goes_on, filtering(3, ranks=RESET % 30), job=chatter(quirk="signals")),
+    "chatter-signals": on_paths(
+        goes_on, filtering(3, ranks=RESET % 30), job=chatter(quirk="signals")
+    ),
     "chatter-hydra": on_paths(meddle(3, *EVERY_TRICK), reset(2), job=chatter(launcher="hydra")),
     "chatter-flapping": on_paths(scripts.flap, reset(2), spoil(scripts.LOSE, 3)),
+    "chatter-troubled": on_paths(
+        together(meddle(4, *EVERY_TRICK), filtering(4, ranks=RESET % 100), stutter(3))
+    ),
     "stutter": on_paths(stutter(10), figures=FENCED),
     "stutter-twice-threads": on_paths(together(stutter(10), stutter(10, seed=1)), job=THREADS),
     "stutter-meddled": on_paths(together(stutter(10), meddle(10, *EVERY_TRICK)), job=TINY),
@@ -337,6 +364,25 @@ ONLY_DELAY = {
         cut([2], seconds=14.5),
         pause(0, "machine", 14),
         job=chatter(options=("--silence-limit", 15)),
+    ),
+    "checkpoint-behind-cut": Scenario(
+        chatter(quirk="checkpoint"), ask_for_checkpoint_behind_cut, networked=True
+    ),
+    "chatter-compute": on_paths(
+        goes_on, goes_on, job=chatter(quirk="compute", ranks=5, machines=5, cores=1)
+    ),
+    "chatter-slow-operation": on_paths(goes_on, goes_on, job=chatter(quirk="slow-operation")),
+    "few-descriptors": on_paths(
+        goes_on, reset(2), cut([1], seconds=SHORT), job=chatter(ranks=16, cores=4, descriptors=64)
+    ),
+    "few-descriptors-strangers": on_paths(
+        together(
+            lambda stage: stage.pester(12),
+            filtering(3, links=f"{SPARE_STRANGER} {RESET % 200}"),
+            cut([0], [1, 2, 3], seconds=5),
+            goes_on,
+        ),
+        job=chatter(descriptors=64),
     ),
     "checkpoint": Scenario(chatter(quirk="checkpoint"), ask_for_checkpoint, networked=True),
 }

@@ -45,7 +45,9 @@ def flood(seconds, targets):
             host, port = dice.choice(targets).split(":")
             start = struct.pack("<II", dice.randrange(16), dice.randrange(16)) * dice.randrange(3)
             length = dice.choice((0, 1, 15, 16, 32, 48, 64, 200, 1400, 9000, 65_000))
-            datagram = start + dice.choice((dice.randbytes(length), bytes(length), b"\xff" * length))
+            datagram = start + dice.choice(
+                (dice.randbytes(length), bytes(length), b"\xff" * length)
+            )
             with contextlib.suppress(BlockingIOError):
                 for _ in range(dice.choice((1, 1, 100))):
                     caller.sendto(datagram, (host, int(port)))

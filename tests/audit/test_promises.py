@@ -1,5 +1,6 @@
 """The share of the audit that `make test` runs. `make audit` runs all of it."""
 
+import os
 import unittest
 
 import network
@@ -42,3 +43,8 @@ class Promises(unittest.TestCase):
             "strangers",
             jobs=4,
         )
+
+    def test_paths_from_rank_to_rank(self):
+        if not network.is_possible() or len(os.sched_getaffinity(0)) < 2:
+            self.skipTest("these need network namespaces, and two cores for a machine")
+        self.assert_kept("chatter-troubled", "datagrams-lost-last", "checkpoint", jobs=2)

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "any_way.h"
+#include "exchange.h"
 #include "programs.h"
 #include "record.h"
 #include "sums.h"
@@ -48,6 +49,8 @@ class Chatter {
   void exchange(Lane& lane, const std::set<int>& partners, uint64_t plan);
   void rally(int partner, uint64_t plan);
   void send_and_doubt(int partner);
+  void truncate(int partner, int length);
+  void pass_long_collectives(int step);
 
   int number_;
   Lane lanes_[2];  // used in turn, because a partner may be one round ahead
@@ -96,13 +99,42 @@ void Chatter::rally(int partner, uint64_t plan) {
 // Cancels sends that may be on their way as datagrams. The last message has a tag of its own.
 void Chatter::send_and_doubt(int partner) {
   constexpr int kLast = 9;
+  constexpr int kLongestDoubted = 300 * kKiB;
   for (int i = 0; i < 6; ++i) {
-    rally_.send(partner, i, kSmallestMessage + dice_.roll() % 500, Mode::kNonblocking);
+    const int length = kSmallestMessage + dice_.roll() % (dice_.roll() % 6 ? 500 : kLongestDoubted);
+    rally_.send(partner, i, length, Mode::kNonblocking);
     if (dice_.roll() % 2) rally_.cancel_latest_send();
   }
   rally_.send(partner, kLast, kSmallestMessage, Mode::kNonblocking);
-  while (rally_.receive({partner, MPI_ANY_TAG, kKiB}).MPI_TAG != kLast) continue;
+  while (rally_.receive({partner, MPI_ANY_TAG, kLongestDoubted + kSmallestMessage}).MPI_TAG !=
+         kLast)
+    continue;
   rally_.wait_for_all();
+}
+
+// A message that is longer than its receive must be an error, and write nothing beyond the buffer.
+void Chatter::truncate(int partner, int length) {
+  const Bytes out(length, 1);
+  Bytes in(length, 0);
+  const int room = length / 3;
+  int code = MPI_Sendrecv(out.data(), length, MPI_BYTE, partner, 0, in.data(), room, MPI_BYTE,
+                          partner, 0, rally_.communicator(), MPI_STATUS_IGNORE);
+  int error_class = 0;
+  MPI_Error_class(code, &error_class);
+  if (error_class != MPI_ERR_TRUNCATE) checked(code, "MPI_Sendrecv");
+  const bool is_sound = code != MPI_SUCCESS && std::count(in.begin() + room, in.end(), 1) == 0;
+  if (!is_sound) record_fact("input", "truncation_is_sound", 0, 1, 1);
+}
+
+// Their pieces cross machines on the ranks' connections, and are passed on while others arrive.
+void Chatter::pass_long_collectives(int step) {
+  const int length = kPeriod * (1 + scramble(step) % (2 * kMiB / sizeof(double) / kPeriod));
+  std::vector<double> sums = operands(rally_.communicator(), step, length);
+  CHECKED(MPI_Allreduce, MPI_IN_PLACE, sums.data(), length, MPI_DOUBLE, MPI_SUM,
+          rally_.communicator());
+  record_sums(step, world.size, sums, length);
+  Exchange("exchange" + std::to_string(number_), rally_.communicator(), scramble(step, 1)).finish();
+  rally_.broadcast(step / 4 % world.size, 1 + scramble(step, 2) % (4 * kMiB));
 }
 
 void Chatter::run(int step) {
@@ -114,9 +146,11 @@ void Chatter::run(int step) {
     exchange(lanes_[round % 2], partners, scramble(plan, round));
     if (round % 4 == 0) reduce(rally_.communicator(), step * kRounds + round / 4 * 2);
   }
+  if (step % 4 == 0) pass_long_collectives(step);
   if (const int other = partner(step, 0); other != world.rank) {
     rally(other, plan);
     send_and_doubt(other);
+    truncate(other, step % 2 ? 1000 : 900 * kKiB);
   }
 }
 
