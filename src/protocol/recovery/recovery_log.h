@@ -66,7 +66,7 @@ struct RecoveryFigures {
   std::uint64_t machines_fenced = 0;  // summed over recoveries
   std::uint64_t links_fenced = 0;
   std::uint64_t largest_fence = 0;  // the most machines and links that one root left out at once
-  Leaders most_fenced;  // machines, in the place of ranks
+  Leaders most_fenced;              // machines, in the place of ranks
 };
 
 // What a report shows of the log.
