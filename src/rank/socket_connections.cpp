@@ -147,6 +147,7 @@ bool SocketConnections::add(const RankConnection& connection, os::FileDescriptor
     return false;
   }
   socket.id = connection.id;
+  socket.receives_data = connection.is_dialer != 0;
   socket.is_readable = socket.is_writable = true;
   return true;
 }
@@ -164,7 +165,7 @@ std::optional<std::size_t> SocketConnections::read(ConnectionId id, std::span<co
   msghdr message = message_of(pieces, vectors);
   const ssize_t bytes = recvmsg(socket.fd.get(), &message, MSG_DONTWAIT);
   if (bytes > 0) {
-    socket.owes_acknowledgement = true;
+    socket.owes_acknowledgement = socket.receives_data;
     return bytes;
   }
   if (bytes == 0 || errno != EAGAIN) return std::nullopt;

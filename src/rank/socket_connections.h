@@ -67,6 +67,7 @@ class SocketConnections final : public RankConnections {
     os::KeptDescriptor fd;
     bool is_readable = false;
     bool is_writable = false;
+    bool receives_data = false;
     bool owes_acknowledgement = false;
   };
 

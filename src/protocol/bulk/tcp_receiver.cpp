@@ -164,8 +164,11 @@ void TcpReceiver::on_payload(Source& source, Time now) {
   source.last_progress = now;
   if (!std::exchange(stream.has_delivered, true)) records_[source.peer] = {};
   if (receive.arrived_bytes < receive.pulled_bytes) return;
-  // This only saves the sender the wait for its release, so it can be left out.
-  if (stream.writer.has_room()) stream.writer.add({Kind::kFetched, receive.id});
+  // This only saves the sender the wait for its release. While it has more to send, the release has
+  // time to arrive, and a write for each message would slow the stream down.
+  if (source.pulled.size() == 1 && stream.writer.has_room()) {
+    stream.writer.add({Kind::kFetched, receive.id});
+  }
   owner_.on_fetch_ended(source.pulled.pop_front());
 }
 
