@@ -38,3 +38,75 @@ shortened where the kernel allows that, and the drain ignores the small frames t
 remains is a timer of the kernel, not a wait for a rank. Comparing byte counts between the agents would remove it, but
 the receiver's count needs the lock.
 
+With halos of 1 MiB in flight at each overflow, 32 ranks as 4 nodes, three runs each:
+
+| a recovery, ms | median | longest |
+|---|---|---|
+| chunks | 0.3, 0.3, 0.3 | 0.5, 0.7, 0.8 |
+| connections | 0.6, 0.6, 0.5 | 1.9, 1.8, 1.2 |
+
+So **these recoveries did get slower**, by about the time that a receiver needs to empty its socket. The first version,
+which looked once a millisecond, waited for pulls too and gave a rank 2 ms, had a median of 3.2 ms on a loaded host.
+A recovery that finds no large message in flight pays one system call for each connection. Nothing was measured on real machines.
+
+## Speed
+All figures are from quiet virtual machines with 32 cores of an EPYC, on loopback, with every answer checked. Each table
+is from one machine, and these differed, so figures compare only within a table. Runs vary by 10 to 20%.
+
+**The first version.** Two runs of Sluice, and the best setting of the better peer.
+
+| | chunks | connections | peer |
+|---|---|---|---|
+| eight streams, GB/s | 1.5, 1.6 | 9.8, 8.2 | 13.5 |
+| main job with halos of 1 MiB, million steps an hour | 0.20, 0.20 | 0.45, 0.40 | 0.55 |
+| allreduce of 1 MiB, ms | 4.1, 3.8 | 4.3, 4.1 | 2.6 |
+| broadcast, ms | 2.7, 2.5 | 3.0, 2.9 | 1.6 |
+| allgather, ms | 58, 58 | 30, 30 | 33 |
+
+The guess was that wake-ups made the rest of the gap. But none of these changed the streams or the main job by more than the noise:
+never waking the background thread, spinning for 20 ms, frames of 128 or 512 KiB, other limits on unsent bytes, smaller socket
+buffers, or prefetching for the tag. Frames of 64 KiB cost 10%.
+
+**The tag.** A profile showed GMAC taking longer than both copies together. The processor, a Zen 3, has no AVX-512, and
+Debian's libraries then multiply 128 bits at a time although it can do 256. No packaged library does better, so
+`wide_gmac.cpp` is our own. It makes the same tags as OpenSSL. On one core of a Zen 5 it runs at 16 GB/s, against 6.1 for
+Intel's AVX2 code, 8.2 for OpenSSL and 25 for Intel's AVX-512 code, which stays the choice where it can run. On the Zen 3, eight streams
+rose from 9.4, 8.2 and 8.6 GB/s to 10.9, 10.0 and 10.7. With no tag at all they gave 10.3, 10.7 and 10.7.
+
+**The collectives** had gained nothing, because they avoided the rendezvous on purpose, and so stayed on the agents. The allreduce's
+slices of 32 KiB now use one, which took it from 4.2 and 4.6 ms to 3.2 and 3.0. The broadcast was bound within each machine, where
+seven ranks read the same pages of one. Two cures were built:
+
+| broadcast of 1 MiB, 32 ranks as 4 nodes | ms |
+|---|---|
+| as it was | 3.3, 3.2 |
+| a chain within each machine | 2.5, 3.1; with pieces of 128 KiB between machines 2.3, 2.1 |
+| a binary tree within each machine | 2.4, 2.9; with those pieces 2.4, 2.3 |
+| **a lane for each place in a machine, pieces of 128 KiB** | **1.8, 1.8** |
+| lanes with pieces of 64 KiB, or of 32 | 3.8, 3.8; 4.3, 3.8. These are eager, and so pass through the agents |
+
+Lanes won. By reasoning they lose where the network is the limit and the tree of machines is deep, so a broadcast to more
+than 4 machines uses them only if it is long.
+
+**The result,** on a Zen 3. Three runs of Sluice, and all the runs of the better peer's best setting.
+
+| | Sluice | peer | ratio of medians | target |
+|---|---|---|---|---|
+| eight streams, GB/s | 10.9, 10.0, 10.7 | 12.9, 12.2, 12.6 | 0.85 | 0.85 |
+| main job with halos of 1 MiB | 0.48, 0.40, 0.43 | 0.46, 0.51, 0.47 | **0.92** | 1 |
+| allreduce, ms | 3.0, 3.5, 3.5 | 3.1, 3.0 | **0.88** | 1 |
+| broadcast, ms | 1.55, 1.73, 1.78 | 1.88, 1.76 | 1.05 | 1 |
+| allgather, ms | 35.3, 36.2, 34.8 | 37.3, 35.5 | 1.03 | 1 |
+
+**What it costs.** One pair of ranks whose agents have cores to spare loses at small sizes. The agents had made a pipeline of four
+cores, where the two ranks now do all the work. Medians of three:
+
+| one pair | 65 KiB | 128 KiB | 256 KiB | 1 MiB | 4 MiB | 16 MiB |
+|---|---|---|---|---|---|---|
+| ping-pong, µs, chunks | 79 | 111 | 190 | 404 | 1,405 | 6,210 |
+| connections | 117 | 172 | 268 | 420 | 1,119 | 4,664 |
+| stream, GB/s, chunks | 2.1 | 2.2 | 3.0 | 3.1 | 2.5 | 2.2 |
+| connections | 1.2 | 1.4 | 2.5 | 2.9 | 3.4 | 3.5 |
+
+Connections are used there all the same, since a job that leaves most cores idle is rare, and with a rank on every core
+the agent is the limit. Once a rank had a connection, its ping-pong of 8 B took 7.7 and 8.1 µs, against 7.7 and 7.9 before.

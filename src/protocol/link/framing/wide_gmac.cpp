@@ -122,7 +122,7 @@ SLUICE_WIDE FrameTag tag_of(const Key& aes_key, ConstBytes message) {
   __m128i mask = reversed(_mm_set_epi64x(0, 1));  // the first counter, after a nonce of zeros
   encrypt(aes_key, key, mask);
   key = times_x(reversed(key));
-  const __m128i lengths = _mm_set_epi64x(static_cast<long long>(8 * message.size()), 0);
+  const __m128i lengths = _mm_set_epi64x(8 * std::ssize(message), 0);
   __m128i hash = hash_groups(key, message);
   for (std::size_t at = 0; at < message.size(); at += kBlockBytes) {
     std::array<std::byte, kBlockBytes> padded{};
