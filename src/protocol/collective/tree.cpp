@@ -73,13 +73,7 @@ Tree::Tree(const Team& team, int root) { build(*this, team, root, nullptr); }
 Tree::Tree(const Team& team) { build(*this, team, 0, &peers); }
 
 Pipeline::Pipeline(const Team& team, int root, int fan_out) {
-  // The ranks of a site form a chain, so that no two read the same pages at once.
-  const RankRange site = team.site(team.own_site());
-  const int leader = leader_of(site, root) - site.first;
-  const auto rank_at = [&](int link) { return site.first + (leader + link) % site.size(); };
-  const int link = (team.self() - site.first - leader + site.size()) % site.size();
-  if (link > 0) parent = rank_at(link - 1);
-  if (link + 1 < site.size()) children.push_back({rank_at(link + 1), {}});
+  join_site(team, root, team.tuning().local_radix, parent, children, nullptr);
   if (parent != kNobody || fan_out == 0) return;
   // The sites form a heap, counted from the root's.
   const int sites = team.sites();

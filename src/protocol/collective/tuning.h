@@ -26,8 +26,8 @@ struct Tuning {
   std::size_t piece_bytes = 128 * kKiB;
   // A long broadcast crosses between machines in pieces that need no rendezvous, and fans out
   // within one in pieces that are worth waking every rank for.
-  std::size_t crossing_bytes = 128 * kKiB;
-  std::size_t fan_out_bytes = 128 * kKiB;
+  std::size_t crossing_bytes = 64 * kKiB;
+  std::size_t fan_out_bytes = 256 * kKiB;
   // With enough data for every rank of a site, each rank carries pieces of this size.
   std::size_t lane_bytes = 128 * kKiB;
   // Between machines, the slices of a long reduction go by rendezvous from this size on. They can

@@ -52,7 +52,7 @@ bool is_worth_lanes(const Operation& op, const View& data) {
   const std::uint64_t round_bytes = width * op.tuning().lane_bytes;
   const std::uint64_t hops = std::bit_width(static_cast<unsigned>(team.sites()));
   const std::uint64_t least = team.sites() <= kFewSites ? round_bytes / 2 : 2 * hops * round_bytes;
-  return team.sites() < 1 && width > 1 && width <= op.tuning().window && data.bytes() >= least &&
+  return team.sites() > 1 && width > 1 && width <= op.tuning().window && data.bytes() >= least &&
          team.has_equal_sites();
 }
 
