@@ -308,6 +308,121 @@ SLUICE_FUNCTION(int, Cart_coords, (MPI_Comm comm, int rank, int maxdims, int coo
 SLUICE_FUNCTION(int, Cart_shift, (MPI_Comm comm, int direction, int disp, int* rank_source,
     int* rank_dest))
 
+/* Graph topologies */
+SLUICE_FUNCTION(int, Dist_graph_create, (MPI_Comm comm, int count, const int sources[],
+    const int degrees[], const int destinations[], const int weights[], MPI_Info info, int reorder,
+    MPI_Comm* result))
+SLUICE_FUNCTION(int, Dist_graph_create_adjacent, (MPI_Comm comm, int indegree, const int sources[],
+    const int source_weights[], int outdegree, const int destinations[],
+    const int destination_weights[], MPI_Info info, int reorder, MPI_Comm* result))
+SLUICE_FUNCTION(int, Dist_graph_neighbors, (MPI_Comm comm, int source_room, int sources[],
+    int source_weights[], int destination_room, int destinations[], int destination_weights[]))
+SLUICE_FUNCTION(int, Dist_graph_neighbors_count, (MPI_Comm comm, int* indegree, int* outdegree,
+    int* weighted))
+SLUICE_FUNCTION(int, Graph_create, (MPI_Comm comm, int nodes, const int index[], const int edges[],
+    int reorder, MPI_Comm* result))
+SLUICE_FUNCTION(int, Graph_get, (MPI_Comm comm, int index_room, int edge_room, int index[],
+    int edges[]))
+SLUICE_FUNCTION(int, Graph_map, (MPI_Comm comm, int nodes, const int index[], const int edges[],
+    int* rank))
+SLUICE_FUNCTION(int, Graph_neighbors, (MPI_Comm comm, int rank, int room, int neighbours[]))
+SLUICE_FUNCTION(int, Graph_neighbors_count, (MPI_Comm comm, int rank, int* count))
+SLUICE_FUNCTION(int, Graphdims_get, (MPI_Comm comm, int* nodes, int* edges))
+
+/* Neighbourhood collectives */
+SLUICE_FUNCTION(int, Ineighbor_allgather, (const void* sendbuf, int sendcount,
+    MPI_Datatype sendtype, void* recvbuf, int recvcount, MPI_Datatype recvtype, MPI_Comm comm,
+    MPI_Request* request))
+SLUICE_FUNCTION(int, Ineighbor_allgather_c, (const void* sendbuf, MPI_Count sendcount,
+    MPI_Datatype sendtype, void* recvbuf, MPI_Count recvcount, MPI_Datatype recvtype, MPI_Comm comm,
+    MPI_Request* request))
+SLUICE_FUNCTION(int, Ineighbor_allgatherv, (const void* sendbuf, int sendcount,
+    MPI_Datatype sendtype, void* recvbuf, const int recvcounts[], const int rdispls[],
+    MPI_Datatype recvtype, MPI_Comm comm, MPI_Request* request))
+SLUICE_FUNCTION(int, Ineighbor_allgatherv_c, (const void* sendbuf, MPI_Count sendcount,
+    MPI_Datatype sendtype, void* recvbuf, const MPI_Count recvcounts[], const MPI_Aint rdispls[],
+    MPI_Datatype recvtype, MPI_Comm comm, MPI_Request* request))
+SLUICE_FUNCTION(int, Ineighbor_alltoall, (const void* sendbuf, int sendcount, MPI_Datatype sendtype,
+    void* recvbuf, int recvcount, MPI_Datatype recvtype, MPI_Comm comm, MPI_Request* request))
+SLUICE_FUNCTION(int, Ineighbor_alltoall_c, (const void* sendbuf, MPI_Count sendcount,
+    MPI_Datatype sendtype, void* recvbuf, MPI_Count recvcount, MPI_Datatype recvtype, MPI_Comm comm,
+    MPI_Request* request))
+SLUICE_FUNCTION(int, Ineighbor_alltoallv, (const void* sendbuf, const int sendcounts[],
+    const int sdispls[], MPI_Datatype sendtype, void* recvbuf, const int recvcounts[],
+    const int rdispls[], MPI_Datatype recvtype, MPI_Comm comm, MPI_Request* request))
+SLUICE_FUNCTION(int, Ineighbor_alltoallv_c, (const void* sendbuf, const MPI_Count sendcounts[],
+    const MPI_Aint sdispls[], MPI_Datatype sendtype, void* recvbuf, const MPI_Count recvcounts[],
+    const MPI_Aint rdispls[], MPI_Datatype recvtype, MPI_Comm comm, MPI_Request* request))
+SLUICE_FUNCTION(int, Ineighbor_alltoallw, (const void* sendbuf, const int sendcounts[],
+    const MPI_Aint sdispls[], const MPI_Datatype sendtypes[], void* recvbuf, const int recvcounts[],
+    const MPI_Aint rdispls[], const MPI_Datatype recvtypes[], MPI_Comm comm, MPI_Request* request))
+SLUICE_FUNCTION(int, Ineighbor_alltoallw_c, (const void* sendbuf, const MPI_Count sendcounts[],
+    const MPI_Aint sdispls[], const MPI_Datatype sendtypes[], void* recvbuf,
+    const MPI_Count recvcounts[], const MPI_Aint rdispls[], const MPI_Datatype recvtypes[],
+    MPI_Comm comm, MPI_Request* request))
+SLUICE_FUNCTION(int, Neighbor_allgather, (const void* sendbuf, int sendcount, MPI_Datatype sendtype,
+    void* recvbuf, int recvcount, MPI_Datatype recvtype, MPI_Comm comm))
+SLUICE_FUNCTION(int, Neighbor_allgather_c, (const void* sendbuf, MPI_Count sendcount,
+    MPI_Datatype sendtype, void* recvbuf, MPI_Count recvcount, MPI_Datatype recvtype,
+    MPI_Comm comm))
+SLUICE_FUNCTION(int, Neighbor_allgather_init, (const void* sendbuf, int sendcount,
+    MPI_Datatype sendtype, void* recvbuf, int recvcount, MPI_Datatype recvtype, MPI_Comm comm,
+    MPI_Info info, MPI_Request* request))
+SLUICE_FUNCTION(int, Neighbor_allgather_init_c, (const void* sendbuf, MPI_Count sendcount,
+    MPI_Datatype sendtype, void* recvbuf, MPI_Count recvcount, MPI_Datatype recvtype, MPI_Comm comm,
+    MPI_Info info, MPI_Request* request))
+SLUICE_FUNCTION(int, Neighbor_allgatherv, (const void* sendbuf, int sendcount,
+    MPI_Datatype sendtype, void* recvbuf, const int recvcounts[], const int rdispls[],
+    MPI_Datatype recvtype, MPI_Comm comm))
+SLUICE_FUNCTION(int, Neighbor_allgatherv_c, (const void* sendbuf, MPI_Count sendcount,
+    MPI_Datatype sendtype, void* recvbuf, const MPI_Count recvcounts[], const MPI_Aint rdispls[],
+    MPI_Datatype recvtype, MPI_Comm comm))
+SLUICE_FUNCTION(int, Neighbor_allgatherv_init, (const void* sendbuf, int sendcount,
+    MPI_Datatype sendtype, void* recvbuf, const int recvcounts[], const int rdispls[],
+    MPI_Datatype recvtype, MPI_Comm comm, MPI_Info info, MPI_Request* request))
+SLUICE_FUNCTION(int, Neighbor_allgatherv_init_c, (const void* sendbuf, MPI_Count sendcount,
+    MPI_Datatype sendtype, void* recvbuf, const MPI_Count recvcounts[], const MPI_Aint rdispls[],
+    MPI_Datatype recvtype, MPI_Comm comm, MPI_Info info, MPI_Request* request))
+SLUICE_FUNCTION(int, Neighbor_alltoall, (const void* sendbuf, int sendcount, MPI_Datatype sendtype,
+    void* recvbuf, int recvcount, MPI_Datatype recvtype, MPI_Comm comm))
+SLUICE_FUNCTION(int, Neighbor_alltoall_c, (const void* sendbuf, MPI_Count sendcount,
+    MPI_Datatype sendtype, void* recvbuf, MPI_Count recvcount, MPI_Datatype recvtype,
+    MPI_Comm comm))
+SLUICE_FUNCTION(int, Neighbor_alltoall_init, (const void* sendbuf, int sendcount,
+    MPI_Datatype sendtype, void* recvbuf, int recvcount, MPI_Datatype recvtype, MPI_Comm comm,
+    MPI_Info info, MPI_Request* request))
+SLUICE_FUNCTION(int, Neighbor_alltoall_init_c, (const void* sendbuf, MPI_Count sendcount,
+    MPI_Datatype sendtype, void* recvbuf, MPI_Count recvcount, MPI_Datatype recvtype, MPI_Comm comm,
+    MPI_Info info, MPI_Request* request))
+SLUICE_FUNCTION(int, Neighbor_alltoallv, (const void* sendbuf, const int sendcounts[],
+    const int sdispls[], MPI_Datatype sendtype, void* recvbuf, const int recvcounts[],
+    const int rdispls[], MPI_Datatype recvtype, MPI_Comm comm))
+SLUICE_FUNCTION(int, Neighbor_alltoallv_c, (const void* sendbuf, const MPI_Count sendcounts[],
+    const MPI_Aint sdispls[], MPI_Datatype sendtype, void* recvbuf, const MPI_Count recvcounts[],
+    const MPI_Aint rdispls[], MPI_Datatype recvtype, MPI_Comm comm))
+SLUICE_FUNCTION(int, Neighbor_alltoallv_init, (const void* sendbuf, const int sendcounts[],
+    const int sdispls[], MPI_Datatype sendtype, void* recvbuf, const int recvcounts[],
+    const int rdispls[], MPI_Datatype recvtype, MPI_Comm comm, MPI_Info info, MPI_Request* request))
+SLUICE_FUNCTION(int, Neighbor_alltoallv_init_c, (const void* sendbuf, const MPI_Count sendcounts[],
+    const MPI_Aint sdispls[], MPI_Datatype sendtype, void* recvbuf, const MPI_Count recvcounts[],
+    const MPI_Aint rdispls[], MPI_Datatype recvtype, MPI_Comm comm, MPI_Info info,
+    MPI_Request* request))
+SLUICE_FUNCTION(int, Neighbor_alltoallw, (const void* sendbuf, const int sendcounts[],
+    const MPI_Aint sdispls[], const MPI_Datatype sendtypes[], void* recvbuf, const int recvcounts[],
+    const MPI_Aint rdispls[], const MPI_Datatype recvtypes[], MPI_Comm comm))
+SLUICE_FUNCTION(int, Neighbor_alltoallw_c, (const void* sendbuf, const MPI_Count sendcounts[],
+    const MPI_Aint sdispls[], const MPI_Datatype sendtypes[], void* recvbuf,
+    const MPI_Count recvcounts[], const MPI_Aint rdispls[], const MPI_Datatype recvtypes[],
+    MPI_Comm comm))
+SLUICE_FUNCTION(int, Neighbor_alltoallw_init, (const void* sendbuf, const int sendcounts[],
+    const MPI_Aint sdispls[], const MPI_Datatype sendtypes[], void* recvbuf, const int recvcounts[],
+    const MPI_Aint rdispls[], const MPI_Datatype recvtypes[], MPI_Comm comm, MPI_Info info,
+    MPI_Request* request))
+SLUICE_FUNCTION(int, Neighbor_alltoallw_init_c, (const void* sendbuf, const MPI_Count sendcounts[],
+    const MPI_Aint sdispls[], const MPI_Datatype sendtypes[], void* recvbuf,
+    const MPI_Count recvcounts[], const MPI_Aint rdispls[], const MPI_Datatype recvtypes[],
+    MPI_Comm comm, MPI_Info info, MPI_Request* request))
+
 /* Making datatypes */
 SLUICE_FUNCTION(int, Type_contiguous, (int count, MPI_Datatype oldtype, MPI_Datatype* newtype))
 SLUICE_FUNCTION(int, Type_vector, (int count, int blocklength, int stride, MPI_Datatype oldtype,

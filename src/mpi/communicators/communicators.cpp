@@ -15,19 +15,9 @@ Ref<Communicator> child_of(const Communicator& parent, Ref<Group> group, Context
   return Communicator::create(std::move(group), self, context, parent.error_handler.get());
 }
 
-// Calls make(name, parent) for the new communicator.
-template <class Make>
-int create_communicator(const char* function, MPI_Comm comm, MPI_Comm* result, const Make& make) {
-  return enter(function, comm, [&](const char* name) {
-    const Ref<Communicator> parent = Communicator::from(comm);
-    required(result, "new communicator") = MPI_COMM_NULL;
-    *result = give_or_null(make(name, *parent));
-  });
-}
-
 Ref<Communicator> duplicate(const char* name, const Communicator& original) {
   Ref<Communicator> copy = derive_communicator(name, original, original.group());
-  copy->grid = original.grid;
+  copy->topology = original.topology;
   original.attributes.copy_to(original.handle(), copy->attributes);
   return copy;
 }

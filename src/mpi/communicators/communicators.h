@@ -1,6 +1,7 @@
 // What the chapters on communicators and on topologies share.
 #pragma once
 
+#include "mpi/entry.h"
 #include "mpi/objects/communicator/communicator.h"
 
 namespace sluice::mpi {
@@ -12,6 +13,16 @@ Ref<Communicator> derive_communicator(const char* name, const Communicator& pare
 
 inline MPI_Comm give_or_null(const Ref<Communicator>& communicator) {
   return communicator ? communicator->give_to_program() : MPI_COMM_NULL;
+}
+
+// Calls make(name, parent) for the new communicator.
+template <class Make>
+int create_communicator(const char* function, MPI_Comm comm, MPI_Comm* result, const Make& make) {
+  return enter(function, comm, [&](const char* name) {
+    const Ref<Communicator> parent = Communicator::from(comm);
+    required(result, "new communicator") = MPI_COMM_NULL;
+    *result = give_or_null(make(name, *parent));
+  });
 }
 
 }  // namespace sluice::mpi

@@ -1,5 +1,6 @@
 // Cartesian grids. Ranks are never reordered.
 #include <algorithm>
+#include <array>
 #include <numeric>
 
 #include "mpi/communicators/balanced_factors.h"
@@ -13,8 +14,7 @@ using Dimension = CartesianGrid::Dimension;
 using Dimensions = std::vector<Dimension>;
 
 const Dimensions& dimensions_of(const Communicator& communicator) {
-  if (!communicator.grid) fail(MPI_ERR_TOPOLOGY, "the communicator has no Cartesian grid");
-  return communicator.grid->dimensions;
+  return communicator.shape<CartesianGrid>("Cartesian grid").dimensions;
 }
 
 int count_of(const Dimensions& dimensions) { return static_cast<int>(dimensions.size()); }
@@ -65,6 +65,23 @@ int neighbour(const Dimensions& dimensions, int rank, int axis, long distance) {
   return other ? rank + (*other - own) * step : MPI_PROC_NULL;
 }
 
+// Each dimension has two blocks: for the neighbour below, and then the one above. In a periodic
+// dimension of size 1 or 2 they are the same rank, and what it sends downwards must still arrive
+// from above. So the sources are listed with the one above first.
+collective::Neighbourhood neighbourhood_in(const Dimensions& dimensions, int rank) {
+  static_assert(MPI_PROC_NULL < 0);
+  using Neighbour = collective::Neighbourhood::Neighbour;
+  std::vector<Neighbour> sources;
+  std::vector<Neighbour> destinations;
+  for (int axis = 0; axis < count_of(dimensions); ++axis) {
+    const Neighbour below{neighbour(dimensions, rank, axis, -1), 2 * axis};
+    const Neighbour above{neighbour(dimensions, rank, axis, 1), 2 * axis + 1};
+    destinations.insert(destinations.end(), {below, above});
+    sources.insert(sources.end(), {above, below});
+  }
+  return {rank, points_in(dimensions), sources, destinations};
+}
+
 int* output_for(const Dimensions& dimensions, int* array, int room, const char* what) {
   if (room < count_of(dimensions)) {
     fail(MPI_ERR_ARG, "the grid has {} dimensions, but there is room for {}", dimensions.size(),
@@ -74,10 +91,13 @@ int* output_for(const Dimensions& dimensions, int* array, int room, const char* 
 }
 
 MPI_Comm create_grid(const char* name, const Communicator& parent, std::vector<int> ranks,
-                     Dimensions dimensions) {
+                     const Dimensions& dimensions) {
   for (int& rank : ranks) rank = parent.group().world_rank(rank);
   const Ref<Communicator> communicator = derive_communicator(name, parent, Group::of(ranks));
-  if (communicator) communicator->grid = {std::move(dimensions)};
+  if (communicator) {
+    communicator->set_topology(
+        {CartesianGrid{dimensions}, neighbourhood_in(dimensions, communicator->rank())});
+  }
   return give_or_null(communicator);
 }
 
@@ -136,7 +156,7 @@ SLUICE_MPI(Cart_sub)(MPI_Comm comm, const int keep[], MPI_Comm* result) {
       }
     }
     if (kept.empty()) ranks = {0};  // as in MPICH, only one rank gets a grid of no dimensions
-    *result = create_grid(name, *parent, std::move(ranks), std::move(kept));
+    *result = create_grid(name, *parent, std::move(ranks), kept);
   });
 }
 
@@ -150,7 +170,9 @@ SLUICE_MPI(Cart_map)(MPI_Comm comm, int count, const int sizes[], const int peri
 
 SLUICE_MPI(Topo_test)(MPI_Comm comm, int* topology) {
   return enter(__func__, comm, [&] {
-    required(topology, "topology") = Communicator::from(comm).grid ? MPI_CART : MPI_UNDEFINED;
+    constexpr std::array kKinds = {MPI_CART, MPI_GRAPH, MPI_DIST_GRAPH};  // as in Topology::shape
+    const Topology* found = Communicator::from(comm).topology.get();
+    required(topology, "topology") = found ? kKinds[found->shape.index()] : MPI_UNDEFINED;
   });
 }
 

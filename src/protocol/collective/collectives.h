@@ -10,6 +10,7 @@
 #pragma once
 
 #include "protocol/collective/memory/blocks.h"
+#include "protocol/collective/moving/neighbourhood.h"
 #include "protocol/collective/operation.h"
 #include "protocol/collective/reducing/reduction.h"
 
@@ -24,6 +25,13 @@ Step scatter(Operation& op, const Blocks& input, View output, int root, bool uni
 Step allgather(Operation& op, View input, const Blocks& output);
 // In place if `input` and `output` are the same object.
 Step alltoall(Operation& op, const Blocks& input, const Blocks& output);
+
+// The output has a block for each of the neighbourhood's sources, and an alltoall's input has one
+// for each of its destinations.
+Step neighbour_allgather(Operation& op, const Neighbourhood& neighbourhood, View input,
+                         const Blocks& output);
+Step neighbour_alltoall(Operation& op, const Neighbourhood& neighbourhood, const Blocks& input,
+                        const Blocks& output);
 
 // All reductions combine in the order of canonical_order.h.
 Step reduce(Operation& op, View input, View output, Reduction& reduction, int root);

@@ -1,23 +1,17 @@
 // A group with a context of its own.
 #pragma once
 
+#include <memory>
+
 #include "mpi/collectives/collective_state.h"
 #include "mpi/objects/attributes.h"
 #include "mpi/objects/communicator/group.h"
+#include "mpi/objects/communicator/topology.h"
 #include "mpi/objects/error/error_handler.h"
 #include "mpi/objects/guarded.h"
 #include "protocol/channel/envelope.h"
 
 namespace sluice::mpi {
-
-// Ranks are in row-major order.
-struct CartesianGrid {
-  struct Dimension {
-    int size;
-    bool periodic;
-  };
-  std::vector<Dimension> dimensions;
-};
 
 class Communicator : public Object<Communicator, MPI_COMM_NULL> {
  public:
@@ -51,11 +45,22 @@ class Communicator : public Object<Communicator, MPI_COMM_NULL> {
     return group_->world_rank(rank);
   }
 
+  void set_topology(Topology new_topology) {
+    topology = std::make_shared<const Topology>(std::move(new_topology));
+  }
+  // Fails unless the topology is of this kind.
+  template <class Shape>
+  const Shape& shape(const char* kind) const {
+    const Shape* found = topology ? std::get_if<Shape>(&topology->shape) : nullptr;
+    if (!found) fail(MPI_ERR_TOPOLOGY, "the communicator has no {}", kind);
+    return *found;
+  }
+
   Guarded<Ref<ErrorHandler>> error_handler;
   Guarded<std::string> name;
   Attributes attributes;
   CollectiveState collectives;
-  std::optional<CartesianGrid> grid;  // set before the program has the handle
+  std::shared_ptr<const Topology> topology;  // set before the program has the handle
 
  private:
   static inline constinit Communicator* world_ = nullptr;

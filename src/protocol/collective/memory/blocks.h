@@ -35,7 +35,8 @@ class Blocks final : Layout {
  public:
   Blocks() = default;
   // Equal shares of one stream.
-  Blocks(const Buffer& whole, int ranks) : partition_(whole.bytes / ranks), whole_(whole) {}
+  Blocks(const Buffer& whole, int ranks)
+      : partition_(ranks == 0 ? 0 : whole.bytes / ranks), whole_(whole) {}
   // Blocks of any size, anywhere.
   explicit Blocks(std::vector<Buffer> blocks);
 
