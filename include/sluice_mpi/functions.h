@@ -423,6 +423,13 @@ SLUICE_FUNCTION(int, Neighbor_alltoallw_init_c, (const void* sendbuf, const MPI_
     const MPI_Count recvcounts[], const MPI_Aint rdispls[], const MPI_Datatype recvtypes[],
     MPI_Comm comm, MPI_Info info, MPI_Request* request))
 
+/* Intercommunicators */
+SLUICE_FUNCTION(int, Comm_remote_group, (MPI_Comm comm, MPI_Group* group))
+SLUICE_FUNCTION(int, Comm_remote_size, (MPI_Comm comm, int* size))
+SLUICE_FUNCTION(int, Intercomm_create, (MPI_Comm comm, int local_leader, MPI_Comm peer_comm,
+    int remote_leader, int tag, MPI_Comm* result))
+SLUICE_FUNCTION(int, Intercomm_merge, (MPI_Comm comm, int high, MPI_Comm* result))
+
 /* Making datatypes */
 SLUICE_FUNCTION(int, Type_contiguous, (int count, MPI_Datatype oldtype, MPI_Datatype* newtype))
 SLUICE_FUNCTION(int, Type_vector, (int count, int blocklength, int stride, MPI_Datatype oldtype,

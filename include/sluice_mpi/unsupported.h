@@ -98,22 +98,18 @@ SLUICE_FUNCTION(int, Session_get_pset_info, (MPI_Session, const char*, MPI_Info*
 SLUICE_FUNCTION(int, Session_init, (MPI_Info, MPI_Errhandler, MPI_Session*))
 SLUICE_FUNCTION(int, Session_set_errhandler, (MPI_Session, MPI_Errhandler))
 
-/* Intercommunicators and spawning */
+/* Spawning, and connecting to other jobs */
 SLUICE_FUNCTION(int, Close_port, (const char*))
 SLUICE_FUNCTION(int, Comm_accept, (const char*, MPI_Info, int, MPI_Comm comm, MPI_Comm*))
 SLUICE_FUNCTION(int, Comm_connect, (const char*, MPI_Info, int, MPI_Comm comm, MPI_Comm*))
 SLUICE_FUNCTION(int, Comm_disconnect, (MPI_Comm*))
 SLUICE_FUNCTION(int, Comm_join, (int, MPI_Comm*))
-SLUICE_FUNCTION(int, Comm_remote_group, (MPI_Comm comm, MPI_Group*))
-SLUICE_FUNCTION(int, Comm_remote_size, (MPI_Comm comm, int*))
 SLUICE_FUNCTION(int, Comm_spawn, (const char*, char**, int, MPI_Info, int, MPI_Comm comm, MPI_Comm*,
     int*))
 SLUICE_FUNCTION(int, Comm_spawn_multiple, (int, char**, char***, const int*, const MPI_Info*, int,
     MPI_Comm comm, MPI_Comm*, int*))
-SLUICE_FUNCTION(int, Intercomm_create, (MPI_Comm comm, int, MPI_Comm, int, int, MPI_Comm*))
 SLUICE_FUNCTION(int, Intercomm_create_from_groups, (MPI_Group, int, MPI_Group, int, const char*,
     MPI_Info, MPI_Errhandler, MPI_Comm*))
-SLUICE_FUNCTION(int, Intercomm_merge, (MPI_Comm comm, int, MPI_Comm*))
 SLUICE_FUNCTION(int, Lookup_name, (const char*, MPI_Info, char*))
 SLUICE_FUNCTION(int, Open_port, (MPI_Info, char*))
 SLUICE_FUNCTION(int, Publish_name, (const char*, MPI_Info, const char*))

@@ -9,11 +9,16 @@ namespace {
 collective::Team& team_of(Communicator& communicator) {
   std::optional<collective::Team>& team = communicator.collectives.team;
   if (!team) {
-    const Group& group = communicator.group();
+    const Group& group = communicator.everyone();
+    const int self = group.rank_of(runtime().rank());
     team.emplace(
         runtime().shape(), group.size(), [&group](int rank) { return group.world_rank(rank); },
-        communicator.rank(), communicator.collective_context(),
+        self, communicator.collective_context(),
         collective::Tuning{.ranks_spin = runtime().ranks_spin()});
+    if (communicator.is_inter()) {
+      const bool is_first = self == communicator.rank();
+      team->divide(runtime().shape(), is_first ? communicator.size() : communicator.peers().size());
+    }
   }
   return *team;
 }

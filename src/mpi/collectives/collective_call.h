@@ -7,6 +7,7 @@
 #include "mpi/objects/communicator/communicator.h"
 #include "mpi/objects/info.h"
 #include "protocol/collective/collectives.h"
+#include "protocol/collective/inter.h"
 
 // Defines all six forms of a collective: `name`, `nonblocking_name` and name_init, each with its
 // large-count form. `parameters` are those that come before the communicator, written with the
@@ -75,9 +76,22 @@ int persistent(const char* pmpi_name, MPI_Comm comm, MPI_Info hints, MPI_Request
 }
 
 inline int checked_root(const Communicator& communicator, int root) {
+  static_assert(MPI_ROOT == collective::inter::kSelfIsRoot &&
+                MPI_PROC_NULL == collective::inter::kRootIsBeside);
+  if (communicator.is_inter() && (root == MPI_ROOT || root == MPI_PROC_NULL)) return root;
   communicator.checked_world_rank(root, MPI_ERR_ROOT);
   return root;
 }
+
+inline bool is_root(const Communicator& communicator, int root) {
+  return root == (communicator.is_inter() ? MPI_ROOT : communicator.rank());
+}
+
+// Whether this rank has a block of its own in a rooted collective. In an intercommunicator, the
+// ranks of the root's group have none.
+inline bool has_own_block(int root) { return root >= 0; }
+
+inline bool is_inter(const collective::Operation& op) { return op.team().is_divided(); }
 
 [[noreturn]] inline void fail_aliased() {
   fail(MPI_ERR_BUFFER, "the send and receive buffers are the same; use MPI_IN_PLACE");

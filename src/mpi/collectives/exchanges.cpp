@@ -9,13 +9,19 @@ class Allgather final : public Collective {
  public:
   template <class All>
   Allgather(const Communicator& communicator, const Even& own, const All& all)
-      : all_(arguments_.blocks(all, communicator.size())), own_(all_.block(communicator.rank())) {
-    if (own.address == MPI_IN_PLACE) return;
-    own_ = arguments_.view(own);
-    check_apart(own_, all_.block(communicator.rank()));
+      : all_(arguments_.blocks(all, communicator.peers().size())) {
+    if (communicator.is_inter()) {
+      own_ = arguments_.view(own);
+    } else if (own.address == MPI_IN_PLACE) {
+      own_ = all_.block(communicator.rank());
+    } else {
+      own_ = arguments_.view(own);
+      check_apart(own_, all_.block(communicator.rank()));
+    }
   }
 
   collective::Step algorithm(collective::Operation& op) override {
+    if (is_inter(op)) return collective::inter::allgather(op, own_, all_);
     return collective::allgather(op, own_, all_);
   }
 
@@ -29,14 +35,16 @@ class Alltoall final : public Collective {
  public:
   template <class Memory>
   Alltoall(const Communicator& communicator, const Memory& input, const Memory& output)
-      : in_place_(input.address == MPI_IN_PLACE),
-        output_(arguments_.blocks(output, communicator.size())) {
+      : in_place_(input.address == MPI_IN_PLACE && !communicator.is_inter()),
+        output_(arguments_.blocks(output, communicator.peers().size())) {
     if (in_place_) return;
-    input_ = arguments_.blocks(input, communicator.size());
+    input_ = arguments_.blocks(input, communicator.peers().size());
+    if (communicator.is_inter()) return;
     check_apart(input_.block(communicator.rank()), output_.block(communicator.rank()));
   }
 
   collective::Step algorithm(collective::Operation& op) override {
+    if (is_inter(op)) return collective::inter::alltoall(op, input_, output_);
     return collective::alltoall(op, in_place_ ? output_ : input_, output_);
   }
 

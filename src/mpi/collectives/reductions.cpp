@@ -13,24 +13,30 @@ struct Operands {
   MPI_Op op;
 };
 
+// In an intercommunicator, the arguments of the ranks beside the root mean nothing.
+constexpr Operands kNoOperands{nullptr, nullptr, MPI_BYTE, MPI_BOR};
+
 class Reducing : public Collective {
  public:
   bool calls_the_program() const override { return reduction_.user_function().has_value(); }
 
  protected:
-  explicit Reducing(const Operands& operands)
-      : reduction_(operands.op, Datatype::committed(operands.type), collective_pool()) {}
+  Reducing(const Communicator& communicator, const Operands& operands)
+      : reduction_(operands.op, Datatype::committed(operands.type), collective_pool()),
+        allows_in_place_(!communicator.is_inter()) {}
 
   void use_input(const void* address, MPI_Count count) {
     input_ = reduction_.type().buffer(address, count);
   }
   void use_both(const Operands& operands, MPI_Count input_count, MPI_Count output_count) {
-    use_input(operands.input == MPI_IN_PLACE ? operands.output : operands.input, input_count);
+    const bool in_place = allows_in_place_ && operands.input == MPI_IN_PLACE;
+    use_input(in_place ? operands.output : operands.input, input_count);
     output_ = reduction_.type().buffer(operands.output, output_count);
     if (operands.input == operands.output && output_.bytes() > 0) fail_aliased();
   }
 
   TypedReduction reduction_;
+  bool allows_in_place_;
   collective::View input_;
   collective::View output_;
 };
@@ -38,14 +44,19 @@ class Reducing : public Collective {
 class Reduce final : public Reducing {
  public:
   Reduce(const Communicator& communicator, const Operands& operands, MPI_Count count, int root)
-      : Reducing(operands), root_(checked_root(communicator, root)) {
-    if (communicator.rank() == root) {
+      : Reducing(communicator, root == MPI_PROC_NULL ? kNoOperands : operands),
+        root_(checked_root(communicator, root)) {
+    if (root == MPI_PROC_NULL) return;
+    if (root == MPI_ROOT) {
+      output_ = reduction_.type().buffer(operands.output, count);
+    } else if (is_root(communicator, root)) {
       use_both(operands, count, count);
     } else {
       use_input(operands.input, count);
     }
   }
   collective::Step algorithm(collective::Operation& op) override {
+    if (is_inter(op)) return collective::inter::reduce(op, input_, output_, reduction_, root_);
     return collective::reduce(op, input_, output_, reduction_, root_);
   }
 
@@ -55,10 +66,12 @@ class Reduce final : public Reducing {
 
 class Allreduce final : public Reducing {
  public:
-  Allreduce(const Communicator&, const Operands& operands, MPI_Count count) : Reducing(operands) {
+  Allreduce(const Communicator& communicator, const Operands& operands, MPI_Count count)
+      : Reducing(communicator, operands) {
     use_both(operands, count, count);
   }
   collective::Step algorithm(collective::Operation& op) override {
+    if (is_inter(op)) return collective::inter::allreduce(op, input_, output_, reduction_);
     return collective::allreduce(op, input_, output_, reduction_);
   }
 };
@@ -66,11 +79,11 @@ class Allreduce final : public Reducing {
 class ReduceScatter final : public Reducing {
  public:
   ReduceScatter(const Communicator& communicator, const Operands& operands, MPI_Count count)
-      : Reducing(operands), shares_(count * reduction_.type().size()) {
+      : Reducing(communicator, operands), shares_(count * reduction_.type().size()) {
     use_both(operands, total_count(count, communicator.size()), count);
   }
   ReduceScatter(const Communicator& communicator, const Operands& operands, IntegerArray counts)
-      : Reducing(operands) {
+      : Reducing(communicator, operands) {
     std::vector<std::uint64_t> offsets{0};
     MPI_Count total = 0;
     counts.checked(communicator.size(), "recvcounts");
@@ -85,6 +98,8 @@ class ReduceScatter final : public Reducing {
     use_both(operands, total, counts[communicator.rank()]);
   }
   collective::Step algorithm(collective::Operation& op) override {
+    if (is_inter(op))
+      return collective::inter::reduce_scatter(op, input_, output_, shares_, reduction_);
     return collective::reduce_scatter(op, input_, output_, shares_, reduction_);
   }
 
@@ -94,7 +109,9 @@ class ReduceScatter final : public Reducing {
 
 class Scan final : public Reducing {
  public:
-  Scan(const Communicator&, const Operands& operands, MPI_Count count) : Reducing(operands) {
+  Scan(const Communicator& communicator, const Operands& operands, MPI_Count count)
+      : Reducing(communicator, operands) {
+    communicator.check_intra();
     use_both(operands, count, count);
   }
   collective::Step algorithm(collective::Operation& op) override {
@@ -105,7 +122,8 @@ class Scan final : public Reducing {
 class ExclusiveScan final : public Reducing {
  public:
   ExclusiveScan(const Communicator& communicator, const Operands& operands, MPI_Count count)
-      : Reducing(operands) {
+      : Reducing(communicator, operands) {
+    communicator.check_intra();
     // Rank 0 gets no result, and so needs no buffer for one.
     use_both(operands, count, communicator.rank() == 0 && !operands.output ? 0 : count);
   }

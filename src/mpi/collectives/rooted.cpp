@@ -14,9 +14,12 @@ class Barrier final : public Collective {
 class Broadcast final : public Collective {
  public:
   Broadcast(const Communicator& communicator, const Even& data, int root)
-      : root_(checked_root(communicator, root)), data_(arguments_.view(data)) {}
+      : root_(checked_root(communicator, root)) {
+    if (root != MPI_PROC_NULL) data_ = arguments_.view(data);
+  }
 
   collective::Step algorithm(collective::Operation& op) override {
+    if (is_inter(op)) return collective::inter::broadcast(op, data_, root_);
     return collective::broadcast(op, data_, root_);
   }
 
@@ -32,8 +35,9 @@ class RootedBlocks : public Collective {
   template <class All>
   RootedBlocks(const Communicator& communicator, const Even& own, const All& all, int root)
       : root_(checked_root(communicator, root)), uniform_(std::is_same_v<All, Even>) {
-    const bool at_root = communicator.rank() == root;
-    if (at_root) all_ = arguments_.blocks(all, communicator.size());
+    const bool at_root = is_root(communicator, root);
+    if (at_root) all_ = arguments_.blocks(all, communicator.peers().size());
+    if (!has_own_block(root)) return;
     if (at_root && own.address == MPI_IN_PLACE) {
       own_ = all_.block(root);
       return;
@@ -54,6 +58,7 @@ class Gather final : public RootedBlocks {
  public:
   using RootedBlocks::RootedBlocks;
   collective::Step algorithm(collective::Operation& op) override {
+    if (is_inter(op)) return collective::inter::gather(op, own_, all_, root_, uniform_);
     return collective::gather(op, own_, all_, root_, uniform_);
   }
 };
@@ -62,6 +67,7 @@ class Scatter final : public RootedBlocks {
  public:
   using RootedBlocks::RootedBlocks;
   collective::Step algorithm(collective::Operation& op) override {
+    if (is_inter(op)) return collective::inter::scatter(op, all_, own_, root_, uniform_);
     return collective::scatter(op, all_, own_, root_, uniform_);
   }
 };

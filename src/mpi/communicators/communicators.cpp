@@ -1,6 +1,7 @@
 // Making, freeing and asking about communicators.
 #include "mpi/communicators/communicators.h"
 
+#include "mpi/collectives/collective_call.h"
 #include "mpi/entry.h"
 #include "mpi/objects/info.h"
 #include "mpi/objects/request/transfer.h"
@@ -9,36 +10,53 @@
 namespace sluice::mpi {
 namespace {
 
-Ref<Communicator> child_of(const Communicator& parent, Ref<Group> group, ContextId context) {
+Ref<Communicator> child_of(const Communicator& parent, Ref<Group> group, ContextId context,
+                           Ref<Group> remote = {}) {
   const RankId self = runtime().rank();
-  if (!group->contains(self)) return {};
-  return Communicator::create(std::move(group), self, context, parent.error_handler.get());
+  if (!group->contains(self) || (remote && remote->size() == 0)) return {};
+  return Communicator::create(std::move(group), self, context, parent.error_handler.get(),
+                              std::move(remote));
 }
 
+// On an intercommunicator, MPI_Allgather would bring only the remote group's choices.
+class AllgatherOfChoices final : public Collective {
+ public:
+  AllgatherOfChoices(Choice own, std::span<Choice> all)
+      : own_(own),
+        all_({reinterpret_cast<std::byte*>(all.data()), all.size_bytes()},
+             static_cast<int>(all.size())) {}
+
+  collective::Step algorithm(collective::Operation& op) override {
+    return collective::allgather(op, {reinterpret_cast<std::byte*>(&own_), sizeof own_}, all_);
+  }
+
+ private:
+  Choice own_;
+  collective::Blocks all_;
+};
+
 Ref<Communicator> duplicate(const char* name, const Communicator& original) {
-  Ref<Communicator> copy = derive_communicator(name, original, original.group());
+  Ref<Communicator> copy = derive_communicator(
+      name, original, original.group(), original.is_inter() ? original.peers() : Ref<Group>());
   copy->topology = original.topology;
   original.attributes.copy_to(original.handle(), copy->attributes);
   return copy;
 }
 
-Ref<Communicator> split(const char* name, const Communicator& parent, int color, int key) {
+Ref<Communicator> split(const char* name, Communicator& parent, int color, int key) {
   if (color < 0 && color != MPI_UNDEFINED) fail(MPI_ERR_ARG, "color {} is negative", color);
-  struct Choice {
-    int color;
-    int key;
+  const std::vector<Choice> choices = gather_choices(name, parent, {color, key});
+  const auto choice_of = [&](RankId member) { return choices[parent.everyone().rank_of(member)]; };
+  const auto part_of = [&](const Group& group) {
+    std::vector<RankId> members = group.members();
+    std::erase_if(members, [&](RankId member) {
+      return color == MPI_UNDEFINED || choice_of(member).color != color;
+    });
+    std::ranges::stable_sort(members, {}, [&](RankId member) { return choice_of(member).key; });
+    return Group::of(members);
   };
-  const Choice own{color, key};
-  std::vector<Choice> choices(parent.size());
-  pass_on(PMPI_Allgather(&own, 1, MPI_2INT, choices.data(), 1, MPI_2INT, parent.handle()));
-
-  std::vector<RankId> members;
-  for (int rank = 0; rank < parent.size(); ++rank) {
-    if (color != MPI_UNDEFINED && choices[rank].color == color) members.push_back(rank);
-  }
-  std::ranges::stable_sort(members, {}, [&](int rank) { return choices[rank].key; });
-  for (RankId& member : members) member = parent.group().world_rank(member);
-  return derive_communicator(name, parent, Group::of(members));
+  return derive_communicator(name, parent, part_of(parent.group()),
+                             parent.is_inter() ? part_of(parent.peers()) : Ref<Group>());
 }
 
 // The machine is the only level of the hardware that Sluice knows.
@@ -73,8 +91,15 @@ Group& subgroup_of(const Communicator& parent, MPI_Group handle) {
 }  // namespace
 
 Ref<Communicator> derive_communicator(const char* name, const Communicator& parent,
-                                      Ref<Group> group) {
-  return child_of(parent, std::move(group), agree_on_context(name, parent));
+                                      Ref<Group> group, Ref<Group> remote) {
+  return child_of(parent, std::move(group), agree_on_context(name, parent), std::move(remote));
+}
+
+std::vector<Choice> gather_choices(const char* name, Communicator& parent, Choice own) {
+  std::vector<Choice> choices(parent.everyone().size());
+  AllgatherOfChoices allgather(own, choices);
+  run_to_end(name, parent, allgather);
+  return choices;
 }
 
 SLUICE_MPI(Comm_dup)(MPI_Comm comm, MPI_Comm* result) {
@@ -102,12 +127,17 @@ SLUICE_MPI(Comm_split_type)(MPI_Comm comm, int type, int key, MPI_Info info, MPI
 
 SLUICE_MPI(Comm_create)(MPI_Comm comm, MPI_Group group, MPI_Comm* result) {
   return create_communicator(__func__, comm, result, [&](const char* name, Communicator& parent) {
-    return derive_communicator(name, parent, subgroup_of(parent, group));
+    Group& members = subgroup_of(parent, group);
+    if (!parent.is_inter()) return derive_communicator(name, parent, members);
+    // Each side has to learn which group the other gave.
+    const int rank = members.rank_of(runtime().rank());
+    return split(name, parent, rank == MPI_UNDEFINED ? MPI_UNDEFINED : 0, rank);
   });
 }
 
 SLUICE_MPI(Comm_create_group)(MPI_Comm comm, MPI_Group handle, int tag, MPI_Comm* result) {
   return create_communicator(__func__, comm, result, [&](const char* name, Communicator& parent) {
+    parent.check_intra();
     const Ref<Group> group = subgroup_of(parent, handle);
     checked_tag(tag);
     check_job();
@@ -143,20 +173,16 @@ SLUICE_MPI(Comm_group)(MPI_Comm comm, MPI_Group* group) {
 
 SLUICE_MPI(Comm_compare)(MPI_Comm first, MPI_Comm second, int* result) {
   return enter(__func__, first, [&] {
+    static_assert(MPI_IDENT < MPI_SIMILAR && MPI_SIMILAR < MPI_UNEQUAL);
+    const Communicator& one = Communicator::from(first);
+    const Communicator& other = Communicator::from(second);
     const int groups =
-        Communicator::from(first).group().compare(Communicator::from(second).group());
+        std::max(one.group().compare(other.group()), one.peers().compare(other.peers()));
     required(result, "result") = groups == MPI_IDENT && first != second ? MPI_CONGRUENT : groups;
   });
 }
 
-// No intercommunicator can be made, and no process is spawned.
-SLUICE_MPI(Comm_test_inter)(MPI_Comm comm, int* flag) {
-  return enter(__func__, comm, [&] {
-    Communicator::from(comm);
-    required(flag, "flag") = 0;
-  });
-}
-
+// No process is spawned.
 SLUICE_MPI(Comm_get_parent)(MPI_Comm* parent) {
   return enter(__func__, [&] { required(parent, "parent") = MPI_COMM_NULL; });
 }

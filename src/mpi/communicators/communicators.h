@@ -7,9 +7,18 @@
 namespace sluice::mpi {
 
 // Collective over the parent. Each process gives the group that it is to be in; it gets nothing
-// if it is not a member. Different groups must be disjoint, since they share a context.
+// if it is not a member. Different groups must be disjoint, since they share a context. With a
+// remote group the result is an intercommunicator, or nothing if that group is empty.
 Ref<Communicator> derive_communicator(const char* name, const Communicator& parent,
-                                      Ref<Group> group);
+                                      Ref<Group> group, Ref<Group> remote = {});
+
+// What a process asks for when a communicator is split or merged.
+struct Choice {
+  int color;
+  int key;
+};
+// Collective over the parent. Returns the choices by rank in parent.everyone().
+std::vector<Choice> gather_choices(const char* name, Communicator& parent, Choice own);
 
 inline MPI_Comm give_or_null(const Ref<Communicator>& communicator) {
   return communicator ? communicator->give_to_program() : MPI_COMM_NULL;

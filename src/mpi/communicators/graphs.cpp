@@ -33,6 +33,7 @@ void copy_start(std::span<const int> list, int* array, int room, const char* wha
 }
 
 Graph checked_graph(const Communicator& parent, int nodes, const int* ends, const int* edges) {
+  parent.check_intra();
   if (nodes > parent.size()) {
     fail(MPI_ERR_ARG, "the graph needs more than {} processes", parent.size());
   }
@@ -206,6 +207,7 @@ SLUICE_MPI(Dist_graph_create_adjacent)
  const int destinations[], const int destination_weights[], MPI_Info info, int /*reorder*/,
  MPI_Comm* result) {
   return create_communicator(__func__, comm, result, [&](const char* name, Communicator& parent) {
+    parent.check_intra();
     Info::check(info);
     return create_distributed(
         name, parent,
@@ -219,6 +221,7 @@ SLUICE_MPI(Dist_graph_create)
 (MPI_Comm comm, int count, const int sources[], const int degrees[], const int destinations[],
  const int weights[], MPI_Info info, int /*reorder*/, MPI_Comm* result) {
   return create_communicator(__func__, comm, result, [&](const char* name, Communicator& parent) {
+    parent.check_intra();
     Info::check(info);
     const std::vector<Edge> named =
         checked_named_edges(parent, count, sources, degrees, destinations, weights);

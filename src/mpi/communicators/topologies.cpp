@@ -27,6 +27,7 @@ int points_in(const Dimensions& dimensions) {
 
 Dimensions checked_grid(const Communicator& parent, int count, const int* sizes,
                         const int* periodic) {
+  parent.check_intra();
   if (count < 0) fail(MPI_ERR_DIMS, "a grid cannot have {} dimensions", count);
   required_array(periodic, count, "periods");
   Dimensions dimensions;

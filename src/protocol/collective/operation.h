@@ -81,7 +81,7 @@ class Operation {
       : Operation(team, team.next_operation(), endpoint, pool, listener) {}
   Operation(Team& team, Serial serial, Endpoint& endpoint, BlockPool& pool,
             CompletionListener* listener)
-      : team_(team), endpoint_(endpoint), pool_(pool), listener_(listener), serial_(serial) {}
+      : team_(&team), endpoint_(endpoint), pool_(pool), listener_(listener), serial_(serial) {}
   Operation(const Operation&) = delete;
   Operation& operator=(const Operation&) = delete;
 
@@ -97,12 +97,14 @@ class Operation {
   Mismatch mismatch() const { return mismatch_; }
 
   // For the algorithms.
-  const Team& team() const { return team_; }
-  const Tuning& tuning() const { return team_.tuning(); }
-  int self() const { return team_.self(); }
-  int size() const { return team_.size(); }
+  const Team& team() const { return *team_; }
+  const Tuning& tuning() const { return team_->tuning(); }
+  int self() const { return team_->self(); }
+  int size() const { return team_->size(); }
   std::uint32_t number() const { return serial_.number; }
   BlockPool& pool() const { return pool_; }
+  // Goes on among some of the members, under the same tag.
+  void use_team(const Team& team) { team_ = &team; }
   // A rank's message to itself.
   void copy_own(const View& from, const View& to, bool may_be_short = false);
 
@@ -113,7 +115,7 @@ class Operation {
   Tag tag() const { return serial_.tag; }
   void check_length(std::uint64_t bytes, std::uint64_t expected, bool may_be_short);
 
-  Team& team_;
+  const Team* team_;
   Endpoint& endpoint_;
   BlockPool& pool_;
   CompletionListener* listener_;

@@ -30,6 +30,15 @@ bool Team::has_equal_sites() const {
   return true;
 }
 
+void Team::divide(const JobShape& shape, int boundary) {
+  SLUICE_CHECK(0 < boundary && boundary < size());
+  boundary_ = boundary;
+  const RankRange own = own_side();
+  side_ = std::make_unique<const Team>(
+      shape, own.size(), [whole = job_rank_, own](int rank) { return whole(own.first + rank); },
+      self_ - own.first, context_, tuning_);
+}
+
 int Team::site_of(int rank) const {
   return static_cast<int>(std::ranges::upper_bound(site_starts_, rank) - site_starts_.begin()) - 1;
 }

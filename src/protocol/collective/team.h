@@ -2,6 +2,7 @@
 #pragma once
 
 #include <functional>
+#include <memory>
 #include <optional>
 #include <vector>
 
@@ -49,6 +50,15 @@ class Team {
   bool has_equal_sites() const;
   int own_site() const { return own_site_; }
 
+  // Makes this the team of an intercommunicator, whose two sides are the ranks below `boundary` and
+  // the rest.
+  void divide(const JobShape& shape, int boundary);
+  bool is_divided() const { return side_ != nullptr; }
+  RankRange own_side() const { return side_range(self_ < boundary_); }
+  RankRange other_side() const { return side_range(self_ >= boundary_); }
+  // This rank's side, as a team of its own.
+  const Team& side() const { return *side_; }
+
   // Members start their operations in the same order, so they agree on these numbers.
   Serial next_operation() {
     const std::uint32_t number = operations_++;
@@ -65,12 +75,18 @@ class Team {
  private:
   static constexpr std::uint32_t kTagsOfEachKind = 1U << 30;
 
+  RankRange side_range(bool lower) const {
+    return lower ? RankRange{0, boundary_} : RankRange{boundary_, size()};
+  }
+
   std::function<RankId(int)> job_rank_;
   int self_;
   ContextId context_;
   Tuning tuning_;
   std::vector<int> site_starts_;  // and the team's size
   int own_site_;
+  int boundary_ = 0;
+  std::unique_ptr<const Team> side_;
   std::uint32_t operations_ = 0;
   std::uint32_t series_ = 0;
 };

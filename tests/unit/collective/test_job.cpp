@@ -103,6 +103,7 @@ TestJob::TestJob(JobPlan plan) : plan_(std::move(plan)), random_(plan_.seed) {
   }
   for (const RankId member : plan_.members) {
     ranks_[member]->team.emplace(plan_.shape, plan_.members, size(), 1, plan_.tuning);
+    if (plan_.boundary != 0) ranks_[member]->team->divide(plan_.shape, plan_.boundary);
     members_.push_back(ranks_[member].get());
   }
 }

@@ -17,6 +17,7 @@ struct JobPlan {
   std::size_t pool_bytes = 256 * kKiB;
   std::size_t max_payload = kMaxPayload;
   unsigned seed = 1;
+  int boundary = 0;  // if not 0, the team is divided there into two sides
 };
 
 // Messages of the collectives, without acknowledgements and the like.

@@ -5,8 +5,16 @@
 namespace sluice::mpi {
 
 Communicator::Communicator(Ref<Group> group, RankId self, ContextId context,
-                           Ref<ErrorHandler> handler)
-    : group_(std::move(group)), rank_(group_->rank_of(self)), context_(context) {
+                           Ref<ErrorHandler> handler, Ref<Group> remote)
+    : group_(std::move(group)),
+      peers_(remote ? std::move(remote) : group_),
+      everyone_(group_),
+      rank_(group_->rank_of(self)),
+      context_(context) {
+  if (is_inter()) {
+    const bool is_first = group_->world_rank(0) < peers_->world_rank(0);
+    everyone_ = is_first ? Group::joined(*group_, *peers_) : Group::joined(*peers_, *group_);
+  }
   error_handler.set(std::move(handler));
 }
 

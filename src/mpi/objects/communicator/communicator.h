@@ -1,4 +1,4 @@
-// A group with a context of its own.
+// A group with a context of its own, or in an intercommunicator two groups that share one.
 #pragma once
 
 #include <memory>
@@ -15,7 +15,8 @@ namespace sluice::mpi {
 
 class Communicator : public Object<Communicator, MPI_COMM_NULL> {
  public:
-  Communicator(Ref<Group> group, RankId self, ContextId context, Ref<ErrorHandler> handler);
+  Communicator(Ref<Group> group, RankId self, ContextId context, Ref<ErrorHandler> handler,
+               Ref<Group> remote = {});
 
   // Makes MPI_COMM_WORLD and MPI_COMM_SELF.
   static void create_world(RankId self, Ref<Group> everyone);
@@ -33,16 +34,27 @@ class Communicator : public Object<Communicator, MPI_COMM_NULL> {
   Group& group() const { return *group_; }
   int rank() const { return rank_; }
   int size() const { return group_->size(); }
+
+  bool is_inter() const { return &*peers_ != &*group_; }
+  // Those whom the program's ranks name in messages: the remote group, if there is one.
+  Group& peers() const { return *peers_; }
+  // Both groups of an intercommunicator, in an order that both agree on. Otherwise the group.
+  Group& everyone() const { return *everyone_; }
+  void check_intra() const {
+    if (is_inter()) fail(MPI_ERR_COMM, "this is not defined on an intercommunicator");
+  }
+
   ContextId context() const { return context_; }
   // Collectives never use negative tags there, which leaves those for making communicators.
   ContextId collective_context() const { return context_ + 1; }
 
   // Checks a rank that the program gave.
   RankId checked_world_rank(int rank, int error_class = MPI_ERR_RANK) const {
-    if (!group_->has_rank(rank)) {
-      fail(error_class, "rank {} is not in a communicator of size {}", rank, size());
+    if (!peers_->has_rank(rank)) {
+      fail(error_class, "rank {} is not in a {} of size {}", rank,
+           is_inter() ? "remote group" : "communicator", peers_->size());
     }
-    return group_->world_rank(rank);
+    return peers_->world_rank(rank);
   }
 
   void set_topology(Topology new_topology) {
@@ -67,6 +79,8 @@ class Communicator : public Object<Communicator, MPI_COMM_NULL> {
   static inline constinit Communicator* self_ = nullptr;
 
   Ref<Group> group_;
+  Ref<Group> peers_;
+  Ref<Group> everyone_;
   int rank_;
   ContextId context_;
 };

@@ -24,8 +24,11 @@ struct Vote {
 // for MPI_Comm_create_group, whose members have no communicator yet.
 class Ballot {
  public:
-  Ballot(Call& call, const Group& members, ContextId context, Tag tag)
-      : call_(call), members_(members), context_(context), tag_(tag) {}
+  Ballot(Call& call, const Communicator& parent, const Group& members, Tag tag)
+      : call_(call),
+        members_(members),
+        context_(parent.collective_context()),
+        tag_(agreement_tag(tag)) {}
 
   Vote hold(Vote vote) {
     const int rank = members_.rank_of(runtime().rank());
@@ -100,17 +103,19 @@ class ContextLedger {
   std::minstd_rand random_{static_cast<unsigned>(runtime().rank()) + 1};
 };
 
-ContextId agree(const char* name, const Communicator& parent, const Group& members, Tag tag) {
+// For ballots among all of a communicator.
+constexpr Tag kWholeParentTag = kLargestTag + 1;
+
+// `hold` merges the votes of all who take part. The caller has the runtime's lock.
+ContextId agree(FunctionRef<Vote(Vote)> hold) {
   static auto& ledger = *new ContextLedger;
-  Call call(name);
-  Ballot ballot(call, members, parent.collective_context(), std::numeric_limits<Tag>::min() + tag);
   ledger.open_agreement();
   Vote vote;
   int attempt = 0;
   do {
-    const Vote proposal = ballot.hold(ledger.propose(attempt++));
+    const Vote proposal = hold(ledger.propose(attempt++));
     vote = ledger.confirm(proposal.context);
-    if (proposal.objection) vote = ballot.hold(vote);
+    if (proposal.objection) vote = hold(vote);
   } while (vote.objection);
   ledger.close_agreement();
   if (vote.context >= std::numeric_limits<ContextId>::max()) {
@@ -122,12 +127,27 @@ ContextId agree(const char* name, const Communicator& parent, const Group& membe
 }  // namespace
 
 ContextId agree_on_context(const char* name, const Communicator& parent) {
-  return agree(name, parent, parent.group(), kLargestTag + 1);
+  return agree_on_context(name, parent, parent.everyone(), kWholeParentTag);
 }
 
 ContextId agree_on_context(const char* name, const Communicator& parent, const Group& members,
                            Tag tag) {
-  return agree(name, parent, members, tag);
+  Call call(name);
+  Ballot ballot(call, parent, members, tag);
+  return agree([&](Vote vote) { return ballot.hold(vote); });
+}
+
+// Each group votes, the leaders merge the two results, and a second local ballot spreads that.
+ContextId agree_on_context(const char* name, const Bridge& bridge) {
+  const auto [lower, higher] = std::minmax({runtime().rank(), bridge.remote_leader});
+  const Ref<Group> leaders = bridge.peer ? Group::create(lower, higher - lower, 2) : Ref<Group>();
+  Call call(name);
+  Ballot local(call, bridge.local, bridge.local.group(), kWholeParentTag);
+  return agree([&](Vote vote) {
+    vote = local.hold(vote);
+    if (bridge.peer) vote = Ballot(call, *bridge.peer, *leaders, bridge.tag).hold(vote);
+    return local.hold(vote);
+  });
 }
 
 }  // namespace sluice::mpi

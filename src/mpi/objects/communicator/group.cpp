@@ -31,6 +31,12 @@ Ref<Group> Group::of(std::span<const RankId> members) {
   return create(members);
 }
 
+Ref<Group> Group::joined(const Group& first, const Group& second) {
+  std::vector<RankId> members = first.members();
+  for (int rank = 0; rank < second.size(); ++rank) members.push_back(second.world_rank(rank));
+  return of(members);
+}
+
 std::vector<RankId> Group::members() const {
   std::vector<RankId> members(size_);
   for (int rank = 0; rank < size_; ++rank) members[rank] = world_rank(rank);

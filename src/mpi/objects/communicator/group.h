@@ -18,6 +18,8 @@ class Group : public Object<Group, MPI_GROUP_NULL> {
   static Group& from(MPI_Group handle);
   // MPI_GROUP_EMPTY if there are no members.
   static Ref<Group> of(std::span<const RankId> members);
+  // The groups have no member in common.
+  static Ref<Group> joined(const Group& first, const Group& second);
 
   int size() const { return size_; }
 

@@ -48,7 +48,7 @@ inline void start(Call& call, ReceiveRequest& receive) {
 }
 
 inline int source_of(const Communicator& comm, const Envelope& envelope) {
-  return envelope.source == MPI_PROC_NULL ? MPI_PROC_NULL : comm.group().rank_of(envelope.source);
+  return envelope.source == MPI_PROC_NULL ? MPI_PROC_NULL : comm.peers().rank_of(envelope.source);
 }
 
 // Fills the status of a receive that is done, and then fails if the message did not fit.

@@ -1,5 +1,6 @@
 // Small blocks are bundled along a tree. Others go straight between their rank and the root.
 #include "protocol/collective/collectives.h"
+#include "protocol/collective/moving/direct_blocks.h"
 #include "protocol/collective/run_ahead.h"
 #include "protocol/collective/transfers.h"
 #include "protocol/collective/tree.h"
@@ -66,16 +67,21 @@ Step scatter_bundled(Operation& op, const Blocks& input, View output, int root,
 // In a large team a rank sends only when the root calls for its block, having posted the receive.
 bool root_calls_for_blocks(const Operation& op) { return op.size() > 2 * op.tuning().window; }
 
-Step collect_blocks(Operation& op, View input, const Blocks& output, bool may_be_short) {
+}  // namespace
+
+Step collect_blocks(Operation& op, RankRange ranks, View own, const Blocks& output,
+                    bool may_be_short) {
   const bool calls = root_calls_for_blocks(op);
   Transfers transfers(op, 4 * op.tuning().window);
-  for (int rank = 0; rank < op.size(); ++rank) {
+  for (int rank = ranks.first; rank < ranks.end; ++rank) {
     if (rank == op.self()) continue;
     co_await transfers.room_for(2);
-    transfers.receive(rank, output.block(rank), may_be_short);
+    transfers.receive(rank, output.block(rank - ranks.first), may_be_short);
     if (calls) transfers.send(rank, {});
   }
-  op.copy_own(input, output.block(op.self()), may_be_short);
+  if (ranks.contains(op.self())) {
+    op.copy_own(own, output.block(op.self() - ranks.first), may_be_short);
+  }
   co_await transfers.finish();
 }
 
@@ -87,18 +93,24 @@ Step hand_in_block(Operation& op, View input, int root) {
   co_await transfers.finish();
 }
 
-Step deal_blocks(Operation& op, const Blocks& input, View output, bool may_be_short) {
+Step deal_blocks(Operation& op, RankRange ranks, const Blocks& input, View own, bool may_be_short) {
   Transfers transfers(op, 2 * op.tuning().window);
-  for (int rank = 0; rank < op.size(); ++rank) {
+  for (int rank = ranks.first; rank < ranks.end; ++rank) {
     if (rank == op.self()) continue;
     co_await transfers.room_for(1);
-    transfers.send(rank, input.block(rank));
+    transfers.send(rank, input.block(rank - ranks.first));
   }
-  op.copy_own(input.block(op.self()), output, may_be_short);
+  if (ranks.contains(op.self())) {
+    op.copy_own(input.block(op.self() - ranks.first), own, may_be_short);
+  }
   co_await transfers.finish();
 }
 
-}  // namespace
+Step take_block(Operation& op, View output, int root, bool may_be_short) {
+  Transfers transfers(op, 1);
+  transfers.receive(root, output, may_be_short);
+  co_await transfers.finish();
+}
 
 // Programs often give the receiver of an uneven block only an upper bound, so that is allowed.
 
@@ -108,7 +120,7 @@ Step gather(Operation& op, View input, const Blocks& output, int root, bool unif
   if (uniform && is_worth_bundling(op, block_bytes)) {
     co_await gather_bundled(op, input, output, root, block_bytes);
   } else if (op.self() == root) {
-    co_await collect_blocks(op, input, output, !uniform);
+    co_await collect_blocks(op, {0, op.size()}, input, output, !uniform);
   } else {
     co_await hand_in_block(op, input, root);
   }
@@ -120,11 +132,9 @@ Step scatter(Operation& op, const Blocks& input, View output, int root, bool uni
   if (uniform && is_worth_bundling(op, block_bytes)) {
     co_await scatter_bundled(op, input, output, root, block_bytes);
   } else if (op.self() == root) {
-    co_await deal_blocks(op, input, output, !uniform);
+    co_await deal_blocks(op, {0, op.size()}, input, output, !uniform);
   } else {
-    Transfers transfers(op, 1);
-    transfers.receive(root, output, !uniform);
-    co_await transfers.finish();
+    co_await take_block(op, output, root, !uniform);
   }
 }
 

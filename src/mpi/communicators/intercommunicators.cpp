@@ -1,0 +1,106 @@
+// Making intercommunicators from two groups of this job, merging them, and asking about them.
+#include "mpi/communicators/communicators.h"
+#include "mpi/entry.h"
+#include "mpi/objects/request/transfer.h"
+
+namespace sluice::mpi {
+namespace {
+
+Communicator& checked_inter(Communicator& communicator) {
+  if (!communicator.is_inter()) fail(MPI_ERR_COMM, "this is not an intercommunicator");
+  return communicator;
+}
+
+Buffer buffer_of(std::vector<RankId>& members) {
+  return {reinterpret_cast<std::byte*>(members.data()), members.size() * sizeof(RankId)};
+}
+
+// The leaders use the peer communicator's collective context, where no receive of the program's
+// can take their messages.
+std::vector<RankId> swap_members_with_remote_leader(const char* name, const Bridge& bridge) {
+  std::vector<RankId> local = bridge.local.group().members();
+  std::vector<RankId> remote(runtime().shape().ranks);
+  const ContextId context = bridge.peer->collective_context();
+  const Tag tag = agreement_tag(bridge.tag);
+  ReceiveRequest receive{{bridge.remote_leader, context, tag}, buffer_of(remote)};
+  SendRequest send{bridge.remote_leader, context, tag, buffer_of(local), SendMode::kBlocking};
+  Call call(name);
+  start(call, receive);
+  start(call, send);
+  call.wait([&] { return send.done && receive.done; });
+  remote.resize(receive.matched.bytes / sizeof(RankId));
+  return remote;
+}
+
+Ref<Group> learn_remote_group(const char* name, const Bridge& bridge, int local_leader) {
+  static_assert(sizeof(RankId) == sizeof(int));
+  std::vector<RankId> members;
+  if (bridge.peer) members = swap_members_with_remote_leader(name, bridge);
+  int size = static_cast<int>(members.size());
+  pass_on(PMPI_Bcast(&size, 1, MPI_INT, local_leader, bridge.local.handle()));
+  members.resize(size);
+  pass_on(PMPI_Bcast(members.data(), size, MPI_INT, local_leader, bridge.local.handle()));
+  for (const RankId member : members) {
+    if (bridge.local.group().contains(member)) {
+      fail(MPI_ERR_COMM, "rank {} of the job is in both groups", member);
+    }
+  }
+  return Group::of(members);
+}
+
+}  // namespace
+
+SLUICE_MPI(Intercomm_create)
+(MPI_Comm comm, int local_leader, MPI_Comm peer_comm, int remote_leader, int tag,
+ MPI_Comm* result) {
+  return create_communicator(__func__, comm, result, [&](const char* name, Communicator& local) {
+    local.check_intra();
+    local.checked_world_rank(local_leader);
+    Bridge bridge{local};
+    Ref<Communicator> peer;
+    if (local.rank() == local_leader) {
+      peer = Communicator::from(peer_comm);
+      bridge.peer = &*peer;
+      bridge.remote_leader = peer->checked_world_rank(remote_leader);
+      bridge.tag = checked_tag(tag);
+    }
+    Ref<Group> remote = learn_remote_group(name, bridge, local_leader);
+    return Communicator::create(local.group(), runtime().rank(), agree_on_context(name, bridge),
+                                local.error_handler.get(), std::move(remote));
+  });
+}
+
+SLUICE_MPI(Intercomm_merge)(MPI_Comm comm, int high, MPI_Comm* result) {
+  return create_communicator(__func__, comm, result, [&](const char* name, Communicator& parent) {
+    const std::vector<Choice> choices = gather_choices(name, checked_inter(parent), {0, high != 0});
+    const auto is_high = [&](const Group& group) {
+      return choices[parent.everyone().rank_of(group.world_rank(0))].key != 0;
+    };
+    const Group& local = parent.group();
+    const Group& remote = parent.peers();
+    if (is_high(local) == is_high(remote)) {
+      return derive_communicator(name, parent, parent.everyone());
+    }
+    return derive_communicator(
+        name, parent, is_high(local) ? Group::joined(remote, local) : Group::joined(local, remote));
+  });
+}
+
+SLUICE_MPI(Comm_test_inter)(MPI_Comm comm, int* flag) {
+  return enter(__func__, comm,
+               [&] { required(flag, "flag") = Communicator::from(comm).is_inter(); });
+}
+
+SLUICE_MPI(Comm_remote_size)(MPI_Comm comm, int* size) {
+  return enter(__func__, comm, [&] {
+    required(size, "size") = checked_inter(Communicator::from(comm)).peers().size();
+  });
+}
+
+SLUICE_MPI(Comm_remote_group)(MPI_Comm comm, MPI_Group* group) {
+  return enter(__func__, comm, [&] {
+    required(group, "group") = checked_inter(Communicator::from(comm)).peers().give_to_program();
+  });
+}
+
+}  // namespace sluice::mpi
