@@ -291,6 +291,9 @@ SLUICE_FUNCTION(int, Comm_set_name, (MPI_Comm comm, const char* comm_name))
 SLUICE_FUNCTION(int, Comm_get_name, (MPI_Comm comm, char* comm_name, int* resultlen))
 SLUICE_FUNCTION(int, Comm_set_info, (MPI_Comm comm, MPI_Info info))
 SLUICE_FUNCTION(int, Comm_get_info, (MPI_Comm comm, MPI_Info* info_used))
+SLUICE_FUNCTION(int, Comm_idup, (MPI_Comm comm, MPI_Comm* newcomm, MPI_Request* request))
+SLUICE_FUNCTION(int, Comm_idup_with_info, (MPI_Comm comm, MPI_Info info, MPI_Comm* newcomm,
+    MPI_Request* request))
 
 /* Cartesian grids */
 SLUICE_FUNCTION(int, Dims_create, (int nnodes, int ndims, int dims[]))

@@ -124,7 +124,3 @@ SLUICE_FUNCTION(int, Precv_init, (void*, int, MPI_Count, MPI_Datatype, int, int,
     MPI_Info, MPI_Request*))
 SLUICE_FUNCTION(int, Psend_init, (const void*, int, MPI_Count, MPI_Datatype, int, int,
     MPI_Comm comm, MPI_Info, MPI_Request*))
-
-/* Others */
-SLUICE_FUNCTION(int, Comm_idup, (MPI_Comm comm, MPI_Comm*, MPI_Request*))
-SLUICE_FUNCTION(int, Comm_idup_with_info, (MPI_Comm comm, MPI_Info, MPI_Comm*, MPI_Request*))

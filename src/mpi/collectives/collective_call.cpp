@@ -74,7 +74,10 @@ class PendingCollective final : public RequestTask {
   }
   bool calls_the_program() const override { return what_->calls_the_program(); }
   bool done() const override { return started_ && operation_.done(); }
-  void check_result() const override { report(operation_.mismatch()); }
+  void check_result() const override {
+    report(operation_.mismatch());
+    what_->check_result();
+  }
 
  private:
   static constexpr int kRunningAtOnce = 4;

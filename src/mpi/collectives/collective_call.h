@@ -33,6 +33,8 @@ class Collective {
   // A persistent collective calls this once for each time that it is started.
   virtual collective::Step algorithm(collective::Operation& op) = 0;
   virtual bool calls_the_program() const { return false; }
+  // Called when a nonblocking call's request completes. It may fail(), which an algorithm may not.
+  virtual void check_result() const {}
 };
 
 // For all of this process's collectives. The runtime's lock guards it.

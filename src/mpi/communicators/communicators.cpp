@@ -35,14 +35,6 @@ class AllgatherOfChoices final : public Collective {
   collective::Blocks all_;
 };
 
-Ref<Communicator> duplicate(const char* name, const Communicator& original) {
-  Ref<Communicator> copy = derive_communicator(
-      name, original, original.group(), original.is_inter() ? original.peers() : Ref<Group>());
-  copy->topology = original.topology;
-  original.attributes.copy_to(original.handle(), copy->attributes);
-  return copy;
-}
-
 Ref<Communicator> split(const char* name, Communicator& parent, int color, int key) {
   if (color < 0 && color != MPI_UNDEFINED) fail(MPI_ERR_ARG, "color {} is negative", color);
   const std::vector<Choice> choices = gather_choices(name, parent, {color, key});
@@ -100,17 +92,6 @@ std::vector<Choice> gather_choices(const char* name, Communicator& parent, Choic
   AllgatherOfChoices allgather(own, choices);
   run_to_end(name, parent, allgather);
   return choices;
-}
-
-SLUICE_MPI(Comm_dup)(MPI_Comm comm, MPI_Comm* result) {
-  return create_communicator(__func__, comm, result, duplicate);
-}
-
-SLUICE_MPI(Comm_dup_with_info)(MPI_Comm comm, MPI_Info info, MPI_Comm* result) {
-  return create_communicator(__func__, comm, result, [&](const char* name, Communicator& parent) {
-    Info::check(info);
-    return duplicate(name, parent);
-  });
 }
 
 SLUICE_MPI(Comm_split)(MPI_Comm comm, int color, int key, MPI_Comm* result) {

@@ -2,23 +2,17 @@
 
 #include <algorithm>
 #include <bit>
-#include <limits>
 #include <random>
+#include <set>
 
 #include "mpi/objects/process.h"
 
 namespace sluice::mpi {
 namespace {
 
-struct Vote {
-  std::uint64_t context = 0;
-  bool objection = false;  // see propose() and confirm()
-
-  void merge(const Vote& other) {
-    context = std::max(context, other.context);
-    objection |= other.objection;
-  }
-};
+Vote merged(const Vote& one, const Vote& other) {
+  return {std::max(one.context, other.context), std::max(one.objects, other.objects)};
+}
 
 // Merges the votes up a binomial tree, and hands the result back down. MPI_Allreduce would not do
 // for MPI_Comm_create_group, whose members have no communicator yet.
@@ -34,7 +28,7 @@ class Ballot {
     const int rank = members_.rank_of(runtime().rank());
     const int subtree = rank != 0 ? rank & -rank : std::bit_ceil<unsigned>(members_.size());
     for (int step = 1; step < subtree; step *= 2) {
-      if (members_.has_rank(rank + step)) vote.merge(receive(rank + step));
+      if (members_.has_rank(rank + step)) vote = merged(vote, receive(rank + step));
     }
     if (rank != 0) {
       send(rank - subtree, vote);
@@ -52,7 +46,7 @@ class Ballot {
   }
 
   void send(int rank, const Vote& vote) {
-    std::uint64_t word = vote.context << 1 | (vote.objection ? 1 : 0);
+    std::uint64_t word = vote.context << 1 | vote.objects;
     SendRequest send{members_.world_rank(rank), context_, tag_, buffer_of(word),
                      SendMode::kBlocking};
     call_.endpoint().start(send);
@@ -64,7 +58,7 @@ class Ballot {
     ReceiveRequest receive{{members_.world_rank(rank), context_, tag_}, buffer_of(word)};
     call_.endpoint().start(receive);
     call_.wait([&] { return receive.done; });
-    return {word >> 1, (word & 1) != 0};
+    return {word >> 1, word & 1};
   }
 
   Call& call_;
@@ -76,55 +70,91 @@ class Ballot {
 // This process's contexts. The runtime's lock guards them.
 class ContextLedger {
  public:
-  void open_agreement() { ++open_agreements_; }
-  void close_agreement() {
-    if (--open_agreements_ == 0) claimed_meanwhile_.clear();
-  }
-
-  // Objects if another thread could take the same context. Two agreements that have spoilt each
-  // other's choice would do so again, so later attempts are spread at random.
-  Vote propose(int attempt) {
+  // Each proposal is new, so that agreements which are open at once seldom choose the same context.
+  // Two that have spoilt each other's choice might do so again, so later attempts are spread at
+  // random.
+  std::uint64_t propose(int attempt) {
     const std::uint64_t skipped = attempt == 0 ? 0 : random_() % (8U << std::min(attempt, 6));
-    return {unused_from_ + 2 * skipped, this_process.thread_level == MPI_THREAD_MULTIPLE};
+    return std::exchange(unproposed_from_, unproposed_from_ + 2) + 2 * skipped;
   }
 
-  // Objects if another thread did.
-  Vote confirm(std::uint64_t context) {
-    if (std::ranges::count(claimed_meanwhile_, context) != 0) return {context, true};
-    claimed_meanwhile_.push_back(context);
-    unused_from_ = std::max(unused_from_, context + 2);
-    return {context, false};
+  // False if another agreement has taken it, or may have.
+  bool claim(std::uint64_t context) {
+    if (context < forgotten_below_ || !claimed_.insert(context).second) return false;
+    unproposed_from_ = std::max(unproposed_from_, context + 2);
+    if (claimed_.size() > kRememberedClaims) {
+      forgotten_below_ = claimed_.extract(claimed_.begin()).value() + 2;
+    }
+    return true;
   }
 
  private:
-  std::uint64_t unused_from_ = kSelfContext + 2;
-  int open_agreements_ = 0;
-  std::vector<std::uint64_t> claimed_meanwhile_;
+  // An agreement that this many others have overtaken has to try again.
+  static constexpr std::size_t kRememberedClaims = 256;
+
+  std::uint64_t unproposed_from_ = kSelfContext + 2;
+  std::uint64_t forgotten_below_ = 0;
+  std::set<std::uint64_t> claimed_;
   std::minstd_rand random_{static_cast<unsigned>(runtime().rank()) + 1};
 };
+
+ContextLedger& ledger() {
+  static auto& instance = *new ContextLedger;
+  return instance;
+}
+
+// Each counts from its MPI_Comm_idup on, since it may cast its first vote later, in the background.
+std::atomic<int> nonblocking_agreements = 0;
 
 // For ballots among all of a communicator.
 constexpr Tag kWholeParentTag = kLargestTag + 1;
 
 // `hold` merges the votes of all who take part. The caller has the runtime's lock.
 ContextId agree(FunctionRef<Vote(Vote)> hold) {
-  static auto& ledger = *new ContextLedger;
-  ledger.open_agreement();
-  Vote vote;
-  int attempt = 0;
-  do {
-    const Vote proposal = hold(ledger.propose(attempt++));
-    vote = ledger.confirm(proposal.context);
-    if (proposal.objection) vote = hold(vote);
-  } while (vote.objection);
-  ledger.close_agreement();
-  if (vote.context >= std::numeric_limits<ContextId>::max()) {
-    fail(MPI_ERR_OTHER, "the job has made too many communicators");
-  }
-  return static_cast<ContextId>(vote.context);
+  Agreement agreement(Agreement::Manner::kBlocking);
+  while (!agreement.is_reached()) agreement.hear(hold(agreement.vote()));
+  return agreement.checked_context();
 }
 
 }  // namespace
+
+Agreement::Agreement(Manner manner) : manner_(manner) {
+  if (manner_ == Manner::kNonblocking) ++nonblocking_agreements;
+}
+
+Agreement::~Agreement() {
+  if (manner_ == Manner::kNonblocking) --nonblocking_agreements;
+}
+
+// A process objects to deciding in one round if another of its agreements could take the same
+// context meanwhile. In the second round it objects if one has.
+Vote Agreement::vote() {
+  if (stage_ == Stage::kConfirming) return choice_;
+  const bool has_rivals =
+      this_process.thread_level == MPI_THREAD_MULTIPLE || nonblocking_agreements > 0;
+  return {ledger().propose(attempt_++), has_rivals};
+}
+
+void Agreement::hear(Vote outcome) {
+  if (stage_ == Stage::kConfirming) {
+    stage_ = outcome.objects ? Stage::kProposing : Stage::kReached;
+    return;
+  }
+  choice_ = {outcome.context, !ledger().claim(outcome.context)};
+  SLUICE_CHECK(outcome.objects || !choice_.objects);
+  stage_ = outcome.objects ? Stage::kConfirming : Stage::kReached;
+}
+
+std::optional<ContextId> Agreement::context() const {
+  if (choice_.context >= kPendingContext) return std::nullopt;
+  return static_cast<ContextId>(choice_.context);
+}
+
+ContextId Agreement::checked_context() const {
+  const std::optional<ContextId> agreed = context();
+  if (!agreed) fail(MPI_ERR_OTHER, "the job has made too many communicators");
+  return *agreed;
+}
 
 ContextId agree_on_context(const char* name, const Communicator& parent) {
   return agree_on_context(name, parent, parent.everyone(), kWholeParentTag);
