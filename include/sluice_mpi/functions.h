@@ -432,6 +432,9 @@ SLUICE_FUNCTION(int, Comm_remote_size, (MPI_Comm comm, int* size))
 SLUICE_FUNCTION(int, Intercomm_create, (MPI_Comm comm, int local_leader, MPI_Comm peer_comm,
     int remote_leader, int tag, MPI_Comm* result))
 SLUICE_FUNCTION(int, Intercomm_merge, (MPI_Comm comm, int high, MPI_Comm* result))
+SLUICE_FUNCTION(int, Intercomm_create_from_groups, (MPI_Group local_group, int local_leader,
+    MPI_Group remote_group, int remote_leader, const char* stringtag, MPI_Info info,
+    MPI_Errhandler errhandler, MPI_Comm* newintercomm))
 
 /* Making datatypes */
 SLUICE_FUNCTION(int, Type_contiguous, (int count, MPI_Datatype oldtype, MPI_Datatype* newtype))

@@ -108,8 +108,6 @@ SLUICE_FUNCTION(int, Comm_spawn, (const char*, char**, int, MPI_Info, int, MPI_C
     int*))
 SLUICE_FUNCTION(int, Comm_spawn_multiple, (int, char**, char***, const int*, const MPI_Info*, int,
     MPI_Comm comm, MPI_Comm*, int*))
-SLUICE_FUNCTION(int, Intercomm_create_from_groups, (MPI_Group, int, MPI_Group, int, const char*,
-    MPI_Info, MPI_Errhandler, MPI_Comm*))
 SLUICE_FUNCTION(int, Lookup_name, (const char*, MPI_Info, char*))
 SLUICE_FUNCTION(int, Open_port, (MPI_Info, char*))
 SLUICE_FUNCTION(int, Publish_name, (const char*, MPI_Info, const char*))

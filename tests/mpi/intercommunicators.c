@@ -253,6 +253,23 @@ static void derived_communicators(void) {
   }
 }
 
+static void from_groups(void) {
+  MPI_Group own, remote;
+  MPI_Comm made;
+  MPI_Comm_group(inter, &own);
+  MPI_Comm_remote_group(inter, &remote);
+  MPI_Intercomm_create_from_groups(own, own_size - 1, remote, remote_size - 1, "a tag",
+                                   MPI_INFO_NULL, MPI_ERRORS_RETURN, &made);
+  CHECK(compared(inter, made) == MPI_CONGRUENT);
+  CHECK_CLASS(MPI_ERR_RANK, MPI_Send(NULL, 0, MPI_INT, remote_size, 0, made));
+  check_remote_and_free(made, remote_size);
+  CHECK_CLASS(MPI_ERR_RANK,
+              MPI_Intercomm_create_from_groups(own, own_size, remote, 0, "a tag", MPI_INFO_NULL,
+                                               MPI_ERRORS_RETURN, &made));
+  MPI_Group_free(&own);
+  MPI_Group_free(&remote);
+}
+
 static void errors(void) {
   int value = 0, got;
   MPI_Comm made;
@@ -276,6 +293,7 @@ static void with_sides(int own_side) {
   RUN(collectives);
   RUN(a_persistent_broadcast);
   RUN(derived_communicators);
+  RUN(from_groups);
   RUN(errors);
   MPI_Comm_free(&inter);
   MPI_Comm_free(&local);

@@ -1,6 +1,9 @@
 // Making intercommunicators from two groups of this job, merging them, and asking about them.
+#include <string_view>
+
 #include "mpi/communicators/communicators.h"
 #include "mpi/entry.h"
+#include "mpi/objects/info.h"
 #include "mpi/objects/request/transfer.h"
 
 namespace sluice::mpi {
@@ -48,6 +51,18 @@ Ref<Group> learn_remote_group(const char* name, const Bridge& bridge, int local_
   return Group::of(members);
 }
 
+Ref<Communicator> connect(const char* name, const Bridge& bridge, int local_leader) {
+  Ref<Group> remote = learn_remote_group(name, bridge, local_leader);
+  return Communicator::create(bridge.local.group(), runtime().rank(),
+                              agree_on_context(name, bridge), bridge.local.error_handler.get(),
+                              std::move(remote));
+}
+
+// All processes run the same library, so they get the same hash.
+Tag tag_for(std::string_view text) {
+  return static_cast<Tag>(std::hash<std::string_view>()(text) & kLargestTag);
+}
+
 }  // namespace
 
 SLUICE_MPI(Intercomm_create)
@@ -64,9 +79,37 @@ SLUICE_MPI(Intercomm_create)
       bridge.remote_leader = peer->checked_world_rank(remote_leader);
       bridge.tag = checked_tag(tag);
     }
-    Ref<Group> remote = learn_remote_group(name, bridge, local_leader);
-    return Communicator::create(local.group(), runtime().rank(), agree_on_context(name, bridge),
-                                local.error_handler.get(), std::move(remote));
+    return connect(name, bridge, local_leader);
+  });
+}
+
+// The local group first makes a communicator of its own, and the world serves as the peer.
+SLUICE_MPI(Intercomm_create_from_groups)
+(MPI_Group local_group, int local_leader, MPI_Group remote_group, int remote_leader,
+ const char* stringtag, MPI_Info info, MPI_Errhandler errhandler, MPI_Comm* newintercomm) {
+  Ref<Communicator> local;
+  MPI_Comm handler_owner = MPI_COMM_WORLD;
+  return enter(__func__, handler_owner, [&](const char* name) {
+    required(newintercomm, "new communicator") = MPI_COMM_NULL;
+    if (local_group == MPI_GROUP_EMPTY || remote_group == MPI_GROUP_EMPTY) return;
+    local = Communicator::create(Group::from(local_group), runtime().rank(), kPendingContext,
+                                 ErrorHandler::from(errhandler));
+    handler_owner = local->handle();
+    if (local->rank() == MPI_UNDEFINED) fail(MPI_ERR_GROUP, "this rank is not in the local group");
+    local->checked_world_rank(local_leader);
+    Info::check(info);
+    const Communicator& world = Communicator::from(MPI_COMM_WORLD);
+    Bridge bridge{.local = *local, .tag = tag_for(&required(stringtag, "tag"))};
+    if (local->rank() == local_leader) {
+      const Group& remote = Group::from(remote_group);
+      if (!remote.has_rank(remote_leader)) {
+        fail(MPI_ERR_RANK, "rank {} is not in the remote group", remote_leader);
+      }
+      bridge.peer = &world;
+      bridge.remote_leader = remote.world_rank(remote_leader);
+    }
+    local->set_context(agree_on_context(name, world, local->group(), bridge.tag));
+    *newintercomm = connect(name, bridge, local_leader)->give_to_program();
   });
 }
 

@@ -45,7 +45,7 @@ class Communicator : public Object<Communicator, MPI_COMM_NULL> {
   }
 
   ContextId context() const { return context_; }
-  // For MPI_Comm_idup, which hands out the communicator before its context is known.
+  // For one that was made before its context was known, as in MPI_Comm_idup.
   void set_context(ContextId context) { context_ = context; }
   // Collectives never use negative tags there, which leaves those for making communicators.
   ContextId collective_context() const { return context_ + 1; }

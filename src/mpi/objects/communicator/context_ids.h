@@ -15,7 +15,7 @@ inline constexpr ContextId kSelfContext = 2;
 // from the program's.
 inline constexpr Tag kLargestTag = 0x3fffffff;
 
-// That of a communicator from MPI_Comm_idup until its members have agreed. No other has it.
+// That of a communicator whose members have not yet agreed. No other has it.
 inline constexpr ContextId kPendingContext = std::numeric_limits<ContextId>::max() - 1;
 
 // Votes are merged by taking the larger of each field.
