@@ -204,6 +204,9 @@ static void errors(void) {
   CHECK_CLASS(MPI_ERR_ARG, MPI_Graph_create(comm, 1, (int[]){1}, (int[]){1}, 0, &ring));
   CHECK_CLASS(MPI_ERR_RANK, MPI_Dist_graph_create_adjacent(comm, 1, &size, &value, 0, NULL, &value,
                                                            MPI_INFO_NULL, 0, &ring));
+  ring = WORLD;
+  CHECK_CLASS(MPI_ERR_ARG, MPI_Cart_create(comm, 1, (int[]){size + 1}, &value, 0, &ring));
+  CHECK(ring == MPI_COMM_NULL);
   MPI_Cart_create(comm, 1, &size, (int[]){1}, 0, &ring);
   CHECK_CLASS(MPI_ERR_TOPOLOGY, MPI_Graphdims_get(ring, &value, &value));
   CHECK_CLASS(MPI_ERR_BUFFER,

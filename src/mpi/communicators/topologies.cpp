@@ -130,7 +130,7 @@ SLUICE_MPI(Cart_create)
  MPI_Comm* result) {
   return enter(__func__, comm, [&](const char* name) {
     const Ref<Communicator> parent = Communicator::from(comm);
-    required(result, "new communicator");
+    required(result, "new communicator") = MPI_COMM_NULL;
     const Dimensions dimensions = checked_grid(*parent, count, sizes, periodic);
     std::vector<int> ranks(points_in(dimensions));
     std::iota(ranks.begin(), ranks.end(), 0);
@@ -142,7 +142,7 @@ SLUICE_MPI(Cart_sub)(MPI_Comm comm, const int keep[], MPI_Comm* result) {
   return enter(__func__, comm, [&](const char* name) {
     const Ref<Communicator> parent = Communicator::from(comm);
     const Dimensions& dimensions = dimensions_of(*parent);
-    required(result, "new communicator");
+    required(result, "new communicator") = MPI_COMM_NULL;
     required_array(keep, count_of(dimensions), "kept dimensions");
     const std::vector<int> own = coordinates_of(dimensions, parent->rank());
     Dimensions kept;
