@@ -1,7 +1,10 @@
 /* MPI-IO. What is written through MPI is read back with plain system calls, where that is possible.
  */
+#include <arpa/inet.h>
 #include <fcntl.h>
+#include <signal.h>
 #include <sys/fsuid.h>
+#include <sys/resource.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -279,6 +282,33 @@ static void a_full_disk_fails_every_form_of_write(void) {
   free(out);
 }
 
+/* A disk that fills during a write takes part of it and reports no error, as this limit does. */
+static void a_nonblocking_write_that_stops_short_fails(void) {
+  static const char bytes[4000];
+  struct rlimit usual;
+  MPI_Request request;
+  MPI_File file = open_file(path, kCreate);
+  getrlimit(RLIMIT_FSIZE, &usual);
+  signal(SIGXFSZ, SIG_IGN);
+  setrlimit(RLIMIT_FSIZE, &(struct rlimit){1000, usual.rlim_max});
+  SUCCEEDS(MPI_File_iwrite(file, bytes, sizeof bytes, MPI_CHAR, &request));
+  const int code = MPI_Wait(&request, MPI_STATUS_IGNORE);
+  setrlimit(RLIMIT_FSIZE, &usual);
+  CHECK(class_of(code) == MPI_ERR_IO && text_has(code, "File too large"));
+  MPI_File_close(&file);
+}
+
+static void external32_is_big_endian(void) {
+  const int out = 0x01020300 + rank;
+  int in = 0;
+  MPI_File file = open_file(path, kCreate);
+  SUCCEEDS(MPI_File_set_view(file, 0, MPI_INT, MPI_INT, "external32", MPI_INFO_NULL));
+  SUCCEEDS(MPI_File_write_at_all(file, rank, &out, 1, MPI_INT, MPI_STATUS_IGNORE));
+  SUCCEEDS(MPI_File_read_at_all(file, rank, &in, 1, MPI_INT, MPI_STATUS_IGNORE));
+  CHECK(in == out && (int)ntohl(int_on_disk(rank)) == out);
+  MPI_File_close(&file);
+}
+
 static MPI_File blamed_file;
 static int handled_class;
 
@@ -317,9 +347,11 @@ int main(void) {
   RUN(a_distributed_array_is_a_view);
   if (is_sluice()) RUN(types_from_large_count_constructors_are_taken_apart);
   RUN(the_shared_pointer_orders_the_ranks);
+  RUN(external32_is_big_endian);
   RUN(a_missing_file_and_a_denied_write_have_their_classes);
   if (is_sluice()) RUN(a_stalled_write_does_not_stall_the_ranks_messages);
   if (is_sluice()) RUN(a_full_disk_fails_every_form_of_write);
+  if (is_sluice()) RUN(a_nonblocking_write_that_stops_short_fails);
   if (is_sluice()) RUN(a_file_inherits_the_default_error_handler); /* MPICH frees it too soon */
   if (rank == 0) CHECK(rmdir(folder) == 0);
   return MPI_Finalize();

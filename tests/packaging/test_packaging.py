@@ -6,7 +6,7 @@ import subprocess
 import unittest
 from pathlib import Path
 
-from job_test import BUILD, HYDRA, scratch_folder
+from job_test import BUILD, HYDRA, SOURCE, scratch_folder
 
 HERE = Path(__file__).resolve().parent
 HELLO = HERE / "project" / "hello.c"
@@ -101,6 +101,12 @@ class Package(Scratch):
 
     def test_it_works(self):
         self.assert_runs_mpichs_programs(self.root / "usr")
+
+    def test_it_has_romio_and_its_licence(self):
+        self.assertIn("University of Chicago", (self.root / "usr/share/doc/sluice/copyright.romio").read_text())
+        program = self.directory / "files"
+        run("mpicc.mpich", "-w", SOURCE / "tests/mpi/files.c", "-o", program)
+        run(self.root / "usr/bin/sluice", "run", "-n", 4, program)
 
     def test_it_shares_no_file_with_mpich(self):
         ours = {f"/{path.relative_to(self.root)}" for path in self.root.rglob("*") if not path.is_dir()}
