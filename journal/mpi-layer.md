@@ -54,3 +54,10 @@ communicator's next number as its tag, but MPI lets each rank start its persiste
 its own. So a persistent collective gets its tag when it is made, from a range that the other collectives
 never use. Sharing one range would be wrong too: a job that runs 20,000 collectives a second wraps 31 bits in
 30 hours, and would then reuse the tag of a request made at its start.
+
+**Their scratch space needed a bound of its own.** Nonblocking collectives run four at a time, oldest first,
+which is safe because all ranks start them in the same order. With persistent ones that rule can deadlock. Our
+first version therefore ran all of them at once, each with its own scratch space, which broke P5: 48 pending
+reductions of 1 MiB held 50 MiB on one rank. Now the large ones draw a ticket from rank 0 once every rank has
+started them, and run in the order of the tickets. That costs a barrier and a short broadcast for each start,
+so collectives with little data do without.

@@ -1,4 +1,5 @@
 /* What is special to persistent collectives. collective_forms.c checks the result of each kind. */
+#include <malloc.h>
 #include <unistd.h>
 
 #include "check.h"
@@ -39,6 +40,59 @@ static void test_different_orders(void) {
   start_in_different_orders(1);
   start_in_different_orders(1500);
   start_in_different_orders(40000);
+}
+
+static long allocated_bytes(void) {
+  const struct mallinfo2 heap = mallinfo2();
+  return (long)(heap.uordblks + heap.hblkhd);
+}
+
+/* The last rank holds them all up, so the others have all of them under way at once. */
+static void test_many_large_ones_share_their_scratch_space(void) {
+  enum { kMany = 48, kCount = 1 << 18 };
+  MPI_Request requests[kMany];
+  int* in = numbered(kCount, rank);
+  int* out = malloc(sizeof(int) * kMany * kCount);
+  for (int i = 0; i < kMany; ++i) {
+    MPI_Allreduce_init(in, out + i * kCount, kCount, MPI_INT, MPI_MAX, WORLD, MPI_INFO_NULL,
+                       &requests[i]);
+  }
+  const long before = allocated_bytes();
+  if (rank != size - 1) MPI_Startall(kMany, requests);
+  MPI_Barrier(WORLD);
+  if (rank == size - 1) MPI_Startall(kMany, requests);
+  for (int i = 0; i < kMany; ++i) {
+    CHECK(allocated_bytes() - before < 10 << 20);
+    MPI_Wait(&requests[i], MPI_STATUS_IGNORE);
+    CHECK(is_numbered(out + i * kCount, kCount, size - 1));
+    MPI_Request_free(&requests[i]);
+  }
+  free(in);
+  free(out);
+}
+
+/* The ranks beside the root pass no count, so they cannot tell that the reduction is large. */
+static void test_a_large_reduction_between_two_groups(void) {
+  enum { kCount = 40000 };
+  MPI_Comm half, inter;
+  MPI_Request request;
+  MPI_Comm_split(WORLD, rank < 2, rank, &half);
+  MPI_Intercomm_create(half, 0, WORLD, rank < 2 ? 2 : 0, 0, &inter);
+  int* in = numbered(kCount, rank);
+  int* out = numbered(kCount, -1);
+  const int root = rank == 0 ? MPI_ROOT : rank == 1 ? MPI_PROC_NULL : 0;
+  MPI_Reduce_init(in, out, rank == 1 ? 0 : kCount, MPI_INT, MPI_MAX, root, inter, MPI_INFO_NULL,
+                  &request);
+  for (int run = 0; run < 2; ++run) {
+    MPI_Start(&request);
+    MPI_Wait(&request, MPI_STATUS_IGNORE);
+    CHECK(is_numbered(out, kCount, rank == 0 ? size - 1 : -1));
+  }
+  MPI_Request_free(&request);
+  MPI_Comm_free(&inter);
+  MPI_Comm_free(&half);
+  free(in);
+  free(out);
 }
 
 /* The root restarts it as fast as it can, while a rank with a small pool sleeps. */
@@ -115,6 +169,8 @@ static void test_states_and_errors(void) {
 int main(void) {
   start_test(MPI_THREAD_SINGLE);
   RUN(test_different_orders);
+  RUN(test_many_large_ones_share_their_scratch_space);
+  RUN(test_a_large_reduction_between_two_groups);
   RUN(test_runs_stay_in_order_behind_a_slow_rank);
   RUN(test_it_outlives_its_communicator_datatype_and_operation);
   RUN(test_states_and_errors);

@@ -107,7 +107,8 @@ class PendingCollective final : public RequestTask {
 };
 
 // Ranks may start their persistent collectives in different orders. So each has a tag of its own,
-// chosen when it is made, and does not queue behind the others as a nonblocking collective does.
+// chosen when it is made. It cannot wait for those that this rank started earlier, as a nonblocking
+// collective does; scratch_queue.h bounds its memory instead.
 class PersistentCollective final : public RequestTask {
  public:
   PersistentCollective(Communicator& communicator, std::unique_ptr<Collective> what)
@@ -115,26 +116,47 @@ class PersistentCollective final : public RequestTask {
     const auto first = team_of(communicator).reserve_series();
     if (!first) fail(MPI_ERR_OTHER, "the communicator has made too many persistent collectives");
     next_ = *first;
+    // The ranks of an intercommunicator do not all know how much data there is.
+    is_queued_ = communicator.is_inter() || what_->needs_much_scratch(communicator.size());
   }
 
   void prepare_next_run(Call& call) override {
     modes_ = StartersModes(*what_);
     operation_.emplace(team_of(*communicator_), next_, call.endpoint(), collective_pool(), this);
     ++next_.number;
-    operation_->start(what_->algorithm(*operation_));
+    stage_ = is_queued_ ? Stage::kQueueing : Stage::kRunning;
+    operation_->start(is_queued_ ? ScratchQueue::draw(*operation_, queue(), ticket_)
+                                 : what_->algorithm(*operation_));
   }
   void advance() override {
-    if (operation_->is_ready()) modes_.advance(*operation_);
+    if (stage_ == Stage::kQueueing) {
+      operation_->advance();
+      if (!operation_->done() || !queue().may_run(ticket_, *this)) return;
+      stage_ = Stage::kRunning;
+      operation_->start(what_->algorithm(*operation_));
+    }
+    if (!operation_->is_ready()) return;
+    modes_.advance(*operation_);
+    if (!operation_->done()) return;
+    stage_ = Stage::kIdle;
+    if (is_queued_) queue().finish_turn();
   }
   bool calls_the_program() const override { return what_->calls_the_program(); }
-  bool done() const override { return !operation_ || operation_->done(); }
+  bool done() const override { return stage_ == Stage::kIdle; }
   void check_result() const override { report(operation_->mismatch()); }
 
  private:
+  enum class Stage : std::uint8_t { kIdle, kQueueing, kRunning };
+
+  ScratchQueue& queue() const { return communicator_->collectives.scratch_queue; }
+
   Ref<Communicator> communicator_;
   std::unique_ptr<Collective> what_;
   StartersModes modes_;
   collective::Serial next_;
+  bool is_queued_;
+  Stage stage_ = Stage::kIdle;
+  ScratchQueue::Ticket ticket_ = 0;
   std::optional<collective::Operation> operation_;
 };
 

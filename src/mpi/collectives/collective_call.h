@@ -35,6 +35,12 @@ class Collective {
   virtual bool calls_the_program() const { return false; }
   // Called when a nonblocking call's request completes. It may fail(), which an algorithm may not.
   virtual void check_result() const {}
+  // Whether its algorithm may need more than a little scratch space. All ranks must agree.
+  virtual bool needs_much_scratch(int /*ranks*/) const { return false; }
+
+ protected:
+  // An algorithm's scratch space is at most a few times the size of all its data.
+  static constexpr std::uint64_t kLittleData = 32 * kKiB;
 };
 
 // For all of this process's collectives. The runtime's lock guards it.

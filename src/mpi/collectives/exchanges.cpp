@@ -47,6 +47,9 @@ class Alltoall final : public Collective {
     if (is_inter(op)) return collective::inter::alltoall(op, input_, output_);
     return collective::alltoall(op, in_place_ ? output_ : input_, output_);
   }
+  bool needs_much_scratch(int ranks) const override {
+    return in_place_ || (output_.is_uniform() && output_.block(0).bytes() > kLittleData / ranks);
+  }
 
  private:
   BufferArguments arguments_;

@@ -19,6 +19,7 @@ constexpr Operands kNoOperands{nullptr, nullptr, MPI_BYTE, MPI_BOR};
 class Reducing : public Collective {
  public:
   bool calls_the_program() const override { return reduction_.user_function().has_value(); }
+  bool needs_much_scratch(int /*ranks*/) const override { return input_.bytes() > kLittleData; }
 
  protected:
   Reducing(const Communicator& communicator, const Operands& operands)

@@ -46,6 +46,11 @@ class RootedBlocks : public Collective {
     if (at_root) check_apart(own_, all_.block(root));
   }
 
+  // Blocks of one size may be bundled on their way.
+  bool needs_much_scratch(int ranks) const override {
+    return uniform_ && own_.bytes() > kLittleData / ranks;
+  }
+
  protected:
   BufferArguments arguments_;
   int root_;
