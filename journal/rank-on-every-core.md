@@ -124,3 +124,46 @@ asleep when the result came. A spin of 3 ms took the light main job from 714 to 
 An earlier trial had shown no such gain ([latency.md](latency.md)). The difference may be that a datagram needs two wake-ups to reach a sleeper.
 
 Having the agent take 24 or 8 KiB from an outbox in each turn, instead of 256, so as to send sooner, did not help: 700 and 781 µs against 714.
+
+## What it costs elsewhere
+
+The main job's step in µs, unless it says otherwise. "Before" is `96f18f1` and "after" is `47f30b6`, which also has others' changes to the
+recovery and to shared memory.
+
+| | before | after | after, not bound |
+|---|---|---|---|
+| 32 as 4 on 32 cores | 1,659 | 1,150 | |
+| 8 as 8 on 8 cores, like machines of one core | 1,641 | 881 | 994 |
+| 512 as 64 on 32 cores | 20,669 | 20,781 | |
+| two jobs of 8 as 2 on the same 8 cores | 1,809 | 1,540 | 1,672 |
+| 8 as 2 on 8 cores, beside one busy loop | 1,358 | **4,623** | 1,113 |
+| 8 on one node on 8 cores, beside one busy loop | 1,006 | **3,667** | 981 |
+| a recovery of 32 as 4 on 32 cores while senders compute, ms: median and longest | 2.7, 7.4 | 3.4, 7.5 | |
+| the same with four ranks on each core, where nobody spins | 4.2, 11.1 | 4.8, 8.8 | |
+
+**A busy loop wrecked the default binding.** I had reasoned only about a second MPI job, whose ranks yield. A rank that is bound beside a
+process that never yields loses a whole time slice in every wait. So the default binding is now loose (`rank/loose_binding.h`): a rank that loses four
+slices within 50 ms moves away for two seconds. Those two rows then took 1,129 and 1,054 µs, against 4,842 and 3,959 with `--bind-to core`. Two MPI
+jobs lost some of their gain: 1,783 against 1,580 bound, and 1,884 unbound. That trial timed each yield; what was kept times the whole spin.
+
+**The recovery's early gain did not last.** Its median was 0.5 ms with design 1, 1.5 ms with the shortcuts and the new recovery, and 3.4 ms with the
+longer spin. I guessed that the agent missed the core of the sleeping collector, and let it use the first rank's core again, moving off only when that
+rank needs it. That gave 2.9 ms. The likelier cause is an agent that has yielded to a rank which then computes for a whole slice. It is not cured.
+
+## Where it stands
+
+From `make bench`, with each peer in its best setting, just before the loose binding was moved. Medians of three, with the worst in brackets. The host
+took 0.1 cores from the machine during the rows with 32 cores.
+
+| | Sluice | Open MPI | MPICH | ratio |
+|---|---|---|---|---|
+| step, 16 as 2, µs | 274 (295) | 301 (308) | 279 (298) | 1.02 |
+| allreduce, 16 as 2, µs | 19.7 (22.9) | 28.8 (29.5) | 20.7 (24.4) | 1.05 |
+| step, 32 as 4, µs | 392 (399) | 414 (475) | 384 (396) | 0.98 |
+| allreduce, 32 as 4, µs | 50.6 (61.1) | 70 (91) | 45.7 (48.9) | 0.90 |
+| light main job, 32 as 4, million steps an hour | 5.40 (5.12) | 5.90 (5.86) | 5.89 (5.84) | 0.92 |
+| the same with halos of 1 MiB | 0.449 (0.425) | 0.535 (0.519) | 0.378 (0.376) | 0.84 |
+| main job, 16 as 16 | 3.38 (3.29) | 3.80 (3.76) | 4.22 (4.10) | 0.80 |
+
+The first two are ties, within the spread of either side. In the main job the results still pass through the collector's agent, as they must for an
+incast. All of this is on loopback, where a round trip takes microseconds and the MTU is 64 KiB.

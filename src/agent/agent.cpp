@@ -21,6 +21,7 @@ namespace sluice {
 namespace {
 
 constexpr Duration kAuditInterval = std::chrono::seconds(1);
+constexpr Duration kMoveInterval = std::chrono::milliseconds(10);
 
 HostLoad load_of(const AgentSetup& setup) {
   const JobShape& shape = setup.job.shape;
@@ -35,12 +36,6 @@ os::CpuSet union_of(std::span<const os::CpuSet> sets) {
   os::CpuSet all;
   for (const os::CpuSet& each : sets) all.add(each);
   return all;
-}
-
-// Among --local-nodes, only our own ranks can tell us when their cores are free. The first of them
-// leads the others in collectives, so it is needed just when the agent is.
-os::CpuSet cores_to_borrow(std::span<const os::CpuSet> rank_cpus) {
-  return union_of(rank_cpus.size() > 2 ? rank_cpus.subspan(1) : rank_cpus);
 }
 
 // Where ranks share cores, a system call and a wake-up for each message would cost more than the
@@ -97,9 +92,10 @@ struct Agent::Parts {
     sockets.serve(machine.open_switchboard(sockets));
     // Edge-triggered, so that it never has to be read.
     loop.add(bell.get(), EPOLLIN | EPOLLET, [](std::uint32_t) {});
-    if (segment.facts().cores == shm::CoreSupply::kForRanks) {
-      cores_to_borrow(setup.rank_cpus).confine_calling_thread();
-    }
+    // Among --local-nodes, only our own ranks can tell us when their cores are free.
+    if (segment.facts().cores == shm::CoreSupply::kForRanks)
+      segment.facts().bound_to.confine_calling_thread();
+    if (setup.rank_cpus.size() > 2) first_ranks_cpus = setup.rank_cpus.front();
     os::prefer_prompt_wakeups();
     os::keep_freed_memory();
   }
@@ -108,13 +104,24 @@ struct Agent::Parts {
   // With a rank on every core, the agent spins only on the core of a rank that is waiting, and
   // hands it back whenever that rank has something to read. Beside a rank that computes it sleeps,
   // since a sleeper that is woken preempts that rank, where one that has yielded waits its turn.
-  bool can_spin() const {
+  bool can_spin() {
     if (segment.facts().cores != shm::CoreSupply::kForRanks) {
       return segment.facts().cores == shm::CoreSupply::kForAll;
     }
     const std::optional<std::int32_t> lender = ranks.find_waiter_on(sched_getcpu());
-    if (lender && ranks.has_something_to_read(*lender)) sched_yield();
+    if (lender && ranks.has_something_to_read(*lender)) hand_core_back_to(*lender);
     return lender.has_value();
+  }
+
+  // The first rank leads the others in collectives, so it is needed just when the agent is. Its
+  // core is not forbidden, though: while that rank is away it may be the only idle one.
+  void hand_core_back_to(std::int32_t index) {
+    if (index == 0 && first_ranks_cpus && last_turn >= next_move) {
+      next_move = last_turn + kMoveInterval;
+      segment.facts().bound_to.move_calling_thread_off(*first_ranks_cpus);
+    } else {
+      sched_yield();
+    }
   }
 
   void wait_for_events(Time deadline) {
@@ -172,6 +179,9 @@ struct Agent::Parts {
   Machine machine;
   Time last_turn{};
   Time next_audit{};
+  std::optional<os::CpuSet>
+      first_ranks_cpus;  // if it is bound, and there are others to choose from
+  Time next_move{};
   std::optional<os::Spin> spin;  // since it last moved a packet
   unsigned turns_without_polling = 0;
 };

@@ -7,6 +7,7 @@
 
 #include "os/clock.h"
 #include "os/fatal_line.h"
+#include "rank/loose_binding.h"
 #include "rank/spinning.h"
 
 namespace sluice {
@@ -251,9 +252,12 @@ bool Engine::idle(FunctionRef<int()> receives_missing) {
   DatagramSocket* const socket = port_.remote().socket();
   ++idle_threads_;
   mutex().unlock();
+  thread_local LooseBinding binding(attachment_.facts().bound_to);
+  binding.before_spin();
   const SpinEnd end = cores == shm::CoreSupply::kShort
                           ? SpinEnd::kTimeToSleep
                           : spin_until(has_news, socket, cores, board_);
+  binding.after_spin();
   if (end == SpinEnd::kTimeToSleep) {
     if (socket) socket->wake_on_datagram(true);
     vigil.before_sleep();

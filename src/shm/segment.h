@@ -29,6 +29,8 @@ namespace sluice::shm {
 inline constexpr const char* kRankVariable = "SLUICE_RANK";
 inline constexpr const char* kSegmentVariable = "SLUICE_SEGMENT_FD";
 inline constexpr const char* kAgentBellVariable = "SLUICE_AGENT_BELL_FD";
+// The rank's processors, if it was bound to them by default and so may leave them.
+inline constexpr const char* kLooseBindingVariable = "SLUICE_LOOSELY_BOUND_TO";
 
 // Who has a core of their own, and so may spin while they wait.
 enum class CoreSupply : std::uint8_t {

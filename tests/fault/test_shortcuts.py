@@ -10,7 +10,7 @@ import unittest.mock
 
 import processes
 import stranger
-from job_test import JobTest, sluice_run
+from job_test import SANITIZERS, JobTest, sluice_run
 from network import Network, address
 from recorded_job import FATAL_S, JOIN_PORT, MACHINES, RANKS, NetworkTest
 
@@ -33,10 +33,12 @@ class OnLoopback(JobTest):
         self.enterContext(unittest.mock.patch.dict(os.environ, SLUICE_SHORTCUTS="off"))
         self.assertEqual(self.run_job("partners", "none", ranks=2, nodes=2)["shortcut_packets"], 0)
 
+    @unittest.skipIf("thread" in SANITIZERS, "closing what another thread uses is a race by design")
     def test_a_program_replaces_their_descriptors(self):
         report = self.run_job("partners", "descriptors", ranks=2, nodes=2)
         self.assertGreater(report["shortcut_packets"], 0)
 
+    @unittest.skipIf("thread" in SANITIZERS, "the sanitizer's thread might yet call MPI")
     def test_a_deadlock_is_still_noticed(self):
         job = subprocess.run(sluice_run("partners", "deadlock", ranks=2, local_nodes=2,
                                         on_deadlock="abort"), capture_output=True, text=True,

@@ -1,10 +1,13 @@
 """--bind-to, and what ranks are bound to without it."""
 
 import os
+import time
 import unittest
 from pathlib import Path
 
-from harness import LaunchTest, subject
+import processes
+from harness import LaunchTest, subject, wait_until
+from job_test import BUILD
 
 CPUS = sorted(os.sched_getaffinity(0))[-4:]
 SAY_CPUS = ("python3", "-c",
@@ -59,7 +62,8 @@ class Binding(LaunchTest):
                          "0 1 23")
 
     def test_the_agent_and_the_librarys_threads_may_use_all_of_their_machines_cores(self):
-        run = self.start_confined("-n", 4, "--local-nodes", 2, subject(), "until", "go")
+        run = self.start_confined("-n", 4, "--local-nodes", 2, "--bind-to", "core", subject(),
+                                  "until", "go")
         for rank, (pid, agent) in run.wait_ready(4).items():
             machine = set(CPUS[:2] if rank < 2 else CPUS[2:])
             self.assertEqual(os.sched_getaffinity(pid), {CPUS[rank]})
@@ -71,3 +75,30 @@ class Binding(LaunchTest):
                 self.assertEqual(os.sched_getaffinity(int(task.name)), machine)
         (self.directory / "go").touch()
         self.assert_succeeds(run)
+
+    def crowd_rank_two(self, *options):
+        """Returns the pid of a rank on whose core another process computes."""
+        self.job = self.start_confined("-n", 4, *options, BUILD / "tests/partners", "sums")
+        wait_until(lambda: self.job.lines("step "), "the job to run")
+        (pid,) = [pid for pid, name in self.processes().items() if name == "partners"
+                  and b"SLUICE_RANK=2\0" in Path(f"/proc/{pid}/environ").read_bytes()]
+        self.hog = self.start_command("taskset", "-c", CPUS[2], "sh", "-c", "while :; do :; done")
+        return pid
+
+    def finish(self):
+        self.hog.process.kill()
+        self.hog.process.wait()
+        (self.directory / "finish").touch()
+        self.assert_succeeds(self.job)
+
+    def test_a_rank_leaves_a_busy_core_and_tries_it_again(self):
+        pid = self.crowd_rank_two()
+        for cpus in (set(CPUS), {CPUS[2]}):
+            processes.wait_until(lambda: os.sched_getaffinity(pid) == cpus, 60, cpus, every=0.002)
+        self.finish()
+
+    def test_but_not_if_the_user_bound_it(self):
+        pid = self.crowd_rank_two("--bind-to", "core")
+        time.sleep(1)
+        self.assertEqual(os.sched_getaffinity(pid), {CPUS[2]})
+        self.finish()

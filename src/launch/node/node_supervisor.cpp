@@ -11,6 +11,7 @@
 #include "os/clock.h"
 #include "os/process_state.h"
 #include "protocol/liveness.h"
+#include "shm/segment.h"
 
 namespace sluice::launch {
 namespace {
@@ -102,6 +103,10 @@ bool NodeSupervisor::start_next_rank() {
   if (!launch_.console.adopt(streams)) return false;
   RankInheritance inheritance = service_->prepare(next_rank_);
   if (!rank_cpus_.empty()) inheritance.cpus = rank_cpus_[next_rank_ - first_rank_];
+  if (!rank_cpus_.empty() && !launch_.options.bind_to) {
+    inheritance.environment.push_back(
+        fmt::format("{}={}", shm::kLooseBindingVariable, inheritance.cpus.list()));
+  }
   if (trap_) std::ranges::move(trap_->environment(), std::back_inserter(inheritance.environment));
   const pid_t child =
       spawn_rank(launch_.program, streams, inheritance, exec_errors_[next_rank_ - first_rank_]);

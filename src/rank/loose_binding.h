@@ -1,0 +1,45 @@
+// Lets a rank leave a core that another program is using.
+//
+// `sluice run` binds ranks by default when there is one for each core. If some other process then
+// computes on one of those cores, its rank loses a whole time slice in every wait, and all the
+// others wait for it. Two ranks that share a core do far better, since they yield to each other. So
+// a binding that the user did not ask for is given up for a while. See
+// journal/rank-on-every-core.md.
+#pragma once
+
+#include "os/clock.h"
+#include "os/cpu_set.h"
+
+namespace sluice {
+
+// For one thread.
+class LooseBinding {
+ public:
+  // Does nothing unless the thread is still bound as `sluice run` chose by default.
+  explicit LooseBinding(const os::CpuSet& machine);
+
+  void before_spin() {
+    if (is_loose_) spin_began_ = os::now();
+  }
+  void after_spin() {
+    if (!is_loose_) return;
+    const Time now = os::now();
+    if (now - spin_began_ >= kLostSlice || now >= return_at_) reconsider(now);
+  }
+
+ private:
+  // Longer than any spin, so the thread must have been off its core.
+  static constexpr Duration kLostSlice = std::chrono::microseconds(2500);
+
+  void reconsider(Time now);
+
+  os::CpuSet machine_;
+  os::CpuSet own_ = os::CpuSet::allowed_to();
+  bool is_loose_ = false;
+  Time spin_began_{};
+  Time first_loss_{};
+  int losses_ = 0;
+  Time return_at_ = kNever;
+};
+
+}  // namespace sluice
