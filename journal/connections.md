@@ -88,18 +88,27 @@ seven ranks read the same pages of one. Two cures were built:
 Lanes won. By reasoning they lose where the network is the limit and the tree of machines is deep, so a broadcast to more
 than 4 machines uses them only if it is long.
 
-**The result,** on a Zen 3. Three runs of Sluice, and all the runs of the better peer's best setting.
+**The result,** on two machines with a Zen 3. Every run is given, of Sluice and of the better peer's best setting.
 
 | | Sluice | peer | ratio of medians | target |
 |---|---|---|---|---|
 | eight streams, GB/s | 10.9, 10.0, 10.7 | 12.9, 12.2, 12.6 | 0.85 | 0.85 |
+| on the second machine | 9.8, 10.2, 9.3, 9.6, and later 11.6 | 11.3, 12.4, 12.0, 14.2, and later 12.8 | **0.79** | |
 | main job with halos of 1 MiB | 0.48, 0.40, 0.43 | 0.46, 0.51, 0.47 | **0.92** | 1 |
+| | 0.47, 0.44, 0.48, 0.47 | 0.54, 0.57, 0.54, 0.57 | **0.85** | |
 | allreduce, ms | 3.0, 3.5, 3.5 | 3.1, 3.0 | **0.88** | 1 |
+| | 2.9, 3.6, 2.9, 2.8 | 3.1, 3.5, 3.0 | 1.08 | |
 | broadcast, ms | 1.55, 1.73, 1.78 | 1.88, 1.76 | 1.05 | 1 |
+| | 1.53, 1.72, 1.50, 1.83 | 1.91, 1.79 | 1.14 | |
 | allgather, ms | 35.3, 36.2, 34.8 | 37.3, 35.5 | 1.03 | 1 |
+| | 33.4, 31.0, 34.9, 31.2 | 34.1, 35.4, 33.2 | 1.06 | |
+
+The main job misses its target. With no tags at all it gave 0.47, 0.44 and 0.47 on the first machine, so they are most of
+that machine's gap. The rest is not explained. Only the second machine ran the last change, in which a stream says "fetched" just for
+its last message. That raised a stream of 65 KiB messages from 1.2 to 1.6 GB/s, and did nothing that showed at 1 MiB.
 
 **What it costs.** One pair of ranks whose agents have cores to spare loses at small sizes. The agents had made a pipeline of four
-cores, where the two ranks now do all the work. Medians of three:
+cores, where the two ranks now do all the work. Medians of three, on the first machine:
 
 | one pair | 65 KiB | 128 KiB | 256 KiB | 1 MiB | 4 MiB | 16 MiB |
 |---|---|---|---|---|---|---|
@@ -108,5 +117,9 @@ cores, where the two ranks now do all the work. Medians of three:
 | stream, GB/s, chunks | 2.1 | 2.2 | 3.0 | 3.1 | 2.5 | 2.2 |
 | connections | 1.2 | 1.4 | 2.5 | 2.9 | 3.4 | 3.5 |
 
-Connections are used there all the same, since a job that leaves most cores idle is rare, and with a rank on every core
+A single stream of 1 MiB gave 2.7 GB/s against 2.3 in chunks on the first machine, and 2.7 against 3.1 on the second, where
+MPICH reached 4.5. On a loaded Zen 5 it gave 4.0 against 3.3, and MPICH 3.4. Spreading one message over two connections and
+threads was not built.
+
+Connections are used for such pairs all the same, since a job that leaves most cores idle is rare, and with a rank on every core
 the agent is the limit. Once a rank had a connection, its ping-pong of 8 B took 7.7 and 8.1 µs, against 7.7 and 7.9 before.
