@@ -1,6 +1,7 @@
 """Scenarios for the paths that pass the agents by, which are datagrams and connections from rank
 to rank, and for what a job does about frozen machines. Most have exactly one core for each rank."""
 
+import collections
 import concurrent.futures
 import contextlib
 import dataclasses
@@ -24,7 +25,7 @@ BOTH_PATHS = ("datagrams", "rank to rank")
 EVERY_TRICK = ("double", "reorder", "alter", "replay", "misdeliver")
 STRICT = ("--recovery", "strict")
 END_DEADLOCKS = ("--on-deadlock", "abort")
-RESET = "ip protocol tcp numgen random mod %d == 0 reject with tcp reset"
+RESET = "tcp flags & rst == 0 numgen random mod %d == 0 reject with tcp reset"
 DROP_ACKNOWLEDGEMENTS = "ip length < 70 drop"
 CORRUPT = scripts.CORRUPT.replace("mod 100", "mod 10")
 SPARE_STRANGER = f"ip saddr != {Network.address(CHATTER.machines)}"  # a reset would stop its script
@@ -42,6 +43,10 @@ ABSENT = chatter(program="absent-chatter")
 # More peers than a rank has shortcuts or connections for, and more than 32 machines.
 CROWD = chatter(ranks=24, machines=12)
 GRID = chatter(ranks=40, machines=40, cores=1)
+
+
+# More partners outside its row and column than a machine has direct links for.
+ROAMING = chatter(program="roaming-chatter", ranks=49, machines=49, cores=0)
 
 
 def on_paths(*actions, job=CHATTER, figures=BOTH_PATHS, firewall=None):
@@ -88,6 +93,21 @@ def is_bound(stage):
             shares
         )
         stage.facts.append(("paths", holds, f"ranks are not on a core each, but on {shares}"))
+
+
+def links_come_and_go(stage):
+    """Waits until a few direct links have closed. The firewall must refuse the ranks' connections."""
+    seen, closed = collections.Counter(), set()
+
+    def look():
+        command = [*stage.network.hosts[20].prefix, "ss", "-Htn", "state", "established"]
+        lines = subprocess.check_output(command, text=True).splitlines()
+        peers = {line.split()[3].partition(":")[0] for line in lines}
+        closed.update(peer for peer, looks in seen.items() if looks > 3 and peer not in peers)
+        seen.update(peers)
+        return len(closed) >= 2
+
+    stage.wait_until(look, "no direct link ever closed")
 
 
 def wait(seconds):
@@ -359,6 +379,15 @@ ONLY_DELAY = {
     "stutter-strict": on_paths(stutter(6), job=chatter(options=STRICT)),
     "stutter-crowd": on_paths(stutter(10), goes_on, job=CROWD, figures=FENCED),
     "stutter-grid": on_paths(stutter(10), reset(2), cut([7], seconds=SHORT), job=GRID),
+    "roaming": on_paths(
+        links_come_and_go,
+        together(stutter(8), reset(8, one_in=2000)),
+        cut([20, 33], seconds=SHORT, both_ways=False),
+        goes_on,
+        job=ROAMING,
+        figures=(),
+        firewall={"ranks": RESET % 1},
+    ),
     "raised-limit": on_paths(
         pause(1, "rank", 14),
         cut([2], seconds=14.5),
@@ -396,6 +425,13 @@ FATAL = {
     "chatter-long-cut-one-way": on_paths(wait(2), cut([1], seconds=LONG, both_ways=False)),
     "chatter-links-cut-alone": on_paths(wait(2), cut_links_alone, job=ROOMY),
     "chatter-kill-in-flood": on_paths(together(flood_ranks(14), kill(3, "machine"))),
+    "roaming-kill-machine": on_paths(
+        links_come_and_go,
+        kill(20, "machine"),
+        job=ROAMING,
+        figures=(),
+        firewall={"ranks": RESET % 1},
+    ),
     "chatter-orphan": Scenario(chatter(quirk="orphan"), networked=True, figures=BOTH_PATHS),
     "chatter-deadlock": on_paths(
         together(meddle(4, *EVERY_TRICK, "lose"), filtering(4, ranks=RESET % 30), stutter(4)),

@@ -17,6 +17,7 @@ LOADS = {
     "jumble": 32 * MIB,
     "threads": 64 * MIB,
     "chatter": 24 * MIB,
+    "roaming-chatter": 24 * MIB,
     "absent-chatter": 24 * MIB,
     "chatter-threads": 48 * MIB,
 }

@@ -15,7 +15,6 @@ namespace {
 
 constexpr int kRounds = 16;
 constexpr int kStrokes = 60;
-constexpr int kStepsWithSamePartners = 5;
 constexpr int kLongest = 1500 * kKiB;
 constexpr int kMoreThanAWindow = 45;  // a shortcut has at most 32 packets unacknowledged
 constexpr double kPatienceSeconds = 8;
@@ -32,8 +31,9 @@ int draw_length(uint64_t dice) {
 
 class Chatter {
  public:
-  explicit Chatter(int number)
+  explicit Chatter(int number, int steps_with_same_partners = 5)
       : number_(number),
+        steps_with_same_partners_(steps_with_same_partners),
         lanes_{{"even" + std::to_string(number), 0}, {"odd" + std::to_string(number), 0}},
         rally_("rally" + std::to_string(number), 0) {}
 
@@ -43,7 +43,7 @@ class Chatter {
  private:
   // In each pairing every rank is its partner's partner. Some may be their own.
   int partner(int step, int pairing) const {
-    const int sum = scramble(step / kStepsWithSamePartners, pairing) % world.size;
+    const int sum = scramble(step / steps_with_same_partners_, pairing) % world.size;
     return (sum + world.size - world.rank) % world.size;
   }
   void exchange(Lane& lane, const std::set<int>& partners, uint64_t plan);
@@ -53,6 +53,7 @@ class Chatter {
   void pass_long_collectives(int step);
 
   int number_;
+  int steps_with_same_partners_;
   Lane lanes_[2];  // used in turn, because a partner may be one round ahead
   Lane rally_;
   Dice dice_;
@@ -214,6 +215,10 @@ void run_last_long_words() {
 // None is ever deleted: sends that were freed may be read until MPI_Finalize.
 Sideline make_chatter() {
   return [chatter = new Chatter(0)](int step) { chatter->run(step); };
+}
+
+Sideline make_roaming_chatter() {
+  return [chatter = new Chatter(0, 1)](int step) { chatter->run(step); };
 }
 
 Sideline make_absent_chatter() {

@@ -81,6 +81,7 @@ int main(int argc, char** argv) {
                                                        {"jumble", make_jumble},
                                                        {"threads", make_threads},
                                                        {"chatter", make_chatter},
+                                                       {"roaming-chatter", make_roaming_chatter},
                                                        {"absent-chatter", make_absent_chatter},
                                                        {"chatter-threads", make_chatter_threads}};
   const std::string program = argc > 2 ? argv[2] : "";

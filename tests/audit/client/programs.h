@@ -10,7 +10,8 @@ using Sideline = std::function<void(int step)>;
 Sideline make_jumble();
 Sideline make_threads();
 Sideline make_chatter();
-Sideline make_absent_chatter();  // uses flags, so its ranks must share a host
+Sideline make_roaming_chatter();  // has new partners in every step
+Sideline make_absent_chatter();   // uses flags, so its ranks must share a host
 Sideline make_chatter_threads();
 
 // Time steps like the main job's, until `seconds` have passed or the flag "stop" is up. One rank
