@@ -528,6 +528,7 @@ SLUICE_FUNCTION(int, Info_get_string, (MPI_Info info, const char* key, int* bufl
 SLUICE_FUNCTION(int, Info_get_valuelen, (MPI_Info info, const char* key, int* valuelen, int* flag))
 SLUICE_FUNCTION(int, Info_get_nkeys, (MPI_Info info, int* nkeys))
 SLUICE_FUNCTION(int, Info_get_nthkey, (MPI_Info info, int n, char* key))
+SLUICE_FUNCTION(int, Info_create_env, (int argc, char* argv[], MPI_Info* info))
 
 /* Errors */
 SLUICE_FUNCTION(int, Error_class, (int errorcode, int* errorclass))

@@ -86,7 +86,6 @@ SLUICE_FUNCTION(int, Win_wait, (MPI_Win))
 SLUICE_FUNCTION(int, Comm_create_from_group, (MPI_Group, const char*, MPI_Info, MPI_Errhandler,
     MPI_Comm*))
 SLUICE_FUNCTION(int, Group_from_session_pset, (MPI_Session, const char*, MPI_Group*))
-SLUICE_FUNCTION(int, Info_create_env, (int, char**, MPI_Info*))
 SLUICE_FUNCTION(int, Session_call_errhandler, (MPI_Session, int))
 SLUICE_FUNCTION(int, Session_create_errhandler, (MPI_Session_errhandler_function*, MPI_Errhandler*))
 SLUICE_FUNCTION(int, Session_finalize, (MPI_Session*))

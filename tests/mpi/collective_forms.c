@@ -62,13 +62,14 @@ static void test_uneven_blocks(void) {
   /* A rank's block has a length of its own, or for an all-to-all a length for each pair. */
   int counts[kMostRanks], pairs[kMostRanks], places[kMostRanks], bytes[kMostRanks];
   MPI_Count counts_c[kMostRanks], pairs_c[kMostRanks];
-  MPI_Aint places_c[kMostRanks], bytes_c[kMostRanks];
+  MPI_Aint places_c[kMostRanks], bytes_c[kMostRanks], addresses[kMostRanks];
   MPI_Datatype types[kMostRanks];
   for (int i = 0; i < size; ++i) {
     counts_c[i] = counts[i] = count + i;
     pairs_c[i] = pairs[i] = count + (i + rank) % size;
     places_c[i] = places[i] = (size - 1 - i) * (count + size);
     bytes_c[i] = bytes[i] = places[i] * (int)sizeof(float);
+    MPI_Get_address(&out[places[i]], &addresses[i]);
     types[i] = type;
   }
   ALL_FORMS(Gatherv, Igatherv, (in, own, type, out, counts, places, type, 1),
@@ -81,6 +82,8 @@ static void test_uneven_blocks(void) {
             (in, pairs_c, places_c, type, out, pairs_c, places_c, type));
   ALL_FORMS(Alltoallw, Ialltoallw, (in, pairs, bytes, types, out, pairs, bytes, types),
             (in, pairs_c, bytes_c, types, out, pairs_c, bytes_c, types));
+  ALL_FORMS(Alltoallw, Ialltoallw, (in, pairs, bytes, types, out, pairs, bytes, types),
+            (in, pairs_c, bytes_c, types, MPI_BOTTOM, pairs_c, addresses, types));
   ALL_FORMS(Reduce_scatter, Ireduce_scatter, (in, out, counts, type, MPI_SUM),
             (in, out, counts_c, type, MPI_SUM));
 }

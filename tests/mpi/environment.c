@@ -111,11 +111,23 @@ static void functions_can_be_profiled(void) {
   CHECK(gathered == rank && gathers_seen == 1);
 }
 
+static void info_from_the_environment_is_a_copy(void) {
+  MPI_Info info;
+  int keys = -1, expected;
+  MPI_Info_create_env(0, NULL, &info);
+  MPI_Info_get_nkeys(MPI_INFO_ENV, &expected);
+  MPI_Info_set(info, "own", "key");
+  MPI_Info_get_nkeys(info, &keys);
+  CHECK(info != MPI_INFO_ENV && keys == expected + 1);
+  MPI_Info_free(&info);
+}
+
 int main(void) {
   int initialized, finalized, keys[2];
   MPI_Initialized(&initialized);
   CHECK(!initialized);
   start_test(MPI_THREAD_SINGLE);
+  RUN(info_from_the_environment_is_a_copy);
   RUN(attributes_are_copied_and_deleted);
   RUN(datatypes_have_attributes_too);
   RUN(the_largest_tag_works);

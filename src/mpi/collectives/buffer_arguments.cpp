@@ -39,8 +39,12 @@ collective::Blocks BufferArguments::blocks(const Mixed& memory, int ranks) {
   std::vector<Buffer> buffers(ranks);
   for (int rank = 0; rank < ranks; ++rank) {
     if (counts[rank] == 0) continue;  // its datatype may be null
+    const Datatype& type = hold(types[rank]);
+    // Displacements from MPI_BOTTOM, which is null, are addresses.
     buffers[rank] =
-        displaced(hold(types[rank]).buffer(memory.address, counts[rank]), displacements[rank]);
+        memory.address == MPI_BOTTOM
+            ? type.buffer(reinterpret_cast<const void*>(displacements[rank]), counts[rank])
+            : displaced(type.buffer(memory.address, counts[rank]), displacements[rank]);
   }
   return collective::Blocks(std::move(buffers));
 }

@@ -40,6 +40,11 @@ SLUICE_MPI(Info_create)(MPI_Info* result) {
                         [&] { required(result, "info") = Info::create()->give_to_program(); });
 }
 
+// It has the keys of MPI_INFO_ENV, which has none.
+SLUICE_MPI(Info_create_env)(int /*argc*/, char** /*argv*/, MPI_Info* result) {
+  return PMPI_Info_dup(MPI_INFO_ENV, result);
+}
+
 SLUICE_MPI(Info_dup)(MPI_Info handle, MPI_Info* result) {
   return with_info(__func__, handle, [&](Info& info) {
     required(result, "info") = Info::create(info.hints())->give_to_program();
