@@ -42,6 +42,7 @@ The *starting design* is the sketch on paper from which the project began.
 | [collective-order](collective-order.md) | the same bits from every algorithm |
 | [work-on-other-threads](work-on-other-threads.md) | floating-point modes, signals and callbacks, when the work of a call is done later |
 | [collective-algorithms](collective-algorithms.md) | which algorithm for which size |
+| [neighbourhoods-and-sides](neighbourhoods-and-sides.md) | graphs of any degree, and intercommunicators, within the same bounds |
 | [pending-collectives](pending-collectives.md) | tens of thousands of nonblocking collectives at a linear cost |
 
 | Launching | |
