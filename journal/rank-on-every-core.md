@@ -145,6 +145,10 @@ recovery and to shared memory.
 process that never yields loses a whole time slice in every wait. So the default binding is now loose (`rank/loose_binding.h`): a rank that loses four
 slices within 50 ms moves away for two seconds. Those two rows then took 1,129 and 1,054 µs, against 4,842 and 3,959 with `--bind-to core`. Two MPI
 jobs lost some of their gain: 1,783 against 1,580 bound, and 1,884 unbound. That trial timed each yield; what was kept times the whole spin.
+That form (`cfbdfb6`) took 1,063 and 985 µs beside the busy loop, and 1,512 for two jobs. But on an idle machine the light main job took 624 µs
+against 565 with a firm binding, probably because ranks left their cores while the job started. So the first absence is now 50 ms, and it doubles.
+In a noisier sitting the two bindings then tied, at 721 and 753 µs. The price is in short runs beside a busy loop: over 200 steps, 1,549 and 1,287 µs
+against 1,159 and 1,024 unbound.
 
 **The recovery's early gain did not last.** Its median was 0.5 ms with design 1, 1.5 ms with the shortcuts and the new recovery, and 3.4 ms with the
 longer spin. I guessed that the agent missed the core of the sleeping collector, and let it use the first rank's core again, moving off only when that
@@ -166,4 +170,4 @@ took 0.1 cores from the machine during the rows with 32 cores.
 | main job, 16 as 16 | 3.38 (3.29) | 3.80 (3.76) | 4.22 (4.10) | 0.80 |
 
 The first two are ties, within the spread of either side. In the main job the results still pass through the collector's agent, as they must for an
-incast. All of this is on loopback, where a round trip takes microseconds and the MTU is 64 KiB.
+incast. All of this is on loopback, where a round trip takes microseconds and the MTU is 64 KiB. None of it shows a gain on real machines.

@@ -1,5 +1,6 @@
 #include "rank/loose_binding.h"
 
+#include <algorithm>
 #include <cstdlib>
 
 #include "shm/segment.h"
@@ -11,7 +12,8 @@ using namespace std::chrono_literals;
 
 constexpr int kLossesToLeave = 4;
 constexpr Duration kLossesCountFor = 50ms;
-constexpr Duration kAbsence = 2s;
+constexpr Duration kShortestAbsence = 50ms;
+constexpr Duration kLongestAbsence = 2s;
 
 }  // namespace
 
@@ -23,6 +25,7 @@ LooseBinding::LooseBinding(const os::CpuSet& machine) : machine_(machine) {
 void LooseBinding::reconsider(Time now) {
   if (now >= return_at_) {
     return_at_ = kNever;
+    returned_at_ = now;
     // Unless the program has bound the thread meanwhile.
     if (os::CpuSet::allowed_to() == machine_) own_.confine_calling_thread();
     return;
@@ -33,7 +36,11 @@ void LooseBinding::reconsider(Time now) {
   }
   if (++losses_ < kLossesToLeave || os::CpuSet::allowed_to() != own_) return;
   machine_.move_calling_thread_off(own_);
-  return_at_ = now + kAbsence;
+  // A passing crowd, as when the job starts, should not keep it away for long.
+  const bool is_still_busy = now - returned_at_ < 4 * kLossesCountFor;
+  absence_ = is_still_busy ? std::min(2 * absence_, kLongestAbsence) : kShortestAbsence;
+  return_at_ = now + absence_;
+  losses_ = 0;
 }
 
 }  // namespace sluice

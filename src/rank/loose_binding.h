@@ -39,7 +39,9 @@ class LooseBinding {
   Time spin_began_{};
   Time first_loss_{};
   int losses_ = 0;
+  Duration absence_{};
   Time return_at_ = kNever;
+  Time returned_at_{};
 };
 
 }  // namespace sluice
