@@ -171,3 +171,44 @@ took 0.1 cores from the machine during the rows with 32 cores.
 
 The first two are ties, within the spread of either side. In the main job the results still pass through the collector's agent, as they must for an
 incast. All of this is on loopback, where a round trip takes microseconds and the MTU is 64 KiB. None of it shows a gain on real machines.
+
+incast. All of this is on loopback, where a round trip takes microseconds and the MTU is 64 KiB.
+
+## On real machines, the spinning lost
+
+All of the above was measured on loopback. On 16 virtual machines of 8 cores, with a rank on every core and round trips of 2 ms or
+more, 3ae7418 was **slower than f397937**. In four alternating runs the main job made 0.90, 0.82, 0.82 and 0.78 of the old speed, and an 8-byte
+allreduce took 8.2 ms against 5.5. Trials on a second such cluster showed why. Each figure is one run, in ms.
+
+| | main job, a step | 8 B allreduce |
+|---|---|---|
+| f397937, whose ranks sleep at once | 14.2, 16.0, 12.1 | 4.7, 4.1, 4.2 |
+| a spin of 2 ms | 22.4, 20.2, 19.4 | 10.4, 7.6, 7.2 |
+| of 0.3 ms | 18.9, 11.2, 15.4 | 7.3, 4.6, 5.2 |
+| of 0.03 ms | 13.6, 12.3, 16.7 | 4.6, 5.2, 3.9 |
+| that, with ranks not bound | 16.2, 12.9, 11.5 | 6.2, 4.7, 4.2 |
+| that, bound, with no shortcuts | 13.5, 11.7, 12.0 | 4.8, 4.3, 4.9 |
+| no spin and no shortcuts | 12.7, 13.0, 14.9 | 5.6, 5.6, 4.4 |
+
+A wait there is far longer than a wake-up, so spinning has nothing to gain. We suppose that it loses because eight busy virtual cores take
+processor time from the host, which carries the traffic. No fixed length suits both this network and loopback.
+
+A second cliff was older. When other programs keep the cores busy, each yield in a spin loses a whole time slice. One test took 0.3 s
+alone and 43 s on a crowded host, already at f397937.
+
+**So each thread now learns from its own waits** (`src/os/spin.h`). It spins for 2 ms only while they average under 0.5 ms. After a yield
+that took over 1 ms it spins only briefly for a while: for 2 ms at first, and for up to 200 ms if such yields keep coming. Beside a busy loop on
+each of its cores, an allreduce between two nodes then took 0.5 and 1.4 ms, against 5.6 and 9.8 at f397937.
+
+On the real machines this took the loss away, and gained little more. By then their hosts had become much busier:
+
+| eight alternating runs, ms | median | range |
+|---|---|---|
+| main job, f397937 | 40.9 | 18.5 to 48.1 |
+| main job, with the history of waits | 37.8 | 17.6 to 47.5 |
+| main job, MPICH | 25.2 | 19.3 to 36.6 |
+| 8 B allreduce (four runs), f397937 | 9.5 | 8.3 to 12.9 |
+| 8 B allreduce, with the history of waits | 7.1 | 5.3 to 9.6 |
+
+In those busy minutes MPICH, which always spins, was the fastest. In the calm ones before them, f397937 had made 1.3 to 1.6 times MPICH's speed.
+We have not found out why busy hosts hurt Sluice more. Shortcuts made no clear difference on this network.

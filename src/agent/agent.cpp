@@ -15,6 +15,7 @@
 #include "os/kept_descriptor.h"
 #include "os/mapping.h"
 #include "os/scheduling.h"
+#include "os/spin.h"
 #include "protocol/shortcut/datagram.h"
 
 namespace sluice {
@@ -125,8 +126,8 @@ struct Agent::Parts {
   }
 
   void wait_for_events(Time deadline) {
-    if (spin && !(can_spin() && spin->goes_on(last_turn))) spin.reset();
-    if (spin) {
+    if (spin && !spin->has_given_up() && !can_spin()) spin->give_up();
+    if (spin && spin->goes_on(last_turn)) {
       if (!ranks.has_work_for(machine) || ++turns_without_polling % 4 == 0) loop.run_once({});
       return;
     }
@@ -149,7 +150,7 @@ struct Agent::Parts {
     moved_packets |= ranks.read_outboxes(machine, last_turn);
     machine.advance(last_turn);
     moved_packets |= ranks.wake_receivers();
-    if (moved_packets) spin.emplace();
+    if (moved_packets) spin.emplace(waits);
   }
 
   void watch_for_crashes() {
@@ -182,6 +183,7 @@ struct Agent::Parts {
   std::optional<os::CpuSet>
       first_ranks_cpus;  // if it is bound, and there are others to choose from
   Time next_move{};
+  os::WaitHistory waits;
   std::optional<os::Spin> spin;  // since it last moved a packet
   unsigned turns_without_polling = 0;
 };

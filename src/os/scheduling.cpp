@@ -5,8 +5,6 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
-#include <algorithm>
-
 #include "os/cpu_set.h"
 
 namespace sluice::os {
@@ -31,14 +29,6 @@ constexpr std::uint64_t kResetOnFork = 1;
 int usable_cores() {
   const int allowed = CpuSet::allowed_to().size();
   return allowed > 0 ? allowed : static_cast<int>(sysconf(_SC_NPROCESSORS_ONLN));
-}
-
-bool Spin::goes_on(Time now) {
-  using namespace std::chrono_literals;
-  began_ = std::min(began_, now);
-  if (now - began_ > 2ms) return false;
-  if (now - began_ >= yields_after_) sched_yield();
-  return true;
 }
 
 // Since Linux 6.12 a thread with a shorter slice may preempt. Older kernels ignore the request.

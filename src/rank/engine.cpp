@@ -254,9 +254,10 @@ bool Engine::idle(FunctionRef<int()> receives_missing) {
   mutex().unlock();
   thread_local LooseBinding binding(attachment_.facts().bound_to);
   binding.before_spin();
+  os::Spin spin = next_spin(cores);
   const SpinEnd end = cores == shm::CoreSupply::kShort
                           ? SpinEnd::kTimeToSleep
-                          : spin_until(has_news, socket, cores, board_);
+                          : spin_until(spin, has_news, socket, cores, board_);
   binding.after_spin();
   if (end == SpinEnd::kTimeToSleep) {
     if (socket) socket->wake_on_datagram(true);

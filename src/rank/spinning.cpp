@@ -1,7 +1,6 @@
 #include "rank/spinning.h"
 
 #include "os/clock.h"
-#include "os/scheduling.h"
 
 namespace sluice {
 namespace {
@@ -14,11 +13,15 @@ void show_core(shm::RankBoard& board, std::int32_t value) {
 
 }  // namespace
 
-SpinEnd spin_until(FunctionRef<bool()> has_news, const DatagramSocket* socket,
+os::Spin next_spin(shm::CoreSupply cores) {
+  thread_local os::WaitHistory history;
+  return cores == shm::CoreSupply::kForRanks ? os::Spin(history, {}) : os::Spin(history);
+}
+
+SpinEnd spin_until(os::Spin& spin, FunctionRef<bool()> has_news, const DatagramSocket* socket,
                    shm::CoreSupply cores, shm::RankBoard& board) {
   const bool lends_core = cores == shm::CoreSupply::kForRanks;
   const int looks_per_clock_reading = lends_core || socket ? 8 : 64;
-  os::Spin spin = lends_core ? os::Spin(Duration::zero()) : os::Spin();
   while (true) {
     for (int look = 0; look < looks_per_clock_reading; ++look) {
       if (has_news()) return SpinEnd::kNews;

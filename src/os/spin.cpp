@@ -1,0 +1,66 @@
+#include "os/spin.h"
+
+#include <sched.h>
+
+#include <algorithm>
+
+#include "os/clock.h"
+
+namespace sluice::os {
+namespace {
+
+using namespace std::chrono_literals;
+
+// Beside waits of this length a wake-up costs under a tenth.
+constexpr Duration kLongTypicalWait = 500us;
+// So that one pause of the program's peers counts for no more than a few long waits.
+constexpr Duration kLongestSample = 4ms;
+constexpr int kWaitsRemembered = 16;
+
+constexpr Duration kLostSlice = 1ms;
+// One slow yield may be a hiccup of the host, and costs little. If they keep coming, the thread
+// tries again ever more seldom.
+constexpr Duration kShortestAbstention = 2ms;
+constexpr Duration kLongestAbstention = 200ms;
+constexpr Duration kRecurrenceWithin = 10ms;
+
+}  // namespace
+
+Duration WaitHistory::spin_limit(Time now) const {
+  return typical_wait_ < kLongTypicalWait && now >= abstains_until_ ? kLongSpin : kShortSpin;
+}
+
+void WaitHistory::on_wait(Duration length) {
+  typical_wait_ += (std::min(length, kLongestSample) - typical_wait_) / kWaitsRemembered;
+}
+
+void WaitHistory::on_yield(Time began, Time ended) {
+  if (ended - began < kLostSlice) return;
+  const bool has_recurred = began < abstains_until_ + kRecurrenceWithin;
+  abstention_ = has_recurred ? std::min(2 * abstention_, kLongestAbstention) : Duration{};
+  abstention_ = std::max(abstention_, kShortestAbstention);
+  abstains_until_ = ended + abstention_;
+}
+
+// A wait that ends in the spin reads no clock for this.
+Spin::~Spin() {
+  const Time ended = has_given_up_ ? now() : last_seen_;
+  history_.on_wait(began_ == kNever ? Duration{} : ended - began_);
+}
+
+bool Spin::goes_on(Time now) {
+  began_ = std::min(began_, now);
+  last_seen_ = now;
+  const Duration limit = history_.spin_limit(now);
+  has_given_up_ |= now - began_ > limit;
+  if (has_given_up_) return false;
+  if (limit == WaitHistory::kLongSpin && now - began_ >= yields_after_) {
+    const Time before = os::now();  // the caller's reading may be from before its own work
+    sched_yield();
+    last_seen_ = os::now();
+    history_.on_yield(before, last_seen_);
+  }
+  return true;
+}
+
+}  // namespace sluice::os
