@@ -69,9 +69,12 @@ buffers, or prefetching for the tag. Frames of 64 KiB cost 10%.
 
 **The tag.** A profile showed GMAC taking longer than both copies together. The processor, a Zen 3, has no AVX-512, and
 Debian's libraries then multiply 128 bits at a time although it can do 256. No packaged library does better, so
-`wide_gmac.cpp` is our own. It makes the same tags as OpenSSL. On one core of a Zen 5 it runs at 16 GB/s, against 6.1 for
+we tried code of our own, in 8615ca6. It made the same tags as OpenSSL. On one core of a Zen 5 it runs at 16 GB/s, against 6.1 for
 Intel's AVX2 code, 8.2 for OpenSSL and 25 for Intel's AVX-512 code, which stays the choice where it can run. On the Zen 3, eight streams
 rose from 9.4, 8.2 and 8.6 GB/s to 10.9, 10.0 and 10.7. With no tag at all they gave 10.3, 10.7 and 10.7.
+
+**That code was taken out again,** as [an earlier one was](link-mac.md) and for the same reason: cryptography is not our idea, and this is the one
+place that guards every byte. So on processors without AVX-512, eight streams are about a fifth slower than the figures below, which were measured with it.
 
 **The collectives** had gained nothing, because they avoided the rendezvous on purpose, and so stayed on the agents. The allreduce's
 slices of 32 KiB now use one, which took it from 4.2 and 4.6 ms to 3.2 and 3.0. The broadcast was bound within each machine, where

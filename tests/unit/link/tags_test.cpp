@@ -4,7 +4,6 @@
 #include <vector>
 
 #include "protocol/link/framing/frame_mac.h"
-#include "protocol/link/framing/wide_gmac.h"
 
 namespace sluice::link {
 namespace {
@@ -14,7 +13,7 @@ void fill(Bytes bytes, std::mt19937& random) {
 }
 
 // Two machines of a job may not have the same library or processor.
-TEST(FrameTags, AllImplementationsOfGmacAgreeAtAnyLengthAndAlignment) {
+TEST(FrameTags, BothImplementationsOfGmacAgreeAtAnyLengthAndAlignment) {
   prepare_cryptography();
   std::mt19937 random(1);
   std::vector<std::byte> data(kMaxFrameBytes + 64);
@@ -24,8 +23,6 @@ TEST(FrameTags, AllImplementationsOfGmacAgreeAtAnyLengthAndAlignment) {
     fill(key, random);
     const ConstBytes message = ConstBytes(data).subspan(random() % 64, bytes);
     ASSERT_EQ(gmac(key, message), portable_gmac(key, message)) << bytes;
-    if (!has_wide_gmac()) continue;
-    ASSERT_EQ(wide_gmac(key, message), portable_gmac(key, message)) << bytes;
   }
 }
 

@@ -12,7 +12,6 @@
 
 #include "base/check.h"
 #include "protocol/link/framing/openssl.h"
-#include "protocol/link/framing/wide_gmac.h"
 
 namespace sluice::link {
 namespace {
@@ -68,7 +67,6 @@ FrameTag openssl_tag(EVP_MAC_CTX* context, const Key& key, const OSSL_PARAM* set
 struct IntelGcm {
   aes_gcm_pre_t expand_key;
   aes_gcm_enc_dec_t seal;
-  bool uses_avx512;
 };
 
 // The manager only picks the code for this processor. It is too large to keep.
@@ -78,7 +76,7 @@ const std::optional<IntelGcm>& intel_gcm() {
     IMB_ARCH architecture = IMB_ARCH_NONE;
     if (manager) init_mb_mgr_auto(manager.get(), &architecture);
     if (architecture < IMB_ARCH_SSE || imb_get_errno(manager.get()) != 0) return std::nullopt;
-    return IntelGcm{manager->gcm256_pre, manager->gcm256_enc, architecture == IMB_ARCH_AVX512};
+    return IntelGcm{manager->gcm256_pre, manager->gcm256_enc};
   }();
   return gcm;
 }
@@ -97,7 +95,7 @@ bool can_make_tags() {
 #ifdef SLUICE_HAS_IPSEC_MB
   if (intel_gcm()) return true;
 #endif
-  return has_wide_gmac() || load_openssl() != nullptr;
+  return load_openssl() != nullptr;
 }
 
 FrameTag poly1305(const Key& key, ConstBytes message) {
@@ -115,8 +113,7 @@ FrameTag poly1305(const Key& key, ConstBytes message) {
 
 FrameTag gmac(const Key& key, ConstBytes message) {
 #ifdef SLUICE_HAS_IPSEC_MB
-  if (const std::optional<IntelGcm>& gcm = intel_gcm();
-      gcm && (gcm->uses_avx512 || !has_wide_gmac())) {
+  if (const std::optional<IntelGcm>& gcm = intel_gcm()) {
     gcm_key_data expanded;
     gcm_context_data context;
     FrameTag tag;
@@ -126,7 +123,7 @@ FrameTag gmac(const Key& key, ConstBytes message) {
     return tag;
   }
 #endif
-  return has_wide_gmac() ? wide_gmac(key, message) : portable_gmac(key, message);
+  return portable_gmac(key, message);
 }
 
 FrameTag portable_gmac(const Key& key, ConstBytes message) {

@@ -1,5 +1,5 @@
-// Two ways to tag a message under a key that is used once. Each has several implementations, which
-// give the same tags; see journal/link-mac.md.
+// Two ways to tag a message under a key that is used once. Each has two implementations, which give
+// the same tags; see journal/link-mac.md.
 #pragma once
 
 #include <array>
@@ -20,8 +20,7 @@ FrameTag poly1305(const Key& key, ConstBytes message);
 
 // AES-256-GMAC with a nonce of zeros.
 FrameTag gmac(const Key& key, ConstBytes message);
-// What gmac() falls back on where neither Intel's library nor wide_gmac.h has code for the
-// processor.
+// What gmac() falls back on where Intel's library is missing, or has no code for the processor.
 FrameTag portable_gmac(const Key& key, ConstBytes message);
 
 }  // namespace sluice::link
