@@ -153,3 +153,9 @@ were not wrong: their promise changed. Someone who wrote none of them checked ea
 | R7 | `recovery_test.cpp` ran only under the strict rule | **It left the default untested; widened.** It now runs under both rules. Its true time also ended at the child's resume, but the child is now the second root and may resume first, so it ends at the later of the two. One case stays with the strict rule, because it needs a child that waits for 9 s. Tried under the default, it suspended the child after its resume, and 25 ms were reported as 38. |
 | R8 | The simulator's bound on the bytes in the machines gained the overdue loans, the packets set aside and those withheld from busy ranks (de4da3b, 124159f, 604ad95) | **Sound.** All are fixed amounts, and all are in the memory table of docs/architecture.md. The planted bug `unbounded_queue` is still caught. |
 | R9 | `a_delayed_link_is_named` failed under ASan at a load of 140: the sender's own agent was starved, so the recovery fenced that machine, which covers its link. The test now accepts that, but only if the report shows an agent or a report that was at least 10 ms late | **The old test was wrong, and the new one is sound.** P3 lets a recovery fence a silent machine. The late agent need not be the sender, since a report keeps only the longest delay. But on a quiet host nobody is late, so a recovery that always fenced the machine for its link would still fail. |
+
+## Changes made with the usual launch lines and PMIx
+
+| Change | Verdict |
+|---|---|
+| `test_what_it_cannot_do_is_refused` demanded that `mpiexec true : true` is refused. That line now works, so the test gives it `true :`, which lacks the second program | Not yet reviewed. |

@@ -38,18 +38,24 @@ Examples:
 See also: sluice COMMAND --help, man sluice
 )";
 
-void run(const Arguments& arguments) {
-  if (const auto options = parse_run_command(arguments)) launch::run_job(*options);
+void run(const RunRequest& request) {
+  if (const auto options = parse_run_command(request)) launch::run_job(*options);
+}
+
+void mpiexec(const Arguments& arguments) {
+  if (const auto request = translate_mpiexec(arguments)) run(*request);
 }
 
 void dispatch(const std::string& own_name, const Arguments& arguments) {
   if (own_name.starts_with("mpiexec") || own_name.starts_with("mpirun")) {
-    if (const auto translated = translate_mpiexec(arguments)) run(*translated);
+    mpiexec(arguments);
     return;
   }
   const std::string command = arguments.empty() ? "" : arguments.front();
   if (command == "run") {
-    run({arguments.begin() + 1, arguments.end()});
+    run({.arguments = {arguments.begin() + 1, arguments.end()}, .as_typed = arguments});
+  } else if (command == kMpiexecCommand) {
+    mpiexec({arguments.begin() + 1, arguments.end()});
   } else if (command == "status") {
     show_status({arguments.begin() + 1, arguments.end()});
   } else if (command == "report") {

@@ -15,7 +15,7 @@ inline constexpr Duration kFarewellLimit = std::chrono::seconds(1);
 
 struct Launch {
   const RunOptions& options;
-  const Program& program;
+  const std::vector<Program>& programs;
   Console& console;
 };
 

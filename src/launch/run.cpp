@@ -31,13 +31,13 @@ void prepare_process() {
   if (sodium_init() < 0) throw LaunchError("libsodium cannot start");
 }
 
-[[noreturn]] void run_with_console(const RunOptions& options, const Program& program,
+[[noreturn]] void run_with_console(const RunOptions& options, const std::vector<Program>& programs,
                                    const std::function<Ending(const Launch&)>& run) {
   hold_signals();
   Console console;
   Ending ending{kExitFailure};
   try {
-    ending = run({options, program, console});
+    ending = run({options, programs, console});
   } catch (const std::exception& error) {
     console.say(error.what());
   }
@@ -49,10 +49,10 @@ void prepare_process() {
   _exit(kExitFailure);
 }
 
-[[noreturn]] void run_this_machine(const RunOptions& options, const Program& program,
+[[noreturn]] void run_this_machine(const RunOptions& options, const std::vector<Program>& programs,
                                    AgentSetup setup, os::EventLoop& loop,
                                    JoinHost* host = nullptr) {
-  run_with_console(options, program, [&](const Launch& launch) {
+  run_with_console(options, programs, [&](const Launch& launch) {
     const auto say = [&](const Verdict& verdict) { launch.console.say_job_failed(verdict.cause); };
     NodeSupervisor supervisor(launch, std::move(setup), loop, say);
     if (std::optional<Observatory>& observatory = supervisor.observatory(); host && observatory) {
@@ -75,19 +75,20 @@ AgentSetup only_machine(const RunOptions& options) {
 
 void run_job(const RunOptions& options) {
   prepare_process();
-  const Program program = find_program(options);
+  const std::vector<Program> programs = find_programs(options);
   if (writes_report(options)) check_report_path(options.report_path);
   if (is_machine_zero(options) && options.metrics)
     listen_for_metrics(*options.metrics);  // only to try
 
-  if (options.local_nodes) run_with_console(options, program, run_local_nodes);
+  if (options.local_nodes) run_with_console(options, programs, run_local_nodes);
   os::EventLoop loop;
-  if (options.job.shape.nodes == 1) run_this_machine(options, program, only_machine(options), loop);
+  if (options.job.shape.nodes == 1)
+    run_this_machine(options, programs, only_machine(options), loop);
   if (!is_machine_zero(options)) {
-    run_this_machine(options, program, join_as_guest(options, loop), loop);
+    run_this_machine(options, programs, join_as_guest(options, loop), loop);
   }
   JoinHost host(options, loop);  // stays on the loop for the whole job
-  run_this_machine(options, program, host.gather(), loop, &host);
+  run_this_machine(options, programs, host.gather(), loop, &host);
 }
 
 }  // namespace sluice::launch

@@ -1,6 +1,7 @@
 // What the user asked `sluice run` or `mpiexec` for.
 #pragma once
 
+#include <algorithm>
 #include <optional>
 #include <stdexcept>
 #include <string>
@@ -49,10 +50,19 @@ struct JoinOptions {
   bool is_by_invitation = false;         // through another launcher; the user gave no --join
 };
 
+// One of the job's programs, which MPI calls an application context. There are two in
+// `mpiexec -n 2 a : -n 3 b`.
+struct AppContext {
+  RankId first_rank = 0;                 // it has the ranks up to the next application's first
+  std::vector<std::string> command;      // the program and its arguments
+  std::vector<std::string> environment;  // NAME=VALUE, on top of the job's
+  std::string directory;                 // empty for our own
+};
+
 struct RunOptions {
   JobSettings job;
   Library library = Library::kSluice;
-  std::vector<std::string> command;      // the program and its arguments
+  std::vector<AppContext> applications;
   std::vector<std::string> environment;  // NAME=VALUE for the ranks, on top of our own
   std::string report_path;               // empty for none
   std::string interface;                 // for the links; empty for the one that reaches machine 0
@@ -63,6 +73,12 @@ struct RunOptions {
   OnDeadlock on_deadlock = OnDeadlock::kWarn;
   std::optional<BindTo> bind_to;  // by default it depends on whether the ranks fill the cores
   std::optional<Duration> join_timeout;
+
+  // The rank's MPI_APPNUM, which is an index into `applications`.
+  int application_of(RankId rank) const {
+    const auto next = std::ranges::upper_bound(applications, rank, {}, &AppContext::first_rank);
+    return static_cast<int>(next - applications.begin()) - 1;
+  }
 
   // The limit for the join, and then once more for the links.
   Duration start_timeout() const {

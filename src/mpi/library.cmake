@@ -1,7 +1,7 @@
 # What users build against: the target `mpich` (lib/libmpich.so.12), include/mpi.h, and bin/mpicc.
 target_include_directories(sluice_mpi PUBLIC ${PROJECT_SOURCE_DIR}/include)
-set_property(SOURCE mpi/environment/environment.cpp PROPERTY COMPILE_DEFINITIONS
-             SLUICE_LIBRARY_VERSION="${PROJECT_VERSION}")
+set_property(SOURCE mpi/environment/environment.cpp mpi/environment/mpich_version.cpp
+             PROPERTY COMPILE_DEFINITIONS SLUICE_LIBRARY_VERSION="${PROJECT_VERSION}")
 set_property(SOURCE mpi/reductions/kernels.cpp PROPERTY COMPILE_OPTIONS -O3) # to vectorise
 
 file(CONFIGURE OUTPUT libmpich.cpp CONTENT "") # CMake wants every library to have a source

@@ -4,8 +4,8 @@
 #include <fmt/format.h>
 #include <sys/socket.h>
 
+#include <algorithm>
 #include <charconv>
-#include <cstring>
 
 #include "base/quantity.h"
 #include "os/clock.h"
@@ -20,6 +20,12 @@ constexpr Duration kAnswerLimit = std::chrono::seconds(60);
 int required_number(const char* variable) {
   if (const std::optional<int> number = number_in(variable)) return *number;
   throw std::runtime_error(fmt::format("the launcher did not set {}", variable));
+}
+
+std::optional<int> number_of(std::string_view text) {
+  int number = 0;
+  if (std::from_chars(text.begin(), text.end(), number).ec != std::errc{}) return {};
+  return number;
 }
 
 std::string field(const std::string& line, std::string_view name) {
@@ -48,9 +54,7 @@ bool send_line(int socket, const std::string& line) {
 
 std::optional<int> number_in(const char* variable) {
   const char* text = std::getenv(variable);
-  int number = 0;
-  if (!text || std::from_chars(text, text + std::strlen(text), number).ec != std::errc{}) return {};
-  return number;
+  return text ? number_of(text) : std::nullopt;
 }
 
 Duration start_timeout(std::int32_t machines) {
@@ -113,6 +117,11 @@ const std::string& Client::space() {
 }
 
 void Client::init() { ask("init pmi_version=1 pmi_subversion=1", kAnswerLimit); }
+
+// Slurm answers -1.
+int Client::application() {
+  return std::max(0, number_of(field(ask("get_appnum", kAnswerLimit), "appnum")).value_or(0));
+}
 
 void Client::put(const std::string& key, const std::string& value) {
   ask(fmt::format("put kvsname={} key={} value={}", space(), key, value), kAnswerLimit);

@@ -32,7 +32,8 @@ class Client {
   StartWatch& watch() { return watch_; }  // which looks on while we wait for an answer
   const StartWatch& watch() const { return watch_; }
 
-  void init();  // once for each socket
+  void init();        // once for each socket
+  int application();  // MPI_APPNUM
   // Others can get it after the next barrier. The value has no spaces, '=' or ';'.
   void put(const std::string& key, const std::string& value);
   std::string get(const std::string& key);

@@ -5,6 +5,7 @@
 #include <sys/eventfd.h>
 
 #include "os/clock.h"
+#include "pmi/application_number.h"
 #include "pmi/client.h"
 
 namespace sluice {
@@ -29,6 +30,7 @@ os::FileDescriptor inherited(const char* variable) {
 
 Attachment Attachment::from_environment() {
   if (std::getenv(shm::kRankVariable)) {
+    pmi::application_number = pmi::number_in(pmi::kApplicationVariable).value_or(0);
     return Attachment({number_in(shm::kRankVariable), inherited(shm::kSegmentVariable),
                        inherited(shm::kAgentBellVariable)});
   }

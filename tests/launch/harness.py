@@ -39,6 +39,13 @@ def sums(ranks):
     return sorted(f"rank {r} of {ranks}: sum {ranks * (ranks - 1) // 2}" for r in range(ranks))
 
 
+def two_programs():
+    """The end of a line for any mpiexec, and what its five ranks print."""
+    line = ["-n", 2, subject(), "application", "a", ":", "-n", 3, subject(), "application", "b"]
+    return line, [f"application {'ab'.index(label)} of rank {rank} is {label}"
+                  for rank, label in enumerate("aabbb")]
+
+
 class Run:
     """One `sluice run`. Its output goes to files, unless the test gives other streams."""
 

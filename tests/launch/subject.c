@@ -38,6 +38,14 @@ static void print_place(void) {
   printf("place %d %d\nbits %a\n", rank, first, total);
 }
 
+static void print_application(const char* label) {
+  int* number = NULL;
+  int is_set = 0;
+  MPI_Comm_get_attr(MPI_COMM_WORLD, MPI_APPNUM, &number, &is_set);
+  printf("application %d of rank %d is %s\n", is_set ? *number : -1, rank, label);
+  print_sum();
+}
+
 static void say_ready(void) {
   MPI_Barrier(MPI_COMM_WORLD);
   printf("ready %d %d %d\n", rank, (int)getpid(), (int)getppid());
@@ -132,6 +140,7 @@ int main(int argc, char** argv) {
 
   if (strcmp(mode, "sum") == 0) print_sum();
   if (strcmp(mode, "place") == 0) print_place();
+  if (strcmp(mode, "application") == 0) print_application(argv[2]);
   if (strcmp(mode, "large") == 0) pass_large_message();
   if (strcmp(mode, "overflow") == 0) overflow_rank_zero();
   if (strcmp(mode, "survive") == 0) survive(argv[2]);

@@ -9,8 +9,8 @@ from pathlib import Path
 
 import hosted
 import hydra
-from harness import subject, wait_until
-from job_test import BUILD
+from harness import subject, two_programs, wait_until
+from job_test import BUILD, HYDRA
 
 
 class Hydra(hosted.Running, hydra.HydraTest):
@@ -22,6 +22,12 @@ class Hydra(hosted.Running, hydra.HydraTest):
         run = self.job("abcabc", "deadlock", SLUICE_ON_DEADLOCK="abort")
         self.assert_fatal(run, "deadlock")
         self.assertIn("waiting in MPI_Recv to receive from rank 3  [1]", run.err)
+
+    def test_two_programs(self):
+        line, printed = two_programs()
+        run = self.start_command(*HYDRA, *line, env=hosted.LIBRARY)
+        self.assert_sums([run], 5)
+        self.assertEqual(run.lines("application "), printed)
 
     def test_ctrl_c_leaves_nothing(self):
         run = self.job("abab", "until", "never")

@@ -6,7 +6,7 @@ import re
 
 import hosted
 import slurm
-from harness import PATIENCE, SECRET, subject, sums, wait_until
+from harness import PATIENCE, SECRET, subject, sums, two_programs, wait_until
 from job_test import BUILD, SLUICE, SOURCE
 
 
@@ -60,6 +60,20 @@ class Slurm(hosted.Running, slurm.SlurmTest):
                                                 "-o", "output", "--wrap", script))
         self.assertEqual(sorted((self.directory / "output").read_text().splitlines()), sums(12))
         self.assertEqual(self.report()["nodes"], 3)
+
+    def test_mpiexec_lines_in_an_allocation(self):
+        def in_allocation(*line):
+            return self.start_command("salloc", "--quiet", "-N", 3, "-n", 12, BUILD / "bin/mpiexec",
+                                      "--report", "report.json", *line)
+
+        line, printed = two_programs()
+        self.assertEqual((run := in_allocation(*line)).code, 0, run.err)
+        self.assertEqual((run.lines("application "), self.report()["nodes"]), (printed, 3))
+        for flags, ranks, nodes in (("-ppn 2", 6, 3), ("-ppn 4 -n 8", 8, 2),
+                                    ("-hosts localhost -n 4", 4, 1)):
+            with self.subTest(flags):
+                self.assert_sums([in_allocation(*flags.split(), subject(), "sum")], ranks)
+                self.assertEqual(self.report()["nodes"], nodes)
 
     def test_a_checkpoint_when_slurm_signals_or_cancels_the_job(self):
         """Slurm ends a job at its time limit as scancel does."""

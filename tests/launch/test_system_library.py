@@ -3,7 +3,7 @@
 import os
 import signal
 
-from harness import LaunchTest, subject
+from harness import LaunchTest, subject, two_programs
 from job_test import BUILD
 
 SYSTEM = ("--library", "system")
@@ -13,6 +13,12 @@ class SystemLibrary(LaunchTest):
     def test_a_job_runs_in_each_form(self):
         for runs in self.each_form(7, *SYSTEM, subject(), "sum"):
             self.assert_sums(runs, 7)
+
+    def test_two_programs(self):
+        line, printed = two_programs()
+        run = self.start_command(BUILD / "bin/mpiexec", *SYSTEM, *line)
+        self.assert_sums([run], 5)
+        self.assertEqual(run.lines("application "), printed)
 
     def test_our_library_is_not_loaded(self):
         run = self.start("-n", 1, *SYSTEM, "ldd", subject())

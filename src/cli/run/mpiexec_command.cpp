@@ -7,6 +7,7 @@
 #include <cstring>
 #include <deque>
 
+#include "cli/run/host_list.h"
 #include "launch/option_values.h"
 
 namespace sluice::cli {
@@ -14,12 +15,19 @@ namespace {
 
 using launch::refuse_usage;
 
-constexpr const char* kHelp = R"(Usage: mpiexec [-n RANKS] [OPTIONS] PROGRAM [ARG...]
+constexpr const char* kHelp =
+    R"(Usage: mpiexec [OPTIONS] PROGRAM [ARG...] [: [OPTIONS] PROGRAM [ARG...]]...
 
+For the program that follows:
   -n, -np RANKS            How many processes to start (1)
-  -genv, -env NAME VALUE   Set a variable for the ranks; also -x NAME=VALUE
-  -wdir DIRECTORY          Run in this directory
-  -host localhost          Accepted; for several machines, see --join in sluice run --help
+  -env NAME VALUE          Set a variable for them
+  -wdir DIRECTORY          Run them in this directory
+
+For the whole job:
+  -genv NAME VALUE         Set a variable for all ranks; also -x NAME=VALUE
+  -ppn RANKS               At most so many on each machine; also -N and -npernode
+  -bind-to UNIT            core, hwthread, numa, socket or none
+  -hosts LIST, -f FILE     This machine only; for several, see --join in sluice run --help
 
 Every option of `sluice run` works here too. These change nothing, and are accepted:
   -genvall, -envall, -x NAME, --oversubscribe, --allow-run-as-root
@@ -27,26 +35,51 @@ Every option of `sluice run` works here too. These change nothing, and are accep
 Examples:
   mpiexec -n 64 ./migrate
   mpiexec -n 64 --pool 1M -genv OMP_NUM_THREADS 2 ./migrate
+  mpiexec -n 1 ./collect : -n 63 ./migrate
 )";
+
+// srun would take a ':' in the line that it is to repeat for its own.
+constexpr const char* kColonForSrun = "--sluice-next-program";
+
+// A rank's share of cores comes down to hardware threads by itself when there are that many ranks.
+std::string binding_unit_for(const std::string& name) {
+  if (name == "hwthread") return "core";
+  return name == "socket" || name == "package" ? "numa" : name;
+}
 
 class Translator {
  public:
   explicit Translator(const std::vector<std::string>& arguments)
-      : words_(arguments.begin(), arguments.end()) {}
+      : words_(arguments.begin(), arguments.end()) {
+    request_.as_typed.insert(request_.as_typed.end(), arguments.begin(), arguments.end());
+    std::ranges::replace(request_.as_typed, std::string(":"), kColonForSrun);
+    std::ranges::replace(words_, std::string(kColonForSrun), ":");
+  }
 
-  std::optional<std::vector<std::string>> run() {
-    while (!words_.empty() && words_.front().starts_with('-') && words_.front() != "--") {
-      flag_ = take();
-      if (is({"h", "help"})) return fmt::print("{}", kHelp), std::nullopt;
-      if (is({"V", "version"})) return fmt::print("Sluice {}\n", launch::version()), std::nullopt;
-      translate_flag();
+  std::optional<RunRequest> run() {
+    RankId total = 0;
+    do {
+      request_.applications.push_back({.first_rank = total});
+      ranks_.reset();
+      while (!words_.empty() && words_.front().starts_with('-')) {
+        flag_ = take();
+        if (flag_ == "--") break;
+        if (is({"h", "help"})) return fmt::print("{}", kHelp), std::nullopt;
+        if (is({"V", "version"})) return fmt::print("Sluice {}\n", launch::version()), std::nullopt;
+        translate_flag();
+      }
+      total = read_rank_count("the sum of all -n", std::to_string(total + ranks_.value_or(1)));
+    } while (take_command());
+
+    const std::optional<int> each =
+        request_.ranks_per_machine ? request_.ranks_per_machine : slots_;
+    if (each && !ranks_ && request_.applications.size() == 1) {
+      request_.default_ranks_per_machine = each;
+    } else {
+      pass_on("-n", std::to_string(total));
     }
-    if (std::ranges::count(words_, ":") > 0) {
-      refuse_usage(
-          "several programs in one job (':') are not supported; start them from one script");
-    }
-    result_.insert(result_.end(), words_.begin(), words_.end());
-    return result_;
+    request_.stays_here = slots_.has_value();
+    return request_;
   }
 
  private:
@@ -62,43 +95,81 @@ class Translator {
     return word;
   }
 
+  launch::AppContext& application() { return request_.applications.back(); }
+
+  void pass_on(const std::string& option, const std::string& value) {
+    request_.arguments.insert(request_.arguments.end(), {option, value});
+  }
+
+  // Returns whether another program follows.
+  bool take_command() {
+    while (!words_.empty() && words_.front() != ":") application().command.push_back(take());
+    if (application().command.empty()) {
+      refuse_usage("name the program to run, and one after each ':', as in: mpiexec -n 4 ./app");
+    }
+    if (words_.empty()) return false;
+    words_.pop_front();
+    return true;
+  }
+
+  void take_variable() {
+    std::string assignment = take();
+    if (assignment.find('=') == std::string::npos) {
+      if (is({"x"})) return;  // ranks inherit every variable anyway
+      assignment += "=" + take();
+    }
+    if (assignment.starts_with('=')) refuse_usage(flag_ + " needs the name of a variable");
+    // With two dashes it is the option of `sluice run`, which is for all ranks.
+    if (flag_ == "-env") {
+      application().environment.push_back(assignment);
+    } else {
+      pass_on("--env", assignment);
+    }
+  }
+
+  void take_directory() {
+    const std::string& directory = application().directory = take();
+    if (access((directory + "/").c_str(), X_OK) != 0) {
+      refuse_usage(fmt::format("cannot enter {} {}: {}", flag_, directory, std::strerror(errno)));
+    }
+  }
+
   void translate_flag() {
     if (is({"n", "np"})) {
-      result_.insert(result_.end(), {"-n", take()});
+      ranks_ = read_rank_count(flag_, take());
+    } else if (is({"ppn", "N", "npernode"})) {
+      request_.ranks_per_machine = read_rank_count(flag_, take());
     } else if (is({"genv", "env", "x"})) {
-      std::string assignment = take();
-      const bool has_value = assignment.find('=') != std::string::npos;
-      if (!has_value && is({"x"})) return;  // ranks inherit every variable anyway
-      result_.insert(result_.end(), {"--env", has_value ? assignment : assignment + "=" + take()});
+      take_variable();
     } else if (is({"wdir", "wd"})) {
-      const std::string directory = take();
-      if (chdir(directory.c_str()) != 0) {
-        refuse_usage(fmt::format("cannot enter {} {}: {}", flag_, directory, std::strerror(errno)));
-      }
-    } else if (is({"host", "hosts", "H", "f", "hostfile", "machinefile"})) {
-      const std::string hosts = take();
-      if (hosts.substr(0, hosts.find(':')) == "localhost" && hosts.find(',') == hosts.npos) return;
-      refuse_usage(
-          "mpiexec does not log into machines; start it on each one with --nodes, --node-id "
-          "and --join");
+      take_directory();
+    } else if (is({"host", "hosts", "H"})) {
+      slots_ = slots_in_host_list(take());
+    } else if (is({"f", "hostfile", "machinefile"})) {
+      slots_ = slots_in_host_file(take());
     } else if (is({"bind-to"})) {
-      result_.insert(result_.end(), {"--bind-to", take()});
+      pass_on("--bind-to", binding_unit_for(take()));
+    } else if (flag_.starts_with("-n") && flag_.find_first_not_of("0123456789", 2) == flag_.npos) {
+      ranks_ = read_rank_count("-n", flag_.substr(2));
     } else if (!is({"genvall", "envall", "oversubscribe", "allow-run-as-root"})) {
-      result_.push_back(flag_);
-      const bool value_follows = flag_.starts_with("--") && flag_.find('=') == std::string::npos;
-      if (value_follows && !words_.empty()) result_.push_back(take());
+      if (!flag_.starts_with("--")) {
+        refuse_usage(fmt::format("unknown option {}; see mpiexec --help", flag_));
+      }
+      request_.arguments.push_back(flag_);
+      if (flag_.find('=') == std::string::npos) request_.arguments.push_back(take());
     }
   }
 
   std::deque<std::string> words_;
   std::string flag_;
-  std::vector<std::string> result_{"-n", "1"};
+  std::optional<int> ranks_;  // of the program that is being read
+  std::optional<int> slots_;  // of the hosts, if any were named
+  RunRequest request_{.as_typed = {kMpiexecCommand}};
 };
 
 }  // namespace
 
-std::optional<std::vector<std::string>> translate_mpiexec(
-    const std::vector<std::string>& arguments) {
+std::optional<RunRequest> translate_mpiexec(const std::vector<std::string>& arguments) {
   return Translator(arguments).run();
 }
 

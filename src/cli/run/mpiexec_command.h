@@ -5,10 +5,14 @@
 #include <string>
 #include <vector>
 
+#include "cli/run/run_command.h"
+
 namespace sluice::cli {
 
-// The arguments for `sluice run`, or nothing if it has printed help. Throws LaunchError.
-std::optional<std::vector<std::string>> translate_mpiexec(
-    const std::vector<std::string>& arguments);
+// `sluice mpiexec` is the same again, for srun, which starts us by the name of our file.
+inline constexpr const char* kMpiexecCommand = "mpiexec";
+
+// Returns nothing if it has printed help. Throws LaunchError.
+std::optional<RunRequest> translate_mpiexec(const std::vector<std::string>& arguments);
 
 }  // namespace sluice::cli

@@ -203,14 +203,14 @@ HostAndPort read_metrics_address(const Value& value) {
   value.refuse_as("PORT or HOST:PORT");
 }
 
-RunOptions read_options(const Values& values, std::vector<std::string> command,
+RunOptions read_options(const Values& values, std::vector<AppContext> applications,
                         std::string secret) {
   RunOptions options{.job = read_settings(values),
-                     .command = std::move(command),
+                     .applications = std::move(applications),
                      .environment = values.environment,
                      .report_path = values.report.text.value_or(""),
                      .local_nodes = static_cast<bool>(values.local_nodes)};
-  if (options.command.empty())
+  if (options.applications.front().command.empty())
     refuse_usage("name the program to run, as in: sluice run -n 4 ./app");
   for (const std::string& assignment : options.environment) {
     const std::size_t equals = assignment.find('=');
@@ -244,9 +244,26 @@ std::size_t count_option_words(const CLI::App& app, const std::vector<std::strin
   return std::min(count, arguments.size());
 }
 
+// How many of the `available` machines the job takes. The ranks are dealt to them evenly.
+int machines_for(int ranks, int available, const RunRequest& request) {
+  const int each = request.ranks_per_machine.value_or(1);
+  const int wanted = (ranks + each - 1) / each;
+  // With one machine there is nothing to decide, and other launchers accept any -ppn there too.
+  if (request.ranks_per_machine && available > 1 && wanted > available) {
+    refuse_usage(fmt::format("{} machines cannot hold {} ranks with -ppn {}; raise it, or lower -n",
+                             available, ranks, each));
+  }
+  return std::min(wanted, available);
+}
+
 }  // namespace
 
-std::optional<RunOptions> parse_run_command(std::vector<std::string> arguments) {
+int read_rank_count(const std::string& option, const std::string& text) {
+  return Value{option, text}.number(1, kMostRanks);
+}
+
+std::optional<RunOptions> parse_run_command(const RunRequest& request) {
+  const std::vector<std::string>& arguments = request.arguments;
   CLI::App app("Runs an MPI program: sluice run -n RANKS [OPTIONS] PROGRAM [ARG...]", "sluice run");
   app.footer(kFooter);
   Values values;
@@ -254,19 +271,31 @@ std::optional<RunOptions> parse_run_command(std::vector<std::string> arguments) 
   const auto program = arguments.begin() + count_option_words(app, arguments);
   if (!parse_arguments(app, {arguments.begin(), program})) return std::nullopt;
   const std::string secret = take_secret_from_environment();
-  const bool is_placed = values.nodes || values.node_id || values.join || values.local_nodes;
+  const bool is_placed =
+      values.nodes || values.node_id || values.join || values.local_nodes || request.stays_here;
   if (const auto place = is_placed ? std::nullopt : place_in_slurm_step()) {
     values.nodes.text = place->nodes;
     values.node_id.text = place->node_id;
     values.join.text = place->join;
   }
-  RunOptions options = read_options(values, {program, arguments.end()}, secret);
-  if (!is_placed) spread_over_slurm_allocation(options.job.shape.ranks, arguments, secret);
+  const Value& nodes = values.nodes ? values.nodes : values.local_nodes;
+  const int allocated = is_placed ? 1 : nodes_to_spread_over();
+  const int available = nodes ? nodes.number(1, kMostRanks) : allocated;
+  if (!values.ranks && request.default_ranks_per_machine) {
+    values.ranks.text =
+        std::to_string(std::int64_t{available} * *request.default_ranks_per_machine);
+  }
+  std::vector<AppContext> applications = request.applications;
+  if (applications.empty()) applications.push_back({.command = {program, arguments.end()}});
+  RunOptions options = read_options(values, std::move(applications), secret);
+  const int machines = machines_for(options.job.shape.ranks, available, request);
+  if (!nodes && machines > 1) spread_over_slurm_allocation(machines, request.as_typed, secret);
   return options;
 }
 
 RunOptions options_from_environment(const JobShape& shape) {
-  RunOptions options = parse_run_command({"-n", "1", "--local-nodes", "1", "unused"}).value();
+  RunOptions options =
+      parse_run_command({.arguments = {"-n", "1", "--local-nodes", "1", "unused"}}).value();
   options.job.shape = shape;
   options.local_nodes = false;
   options.library = Library::kSluice;

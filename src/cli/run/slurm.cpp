@@ -72,10 +72,12 @@ std::optional<SlurmPlace> place_in_slurm_step() {
                     fmt::format("{}:{}", address_of(first_host_in(list)), join_port())};
 }
 
-void spread_over_slurm_allocation(int ranks, const std::vector<std::string>& arguments,
+int nodes_to_spread_over() {
+  return is_in_step() ? 1 : number_in("SLURM_JOB_NUM_NODES").value_or(1);
+}
+
+void spread_over_slurm_allocation(int nodes, const std::vector<std::string>& arguments,
                                   const std::string& secret) {
-  const int nodes = std::min(ranks, number_in("SLURM_JOB_NUM_NODES").value_or(1));
-  if (is_in_step() || nodes == 1) return;
   std::vector<std::string> command{"srun",
                                    fmt::format("--nodes={}", nodes),
                                    fmt::format("--ntasks={}", nodes),
@@ -86,8 +88,7 @@ void spread_over_slurm_allocation(int ranks, const std::vector<std::string>& arg
                                    "--export=ALL",
                                    "--input=0",
                                    "--kill-on-bad-exit=0",
-                                   std::filesystem::read_symlink("/proc/self/exe"),
-                                   "run"};
+                                   std::filesystem::read_symlink("/proc/self/exe")};
   command.insert(command.end(), arguments.begin(), arguments.end());
   setenv("SLUICE_SECRET", (secret.empty() ? launch::random_text() : secret).c_str(), 1);
   // These were meant for one rank, and this task holds them all.

@@ -17,10 +17,12 @@ struct SlurmPlace {
 // If srun has started this process on each of several nodes. Throws LaunchError.
 std::optional<SlurmPlace> place_in_slurm_step();
 
-// In a batch script or salloc's shell with several nodes, becomes an srun that runs `sluice run`
-// with these arguments on each. Returns anywhere else.
-void spread_over_slurm_allocation(int ranks, const std::vector<std::string>& arguments,
-                                  const std::string& secret);
+// In a batch script or salloc's shell, how many nodes the allocation has. Anywhere else, 1.
+int nodes_to_spread_over();
+
+// Becomes an srun that runs `sluice` with these arguments on each of so many nodes.
+[[noreturn]] void spread_over_slurm_allocation(int nodes, const std::vector<std::string>& arguments,
+                                               const std::string& secret);
 
 // "gpu[03-07,9],cpu1" begins with "gpu03".
 std::string first_host_in(std::string_view list);

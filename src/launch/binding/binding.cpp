@@ -50,7 +50,7 @@ std::vector<os::CpuSet> share_out(std::span<const Processor> processors, int ran
 // By default ranks are bound only if there is exactly one for each core, and nothing suggests that
 // they have threads or that the cores are others' too. Then binding can leave no core idle, even if
 // a second job does the same on the same cores.
-std::vector<os::CpuSet> bind_ranks(const RunOptions& options, const Program& program,
+std::vector<os::CpuSet> bind_ranks(const RunOptions& options, std::span<const Program> programs,
                                    const AgentSetup& machine) {
   const JobShape& shape = options.job.shape;
   const int ranks = options.local_nodes ? shape.ranks : shape.ranks_on(machine.self);
@@ -61,7 +61,7 @@ std::vector<os::CpuSet> bind_ranks(const RunOptions& options, const Program& pro
     const bool may_fill_cores = ranks > 1 && ranks <= cpus.size() && cpus.size() % ranks == 0 &&
                                 cpus.size() / ranks <= kMostThreadsPerCore;
     const bool shares_host = machine.nodes_on_host > 1 && !options.local_nodes;
-    if (!may_fill_cores || shares_host || asks_for_threads(program) ||
+    if (!may_fill_cores || shares_host || std::ranges::any_of(programs, asks_for_threads) ||
         os::cpu_quota().value_or(ranks) < ranks) {
       return {};
     }

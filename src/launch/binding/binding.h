@@ -16,7 +16,7 @@ namespace sluice::launch {
 std::vector<os::CpuSet> share_out(std::span<const Processor> processors, int ranks, BindTo unit);
 
 // The processors for each rank of one machine. Empty if the ranks are not to be bound.
-std::vector<os::CpuSet> bind_ranks(const RunOptions& options, const Program& program,
+std::vector<os::CpuSet> bind_ranks(const RunOptions& options, std::span<const Program> programs,
                                    const AgentSetup& machine);
 
 }  // namespace sluice::launch

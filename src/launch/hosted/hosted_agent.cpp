@@ -54,7 +54,9 @@ class HostedMachine {
     ranks_.share_their_cores();
     setup.rank_pids = ranks_.pids();
     // Not from /proc: reading a process's command line waits for its page faults.
-    if (const char* program = std::getenv(pmi::kProgramVariable)) options_.command = {program};
+    if (const char* program = std::getenv(pmi::kProgramVariable)) {
+      options_.applications = {{.command = {program}}};
+    }
     if (!std::ranges::is_sorted(placement_.ids)) setup.world_ranks = placement_.world_ranks;
     supervisor_.emplace(options_, std::move(setup), ranks_, loop_);
   }

@@ -37,6 +37,7 @@ class NodeService {
 };
 
 std::unique_ptr<NodeService> make_agent_service(AgentSetup setup, os::EventLoop& loop);
-std::unique_ptr<NodeService> make_pmi_service(AgentSetup setup, os::EventLoop& loop);
+std::unique_ptr<NodeService> make_pmi_service(const RunOptions& options, AgentSetup setup,
+                                              os::EventLoop& loop);
 
 }  // namespace sluice::launch

@@ -22,12 +22,16 @@ constexpr Time kAtOnce{};
 constexpr Duration kSpawnSlice = 5ms;  // between two turns of the service
 constexpr Duration kSpawnRetry = 10ms;
 
-std::unique_ptr<NodeService> make_service(Library library, AgentSetup setup,
+std::unique_ptr<NodeService> make_service(const RunOptions& options, AgentSetup setup,
                                           std::span<const os::CpuSet> rank_cpus,
                                           os::EventLoop& loop) {
   setup.rank_cpus.assign(rank_cpus.begin(), rank_cpus.end());
-  return library == Library::kSystem ? make_pmi_service(std::move(setup), loop)
-                                     : make_agent_service(std::move(setup), loop);
+  return options.library == Library::kSystem ? make_pmi_service(options, std::move(setup), loop)
+                                             : make_agent_service(std::move(setup), loop);
+}
+
+const Program& program_of(const Launch& launch, RankId rank) {
+  return launch.programs[launch.options.application_of(rank)];
 }
 
 }  // namespace
@@ -40,8 +44,8 @@ NodeSupervisor::NodeSupervisor(const Launch& launch, AgentSetup setup, os::Event
       deputy_(launch.options, self_),
       on_verdict_(std::move(on_verdict)),
       began_(os::now()),
-      rank_cpus_(bind_ranks(launch.options, launch.program, setup)),
-      service_(make_service(launch.options.library, std::move(setup), rank_cpus_, loop)),
+      rank_cpus_(bind_ranks(launch.options, launch.programs, setup)),
+      service_(make_service(launch.options, std::move(setup), rank_cpus_, loop)),
       signals_(loop, {[this](int signal) { on_interrupt(signal); },
                       [this](pid_t child, int status) { on_child_exited(child, status); },
                       [this](pid_t child, bool stopped) {
@@ -107,9 +111,11 @@ bool NodeSupervisor::start_next_rank() {
     inheritance.environment.push_back(
         fmt::format("{}={}", shm::kLooseBindingVariable, inheritance.cpus.list()));
   }
+  std::ranges::move(place_variables(launch_.options.job.shape, next_rank_),
+                    std::back_inserter(inheritance.environment));
   if (trap_) std::ranges::move(trap_->environment(), std::back_inserter(inheritance.environment));
-  const pid_t child =
-      spawn_rank(launch_.program, streams, inheritance, exec_errors_[next_rank_ - first_rank_]);
+  const pid_t child = spawn_rank(program_of(launch_, next_rank_), streams, inheritance,
+                                 exec_errors_[next_rank_ - first_rank_]);
   running_[child] = next_rank_++;
   return true;
 }
@@ -118,8 +124,8 @@ void NodeSupervisor::on_child_exited(pid_t child, int wait_status) {
   if (const auto rank = running_.extract(child)) {
     stopped_.erase(rank.mapped());
     if (const int error = exec_errors_[rank.mapped() - first_rank_]) {
-      fail_to_start(rank.mapped(),
-                    fmt::format("{}: {}", launch_.program.path, std::strerror(error)));
+      fail_to_start(rank.mapped(), fmt::format("{}: {}", program_of(launch_, rank.mapped()).path,
+                                               std::strerror(error)));
     }
     if (WIFSIGNALED(wait_status) && WTERMSIG(wait_status) == SIGTERM) {
       if (outlive_wrapper(rank.mapped())) return;

@@ -7,6 +7,8 @@
 #include <filesystem>
 #include <sstream>
 
+#include "pmi/application_number.h"
+
 namespace sluice::launch {
 namespace {
 
@@ -24,19 +26,43 @@ bool is_executable(const fs::path& file) {
 }
 
 // Like a shell, and then in the working directory, as other MPI launchers do.
-std::string locate(const std::string& name, const std::string& search_path) {
+std::string locate(const std::string& name, const std::string& search_path,
+                   const fs::path& working_directory) {
   if (name.find('/') == std::string::npos) {
     std::istringstream directories(search_path.empty() ? "/usr/bin:/bin" : search_path);
     for (std::string directory; std::getline(directories, directory, ':');) {
-      if (is_executable(fs::path(directory) / name)) return fs::path(directory) / name;
+      if (is_executable(working_directory / directory / name)) return fs::path(directory) / name;
     }
   }
-  if (is_executable(name)) return name;
-  const bool exists = access(name.c_str(), F_OK) == 0;
+  if (is_executable(working_directory / name)) return name;
+  const bool exists = access((working_directory / name).c_str(), F_OK) == 0;
   throw LaunchError(
       exists ? fmt::format("cannot run {}: it is not an executable file; check its mode", name)
              : fmt::format("cannot run {}: program not found; check its path", name),
       kExitNoProgram);
+}
+
+Program find_program(const RunOptions& options, std::size_t number) {
+  const AppContext& application = options.applications[number];
+  std::vector<std::string> environment;
+  for (char** entry = environ; *entry != nullptr; ++entry) environment.emplace_back(*entry);
+  // This would lead an MPICH in the ranks to the launcher that started us, past our OtherMpiTrap.
+  std::erase_if(environment, [](const std::string& entry) { return entry.starts_with("PMI_FD="); });
+  for (const std::string& assignment : options.environment) set_variable(environment, assignment);
+  for (const std::string& assignment : application.environment) {
+    set_variable(environment, assignment);
+  }
+  set_variable(environment, fmt::format("{}={}", pmi::kApplicationVariable, number));
+  if (!application.directory.empty()) {
+    set_variable(environment, "PWD=" + fs::canonical(application.directory).string());
+  }
+  if (options.library == Library::kSluice) {
+    const std::string rest = value_of(environment, "LD_LIBRARY_PATH");
+    set_variable(environment, fmt::format("LD_LIBRARY_PATH={}{}{}", own_library_directory(),
+                                          rest.empty() ? "" : ":", rest));
+  }
+  return {locate(application.command.front(), value_of(environment, "PATH"), application.directory),
+          application.command, environment, application.directory};
 }
 
 }  // namespace
@@ -45,19 +71,24 @@ std::string own_library_directory() {
   return fs::read_symlink("/proc/self/exe").parent_path().parent_path() / "lib";
 }
 
-Program find_program(const RunOptions& options) {
-  std::vector<std::string> environment;
-  for (char** entry = environ; *entry != nullptr; ++entry) environment.emplace_back(*entry);
-  // This would lead an MPICH in the ranks to the launcher that started us, past our OtherMpiTrap.
-  std::erase_if(environment, [](const std::string& entry) { return entry.starts_with("PMI_FD="); });
-  for (const std::string& assignment : options.environment) set_variable(environment, assignment);
-  if (options.library == Library::kSluice) {
-    const std::string rest = value_of(environment, "LD_LIBRARY_PATH");
-    set_variable(environment, fmt::format("LD_LIBRARY_PATH={}{}{}", own_library_directory(),
-                                          rest.empty() ? "" : ":", rest));
+std::vector<Program> find_programs(const RunOptions& options) {
+  std::vector<Program> programs;
+  programs.reserve(options.applications.size());
+  for (std::size_t number = 0; number < options.applications.size(); ++number) {
+    programs.push_back(find_program(options, number));
   }
-  return {locate(options.command.front(), value_of(environment, "PATH")), options.command,
-          environment};
+  return programs;
+}
+
+std::vector<std::string> place_variables(const JobShape& shape, RankId rank) {
+  const NodeId node = shape.node_of(rank);
+  const RankId local_rank = rank - shape.first_rank(node);
+  return {fmt::format("PMI_RANK={}", rank),
+          fmt::format("PMI_SIZE={}", shape.ranks),
+          fmt::format("MPI_LOCALRANKID={}", local_rank),
+          fmt::format("MPI_LOCALNRANKS={}", shape.ranks_on(node)),
+          fmt::format("OMPI_COMM_WORLD_LOCAL_RANK={}", local_rank),
+          fmt::format("OMPI_COMM_WORLD_LOCAL_SIZE={}", shape.ranks_on(node))};
 }
 
 void set_variable(std::vector<std::string>& environment, const std::string& assignment) {

@@ -1,4 +1,4 @@
-// The user's program, and the environment that all its ranks share.
+// The user's programs, and the environment that their ranks get.
 #pragma once
 
 #include "launch/run_options.h"
@@ -9,10 +9,14 @@ struct Program {
   std::string path;
   std::vector<std::string> arguments;    // from argv[0]
   std::vector<std::string> environment;  // NAME=VALUE
+  std::string directory;                 // empty for our own; `path` may be relative to it
 };
 
-// Throws LaunchError if there is no such program.
-Program find_program(const RunOptions& options);
+// One for each of the options' applications. Throws LaunchError if one is missing.
+std::vector<Program> find_programs(const RunOptions& options);
+
+// The variables from which scripts and tools learn a rank's place, as in choosing its GPU.
+std::vector<std::string> place_variables(const JobShape& shape, RankId rank);
 
 // Replaces any earlier value of that name.
 void set_variable(std::vector<std::string>& environment, const std::string& assignment);

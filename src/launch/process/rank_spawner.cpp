@@ -11,6 +11,7 @@ namespace {
 // All that the child needs, made beforehand: we may have other threads, so it must not allocate.
 struct Plan {
   const char* path;
+  const char* directory;  // empty for our own
   std::vector<char*> arguments;
   std::vector<char*> environment;
   int standard_streams[3];
@@ -27,7 +28,9 @@ struct Plan {
   sigset_t none;
   sigemptyset(&none);
   sigprocmask(SIG_SETMASK, &none, nullptr);
-  execve(plan.path, plan.arguments.data(), plan.environment.data());
+  if (*plan.directory == 0 || chdir(plan.directory) == 0) {
+    execve(plan.path, plan.arguments.data(), plan.environment.data());
+  }
   error = errno;
   _exit(kExitNoProgram);
 }
@@ -42,6 +45,7 @@ pid_t spawn_rank(const Program& program, const RankStreams& streams,
       os::checked(open("/dev/null", O_RDONLY | O_CLOEXEC), "opening /dev/null"));
 
   Plan plan{.path = program.path.c_str(),
+            .directory = program.directory.c_str(),
             .arguments = os::pointers_to(program.arguments),
             .environment = os::pointers_to(environment),
             .standard_streams = {streams.has_input ? STDIN_FILENO : nothing.get(),

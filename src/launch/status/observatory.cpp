@@ -92,7 +92,7 @@ Json Observatory::status_without_survey() const {
 void Observatory::answer(const Request& request, Json status) const {
   if (!request.door->is_inside(request.caller)) return;
   status["job"] = place_.job_id;
-  status["program"] = options_.command.front();
+  status["program"] = options_.applications.front().command.front();
   SecureConnection& connection = request.door->connection(request.caller);
   connection.send({{kStatusTextKey, status.dump(-1, ' ', false, Json::error_handler_t::replace)}});
   connection.hang_up();

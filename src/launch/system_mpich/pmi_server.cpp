@@ -45,15 +45,13 @@ PmiServer::~PmiServer() {
   for (auto& [rank, client] : clients_) close(client);
 }
 
-RankInheritance PmiServer::connect(RankId rank) {
+RankInheritance PmiServer::connect(RankId rank, int application) {
   int ends[2];
   os::checked(socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, ends), "making a socket");
   clients_[rank].socket = os::FileDescriptor(ends[0]);
+  clients_[rank].application = application;
   loop_.add(ends[0], EPOLLIN, [this, rank](std::uint32_t) { read_requests(rank); });
-  return {.environment = {fmt::format("PMI_FD={}", ends[1]), fmt::format("PMI_RANK={}", rank),
-                          fmt::format("PMI_SIZE={}", shape_.ranks),
-                          fmt::format("MPI_LOCALRANKID={}", rank - shape_.first_rank(self_)),
-                          fmt::format("MPI_LOCALNRANKS={}", shape_.ranks_on(self_))},
+  return {.environment = {fmt::format("PMI_FD={}", ends[1])},
           .handed_over = os::FileDescriptor(ends[1])};
 }
 
@@ -97,7 +95,7 @@ void PmiServer::serve(RankId rank, KeyValues request) {
   } else if (command == "get_maxes") {
     reply(rank, "cmd=maxes kvsname_max=256 keylen_max=64 vallen_max=1024");
   } else if (command == "get_appnum") {
-    reply(rank, "cmd=appnum appnum=0");
+    reply(rank, fmt::format("cmd=appnum appnum={}", clients_.at(rank).application));
   } else if (command == "get_universe_size") {
     reply(rank, fmt::format("cmd=universe_size size={}", shape_.ranks));
   } else if (command == "get_my_kvsname") {

@@ -28,7 +28,7 @@ class PmiServer {
             Handlers handlers);
   ~PmiServer();
 
-  RankInheritance connect(RankId rank);
+  RankInheritance connect(RankId rank, int application);
   // Serves what an exited rank had still sent, and tells how far it got.
   Stage disconnect(RankId rank);
 
@@ -39,6 +39,7 @@ class PmiServer {
   struct Client {
     os::FileDescriptor socket;
     std::string unfinished;
+    int application = 0;
     Stage stage = Stage::kNew;
   };
   void read_requests(RankId rank);

@@ -27,8 +27,9 @@ std::string job_name(const JobKey& key) {
 
 class PmiService : public NodeService {
  public:
-  PmiService(AgentSetup setup, os::EventLoop& loop)
-      : loop_(loop),
+  PmiService(const RunOptions& options, AgentSetup setup, os::EventLoop& loop)
+      : options_(options),
+        loop_(loop),
         shape_(setup.job.shape),
         self_(setup.self),
         host_names_(setup.host_names),
@@ -46,7 +47,9 @@ class PmiService : public NodeService {
                       kExitFailure);
                }}) {}
 
-  RankInheritance prepare(RankId rank) override { return server_.connect(rank); }
+  RankInheritance prepare(RankId rank) override {
+    return server_.connect(rank, options_.application_of(rank));
+  }
 
   void on_rank_exited(RankId rank, int wait_status) override {
     const PmiServer::Stage stage = server_.disconnect(rank);
@@ -134,6 +137,7 @@ class PmiService : public NodeService {
     leave_at_ = os::now() + kFarewellLimit;
   }
 
+  const RunOptions& options_;
   os::EventLoop& loop_;
   const JobShape shape_;
   const NodeId self_;
@@ -158,8 +162,9 @@ class PmiService : public NodeService {
 
 }  // namespace
 
-std::unique_ptr<NodeService> make_pmi_service(AgentSetup setup, os::EventLoop& loop) {
-  return std::make_unique<PmiService>(std::move(setup), loop);
+std::unique_ptr<NodeService> make_pmi_service(const RunOptions& options, AgentSetup setup,
+                                              os::EventLoop& loop) {
+  return std::make_unique<PmiService>(options, std::move(setup), loop);
 }
 
 }  // namespace sluice::launch

@@ -7,6 +7,7 @@
 #include "mpi/objects/communicator/context_ids.h"
 #include "mpi/objects/datatype/datatype.h"
 #include "mpi/objects/error/error_codes.h"
+#include "pmi/application_number.h"
 
 namespace sluice::mpi {
 namespace {
@@ -21,7 +22,7 @@ int* predefined_attribute(int key) {
   static int rank_with_io = MPI_ANY_SOURCE;
   static int clocks_are_synchronized = 0;
   static int universe_size = runtime().shape().ranks;
-  static int application = 0;
+  static int application = pmi::application_number;
   static thread_local int last_code = 0;
   switch (key) {
     case MPI_TAG_UB:

@@ -9,6 +9,7 @@
 
 #include "os/clock.h"
 #include "os/local_socket.h"
+#include "pmi/application_number.h"
 #include "pmi/mapping.h"
 #include "pmi/meeting.h"
 #include "pmi/placement.h"
@@ -79,6 +80,7 @@ os::FileDescriptor start_and_watch_agent(pmi::Client& launcher, const std::strin
 
 Admission meet_agent(pmi::Client& launcher) {
   launcher.init();
+  pmi::application_number = launcher.application();
   const std::string mapping = pmi::find_mapping(launcher);
   pmi::Placement placement(mapping, launcher.size());
   const JobShape& shape = placement.shape;

@@ -1,0 +1,92 @@
+"""The mpiexec lines that users' scripts already have, and what tools expect to find."""
+
+import os
+import socket
+import subprocess
+
+from harness import LaunchTest, subject, two_programs
+from job_test import BUILD, SANITIZERS
+
+
+class LaunchLines(LaunchTest):
+    def mpiexec(self, *line):
+        return self.start_command(BUILD / "bin/mpiexec", *line)
+
+    def test_two_programs_share_one_world(self):
+        line, printed = two_programs()
+        for machines in ([], ["--local-nodes", 2]):
+            run = self.mpiexec(*machines, *line)
+            self.assert_sums([run], 5)
+            self.assertEqual(run.lines("application "), printed)
+
+    def test_each_program_has_its_own_variables_and_directory(self):
+        for folder in (self.directory, self.directory / "inner"):
+            folder.mkdir(exist_ok=True)
+            (folder / "show").write_text(f"#!/bin/sh\necho $PMI_RANK {folder.name} $A$B $(pwd -P)\n")
+            (folder / "show").chmod(0o755)
+        run = self.mpiexec(*"-genv A 1 -env B 2 -wdir inner ./show : -n 2 -env A=3 ./show".split())
+        self.assert_succeeds(run)
+        here = self.directory.resolve()
+        self.assertEqual(run.lines(), [f"0 inner 12 {here}/inner", f"1 {here.name} 3 {here}",
+                                       f"2 {here.name} 3 {here}"])
+
+    def test_a_failure_in_the_second_program_ends_the_first(self):
+        run = self.mpiexec("-n", 2, subject(), "sum", ":", subject(), "abort", 7)
+        self.assert_fatal(run, "rank 2 called MPI_Abort", code=7)
+
+    def test_ranks_per_machine_and_hosts(self):
+        own = socket.gethostname()
+        (self.directory / "mpich").write_text(f"# two names for us\n{own}:2\n\nlocalhost  # one\n")
+        (self.directory / "open").write_text(f"{own} slots=4 max_slots=8\n")
+        for flags, ranks in [("-ppn 3", 3), ("-ppn 2 -n 4", 4), ("-ppn 2 --local-nodes 3", 6),
+                             ("-f mpich", 3), ("-machinefile mpich -n 2", 2), ("--hostfile open", 4),
+                             (f"-hosts {own}:2,127.0.0.1", 3), ("-hosts localhost -ppn 2", 2),
+                             ("-n2", 2)]:
+            with self.subTest(flags):
+                self.assert_sums([self.mpiexec(*flags.split(), subject(), "sum")], ranks)
+
+    def test_binding_units(self):
+        cpus = sorted(os.sched_getaffinity(0))[:2]
+        for unit, each in [("core", 1), ("hwthread", 1), ("socket", None), ("none", len(cpus))]:
+            with self.subTest(unit):
+                run = self.start_command("taskset", "-c", ",".join(map(str, cpus)), "env", "-u",
+                                         "OMP_NUM_THREADS", BUILD / "bin/mpiexec", "-bind-to", unit,
+                                         "-n", 2, "nproc")
+                self.assert_succeeds(run)
+                if each:
+                    self.assertEqual(run.lines(), [str(each)] * 2)
+
+    def test_mistakes_start_nothing(self):
+        (self.directory / "far").write_text("localhost\nelsewhere.invalid:4\n")
+        (self.directory / "empty").write_text("# nobody\n")
+        for line, *words in [("-f far touch ran", "elsewhere.invalid", "mpiexec.mpich", "srun"),
+                             ("-hosts localhost,elsewhere.invalid touch ran", "--join"),
+                             ("-f absent touch ran", "absent"), ("-f empty touch ran", "empty"),
+                             ("-hosts localhost:x touch ran", "slots"), ("-ppn 0 touch ran", "-ppn"),
+                             ("-ppn 2 -n 5 --local-nodes 2 touch ran", "-ppn 2"),
+                             ("touch ran : ./absent", "not found"), ("touch ran : -n 0 true", "-n"),
+                             ("touch ran : -wdir far true", "far"), (": touch ran", "':'"),
+                             ("-map-by node touch ran", "-map-by")]:
+            with self.subTest(line):
+                self.assert_refused(self.mpiexec(*line.split()), *words)
+        self.assertFalse((self.directory / "ran").exists())
+
+    def test_scripts_learn_their_local_rank(self):
+        script = ("echo $PMI_RANK/$PMI_SIZE $MPI_LOCALRANKID/$MPI_LOCALNRANKS "
+                  "$OMPI_COMM_WORLD_LOCAL_RANK/$OMPI_COMM_WORLD_LOCAL_SIZE")
+        together = [f"{rank}/4" for rank in range(4)]
+        apart = ["0/2", "1/2", "0/1", "0/1"]
+        for runs, places in zip(self.each_form(4, "sh", "-c", script), (together, apart, apart)):
+            self.assert_succeeds(*runs)
+            self.assertEqual([line for run in runs for line in run.lines()],
+                             [f"{rank}/4 {place} {place}" for rank, place in enumerate(places)])
+
+    def test_mpichversion(self):
+        variables = {"LD_LIBRARY_PATH": str(BUILD / "lib")}
+        if SANITIZERS:  # whose library must be loaded first
+            name = "libtsan.so" if SANITIZERS == "thread" else "libasan.so"
+            variables["LD_PRELOAD"] = subprocess.check_output(
+                ["cc", f"-print-file-name={name}"], text=True).strip()
+        run = self.start_command("mpichversion", env=variables)
+        self.assert_succeeds(run)
+        self.assertRegex(run.out, r"Version:\s+4\.0\.2\n(?s:.*)Device:\s+sluice\n.*Sluice \d")
