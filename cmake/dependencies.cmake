@@ -7,5 +7,8 @@ find_package(OpenSSL REQUIRED COMPONENTS Crypto)
 find_library(SODIUM_LIBRARY NAMES libsodium.a sodium REQUIRED)
 # Only its header: the library is loaded when ranks are to be bound, on machines that have it.
 find_path(HWLOC_INCLUDE_DIR hwloc.h REQUIRED)
+# Likewise: libpmix is loaded only in a job that a PMIx launcher has started.
+find_path(PMIX_INCLUDE_DIR pmix.h REQUIRED
+          HINTS /usr/lib/${CMAKE_LIBRARY_ARCHITECTURE}/pmix2/include)
 # Optional, and only for x86: it tags long frames faster than OpenSSL 3.0 does.
 find_library(IPSEC_MB_LIBRARY NAMES libIPSec_MB.a IPSec_MB)

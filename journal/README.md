@@ -55,6 +55,7 @@ The *starting design* is the sketch on paper from which the project began.
 | [launcher-signals](launcher-signals.md) | a collective checkpoint after SIGTERM or SIGUSR1 |
 | [launcher-system-library](launcher-system-library.md) | running the same program on MPICH, for comparison |
 | [files](files.md) | MPI-IO by linking ROMIO, and what it does when a disk fills |
+| [pmix](pmix.md) | why a process of its own speaks PMIx for each rank |
 | [other-launchers](other-launchers.md) | running under srun and MPICH's mpiexec |
 
 | Speed | |

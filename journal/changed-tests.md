@@ -159,3 +159,5 @@ were not wrong: their promise changed. Someone who wrote none of them checked ea
 | Change | Verdict |
 |---|---|
 | `test_what_it_cannot_do_is_refused` demanded that `mpiexec true : true` is refused. That line now works, so the test gives it `true :`, which lacks the second program | Not yet reviewed. |
+| `test_open_mpis_launcher_is_refused`, and the `pmix` case of `test_other_protocols_are_refused`, demanded a refusal of what now works. `test_open_mpirun.py` and `test_slurm_pmix.py` replace them, and still demand a refusal where libpmix is missing | Not yet reviewed. |
+| The test cluster's Slurm nodes each have their own `TmpFS`, without which Slurm's PMIx plug-in cannot start on two nodes of one host. No assertion changed | Not yet reviewed. |

@@ -9,6 +9,7 @@
 #include "cli/status/status_command.h"
 #include "cli/subcommand.h"
 #include "launch/hosted/hosted_agent.h"
+#include "launch/hosted/pmix_bridge.h"
 #include "launch/option_values.h"
 #include "launch/process/program.h"
 #include "launch/run.h"
@@ -62,6 +63,8 @@ void dispatch(const std::string& own_name, const Arguments& arguments) {
     show_report({arguments.begin() + 1, arguments.end()});
   } else if (command == pmi::kAgentCommand) {
     launch::run_hosted_agent(options_from_environment);
+  } else if (command == pmi::kBridgeCommand) {
+    launch::run_pmix_bridge();
   } else if (command == "--libdir") {
     fmt::print("{}\n", launch::own_library_directory());
   } else if (command == "--version") {

@@ -16,6 +16,7 @@ namespace sluice::pmi {
 namespace {
 
 constexpr Duration kAnswerLimit = std::chrono::seconds(60);
+constexpr const char* kBridgedLauncherVariable = "SLUICE_PMIX_LAUNCHER";
 
 int required_number(const char* variable) {
   if (const std::optional<int> number = number_in(variable)) return *number;
@@ -26,13 +27,6 @@ std::optional<int> number_of(std::string_view text) {
   int number = 0;
   if (std::from_chars(text.begin(), text.end(), number).ec != std::errc{}) return {};
   return number;
-}
-
-std::string field(const std::string& line, std::string_view name) {
-  const std::size_t found = line.find(fmt::format(" {}=", name));
-  if (found == std::string::npos) return "";
-  const std::size_t start = found + name.size() + 2;
-  return line.substr(start, line.find_first_of(" \n", start) - start);
 }
 
 // Launchers give each task one end of a socket pair that they have made.
@@ -57,6 +51,13 @@ std::optional<int> number_in(const char* variable) {
   return text ? number_of(text) : std::nullopt;
 }
 
+std::string field(const std::string& line, std::string_view name) {
+  const std::size_t found = line.find(fmt::format(" {}=", name));
+  if (found == std::string::npos) return "";
+  const std::size_t start = found + name.size() + 2;
+  return line.substr(start, line.find_first_of(" \n", start) - start);
+}
+
 Duration start_timeout(std::int32_t machines) {
   const char* text = std::getenv("SLUICE_JOIN_TIMEOUT");
   if (!text) return default_start_timeout(machines);
@@ -69,6 +70,7 @@ Client::Client()
     : socket_(required_number(kSocketVariable)),
       rank_(required_number("PMI_RANK")),
       size_(required_number("PMI_SIZE")),
+      bridged_launcher_(number_in(kBridgedLauncherVariable)),
       watch_(process()) {
   // Whatever else has the number by now belongs to the program.
   if (!could_be_a_launchers(socket_)) {
@@ -79,7 +81,22 @@ Client::Client()
   fcntl(socket_, F_SETFD, FD_CLOEXEC);
 }
 
-pid_t Client::process() const { return os::peer_of(socket_).pid; }
+Client::Client(os::FileDescriptor bridge, pid_t launcher)
+    : socket_(bridge.release()),
+      rank_(required_number(kPmixRankVariable)),
+      size_(0),
+      bridged_launcher_(launcher),
+      watch_(launcher) {}
+
+std::vector<std::string> Client::environment() const {
+  return {fmt::format("PMI_RANK={}", rank_), fmt::format("PMI_SIZE={}", size_),
+          fmt::format("{}={}", kBridgedLauncherVariable,
+                      bridged_launcher_ ? std::to_string(*bridged_launcher_) : "")};
+}
+
+pid_t Client::process() const {
+  return bridged_launcher_ ? *bridged_launcher_ : os::peer_of(socket_).pid;
+}
 
 std::string Client::ask(const std::string& request, Duration patience) {
   const std::string command = request.substr(0, request.find(' '));
@@ -103,6 +120,10 @@ std::string Client::ask(const std::string& request, Duration patience) {
   if (!is_open) {
     throw std::runtime_error("the launcher has hung up; each task can run one MPI program only");
   }
+  if (bridged_launcher_ && answer.starts_with(kBridgeFailure)) {
+    answer.pop_back();
+    throw std::runtime_error(answer.substr(kBridgeFailure.size()));
+  }
   if (const std::string code = field(answer, "rc");
       !code.empty() && code != "0" && command != "get") {
     throw std::runtime_error(
@@ -116,7 +137,10 @@ const std::string& Client::space() {
   return space_;
 }
 
-void Client::init() { ask("init pmi_version=1 pmi_subversion=1", kAnswerLimit); }
+void Client::init() {
+  const std::string answer = ask("init pmi_version=1 pmi_subversion=1", kAnswerLimit);
+  if (bridged_launcher_) size_ = std::stoi(field(answer, "size"));
+}
 
 // Slurm answers -1.
 int Client::application() {
@@ -127,14 +151,16 @@ void Client::put(const std::string& key, const std::string& value) {
   ask(fmt::format("put kvsname={} key={} value={}", space(), key, value), kAnswerLimit);
 }
 
-std::optional<std::string> Client::find(const std::string& key) {
-  const std::string answer = ask(fmt::format("get kvsname={} key={}", space(), key), kAnswerLimit);
+std::optional<std::string> Client::find(const std::string& key, std::optional<int> owner) {
+  const std::string whose = bridged_launcher_ && owner ? fmt::format(" owner={}", *owner) : "";
+  const std::string answer =
+      ask(fmt::format("get kvsname={} key={}{}", space(), key, whose), kAnswerLimit);
   const std::string value = field(answer, "value");
   return field(answer, "rc") == "0" && !value.empty() ? std::optional(value) : std::nullopt;
 }
 
-std::string Client::get(const std::string& key) {
-  if (auto value = find(key)) return *value;
+std::string Client::get(const std::string& key, int owner) {
+  if (auto value = find(key, owner)) return *value;
   throw std::runtime_error(
       fmt::format("the launcher has no {}; do all ranks have Sluice in LD_LIBRARY_PATH?", key));
 }

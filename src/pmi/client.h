@@ -1,20 +1,30 @@
 // PMI-1, which MPICH's mpiexec and `srun --mpi=pmi2` both serve: a line each way for each request.
+// A launcher that serves only PMIx is reached through launch/hosted/pmix_bridge.h.
 #pragma once
 
 #include <sys/types.h>
 
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "base/types.h"
+#include "os/file_descriptor.h"
 #include "pmi/start_watch.h"
 
 namespace sluice::pmi {
 
 inline constexpr const char* kSocketVariable = "PMI_FD";
+inline constexpr const char* kPmixRankVariable = "PMIX_RANK";
+
+// The bridge's answer if it cannot serve a request. A line for the user follows.
+inline constexpr std::string_view kBridgeFailure = "cmd=failure ";
 
 // Nothing if the variable is not set to a number.
 std::optional<int> number_in(const char* variable);
+
+// The value in a line's " NAME=VALUE", or an empty string.
+std::string field(const std::string& line, std::string_view name);
 
 // How long the processes of a job wait for each other to start: SLUICE_JOIN_TIMEOUT.
 Duration start_timeout(std::int32_t machines);
@@ -24,6 +34,11 @@ Duration start_timeout(std::int32_t machines);
 class Client {
  public:
   Client();  // as the environment says
+  // On a socket to a PMIx bridge. The size is known after init().
+  Client(os::FileDescriptor bridge, pid_t launcher);
+
+  // The variables, besides the socket's, with which another process can speak in our place.
+  std::vector<std::string> environment() const;
 
   int socket() const { return socket_; }
   pid_t process() const;  // the launcher's, on this host; 0 if it is hidden from us
@@ -36,8 +51,9 @@ class Client {
   int application();  // MPI_APPNUM
   // Others can get it after the next barrier. The value has no spaces, '=' or ';'.
   void put(const std::string& key, const std::string& value);
-  std::string get(const std::string& key);
-  std::optional<std::string> find(const std::string& key);
+  // PMIx keeps the keys of each rank apart, so it must be told the `owner` who has put this one.
+  std::string get(const std::string& key, int owner);
+  std::optional<std::string> find(const std::string& key, std::optional<int> owner = {});
   void barrier(Duration patience);
   void finalize();  // closes the socket
 
@@ -51,6 +67,7 @@ class Client {
   int socket_;
   int rank_;
   int size_;
+  std::optional<pid_t> bridged_launcher_;
   StartWatch watch_;
   std::string space_;
 };

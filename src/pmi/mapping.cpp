@@ -15,8 +15,11 @@ constexpr std::size_t kLongestValue = 1000;
 std::string place_key(int rank) { return fmt::format("sluice-place-{}", rank); }
 std::string piece_key(std::size_t offset) { return fmt::format("sluice-mapping-{}", offset); }
 
-// MPICH's mpiexec may itself run in a step of Slurm's, whose variables then say nothing of ours.
-bool is_srun() { return number_in("SLURM_STEP_NUM_NODES") && !number_in("MPI_LOCALRANKID"); }
+// An mpiexec may itself run in a step of Slurm's, whose variables then say nothing of ours.
+bool is_srun() {
+  return number_in("SLURM_STEP_NUM_NODES") && !number_in("MPI_LOCALRANKID") &&
+         !number_in("OMPI_COMM_WORLD_RANK");
+}
 
 // MPICH's mpiexec gives no mapping if it is long. For a placement that follows no rule, srun claims
 // a node for each rank.
@@ -37,7 +40,7 @@ std::string gather_mapping(Client& launcher) {
   std::vector<std::pair<std::size_t, int>> runs;
   for (int rank = 0; rank < launcher.size(); ++rank) {
     const std::size_t host =
-        hosts.try_emplace(launcher.get(place_key(rank)), hosts.size()).first->second;
+        hosts.try_emplace(launcher.get(place_key(rank), rank), hosts.size()).first->second;
     if (runs.empty() || runs.back().first != host) runs.emplace_back(host, 0);
     ++runs.back().second;
   }
@@ -61,7 +64,7 @@ std::string find_mapping(Client& launcher) {
   }
   launcher.barrier(patience);
   std::string mapping;
-  while (!mapping.ends_with("))")) mapping += launcher.get(piece_key(mapping.size()));
+  while (!mapping.ends_with("))")) mapping += launcher.get(piece_key(mapping.size()), 0);
   return mapping;
 }
 

@@ -15,6 +15,12 @@ inline constexpr const char* kProgramVariable = "SLUICE_PROGRAM";
 inline constexpr int kFirstRankSocket = 3;
 inline constexpr int kLentLauncherSocket = 4;
 
+// Under a PMIx launcher each rank first runs `sluice pmix-bridge`, and speaks PMI-1 to that.
+inline constexpr const char* kBridgeCommand = "pmix-bridge";
+inline constexpr int kBridgeSocket = 3;
+// `sluice run` only poses as a PMIx launcher, to catch other MPI libraries. This is how ours knows.
+inline constexpr const char* kPosedNamespacePrefix = "sluice-";
+
 // The others find the name of the agent's socket under this key, after these barriers.
 inline std::string agent_key(NodeId node) { return "sluice-agent-" + std::to_string(node); }
 inline int barrier_count(const JobShape& shape) { return shape.nodes > 1 ? 2 : 1; }

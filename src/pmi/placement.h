@@ -16,6 +16,9 @@ struct Placement {
   // each, repeated until all ranks are dealt. Throws std::exception with a line for the user.
   Placement(std::string_view mapping, int ranks);
 
+  // The rank that starts the machine's agent, and in whose name that speaks to the launcher.
+  RankId first_world_rank(NodeId node) const { return world_ranks[shape.first_rank(node)]; }
+
   JobShape shape;                   // rank 0 is on machine 0
   std::vector<RankId> ids;          // by world rank
   std::vector<RankId> world_ranks;  // by id

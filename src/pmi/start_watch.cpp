@@ -12,6 +12,7 @@
 
 #include "os/clock.h"
 #include "os/local_socket.h"
+#include "os/process_environment.h"
 #include "protocol/liveness.h"
 
 namespace sluice::pmi {
@@ -156,12 +157,9 @@ void StartWatch::look_for_ended(const std::vector<pid_t>& tasks) {
 
 std::string StartWatch::name_of(pid_t process) const {
   if (process == agent_) return fmt::format("the agent of machine {}", node_);
-  constexpr std::string_view kRank = "PMI_RANK=";
-  std::ifstream environment = file_of(process, "environ");
-  for (std::string entry; std::getline(environment, entry, '\0');) {
-    if (entry.starts_with(kRank)) return "rank " + entry.substr(kRank.size());
-  }
-  return "";
+  std::optional<std::string> rank = os::variable_of(process, "PMI_RANK");
+  if (!rank) rank = os::variable_of(process, "PMIX_RANK");
+  return rank ? "rank " + *rank : "";
 }
 
 void StartWatch::blame(const std::string& what_happened) const {

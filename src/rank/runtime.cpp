@@ -16,7 +16,8 @@ namespace {
 // a block is full, and lose them in a crash. This runs when the library is loaded, so that a
 // setvbuf in the program has the last word. If the stream is in use already, it is left alone.
 [[gnu::constructor]] void flush_output_by_line() {
-  const bool is_launched = std::getenv(shm::kRankVariable) || std::getenv(pmi::kSocketVariable);
+  const bool is_launched = std::getenv(shm::kRankVariable) || std::getenv(pmi::kSocketVariable) ||
+                           std::getenv(pmi::kPmixRankVariable);
   if (is_launched && __fbufsize(stdout) == 0) std::setvbuf(stdout, nullptr, _IOLBF, 0);
 }
 

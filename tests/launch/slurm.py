@@ -23,7 +23,7 @@ SlurmctldPidFile={home}/slurmctld.pid
 SlurmdPidFile={home}/%n.pid
 SlurmctldLogFile={home}/slurmctld.log
 SlurmdLogFile={home}/%n.log
-TmpFS={home}
+TmpFS={home}/%n
 MailProg=/bin/true
 ProctrackType=proctrack/pgid
 TaskPlugin=task/none
@@ -38,6 +38,7 @@ PartitionName=all Nodes=ALL Default=YES State=UP
 
 
 class SlurmTest(LaunchTest):
+    PROTOCOL = "pmi2"
     SPARE_SURVIVORS = []
     SPARED = (0, 2, 3)
 
@@ -82,5 +83,6 @@ class SlurmTest(LaunchTest):
 
     def launch(self, hosts, *command, env):
         (self.directory / "hosts").write_text("".join(NODES[host] + "\n" for host in hosts))
-        return self.start_command("srun", "--quiet", "--mpi=pmi2", "--distribution=arbitrary",
-                                  "-n", len(hosts), *command, env={**env, "SLURM_HOSTFILE": "hosts"})
+        return self.start_command("srun", "--quiet", f"--mpi={self.PROTOCOL}",
+                                  "--distribution=arbitrary", "-n", len(hosts), *command,
+                                  env={**env, "SLURM_HOSTFILE": "hosts"})

@@ -24,7 +24,7 @@ static void print_place(void) {
   MPI_Status status;
   MPI_Sendrecv(&rank, 1, MPI_INT, (rank + 1) % size, 0, &before, 1, MPI_INT, MPI_ANY_SOURCE, 0,
                MPI_COMM_WORLD, &status);
-  const char* launched_as = getenv("PMI_RANK");
+  const char* launched_as = getenv(getenv("PMI_RANK") ? "PMI_RANK" : "PMIX_RANK");
   if (before != (rank + size - 1) % size || status.MPI_SOURCE != before ||
       (launched_as != NULL && atoi(launched_as) != rank)) {
     abort();

@@ -65,9 +65,3 @@ class Hydra(hosted.Running, hydra.HydraTest):
                                  "sum", env=hosted.LIBRARY)
         self.assert_one_line(run, "PMI_PORT")
         self.assertEqual(run.lines("rank "), [])
-
-    def test_open_mpis_launcher_is_refused(self):
-        run = self.start_command("mpirun.openmpi", "--allow-run-as-root", "--oversubscribe", "-n", 3,
-                                 "-x", "LD_LIBRARY_PATH", subject(), "sum", env=hosted.LIBRARY)
-        self.assert_one_line(run, "Open MPI")
-        self.assertEqual(run.lines("rank "), [])

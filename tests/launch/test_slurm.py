@@ -37,10 +37,9 @@ class Slurm(hosted.Running, slurm.SlurmTest):
         self.assertEqual(self.report()["exit_code"], 7)
 
     def test_other_protocols_are_refused(self):
-        for protocol, words in (("none", "srun without --mpi=pmi2"), ("pmix", "PMIx")):
-            run = self.srun(f"--mpi={protocol}", "-N", 1, "-n", 4, subject(), "sum")
-            self.assert_one_line(run, words)
-            self.assertEqual(run.lines("rank "), [])
+        run = self.srun("--mpi=none", "-N", 1, "-n", 4, subject(), "sum")
+        self.assert_one_line(run, "srun without --mpi=pmi2")
+        self.assertEqual(run.lines("rank "), [])
         self.assert_sums([self.srun("-n", 1, subject(), "sum")], 1)
 
     def test_sluice_run_on_each_node_of_a_step(self):

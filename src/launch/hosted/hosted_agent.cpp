@@ -1,13 +1,11 @@
 #include "launch/hosted/hosted_agent.h"
 
 #include <sodium.h>
-#include <sys/prctl.h>
 #include <sys/socket.h>
-
-#include <csignal>
 
 #include "launch/hosted/hosted_supervisor.h"
 #include "launch/hosted/invitation.h"
+#include "launch/hosted/leave_rank.h"
 #include "launch/join/join_guest.h"
 #include "launch/join/join_host.h"
 #include "launch/process/file_limit.h"
@@ -19,16 +17,9 @@
 namespace sluice::launch {
 namespace {
 
-// Signals that the launcher passes on are meant for the program, which may need MPI to act on them.
 void become_agent() {
-  sigset_t all;
-  sigfillset(&all);
-  sigprocmask(SIG_SETMASK, &all, nullptr);
-  if (const pid_t agent = os::checked(fork(), "starting the agent"); agent != 0) {
-    send(pmi::kFirstRankSocket, &agent, sizeof agent, MSG_NOSIGNAL);
-    _exit(0);
-  }
-  prctl(PR_SET_NAME, "sluice-agent");
+  leave_rank("sluice-agent",
+             [](pid_t agent) { send(pmi::kFirstRankSocket, &agent, sizeof agent, MSG_NOSIGNAL); });
   raise_file_limit();
   if (sodium_init() < 0) throw LaunchError("libsodium cannot start");
 }
@@ -70,7 +61,7 @@ class HostedMachine {
       options_.join = read_invitation(launcher_, self_);
       return join_as_guest(options_, loop_);
     }
-    Invitation invitation(launcher_, options_);
+    Invitation invitation(launcher_, placement_, options_);
     options_.join = invitation.own_options();
     host_.emplace(options_, loop_);
     invitation.send(host_->port());

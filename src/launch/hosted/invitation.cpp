@@ -25,11 +25,12 @@ std::string own_network() {
   return fmt::format("{}-{}", boot_id(), name_space.st_ino);
 }
 
-std::vector<std::string> hosts_to_offer(pmi::Client& launcher, const RunOptions& options) {
+std::vector<std::string> hosts_to_offer(pmi::Client& launcher, const pmi::Placement& placement,
+                                        const RunOptions& options) {
   if (!options.interface.empty()) return {host_of(interface_address(options.interface, AF_INET))};
   const std::string network = own_network();
   for (NodeId node = 1; node < options.job.shape.nodes; ++node) {
-    if (launcher.get(host_key(node)) == network) continue;
+    if (launcher.get(host_key(node), placement.first_world_rank(node)) == network) continue;
     std::vector<std::string> hosts = outward_hosts();
     if (hosts.empty()) throw LaunchError(os::host_name() + " has no network address but loopback");
     hosts.resize(std::min(hosts.size(), kMostHosts));
@@ -42,8 +43,11 @@ std::vector<std::string> hosts_to_offer(pmi::Client& launcher, const RunOptions&
 
 void offer_host(pmi::Client& launcher, NodeId self) { launcher.put(host_key(self), own_network()); }
 
-Invitation::Invitation(pmi::Client& launcher, const RunOptions& options)
-    : launcher_(launcher), hosts_(hosts_to_offer(launcher, options)), secret_(random_text()) {}
+Invitation::Invitation(pmi::Client& launcher, const pmi::Placement& placement,
+                       const RunOptions& options)
+    : launcher_(launcher),
+      hosts_(hosts_to_offer(launcher, placement, options)),
+      secret_(random_text()) {}
 
 JoinOptions Invitation::own_options() const {
   return {.host = hosts_.front(), .secret = secret_, .is_by_invitation = true};
@@ -54,7 +58,7 @@ void Invitation::send(std::uint16_t port) const {
 }
 
 JoinOptions read_invitation(pmi::Client& launcher, NodeId self) {
-  std::istringstream invitation(launcher.get(kInvitationKey));
+  std::istringstream invitation(launcher.get(kInvitationKey, 0));
   JoinOptions join{.self = self, .is_by_invitation = true};
   std::getline(invitation, join.secret, ',') >> join.port;
   std::getline(invitation.ignore(), join.host, ',');

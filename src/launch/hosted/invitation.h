@@ -4,6 +4,7 @@
 
 #include "launch/run_options.h"
 #include "pmi/client.h"
+#include "pmi/placement.h"
 
 namespace sluice::launch {
 
@@ -13,7 +14,7 @@ void offer_host(pmi::Client& launcher, NodeId self);
 // Machine 0, between the barriers.
 class Invitation {
  public:
-  Invitation(pmi::Client& launcher, const RunOptions& options);
+  Invitation(pmi::Client& launcher, const pmi::Placement& placement, const RunOptions& options);
 
   JoinOptions own_options() const;  // for any free port
   void send(std::uint16_t port) const;

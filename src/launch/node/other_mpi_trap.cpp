@@ -11,6 +11,7 @@
 #include "launch/net/secure_connection.h"
 #include "launch/net/sockets.h"
 #include "launch/process/program.h"
+#include "pmi/meeting.h"
 
 namespace sluice::launch {
 namespace {
@@ -30,7 +31,7 @@ OtherMpiTrap::OtherMpiTrap(os::EventLoop& loop, Handler on_caught)
     : loop_(loop),
       on_caught_(std::move(on_caught)),
       pmi_id_(std::to_string(randombytes_uniform(INT_MAX))),
-      pmix_namespace_("sluice-" + random_text()) {
+      pmix_namespace_(pmi::kPosedNamespacePrefix + random_text()) {
   try {
     listener_ = listen_on(loopback_address());
   } catch (const std::system_error&) {

@@ -13,7 +13,8 @@
 #include "pmi/mapping.h"
 #include "pmi/meeting.h"
 #include "pmi/placement.h"
-#include "rank/hosted/agent_starter.h"
+#include "rank/hosted/helper_processes.h"
+#include "rank/hosted/pmix_launcher.h"
 #include "rank/output_streams.h"
 
 namespace sluice {
@@ -27,8 +28,9 @@ struct UnknownProtocol {
 };
 
 constexpr std::array<UnknownProtocol, 6> kUnknownProtocols{{
-    {"Open MPI's mpirun", "OMPI_COMM_WORLD_SIZE", "OMPI_COMM_WORLD_RANK", "OMPI_COMM_WORLD_SIZE"},
-    {"a PMIx launcher", "PMIX_RANK", "PMIX_RANK", "SLURM_STEP_NUM_TASKS"},
+    {"an Open MPI without PMIx", "OMPI_COMM_WORLD_SIZE", "OMPI_COMM_WORLD_RANK",
+     "OMPI_COMM_WORLD_SIZE"},
+    {"a launcher whose variables were removed", "PMIX_RANK", "PMIX_RANK", "SLURM_STEP_NUM_TASKS"},
     {"a launcher with PMI_PORT", "PMI_PORT", "PMI_ID", "PMI_SIZE"},
     {"a launcher with no PMI_FD", "PMI_RANK", "PMI_RANK", "PMI_SIZE"},
     {"Cray's PALS", "PALS_RANKID", "PALS_RANKID", "PMI_SIZE"},
@@ -43,7 +45,8 @@ void refuse_unknown_protocols() {
   std::fflush(nullptr);
   if (pmi::number_in(launcher->rank).value_or(0) == 0) {
     fmt::print(stderr,
-               "sluice: cannot join a job started by {}; use srun --mpi=pmi2, MPICH's mpiexec or "
+               "sluice: cannot join a job started by {}; use srun --mpi=pmi2 or --mpi=pmix, "
+               "MPICH's mpiexec or "
                "`sluice run`\n",
                launcher->name);
   } else {
@@ -57,11 +60,13 @@ struct AgentLost : std::runtime_error {
   using runtime_error::runtime_error;
 };
 
-os::FileDescriptor call_agent(pmi::Client& launcher, const JobShape& shape, NodeId node) {
+os::FileDescriptor call_agent(pmi::Client& launcher, const pmi::Placement& placement, NodeId node) {
+  const JobShape& shape = placement.shape;
   for (int barrier = 0; barrier < pmi::barrier_count(shape); ++barrier) {
     launcher.barrier(pmi::start_timeout(shape.nodes));
   }
-  os::FileDescriptor socket = os::connect_locally(launcher.get(pmi::agent_key(node)));
+  os::FileDescriptor socket =
+      os::connect_locally(launcher.get(pmi::agent_key(node), placement.first_world_rank(node)));
   if (!os::peer_of(socket.get()).is_own_user) {
     throw std::runtime_error("this machine's agent belongs to another user");
   }
@@ -70,7 +75,7 @@ os::FileDescriptor call_agent(pmi::Client& launcher, const JobShape& shape, Node
 
 os::FileDescriptor start_and_watch_agent(pmi::Client& launcher, const std::string& mapping,
                                          NodeId node) {
-  os::FileDescriptor socket = start_agent(launcher.socket(), mapping);
+  os::FileDescriptor socket = start_agent(launcher, mapping);
   pid_t agent = 0;
   if (recv(socket.get(), &agent, sizeof agent, MSG_DONTWAIT) == sizeof agent) {
     launcher.watch().add_agent(agent, node);
@@ -90,7 +95,7 @@ Admission meet_agent(pmi::Client& launcher) {
   const Time deadline = os::now() + 4 * pmi::start_timeout(shape.nodes) + std::chrono::seconds(5);
   os::FileDescriptor socket = id == shape.first_rank(node)
                                   ? start_and_watch_agent(launcher, mapping, node)
-                                  : call_agent(launcher, shape, node);
+                                  : call_agent(launcher, placement, node);
   send(socket.get(), &id, sizeof id, MSG_NOSIGNAL);
   os::send_descriptors(socket.get(), output_streams(launcher.process()));
 
@@ -114,11 +119,13 @@ Admission meet_agent(pmi::Client& launcher) {
 }  // namespace
 
 std::optional<Admission> join_other_launcher() {
-  if (!std::getenv(pmi::kSocketVariable)) {
+  const bool speaks_pmi = std::getenv(pmi::kSocketVariable) != nullptr;
+  if (!speaks_pmi && !has_pmix_launcher()) {
     refuse_unknown_protocols();
     return std::nullopt;
   }
-  pmi::Client launcher;
+  pmi::Client launcher =
+      speaks_pmi ? pmi::Client() : pmi::Client(start_pmix_bridge(), find_pmix_launcher());
   try {
     Admission admission = meet_agent(launcher);
     // From here on the agents end the job if a rank dies. Were the launcher still watching, it

@@ -1,0 +1,112 @@
+#include "launch/hosted/pmix_bridge.h"
+
+#include <fmt/format.h>
+#include <sys/socket.h>
+
+#include <thread>
+
+#include "launch/hosted/leave_rank.h"
+#include "launch/hosted/pmix_session.h"
+#include "launch/run_options.h"
+#include "pmi/meeting.h"
+
+namespace sluice::launch {
+namespace {
+
+// A launcher that is itself ending may never answer an abort.
+constexpr Duration kAbortLimit = std::chrono::seconds(2);
+
+// Nothing after a hang-up. Requests are few and short.
+std::optional<std::string> read_request() {
+  std::string line;
+  for (char next = 0; recv(pmi::kBridgeSocket, &next, 1, 0) == 1; line += next) {
+    if (next == '\n') return " " + line;  // pmi::field() wants a space before every name
+  }
+  return std::nullopt;
+}
+
+template <class Work>
+void answer_with(Work work) {
+  std::string line;
+  try {
+    line = fmt::format("cmd=done {}\n", work());
+  } catch (const std::exception& error) {
+    line = fmt::format("{}{}\n", pmi::kBridgeFailure, error.what());
+  }
+  send(pmi::kBridgeSocket, line.data(), line.size(), MSG_NOSIGNAL);
+}
+
+class Bridge {
+ public:
+  [[noreturn]] void run() {
+    while (const std::optional<std::string> request = read_request()) {
+      const std::string command = pmi::field(*request, "cmd");
+      if (command == "abort") abort_job(std::stoi(pmi::field(*request, "exitcode")));
+      if (command == "barrier_in") {
+        // The rank may give up or die while it waits, and we must be listening then.
+        std::thread([this] { answer_with([this] { return fence(); }); }).detach();
+      } else {
+        answer_with([&] { return serve(command, *request); });
+      }
+      if (is_finalized_) _exit(0);
+    }
+    abort_job(kExitFailure);  // the rank has died in MPI_Init
+  }
+
+ private:
+  const PmixSession& session() const {
+    if (!session_) throw std::runtime_error("the PMIx bridge was used before its init");
+    return *session_;
+  }
+
+  std::string fence() const {
+    session().fence();
+    return "rc=0";
+  }
+
+  std::string serve(const std::string& command, const std::string& request) {
+    if (command == "init") return fmt::format("size={}", session_.emplace().size());
+    if (command == "get_appnum") return fmt::format("appnum={}", session().application());
+    if (command == "get_my_kvsname") return "kvsname=pmix";  // libpmix knows the real one
+    if (command == "get") {
+      // PMI-1's own keys have no owner, and PMIx has none of them.
+      const std::string owner = pmi::field(request, "owner");
+      if (owner.empty()) return "rc=-1";
+      const auto value = session().find(pmi::field(request, "key"), std::stoi(owner));
+      return value ? "rc=0 value=" + *value : "rc=-1";
+    }
+    if (command == "put") {
+      session().put(pmi::field(request, "key"), pmi::field(request, "value"));
+    } else if (command == "finalize") {
+      session().finalize();
+      is_finalized_ = true;
+    } else {
+      throw std::runtime_error(fmt::format("the PMIx bridge does not serve '{}'", command));
+    }
+    return "rc=0";
+  }
+
+  [[noreturn]] void abort_job(int exit_code) const {
+    std::thread([exit_code] {
+      std::this_thread::sleep_for(kAbortLimit);
+      _exit(exit_code);
+    }).detach();
+    if (session_) session_->abort(exit_code);
+    _exit(exit_code);
+  }
+
+  std::optional<PmixSession> session_;
+  bool is_finalized_ = false;
+};
+
+}  // namespace
+
+void run_pmix_bridge() {
+  if (!std::getenv(pmi::kPmixRankVariable)) {
+    refuse_usage("MPI_Init starts `sluice pmix-bridge` by itself; see sluice --help");
+  }
+  leave_rank("sluice-pmix", [](pid_t) {});
+  Bridge().run();
+}
+
+}  // namespace sluice::launch

@@ -1,0 +1,33 @@
+// One rank's connection to a PMIx launcher, through libpmix.
+#pragma once
+
+#include <pmix.h>
+
+#include <optional>
+#include <string>
+
+namespace sluice::launch {
+
+// Every call but abort() throws std::exception with a line for the user.
+class PmixSession {
+ public:
+  PmixSession();  // loads libpmix, and calls the launcher that the environment names
+
+  int size() const;
+  int application() const;
+
+  void put(const std::string& key, const std::string& value) const;
+  std::optional<std::string> find(const std::string& key, int owner) const;
+  // Waits for all ranks, and brings what they have put to this host.
+  void fence() const;
+  void finalize() const;
+  // Another thread may be in fence().
+  void abort(int exit_code) const;
+
+ private:
+  std::optional<int> number(pmix_rank_t rank, const char* key) const;
+
+  pmix_proc_t self_{};
+};
+
+}  // namespace sluice::launch

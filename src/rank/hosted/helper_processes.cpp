@@ -1,0 +1,105 @@
+#include "rank/hosted/helper_processes.h"
+
+#include <dlfcn.h>
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <link.h>
+#include <spawn.h>
+#include <sys/socket.h>
+#include <sys/wait.h>
+
+#include <algorithm>
+#include <climits>
+#include <cstring>
+#include <filesystem>
+#include <vector>
+
+#include "os/argument_list.h"
+#include "pmi/meeting.h"
+
+namespace sluice {
+namespace {
+
+namespace fs = std::filesystem;
+
+// The loader's origin is absolute, so the program may have changed its directory since.
+fs::path own_executable() {
+  Dl_info symbol{};
+  void* library = nullptr;
+  char directory[PATH_MAX] = {};
+  if (dladdr1(reinterpret_cast<void*>(&own_executable), &symbol, &library, RTLD_DL_LINKMAP) == 0 ||
+      dlinfo(library, RTLD_DI_ORIGIN, directory) != 0) {
+    throw std::runtime_error("the library cannot tell where it is installed");
+  }
+  const fs::path file = fs::canonical(directory / fs::path(symbol.dli_fname).filename());
+  return file.parent_path().parent_path() / "bin" / "sluice";
+}
+
+// What is preloaded, such as a profiler, is meant for the program.
+std::vector<std::string> environment_with(const std::vector<std::string>& own) {
+  std::vector<std::string> entries = own;
+  for (char** entry = environ; *entry != nullptr; ++entry) {
+    const std::string prefix = std::string(*entry, std::strcspn(*entry, "=")) + "=";
+    const auto replaces_it = [&](const std::string& each) { return each.starts_with(prefix); };
+    if (prefix != "LD_PRELOAD=" && std::ranges::none_of(own, replaces_it)) {
+      entries.emplace_back(*entry);
+    }
+  }
+  return entries;
+}
+
+os::FileDescriptor out_of_the_way(int fd) {
+  return os::FileDescriptor(
+      os::checked(fcntl(fd, F_DUPFD_CLOEXEC, pmi::kLentLauncherSocket + 1), "starting a helper"));
+}
+
+// Runs `sluice COMMAND`, and returns a socket to it. It also gets `launcher_socket`, if there is
+// one.
+os::FileDescriptor start_helper(const char* command, int socket_type,
+                                const std::vector<std::string>& variables,
+                                std::optional<int> launcher_socket) {
+  static_assert(pmi::kBridgeSocket == pmi::kFirstRankSocket);
+  int ends[2];
+  os::checked(socketpair(AF_UNIX, socket_type | SOCK_CLOEXEC, 0, ends), "starting a helper");
+  os::FileDescriptor ours(ends[0]);
+  const os::FileDescriptor theirs = out_of_the_way(os::FileDescriptor(ends[1]).get());
+  const os::FileDescriptor lent =
+      launcher_socket ? out_of_the_way(*launcher_socket) : os::FileDescriptor();
+  const std::string path = own_executable();
+  const std::vector<std::string> arguments{path, command};
+  const std::vector<std::string> environment = environment_with(variables);
+
+  posix_spawn_file_actions_t actions;
+  posix_spawn_file_actions_init(&actions);
+  posix_spawn_file_actions_addopen(&actions, STDIN_FILENO, "/dev/null", O_RDONLY, 0);
+  posix_spawn_file_actions_adddup2(&actions, theirs.get(), pmi::kFirstRankSocket);
+  if (lent) posix_spawn_file_actions_adddup2(&actions, lent.get(), pmi::kLentLauncherSocket);
+  posix_spawn_file_actions_addclosefrom_np(
+      &actions, (lent ? pmi::kLentLauncherSocket : pmi::kFirstRankSocket) + 1);
+  pid_t child = 0;
+  const int error =
+      posix_spawn(&child, path.c_str(), &actions, nullptr, os::pointers_to(arguments).data(),
+                  os::pointers_to(environment).data());
+  posix_spawn_file_actions_destroy(&actions);
+  if (error != 0) throw std::system_error(error, std::generic_category(), "cannot run " + path);
+  // It forks and exits at once, so that the program has no child that it does not know of.
+  TEMP_FAILURE_RETRY(waitpid(child, nullptr, 0));
+  return ours;
+}
+
+}  // namespace
+
+os::FileDescriptor start_agent(const pmi::Client& launcher, const std::string& mapping) {
+  std::vector<std::string> variables = launcher.environment();
+  variables.insert(variables.end(),
+                   {fmt::format("{}={}", pmi::kSocketVariable, pmi::kLentLauncherSocket),
+                    fmt::format("{}={}", pmi::kMappingVariable, mapping),
+                    fmt::format("{}={}", pmi::kProgramVariable, program_invocation_name)});
+  return start_helper(pmi::kAgentCommand, SOCK_SEQPACKET, variables, launcher.socket());
+}
+
+os::FileDescriptor start_pmix_bridge() {
+  return start_helper(pmi::kBridgeCommand, SOCK_STREAM, {}, std::nullopt);
+}
+
+}  // namespace sluice

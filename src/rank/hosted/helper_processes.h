@@ -1,0 +1,18 @@
+// Starts a machine's agent from its first rank, and a rank's PMIx bridge. They are programs of
+// their own, so that the library needs neither cryptography nor libpmix, and they none of the
+// rank's memory.
+#pragma once
+
+#include <string>
+
+#include "pmi/client.h"
+
+namespace sluice {
+
+// Returns a socket to the agent, which talks to the launcher in our place until it answers on that.
+os::FileDescriptor start_agent(const pmi::Client& launcher, const std::string& mapping);
+
+// Returns a socket on which the bridge serves PMI-1.
+os::FileDescriptor start_pmix_bridge();
+
+}  // namespace sluice

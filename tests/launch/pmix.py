@@ -1,0 +1,69 @@
+"""What must hold under a launcher that serves PMIx. test_open_mpirun.py and test_slurm_pmix.py run it."""
+
+import os
+import signal
+import time
+from pathlib import Path
+
+import hosted
+from harness import subject, wait_until
+from hosted import LIBRARY, Running
+
+
+class Pmix(hosted.Hosted):
+    test_any_placement_gives_the_same_bits = Running.test_any_placement_gives_the_same_bits
+    test_large_messages = Running.test_large_messages_go_from_rank_to_rank
+    test_one_rank = Running.test_one_rank
+    test_overflow = Running.test_options_come_from_the_environment_and_the_report_is_there_at_the_end
+    test_a_bad_option_is_named_once = Running.test_a_bad_option_is_named_once
+
+    def assert_ends_in_time(self, run):
+        began = time.monotonic()
+        self.assertNotEqual(run.code, 0)
+        wait_until(lambda: not self.processes(), "the job to end")
+        self.assertLess(time.monotonic() - began, 30)
+
+    def test_nothing_of_pmix_stays_with_a_running_job(self):
+        run = self.job("abab", "until", "stop")
+        for pid, _ in run.wait_ready(4).values():
+            self.assertNotIn("libpmix", Path(f"/proc/{pid}/maps").read_text())
+        wait_until(lambda: "sluice-pmix" not in self.processes().values(), "the bridges to end")
+        (self.directory / "stop").touch()
+        self.assert_sums([run], 4)
+
+    def test_a_rank_that_is_killed_ends_the_job(self):
+        run = self.job("abab", "until", "never")
+        os.kill(run.wait_ready(4)[3][0], signal.SIGKILL)
+        self.assert_ends_in_time(run)
+
+    def test_a_rank_that_exits_with_0_ends_the_job(self):
+        """The launcher sees nothing wrong with that."""
+        run = self.job("abab", "quit")
+        self.assert_ends_in_time(run)
+        self.assert_fatal(run, "rank 3 ended before MPI_Finalize")
+
+    def start_without_the_last_rank(self, instead):
+        """It waits for the file `go`. The others wait in MPI_Init, each below a wrapper."""
+        script = ("if [ $PMIX_RANK = 3 ]; then while [ ! -e go ]; do sleep 0.05; done; "
+                  f"{instead}; fi; {subject()} sum; sleep 100")
+        run = self.launch("abab", "sh", "-c", script, env=LIBRARY)
+        wait_until(lambda: list(self.processes().values()).count("sluice-pmix") == 3, "the others")
+        time.sleep(2)
+        return run
+
+    def test_a_rank_that_dies_in_init_ends_the_job(self):
+        run = self.start_without_the_last_rank("exit")
+        os.kill(max(pid for pid, name in self.processes().items() if name == "subject"),
+                signal.SIGKILL)
+        self.assert_ends_in_time(run)
+
+    def test_a_rank_that_ends_before_init_ends_the_job(self):
+        run = self.start_without_the_last_rank("exit")
+        (self.directory / "go").touch()
+        self.assert_ends_in_time(run)
+
+    def test_a_rank_that_stops_before_init_ends_the_job(self):
+        run = self.start_without_the_last_rank("kill -STOP $$")
+        (self.directory / "go").touch()
+        self.assert_ends_in_time(run)
+        self.assert_one_line(run, "rank 3 has been stopped")

@@ -1,0 +1,50 @@
+"""Jobs that Open MPI's mpirun starts, on pretend hosts that are all this one."""
+
+import os
+import unittest
+
+import hosted
+import pmix
+from harness import LaunchTest, subject, two_programs
+from job_test import SLUICE
+
+MPIRUN = ("mpirun.openmpi", "--allow-run-as-root", "--oversubscribe", "--bind-to", "none")
+
+# It stands in for ssh, and gives mpirun's daemon the name of the host that was asked for.
+LOGIN = """#!/bin/sh
+host=$1; shift
+exec unshare --uts sh -c "hostname $host; $*"
+"""
+
+
+@unittest.skipUnless(os.geteuid() == 0, "only root can name a host")
+class SeveralHosts(pmix.Pmix, LaunchTest):
+    def launch(self, hosts, *command, env):
+        login = self.directory / "login"
+        login.write_text(LOGIN)
+        login.chmod(0o755)
+        (self.directory / "hosts").write_text("".join(f"{host}.invalid\n" for host in hosts))
+        return self.start_command(
+            *MPIRUN, "--mca", "plm_rsh_agent", login, "--mca", "oob_tcp_if_include", "lo", "--mca",
+            "rmaps", "seq", "--hostfile", "hosts", "-n", len(hosts), "-x", "LD_LIBRARY_PATH",
+            *command, env={**env, "TMPDIR": str(self.directory)})
+
+
+class OneHost(hosted.Hosted, LaunchTest):
+    def test_two_programs(self):
+        line, printed = two_programs()
+        run = self.start_command(*MPIRUN, *line, env=hosted.LIBRARY)
+        self.assert_sums([run], 5)
+        self.assertEqual(run.lines("application "), printed)
+
+    def test_a_machine_without_libpmix_says_so(self):
+        (self.directory / "libpmix.so.2").write_text("")
+        path = f"LD_LIBRARY_PATH={hosted.LIBRARY['LD_LIBRARY_PATH']}:{self.directory}"
+        run = self.start_command(*MPIRUN, "-n", 3, "env", path, subject(), "sum")
+        self.assert_one_line(run, "install libpmix2")
+        self.assertEqual(run.lines("rank "), [])
+        self.assert_sums([self.start("-n", 3, "env", path, subject(), "sum")], 3)
+
+    def test_sluice_run_below_it_is_a_job_of_its_own(self):
+        run = self.start_command(*MPIRUN, "-n", 1, SLUICE, "run", "-n", 3, subject(), "sum")
+        self.assert_sums([run], 3)
