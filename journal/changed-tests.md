@@ -158,6 +158,30 @@ were not wrong: their promise changed. Someone who wrote none of them checked ea
 
 | Change | Verdict |
 |---|---|
-| `test_what_it_cannot_do_is_refused` demanded that `mpiexec true : true` is refused. That line now works, so the test gives it `true :`, which lacks the second program | Not yet reviewed. |
-| `test_open_mpis_launcher_is_refused`, and the `pmix` case of `test_other_protocols_are_refused`, demanded a refusal of what now works. `test_open_mpirun.py` and `test_slurm_pmix.py` replace them, and still demand a refusal where libpmix is missing | Not yet reviewed. |
-| The test cluster's Slurm nodes each have their own `TmpFS`, without which Slurm's PMIx plug-in cannot start on two nodes of one host. No assertion changed | Not yet reviewed. |
+| `test_what_it_cannot_do_is_refused` demanded that `mpiexec true : true` is refused. That line now works, so the test gives it `true :`, which lacks the second program | **The promise changed, and the new test is as strict.** The refusal must still name the colon, and `test_two_programs` checks the line that now works, under four launchers. |
+| `test_open_mpis_launcher_is_refused`, and the `pmix` case of `test_other_protocols_are_refused`, demanded a refusal of what now works. `test_open_mpirun.py` and `test_slurm_pmix.py` replace them, and still demand a refusal where libpmix is missing | **The promise changed, and the new tests demand more.** They check results, placements and five ways in which a rank can fail. Without libpmix there must still be one line and no rank's output, and the case of `--mpi=none` is unchanged. Unlike the tests of PMI-1, they do not check that survivors get their errors, only that the job ends within 30 s. |
+| The test cluster's Slurm nodes each have their own `TmpFS`, without which Slurm's PMIx plug-in cannot start on two nodes of one host. No assertion changed | **Sound.** Only the set-up changed. |
+
+## The other changes from d9324a6 to 0341598
+
+Someone who wrote none of these read every change to an existing test in that range. This review was by reading alone,
+and ran nothing. Changes that only add cases or checks are not listed.
+
+| | Change | Verdict |
+|---|---|---|
+| V1 | In `e2e/programs/neighbours.cpp`, the two ranks that chat send 40,000 bytes instead of 8,000, and `full-rank` has 500 rounds instead of 1,000 (3ae7418) | **The old test had become wrong, and the new one is as strict.** Where every rank has a core, the chat could move to datagrams, and so pass although the flow was blocked. The larger messages must use the flow. The limit of 128 rejections is unchanged, and 500 rounds that were wrongly rejected would still exceed it. |
+| V2 | In `e2e/programs/phases.cpp`, an exchange is 4 messages of 40,000 bytes instead of 16 of 8 bytes (3ae7418) | **Sound, for the same reason.** Both forms make two rounds of a heavy pair in each exchange, and the time limits are unchanged. That small messages also win a direct link is still checked, by `heavy_pairs_test.cpp`. |
+| V3 | The test that the agent and the library's threads may use all of their machine's cores now gives `--bind-to core` (cfbdfb6) | **The promise changed, but the new test is a little narrower than needed; not yet widened.** A rank may now leave a default binding, so its own core can be demanded only of a firm one. But the promise about the agent and the threads holds for the default too, and nothing checks it there now. |
+| V4 | Two tests in `fault/test_shortcuts.py` skip themselves under TSan (cfbdfb6) | **No loss.** The TSan preset never included that file, and both tests still run in the release build and under ASan. |
+| V5 | The audit moves its limits for a fault by as much as a scenario raises `--silence-limit` | **Sound.** For every older scenario the amount is zero, and nothing changes. |
+| V6 | The audit's `jumble` takes its ways of receiving from a shared file, and half of the stranger's greetings now pose as a rank's | **As strict.** The moved code makes the same choices from the same random numbers. The stranger still sends every kind of nonsense that it sent before. |
+| V7 | In `mpi/files.c`, the error handler turns a missing file's error into success | **Stricter.** The handler must still see the same class and file, and the call must now return the changed code. |
+| V8 | `tags_test.cpp` no longer compares our own GMAC with OpenSSL's (06a0b96) | **Sound.** That code was removed. The two implementations that remain are compared as before. |
+
+The same reader checked the changes that the previous reviewer had made in b73a276.
+
+| | Change | Verdict |
+|---|---|---|
+| V9 | The tightenings of R2, R4, R6 and C3 | **Each is stricter.** R2 reads the list that the older test read. R4 and R6 add an assertion and remove none. C3 gives more runs the long default timeout, while it still demands every failure within 30 s. |
+| V10 | R7 ends the true time at the later of the two resumes | **Sound.** That is how the time is defined, and the margin of 10 ms is unchanged. The one case that is skipped under the default rule still runs under the strict one, as before. |
+| V11 | R3 demands that every recovery serves an overflow, unless the roots chose different fences | **Stricter in general, but its exception is wider than its reason; not yet tightened.** The reason is that each root may have fenced an overflow that the other knew of. The check accepts any two different fences, even if neither names a machine that had overflowed. The older bound on the number of recoveries, which is checked at each stop, still limits what this can hide. |
