@@ -76,4 +76,4 @@ The *starting design* is the sketch on paper from which the project began.
 | [fault-harness](fault-harness.md) | faults on real processes, and what the soak measures |
 | [shared-memory-review](shared-memory-review.md) | races that the simulator cannot see |
 | [stray-stores](stray-stores.md) | what a bad pointer in a rank can do to the shared memory |
-| [changed-tests](changed-tests.md) | each test that was changed after it failed, and whether that was sound |
+| [changed-tests](changed-tests.md) | each existing test that was changed, and whether that was sound |
