@@ -171,7 +171,7 @@ and ran nothing. Changes that only add cases or checks are not listed.
 |---|---|---|
 | V1 | In `e2e/programs/neighbours.cpp`, the two ranks that chat send 40,000 bytes instead of 8,000, and `full-rank` has 500 rounds instead of 1,000 (3ae7418) | **The old test had become wrong, and the new one is as strict.** Where every rank has a core, the chat could move to datagrams, and so pass although the flow was blocked. The larger messages must use the flow. The limit of 128 rejections is unchanged, and 500 rounds that were wrongly rejected would still exceed it. |
 | V2 | In `e2e/programs/phases.cpp`, an exchange is 4 messages of 40,000 bytes instead of 16 of 8 bytes (3ae7418) | **Sound, for the same reason.** Both forms make two rounds of a heavy pair in each exchange, and the time limits are unchanged. That small messages also win a direct link is still checked, by `heavy_pairs_test.cpp`. |
-| V3 | The test that the agent and the library's threads may use all of their machine's cores now gives `--bind-to core` (cfbdfb6) | **The promise changed, but the new test is a little narrower than needed; not yet widened.** A rank may now leave a default binding, so its own core can be demanded only of a firm one. But the promise about the agent and the threads holds for the default too, and nothing checks it there now. |
+| V3 | The test that the agent and the library's threads may use all of their machine's cores now gives `--bind-to core` (cfbdfb6) | **The promise changed, but the new test is a little narrower than needed; widened.** A rank may now leave a default binding, so its own core can be demanded only of a firm one. But the promise about the agent and the threads holds for the default too, so a second test now checks it there. |
 | V4 | Two tests in `fault/test_shortcuts.py` skip themselves under TSan (cfbdfb6) | **No loss.** The TSan preset never included that file, and both tests still run in the release build and under ASan. |
 | V5 | The audit moves its limits for a fault by as much as a scenario raises `--silence-limit` | **Sound.** For every older scenario the amount is zero, and nothing changes. |
 | V6 | The audit's `jumble` takes its ways of receiving from a shared file, and half of the stranger's greetings now pose as a rank's | **As strict.** The moved code makes the same choices from the same random numbers. The stranger still sends every kind of nonsense that it sent before. |
@@ -184,4 +184,4 @@ The same reader checked the changes that the previous reviewer had made in b73a2
 |---|---|---|
 | V9 | The tightenings of R2, R4, R6 and C3 | **Each is stricter.** R2 reads the list that the older test read. R4 and R6 add an assertion and remove none. C3 gives more runs the long default timeout, while it still demands every failure within 30 s. |
 | V10 | R7 ends the true time at the later of the two resumes | **Sound.** That is how the time is defined, and the margin of 10 ms is unchanged. The one case that is skipped under the default rule still runs under the strict one, as before. |
-| V11 | R3 demands that every recovery serves an overflow, unless the roots chose different fences | **Stricter in general, but its exception is wider than its reason; not yet tightened.** The reason is that each root may have fenced an overflow that the other knew of. The check accepts any two different fences, even if neither names a machine that had overflowed. The older bound on the number of recoveries, which is checked at each stop, still limits what this can hide. |
+| V11 | R3 demands that every recovery serves an overflow, unless the roots chose different fences | **Stricter in general, but its exception is wider than its reason; tightened.** The reason is that each root may have fenced an overflow that the other knew of. The check accepted any two different fences. It now also demands that an overflowed machine was fenced. |

@@ -62,11 +62,17 @@ class Binding(LaunchTest):
                          "0 1 23")
 
     def test_the_agent_and_the_librarys_threads_may_use_all_of_their_machines_cores(self):
-        run = self.start_confined("-n", 4, "--local-nodes", 2, "--bind-to", "core", subject(),
-                                  "until", "go")
+        self.check_machines_cores("--bind-to", "core")
+
+    def test_they_may_with_the_default_binding_too(self):
+        self.check_machines_cores()
+
+    def check_machines_cores(self, *binding):
+        run = self.start_confined("-n", 4, "--local-nodes", 2, *binding, subject(), "until", "go")
         for rank, (pid, agent) in run.wait_ready(4).items():
             machine = set(CPUS[:2] if rank < 2 else CPUS[2:])
-            self.assertEqual(os.sched_getaffinity(pid), {CPUS[rank]})
+            if binding:  # by default a rank may leave a core that another program uses
+                self.assertEqual(os.sched_getaffinity(pid), {CPUS[rank]})
             self.assertEqual(os.sched_getaffinity(agent), machine)
             ours = [task for task in Path(f"/proc/{pid}/task").iterdir()
                     if (task / "comm").read_text().startswith("sluice")]

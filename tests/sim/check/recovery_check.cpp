@@ -106,6 +106,7 @@ void RecoveryCheck::on_resume(NodeId node) {
   } else if (std::ranges::any_of(host.ranks(),
                                  [&](RankId id) { return alerts_[id].has_value(); })) {
     ++fenced_count_;
+    recovery.fenced_an_overflow = true;
   }
 }
 
@@ -176,7 +177,8 @@ void RecoveryCheck::finish(const RecoveryLog& log) const {
   std::uint64_t in_vain = 0;
   for (const Recovery& recovery : recoveries_) {
     if (recovery.served_an_overflow) continue;
-    SIM_EXPECT(recovery.fences.size() == 2, "P3: a recovery served no overflow");
+    SIM_EXPECT(recovery.fences.size() == 2 && recovery.fenced_an_overflow,
+               "P3: a recovery served no overflow");
     ++in_vain;
   }
   SIM_EXPECT(recoveries_.size() <= episodes + in_vain, "P3: {} recoveries for {} episodes",

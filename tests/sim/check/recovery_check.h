@@ -42,6 +42,7 @@ class RecoveryCheck {
     std::vector<Fence> fences;  // with which machines have resumed: one for each root at most
     NodeId stopped = 0;
     NodeId resumed = 0;
+    bool fenced_an_overflow = false;
     bool served_an_overflow = false;
     Instant began = kForever;  // its first rejection, or the first stop of a machine not fenced
     Instant last_resume{};
