@@ -185,3 +185,20 @@ The same reader checked the changes that the previous reviewer had made in b73a2
 | V9 | The tightenings of R2, R4, R6 and C3 | **Each is stricter.** R2 reads the list that the older test read. R4 and R6 add an assertion and remove none. C3 gives more runs the long default timeout, while it still demands every failure within 30 s. |
 | V10 | R7 ends the true time at the later of the two resumes | **Sound.** That is how the time is defined, and the margin of 10 ms is unchanged. The one case that is skipped under the default rule still runs under the strict one, as before. |
 | V11 | R3 demands that every recovery serves an overflow, unless the roots chose different fences | **Stricter in general, but its exception is wider than its reason; tightened.** The reason is that each root may have fenced an overflow that the other knew of. The check accepted any two different fences. It now also demands that an overflowed machine was fenced. |
+
+| `test_what_it_cannot_do_is_refused` demanded that `mpiexec true : true` is refused. That line now works, so the test gives it `true :`, which lacks the second program | Not yet reviewed. |
+| `test_open_mpis_launcher_is_refused`, and the `pmix` case of `test_other_protocols_are_refused`, demanded a refusal of what now works. `test_open_mpirun.py` and `test_slurm_pmix.py` replace them, and still demand a refusal where libpmix is missing | Not yet reviewed. |
+| The test cluster's Slurm nodes each have their own `TmpFS`, without which Slurm's PMIx plug-in cannot start on two nodes of one host. No assertion changed | Not yet reviewed. |
+
+## Changes made while auditing the paths from rank to rank
+
+Each of these checks was new, failed on its first run, and was changed before it landed.
+
+| | Change | Verdict |
+|---|---|---|
+| A1 | The audit demanded that no recovery lists more fenced names than the limit. A recovery lists the fences of both roots, so it now demands that `largest_fence`, which is new in the report, keeps the limit, and that no list is longer than twice that | not yet reviewed |
+| A2 | `grace-outstayed` expected every rank to get an error. Ranks that outstay SIGTERM's grace are killed, so it now demands the exit code 143 on every machine, not before the grace has passed | not yet reviewed |
+| A3 | `chatter-stop-agent` stopped a launcher for good and then waited for it to exit. `chatter-long-pause-agent` stops it for 11.5 s instead | not yet reviewed |
+| A4 | The resets of `few-descriptors-strangers` also hit the stranger, whose script took that for a closed port. They now spare its address | not yet reviewed |
+| A5 | The filter that refuses the ranks' connections also discarded its own resets, so `roaming` was too slow to reach its twelfth step within 60 s. It now lets resets pass. `firewall` still drops such connections silently | not yet reviewed |
+| A6 | The bound on a rank's descriptors guessed at 16 connections and 4 more. It is now the documented 24, and 8 for the other descriptors of the two paths | not yet reviewed |

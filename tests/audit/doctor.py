@@ -166,6 +166,12 @@ OF_FINISHED_JOB = {
     ),
     "a failed launcher": ("progress", set_field("ending", "code", 1)),
     "a swollen rank": ("memory", set_word("memory last", 2, lambda word: int(word) + 100_000)),
+    "a rank's leaked descriptors": ("memory", set_word("descriptors", 1, lambda _: 100, which=-1)),
+    "an agent's leaked descriptors": (
+        "memory",
+        set_word("descriptors", 2, lambda _: 500, which=-1),
+    ),
+    "too wide a fence": ("report", set_field("report", "largest_fence", 2)),
     "an overfull pool": ("memory", set_field("report", "pool_peak_bytes", 1 << 30)),
     "hidden recoveries": ("report", set_field("report", "recoveries", 1)),
     "a flattering maximum": (
