@@ -192,7 +192,7 @@ The same reader checked the changes that the previous reviewer had made in b73a2
 
 ## Changes made while auditing the paths from rank to rank
 
-Each of these checks was new, failed on its first run, and was changed before it landed.
+Each of these checks was new, and failed although the runtime had kept its promise.
 
 | | Change | Verdict |
 |---|---|---|
@@ -202,3 +202,4 @@ Each of these checks was new, failed on its first run, and was changed before it
 | A4 | The resets of `few-descriptors-strangers` also hit the stranger, whose script took that for a closed port. They now spare its address | not yet reviewed |
 | A5 | The filter that refuses the ranks' connections also discarded its own resets, so `roaming` was too slow to reach its twelfth step within 60 s. It now lets resets pass. `firewall` still drops such connections silently | not yet reviewed |
 | A6 | The bound on a rank's descriptors guessed at 16 connections and 4 more. It is now the documented 24, and 8 for the other descriptors of the two paths | not yet reviewed |
+| A7 | Random seed 8021 counted 290 descriptors in an agent. That agent had just been killed, and the rank had counted those of its new parent. It now always counts those of its first parent | not yet reviewed |

@@ -62,7 +62,8 @@ void record_descriptors() {
     for (; !gone && each != end(each); each.increment(gone)) ++open;
     return open;
   };
-  record("descriptors %ld %ld", count(getpid()), count(getppid()));
+  static const int agent = getppid();  // once it has been killed, the parent is somebody else
+  record("descriptors %ld %ld", count(getpid()), count(agent));
 }
 
 void record_fact(const char* promise, const char* name, double value, double least, double most) {
