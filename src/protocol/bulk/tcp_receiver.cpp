@@ -11,6 +11,8 @@ using Kind = FrameHeader::Kind;
 // This keeps those looks apart, however short the wait is and however long the stop.
 constexpr Duration kAllowanceForStop = std::chrono::milliseconds(10);
 
+constexpr int kRetriesSkippedAfterSilence = 16;  // so the next comes after 32 s
+
 // A page fault inside a read would hold the socket's lock, and the kernel acknowledges nothing
 // while that is held, so a recovery would wait for it. Nor could the program's handler see such a
 // fault.
@@ -200,6 +202,11 @@ Time TcpReceiver::deadline_of(const Source& source) const {
 }
 
 bool TcpReceiver::on_deadline(Source& source, Time now) {
+  if (source.is_busy()) {
+    // Unlike a refusal, silence has held the program up. If a firewall causes it, every retry will.
+    Duration& retry_after = records_[source.peer].retry_after;
+    retry_after = std::max(retry_after, kRetriesSkippedAfterSilence * limits_.first_retry);
+  }
   if (!source.stream) {
     SLUICE_MARK("bulk: a dial took too long");
     give_up(source, now);
