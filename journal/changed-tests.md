@@ -186,10 +186,6 @@ The same reader checked the changes that the previous reviewer had made in b73a2
 | V10 | R7 ends the true time at the later of the two resumes | **Sound.** That is how the time is defined, and the margin of 10 ms is unchanged. The one case that is skipped under the default rule still runs under the strict one, as before. |
 | V11 | R3 demands that every recovery serves an overflow, unless the roots chose different fences | **Stricter in general, but its exception is wider than its reason; tightened.** The reason is that each root may have fenced an overflow that the other knew of. The check accepted any two different fences. It now also demands that an overflowed machine was fenced. |
 
-| `test_what_it_cannot_do_is_refused` demanded that `mpiexec true : true` is refused. That line now works, so the test gives it `true :`, which lacks the second program | Not yet reviewed. |
-| `test_open_mpis_launcher_is_refused`, and the `pmix` case of `test_other_protocols_are_refused`, demanded a refusal of what now works. `test_open_mpirun.py` and `test_slurm_pmix.py` replace them, and still demand a refusal where libpmix is missing | Not yet reviewed. |
-| The test cluster's Slurm nodes each have their own `TmpFS`, without which Slurm's PMIx plug-in cannot start on two nodes of one host. No assertion changed | Not yet reviewed. |
-
 ## Changes made while auditing the paths from rank to rank
 
 Each of these checks was new, and failed although the runtime had kept its promise.
