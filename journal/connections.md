@@ -126,3 +126,24 @@ threads was not built.
 
 Connections are used for such pairs all the same, since a job that leaves most cores idle is rare, and with a rank on every core
 the agent is the limit. Once a rank had a connection, its ping-pong of 8 B took 7.7 and 8.1 µs, against 7.7 and 7.9 before.
+
+## Connections that fall silent
+**The problem.** [The audit](../docs/audit.md#findings) ran jobs behind a filter that let a connection's handshake pass, and then
+dropped its data or its acknowledgements. The receiver waited for 1 s, fell back to chunks, and left that peer alone for
+only 1 s at first. Then it dialled again, the handshake succeeded, and the program stood still for another second. With several peers
+for each rank, each step stalled for 4 to 15 s. `connections-silent-strict` and `connections-unacknowledged` needed over 60 s
+for ten steps. No message was wrong.
+
+**The change.** The back-off had treated all failures alike. But a refusal costs the program almost nothing, while a silence
+costs it a second. Since 9d2d505, a receiver leaves a peer alone for 32 s after a silence, and for 64 s if the next try fails too. A
+refusal still starts at 1 s, and the first good frame on a new connection clears the record. Both scenarios then passed.
+No figures were recorded for other lengths of the wait.
+
+**The price.** A receiver cannot tell a firewall from a sender that was paused, or cut off, for over a second in the middle of a
+transfer. After such a fault, that pair's large messages go through the agents for 32 s, although a connection would work again. With a
+rank on every core, chunks moved halos of 1 MiB at about half the speed, as the first table under [Speed](#speed) shows.
+
+**What remains.** The record is kept for each peer, so the first silence of every new peer still costs its second. A program that keeps changing
+partners behind such a firewall therefore stays slow. An unanswered dial counts twice, once when the receiver stops waiting and
+again when its agent reports the failure, so that peer is left alone for 64 s at once. Only the audit's scenarios exercise the
+longer wait: the simulator sets the first and the longest wait to the same value.
