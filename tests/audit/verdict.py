@@ -208,13 +208,17 @@ class Verdict:
     def check_descriptors(self):
         job = self.job
         ranks_each = math.ceil(job["ranks"] / job["machines"])
+        # One connection each way for each peer on another machine. Each of the two paths also has a
+        # socket, a poll set, and a poll set and an event for its thread; datagrams have a timer.
+        peers = job["ranks"] - job["ranks"] // job["machines"]
+        of_rank = min(CONNECTIONS_OF_A_RANK, 2 * peers) + 9
         # A link may have six dials beside its connection, and so may its peer.
         of_agent = 13 * job["machines"] + ranks_each * CONNECTIONS_OF_A_RANK
         of_agent += MOST_STRANGERS * bool(self.report.get("strangers_dropped", 1))
         for record in self.records:
             if record["descriptors"] and job["launcher"] == "sluice":
                 first, most = record["descriptors"]
-                holds = most[0] - first[0] <= CONNECTIONS_OF_A_RANK + 8
+                holds = most[0] - first[0] <= of_rank
                 holds &= most[1] - first[1] <= of_agent
                 text = f"descriptors of rank {record['rank']} and its agent: {first}, later {most}"
                 self.expect("memory", holds, text)
