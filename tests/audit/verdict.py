@@ -212,7 +212,8 @@ class Verdict:
         # Each of the two paths also has a socket, a poll set, and a poll set and an event for its
         # thread; datagrams have a timer. One more exists twice while it moves to a high number.
         peers = job["ranks"] - job["ranks"] // job["machines"]
-        of_rank = min(CONNECTIONS_OF_A_RANK, 3 * peers) + 9 + 1
+        each_way = CONNECTIONS_OF_A_RANK // 2
+        of_rank = min(each_way, peers) + min(each_way, 2 * peers) + 9 + 1
         # A link may have six dials beside its connection, and so may its peer.
         of_agent = 13 * job["machines"] + ranks_each * CONNECTIONS_OF_A_RANK
         of_agent += MOST_STRANGERS * bool(self.report.get("strangers_dropped", 1))
