@@ -85,6 +85,11 @@ int main(int count, char** arguments) {
   /* For a compressed chunk, all the ranks that share it send their pieces to one, unasked. */
   checked(H5Pset_deflate(layout, 1));
   write_and_read(file, "compressed", layout, H5FD_MPIO_COLLECTIVE);
+  /* That rank probes for each piece before it receives it, so every piece arrives unexpected. With
+     6 ranks these pieces have 32 KiB: they are sent eagerly, and cannot fit into a pool of 16 KiB.
+   */
+  checked(H5Pset_chunk(layout, 3, (hsize_t[]){16, kSide, kDepth}));
+  write_and_read(file, "compressed_slabs", layout, H5FD_MPIO_COLLECTIVE);
   checked(H5Fclose(file));
   return MPI_Finalize();
 }

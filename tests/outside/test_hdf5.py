@@ -21,7 +21,7 @@ class Volume(JobTest):
             "-I/usr/include/hdf5/mpich", "-lhdf5_mpich")
         # MPICH spins, so it is slow if it has more ranks than cores. The file does not depend on them.
         self.assertIn("written by MPICH", run(*HYDRA, "-n", 2, program, expected))
-        self.assertEqual(run("h5ls", expected).count("Dataset {48, 48, 64}"), 4)
+        self.assertEqual(run("h5ls", expected).count("Dataset {48, 48, 64}"), 5)
 
         for nodes in (1, 3):
             for pool in (64 * MIB, 16 * KIB):
