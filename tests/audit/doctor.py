@@ -140,6 +140,20 @@ def name_a_rank_awake(folder):
     edit_json("samples", edit)(folder)
 
 
+def fence(machines, decisions):
+    """The report then claims that no decision fenced more than one machine, which is the limit."""
+
+    def edit(report):
+        report["largest_fence"] = 1
+        report["latest_recoveries"][0].update(
+            fenced_machines=[{"machine": each} for each in machines],
+            fenced_links=[],
+            decisions=[{"machines": each, "links": []} for each in decisions],
+        )
+
+    return edit_json("report", edit)
+
+
 def flip_bit(word):
     return f"{int(word, 16) ^ 1:x}"
 
@@ -172,6 +186,9 @@ OF_FINISHED_JOB = {
         set_word("descriptors", 2, lambda _: 500, which=-1),
     ),
     "too wide a fence": ("report", set_field("report", "largest_fence", 2)),
+    "a decision wider than the report admits": ("report", fence([1, 2], decisions=[[1, 2]])),
+    "a machine that no decision fenced": ("report", fence([1, 2], decisions=[[1]])),
+    "three decisions": ("report", fence([1, 2, 3], decisions=[[1], [2], [3]])),
     "an overfull pool": ("memory", set_field("report", "pool_peak_bytes", 1 << 30)),
     "hidden recoveries": ("report", set_field("report", "recoveries", 1)),
     "a flattering maximum": (

@@ -209,6 +209,14 @@ def outstay_grace(stage):
         stage.facts.append(("ending", holds, f"{code}, {time.time() - end:.1f} s after the grace"))
 
 
+def stop_agent_for_good(stage):
+    """Its ranks must fail without its help. It is woken only when every rank has exited."""
+    machine = stage.machines[1]
+    machine.kill("agent", signal.SIGSTOP)
+    stage.wait_for("\nexit ", stage.job.ranks)
+    send_signal(machine.victims("agent"), signal.SIGCONT)
+
+
 def last_words(job, figures, **rules):
     def script(stage):
         stage.network.tell_paths_apart()
@@ -421,6 +429,7 @@ FATAL = {
     "chatter-kill-agent": on_paths(wait(2), kill(2, "agent"), job=ROOMY),
     "chatter-kill-machine": on_paths(wait(2), kill(3, "machine"), scripts.restart(3)),
     "chatter-stop-rank": on_paths(wait(2), kill(1, "rank", signal.SIGSTOP), job=TINY),
+    "chatter-stop-agent": on_paths(wait(2), stop_agent_for_good, job=ROOMY),
     "chatter-long-pause-agent": on_paths(wait(2), pause(1, "agent", LONG), job=ROOMY),
     "chatter-long-cut-one-way": on_paths(wait(2), cut([1], seconds=LONG, both_ways=False)),
     "chatter-links-cut-alone": on_paths(wait(2), cut_links_alone, job=ROOMY),

@@ -44,6 +44,22 @@ def is_fatal(fault, leeway):
     return seconds >= FATAL_SECONDS
 
 
+def names_in(machines, links):
+    return {*machines, *((link["from"], link["to"]) for link in links)}
+
+
+def decisions_of(recovery):
+    return [names_in(each["machines"], each["links"]) for each in recovery["decisions"]]
+
+
+def is_explained_by_its_decisions(recovery):
+    """Each of the two roots may decide once, and nothing else can fence a machine or a link."""
+    decisions = decisions_of(recovery)
+    machines = [each["machine"] for each in recovery["fenced_machines"]]
+    listed = names_in(machines, recovery["fenced_links"])
+    return len(decisions) in (1, 2) and listed == set().union(*decisions)
+
+
 class Verdict:
     """A fault is {kind, at, [seconds], [machines], [pids]}. Without seconds it lasts for ever, and
     the machines that it names, or only those pids on them, are no survivors."""
@@ -353,11 +369,9 @@ class Verdict:
             "the count over 100 ms": sum(total > 100 for total in totals) <= over,
         }
         most_fenced = 0 if report["recovery"] == "strict" else max(1, job["machines"] // 50)
-        # A recovery lists the fences of both roots.
-        claims["the fence"] = report["largest_fence"] <= most_fenced and all(
-            len(each["fenced_machines"]) + len(each["fenced_links"]) <= 2 * report["largest_fence"]
-            for each in latest
-        )
+        sizes = [len(names) for recovery in latest + slow for names in decisions_of(recovery)]
+        claims["the fence"] = max(sizes, default=0) <= report["largest_fence"] <= most_fenced
+        claims["who fenced what"] = all(map(is_explained_by_its_decisions, latest + slow))
         claims["the strict time"] = all(each["strict_ms"] >= each["total_ms"] for each in latest)
         if self.fatal_at is None:
             claims |= self.claims_of_finished_job()

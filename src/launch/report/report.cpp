@@ -26,10 +26,17 @@ Json describe(const Stall& stall, const Report& report) {
   return json;
 }
 
+Json describe_links(const std::vector<LinkName>& links) {
+  Json list = Json::array();
+  for (const LinkName& link : links) list.push_back({{"from", link.from}, {"to", link.to}});
+  return list;
+}
+
 Json describe(const RecoveryRecord& recovery, const Report& report) {
-  Json links = Json::array();
-  for (const LinkName& link : recovery.fence.links) {
-    links.push_back({{"from", link.from}, {"to", link.to}});
+  const Fence fenced = recovery.fence();
+  Json decisions = Json::array();
+  for (const Fence& fence : recovery.decisions) {
+    decisions.push_back({{"machines", fence.machines}, {"links", describe_links(fence.links)}});
   }
   Json last_machine = describe_machine(recovery.last_machine, report);
   last_machine["stall_ms"] = milliseconds(recovery.last_machine_stall);
@@ -40,8 +47,9 @@ Json describe(const RecoveryRecord& recovery, const Report& report) {
           {"drain_ms", milliseconds(recovery.drain)},
           {"resume_ms", milliseconds(recovery.resume)},
           {"first_rank", report.world_rank(recovery.first_rank)},
-          {"fenced_machines", describe_machines(recovery.fence.machines, report)},
-          {"fenced_links", links},
+          {"fenced_machines", describe_machines(fenced.machines, report)},
+          {"fenced_links", describe_links(fenced.links)},
+          {"decisions", decisions},
           {"machines_excused", recovery.machines_excused},
           {"last_machine", last_machine},
           {"stall", describe(recovery.stall, report)}};

@@ -71,6 +71,12 @@ Fence Fence::take(ConstBytes& bytes, std::int32_t nodes) {
   return fence;
 }
 
+Fence union_of(const std::vector<Fence>& fences) {
+  Fence all;
+  for (const Fence& fence : fences) all.merge(fence);
+  return all;
+}
+
 void Evidence::merge(const Evidence& other) {
   std::map<NodeId, int> surplus;  // how many more open links a machine has here than there
   for (const OpenLink& open : open_links) ++surplus[open.reporter];

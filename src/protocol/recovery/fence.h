@@ -34,6 +34,8 @@ struct Fence {
   static Fence take(ConstBytes& bytes, std::int32_t nodes);
 };
 
+Fence union_of(const std::vector<Fence>& fences);
+
 // What some machines have reported in one recovery. Each machine's statement stays true until it
 // resumes, so evidence may be out of date, or arrive twice, but is never wrong.
 struct Evidence {

@@ -52,20 +52,21 @@ Duration TimeHistogram::percentile(double fraction) const {
 void RecoveryLog::add_fence(std::uint64_t epoch, const Fence& fence) {
   require_of_peer(epoch > count_, "resume repeated");
   unconfirmed_.resize(std::max<std::size_t>(unconfirmed_.size(), epoch - count_));
-  Fence& known = unconfirmed_[epoch - count_ - 1];
+  std::vector<Fence>& decisions = unconfirmed_[epoch - count_ - 1];
+  if (std::ranges::count(decisions, fence) > 0) return;
+  const Fence known = union_of(decisions);
+  decisions.push_back(fence);
   for (const NodeId node : fence.machines) {
     if (!known.has_machine(node)) ++times_fenced_[node];
   }
-  const std::size_t links_before = known.links.size();
-  known.merge(fence);
-  links_fenced_ += known.links.size() - links_before;
+  links_fenced_ += union_of(decisions).links.size() - known.links.size();
   largest_fence_ = std::max<std::uint64_t>(largest_fence_, fence.size());
 }
 
 void RecoveryLog::add(RecoveryRecord record) {
   ++count_;
   if (!unconfirmed_.empty()) {
-    record.fence = std::move(unconfirmed_.front());
+    record.decisions = std::move(unconfirmed_.front());
     unconfirmed_.pop_front();
   }
   times_.add(record.total());

@@ -42,8 +42,10 @@ struct RecoveryRecord {
   Duration last_machine_stall{};  // how late its own timer was at the worst
   std::int64_t machines_excused = 0;
   Stall stall;
-  Fence fence;
+  // The fence of each decision to resume. There are two only if the roots decided differently.
+  std::vector<Fence> decisions;
 
+  Fence fence() const { return union_of(decisions); }
   Duration total() const { return alert + drain + resume; }
   Duration strict_total() const { return total() + waking; }
 };
@@ -121,7 +123,7 @@ class RecoveryLog {
   TimeHistogram times_;
   TimeHistogram strict_times_;
   Duration quiesced_{};
-  std::deque<Fence> unconfirmed_;  // of the epochs after `count_`
+  std::deque<std::vector<Fence>> unconfirmed_;  // the decisions of the epochs after `count_`
   std::map<NodeId, std::uint64_t> times_fenced_;
   std::uint64_t links_fenced_ = 0;
   std::uint64_t largest_fence_ = 0;

@@ -30,7 +30,8 @@ RecordBytes pack(const RecoveryAccount& account) {
       const RecoveryRecord& record = list->rbegin()[count];
       std::apply([&](const auto&... field) { (put_value(records, field), ...); },
                  fixed_fields(record));
-      record.fence.put(records);
+      put_value(records, static_cast<std::uint32_t>(record.decisions.size()));
+      for (const Fence& fence : record.decisions) fence.put(records);
     }
     put_value(out, count);
     out.insert(out.end(), records.begin(), records.end());
@@ -46,7 +47,9 @@ RecoveryAccount unpack_account(ConstBytes bytes, std::int32_t nodes) {
       std::apply(
           [&]<class... Field>(Field&... field) { ((field = take_value<Field>(bytes)), ...); },
           fixed_fields(record));
-      record.fence = Fence::take(bytes, nodes);
+      for (auto fences = take_value<std::uint32_t>(bytes); fences > 0; --fences) {
+        record.decisions.push_back(Fence::take(bytes, nodes));
+      }
     }
     std::ranges::reverse(*list);
   }

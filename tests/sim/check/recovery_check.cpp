@@ -206,9 +206,8 @@ void RecoveryCheck::check_record(const RecoveryRecord& record, std::size_t numbe
   SIM_EXPECT(record.strict_total() >= strict_time,
              "P3: recovery {} strictly took {} ms, but was reported as {} ms", number,
              in_ms(strict_time), in_ms(record.strict_total()));
-  Fence named;
-  for (const Fence& fence : recovery.fences) named.merge(fence);
-  SIM_EXPECT(record.fence == named, "P3: recovery {} does not name what it fenced", number);
+  SIM_EXPECT(std::ranges::is_permutation(record.decisions, recovery.fences),
+             "P3: recovery {} does not name what it fenced", number);
 }
 
 }  // namespace sluice::sim

@@ -88,7 +88,19 @@ TEST(RecoveryLog, AFenceIsNamedBeforeItsRecoveryHasBeenTimed) {
 
   log.add({});
   EXPECT_EQ(log.figures().unconfirmed, 1u);
-  EXPECT_EQ(log.latest().back().fence, (Fence{{7, 9}, {{1, 2}}}));
+  EXPECT_EQ(log.latest().back().fence(), (Fence{{7, 9}, {{1, 2}}}));
+}
+
+TEST(RecoveryLog, TheRootsDecisionsAreKeptApartIfTheyDiffer) {
+  const Fence one{.machines = {7}}, other{.links = {{1, 2}}};
+  RecoveryLog log;
+  for (const Fence& fence : {one, one}) log.add_fence(1, fence);
+  for (const Fence& fence : {one, other}) log.add_fence(2, fence);
+  log.add({});
+  log.add({});
+  EXPECT_EQ(log.latest()[0].decisions, std::vector{one});
+  EXPECT_EQ(log.latest()[1].decisions, (std::vector{one, other}));
+  EXPECT_EQ(log.figures().largest_fence, 1u);
 }
 
 }  // namespace
