@@ -5,6 +5,7 @@ import collections
 import concurrent.futures
 import contextlib
 import dataclasses
+import json
 import os
 import random
 import signal
@@ -40,8 +41,9 @@ ROOMY = chatter(pool=64 * MIB, send_limit=16 * MIB, overflows=False)
 TINY = chatter(pool=16 * KIB, send_limit=16 * KIB, mtu=9000)
 THREADS = chatter(program="chatter-threads", mtu=60_000)
 ABSENT = chatter(program="absent-chatter")
+CUED = chatter(quirk="overflow-on-cue")
 # More peers than a rank has shortcuts or connections for, and more than 32 machines.
-CROWD = chatter(ranks=24, machines=12)
+CROWD = chatter(ranks=24, machines=12, quirk=CUED.quirk)
 GRID = chatter(ranks=40, machines=40, cores=1)
 
 
@@ -144,6 +146,27 @@ def stutter(seconds, targets=("rank", "agent", "machine"), seed=0):
             time.sleep(dice.uniform(0, 0.04))
 
     return action
+
+
+def freeze_across_an_overflow(stage):
+    """A stutter's freezes fall into a recovery only by chance. This one is certain to, and lasts
+    until the status shows that the recovery has fenced a machine. The job must take cues."""
+
+    def times_fenced():
+        return json.loads(stage.ask_status(stage.secret).stdout)["machines_fenced"]
+
+    stage.raise_flag("halt")
+    stage.wait_until(
+        lambda: len(list(stage.folder.glob("*/halted-*"))) == stage.job.ranks, "no halt"
+    )
+    time.sleep(0.1)  # within 20 ms of an earlier overflow, the next would start no recovery
+    before, end = times_fenced(), time.time() + 6
+    note_harmless(stage, "freeze across an overflow")
+    with stopping(stage.machines[3].victims("machine")):
+        stage.raise_flag("overflow")
+        while not (is_fenced := times_fenced() > before) and time.time() < end:
+            time.sleep(0.1)
+    stage.facts.append(("progress", is_fenced, "the recovery did not fence the frozen machine"))
 
 
 def helper(namespace, script, *arguments):
@@ -381,11 +404,13 @@ ONLY_DELAY = {
     "chatter-troubled": on_paths(
         together(meddle(4, *EVERY_TRICK), filtering(4, ranks=RESET % 100), stutter(3))
     ),
-    "stutter": on_paths(stutter(10), figures=FENCED),
+    "stutter": on_paths(stutter(10), freeze_across_an_overflow, job=CUED, figures=FENCED),
     "stutter-twice-threads": on_paths(together(stutter(10), stutter(10, seed=1)), job=THREADS),
     "stutter-meddled": on_paths(together(stutter(10), meddle(10, *EVERY_TRICK)), job=TINY),
     "stutter-strict": on_paths(stutter(6), job=chatter(options=STRICT)),
-    "stutter-crowd": on_paths(stutter(10), goes_on, job=CROWD, figures=FENCED),
+    "stutter-crowd": on_paths(
+        stutter(10), freeze_across_an_overflow, goes_on, job=CROWD, figures=FENCED
+    ),
     "stutter-grid": on_paths(stutter(10), reset(2), cut([7], seconds=SHORT), job=GRID),
     "roaming": on_paths(
         links_come_and_go,

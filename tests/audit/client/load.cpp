@@ -168,6 +168,24 @@ void show_quirk(const std::string& quirk) {
   if (quirk == "exit" || quirk == "abort" || quirk == "orphan") crash(quirk);
 }
 
+// Once the flag "halt" is up, all ranks wait here for the flag "overflow". Then each sends rank 0
+// more than its pool holds, and rank 0 wants the last of them first. So a script knows for certain
+// that a recovery will begin, and when. Returns whether this has happened.
+bool overflow_on_cue(Lane& lane) {
+  int is_asked = flag_is_up("halt");
+  CHECKED(MPI_Allreduce, MPI_IN_PLACE, &is_asked, 1, MPI_INT, MPI_MAX, MPI_COMM_WORLD);
+  if (!is_asked) return false;
+  raise_flag("halted-" + std::to_string(world.rank));
+  await_flag("overflow", 60);
+  for (int tag = 0; tag < kBurst; ++tag) lane.send(0, tag, 64 * kKiB, Mode::kNonblocking);
+  for (int i = world.size * kBurst - 1; world.rank == 0 && i >= 0; --i) {
+    lane.receive({.tag = i / world.size});
+  }
+  lane.wait_for_all();
+  CHECKED(MPI_Barrier, MPI_COMM_WORLD);  // or those wildcards could match the next burst
+  return true;
+}
+
 }  // namespace
 
 void run_load(double seconds, const std::string& quirk, const Sideline& sideline) {
@@ -179,6 +197,7 @@ void run_load(double seconds, const std::string& quirk, const Sideline& sideline
   if (quirk == "rounding") std::fesetround(odd_rounding());
   if (quirk == "checkpoint" || quirk == "outstay") catch_termination();
   const double end = now() + seconds;
+  bool awaits_cue = quirk == "overflow-on-cue";
   for (int step = 1, stop = 0; !stop; ++step) {
     record_step(step);
     if (step % 4 == 1) record_descriptors();
@@ -186,6 +205,7 @@ void run_load(double seconds, const std::string& quirk, const Sideline& sideline
     const int collector = scramble(step) % world.size;
     exchange_halos(halos, step);
     if (sideline) sideline(step);
+    if (awaits_cue) awaits_cue = !overflow_on_cue(bursts);
     burst_and_reduce(bursts, step, collector);
     reduce(step % 2 ? shuffled : MPI_COMM_WORLD, step);
     bursts.broadcast(collector, step % 6 ? 1000 : kLargestHalo);
