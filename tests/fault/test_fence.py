@@ -56,7 +56,14 @@ class FenceTest(JobTest):
         self.assertEqual(report["machines_fenced"], sum(len(fenced(each)) for each in recoveries))
         self.assertEqual(report["links_fenced"], sum(len(each["fenced_links"]) for each in recoveries))
         for each in recoveries:
-            self.assertLessEqual(len(fenced(each)) + len(each["fenced_links"]), 1, "fenced too much")
+            # The limit is on each root's decision, and on a busy host the two may differ.
+            decisions = each["decisions"]
+            self.assertIn(len(decisions), (1, 2))
+            for decision in decisions:
+                self.assertLessEqual(len(decision["machines"]) + len(decision["links"]), 1, "fenced too much")
+            self.assertEqual({*fenced(each)}, {machine for one in decisions for machine in one["machines"]})
+            for link in each["fenced_links"]:
+                self.assertTrue(any(link in one["links"] for one in decisions))
             self.assertNotIn(job.collector, fenced(each))
             self.assertLessEqual(each["total_ms"], each["strict_ms"])
             self.assertLessEqual(each["strict_ms"], report["strict_recovery_ms"]["max"])

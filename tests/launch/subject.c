@@ -74,9 +74,12 @@ static void pass_large_message(void) {
 
 static void overflow_rank_zero(void) {
   static char message[8000];
-  enum { kEach = 50 };
+  enum { kEach = 50, kMarkerTag = 1 };
   if (rank == 0) {
-    sleep(1);
+    /* A sender's marker travels behind its messages, so all of those arrive unexpected. */
+    for (int from = 1; from < size; ++from) {
+      MPI_Recv(NULL, 0, MPI_BYTE, from, kMarkerTag, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
+    }
     for (int i = 0; i < kEach * (size - 1); ++i) {
       MPI_Recv(message, sizeof message, MPI_BYTE, MPI_ANY_SOURCE, 0, MPI_COMM_WORLD,
                MPI_STATUS_IGNORE);
@@ -84,6 +87,7 @@ static void overflow_rank_zero(void) {
   } else {
     for (int i = 0; i < kEach; ++i)
       MPI_Send(message, sizeof message, MPI_BYTE, 0, 0, MPI_COMM_WORLD);
+    MPI_Send(NULL, 0, MPI_BYTE, 0, kMarkerTag, MPI_COMM_WORLD);
   }
 }
 

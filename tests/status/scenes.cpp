@@ -7,6 +7,19 @@ namespace {
 
 constexpr int kFloodCount = 100;
 
+// That rank 0 has left the barrier does not mean that the others have, and a test that froze a
+// machine at that moment could keep them in it. So "ready" waits for a flag from every rank.
+void GetReady() {
+  const auto flag_of = [](int rank) { return "passed-" + std::to_string(rank); };
+  MPI_Barrier(MPI_COMM_WORLD);
+  if (Rank() != 0) return Raise(flag_of(Rank()));
+  for (int rank = 1; rank < Size(); ++rank) {
+    ComputeUntil(flag_of(rank));
+    unlink(flag_of(rank).c_str());
+  }
+  Raise("ready");
+}
+
 void AwaitToken(int from) {
   MPI_Recv(nullptr, 0, MPI_BYTE, from, 9, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
 }
@@ -69,8 +82,7 @@ int main(int argc, char** argv) {
   int provided = 0;
   const bool has_threads = scene == "thread" || scene == "receive-first-with-threads";
   MPI_Init_thread(&argc, &argv, has_threads ? MPI_THREAD_MULTIPLE : MPI_THREAD_FUNNELED, &provided);
-  MPI_Barrier(MPI_COMM_WORLD);
-  if (Rank() == 0) Raise("ready");
+  GetReady();
 
   if (scene == "late-collector") {
     LateCollector();
