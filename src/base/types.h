@@ -12,6 +12,8 @@ namespace sluice {
 using RankId = std::int32_t;  // a process, numbered as in MPI_COMM_WORLD
 using NodeId = std::int32_t;  // a machine
 
+using ConnectionId = std::uint64_t;  // a TCP connection; never used twice
+
 using Bytes = std::span<std::byte>;
 using ConstBytes = std::span<const std::byte>;
 

@@ -52,4 +52,10 @@ struct JobShape {
   NodeId node_by_band(RankId rank) const;
 };
 
+// The number by which a user knows a rank. Another launcher may have numbered the ranks otherwise
+// than by machine; `world_ranks` is empty if it has not.
+inline int world_rank_of(std::span<const RankId> world_ranks, RankId rank) {
+  return static_cast<std::size_t>(rank) < world_ranks.size() ? world_ranks[rank] : rank;
+}
+
 }  // namespace sluice

@@ -11,6 +11,13 @@
 #include "protocol/status/survey.h"
 
 namespace sluice {
+namespace {
+
+FlowConfig flow_config(const MachineConfig& config) {
+  return {config.job, config.self, config.credit, config.counter_origin};
+}
+
+}  // namespace
 
 struct Machine::Parts final : LinkListener, Recovery::Traffic, Survey::Subject {
   Parts(const MachineConfig& machine_config, Wire& machine_wire, LocalRanks& local_ranks, Time now)
@@ -24,9 +31,11 @@ struct Machine::Parts final : LinkListener, Recovery::Traffic, Survey::Subject {
               wire, *this, now),
         recovery(config.job, config.recovery, config.self, links, *this, now),
         heavy_pairs(config.credit, config.job.shape.nodes),
-        outflows(config, grid, heavy_pairs, links, recovery.drain()),
-        inflows(config, links, ranks, heavy_pairs),
-        lifecycle(config, tree, links, ranks, now),
+        outflows(flow_config(config), grid, heavy_pairs, links, recovery),
+        inflows(flow_config(config), links, ranks, heavy_pairs),
+        lifecycle(
+            {config.job, config.self, config.host_names, config.world_ranks, config.start_timeout},
+            tree, links, ranks, now),
         pulse(config.job.shape, config.self, tree, links, ranks, now),
         survey(config.job.shape, config.self, grid, links, *this) {
     if (!tree.is_root()) lifecycle.require_link(tree.parent(), LinkWatch::kAlways);
@@ -129,12 +138,10 @@ struct Machine::Parts final : LinkListener, Recovery::Traffic, Survey::Subject {
   }
 
   void on_stop() override {
-    outflows.stop();
     ranks.set_stopped(true);
     if (switchboard) switchboard->begin_drain(ranks.read_clock());
   }
   void on_resume() override {
-    outflows.resume();
     if (switchboard) switchboard->end_drain();
     ranks.set_stopped(false);
   }

@@ -32,9 +32,7 @@ struct MachineConfig {
   std::vector<RankId> world_ranks;   // by RankId, for messages; empty if they are the same
   Duration start_timeout = default_start_timeout(job.shape.nodes);  // for the links to come up
 
-  int world_rank(RankId rank) const {
-    return static_cast<std::size_t>(rank) < world_ranks.size() ? world_ranks[rank] : rank;
-  }
+  int world_rank(RankId rank) const { return world_rank_of(world_ranks, rank); }
 };
 
 // Ranks' packets that this machine has exchanged with one other, for checking the drain.

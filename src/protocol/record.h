@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/check.h"
+#include "protocol/encoding.h"
 #include "protocol/link/link_set.h"
 
 namespace sluice {
@@ -43,17 +44,6 @@ struct RecordHeader {
   NodeId destination = 0;
 };
 static_assert(sizeof(RecordHeader) == 16);
-
-// Takes a fixed-size value off the front of the bytes.
-template <class Value>
-Value take_value(ConstBytes& bytes) {
-  static_assert(std::is_trivially_copyable_v<Value>);
-  require_of_peer(bytes.size() >= sizeof(Value), "record cut short");
-  Value value;
-  std::memcpy(&value, bytes.data(), sizeof value);
-  bytes = bytes.subspan(sizeof value);
-  return value;
-}
 
 // The part of a record whose length varies.
 using RecordBytes = std::vector<std::byte>;

@@ -31,8 +31,7 @@ struct Report {
   std::optional<Measurements> measurements;  // none if machine 0's agent died with them
 
   int world_rank(std::int64_t id) const {
-    return static_cast<std::size_t>(id) < world_ranks.size() ? world_ranks[id]
-                                                             : static_cast<int>(id);
+    return world_rank_of(world_ranks, static_cast<RankId>(id));
   }
 };
 

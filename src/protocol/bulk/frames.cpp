@@ -1,5 +1,7 @@
 #include "protocol/bulk/frames.h"
 
+#include <cstring>
+
 #include "base/check.h"
 #include "base/mark.h"
 

@@ -5,7 +5,8 @@
 #include <vector>
 
 #include "protocol/channel/channel.h"
-#include "protocol/channel/endpoint.h"
+#include "protocol/channel/endpoint_config.h"
+#include "protocol/channel/port.h"
 
 namespace sluice {
 

@@ -4,29 +4,14 @@
 #include <memory>
 #include <optional>
 
-#include "protocol/bulk/bulk_limits.h"
+#include "protocol/channel/endpoint_config.h"
 #include "protocol/channel/endpoint_status.h"
 #include "protocol/channel/port.h"
 #include "protocol/channel/rank_counters.h"
 #include "protocol/channel/requests.h"
-#include "protocol/channel/search_limits.h"
-#include "protocol/job_settings.h"
 #include "protocol/pool_pressure.h"
 
 namespace sluice {
-
-struct EndpointConfig {
-  RankId self = 0;
-  std::int32_t ranks = 1;
-  RecoveryScope recovery = RecoveryScope::kGlobal;
-  Bytes pool;                             // for unexpected messages
-  Bytes send_area;                        // for copies of unacknowledged ones
-  std::size_t max_payload = kMaxPayload;  // the eager limit, and the size of a chunk
-  std::uint32_t counter_origin = 0;       // tests start the counters near their wrap-around
-  SearchLimits search{};
-  RankConnections* connections = nullptr;  // without them, large messages cross machines in chunks
-  BulkLimits bulk{};
-};
 
 // Calls and packets go in; call pump() after any of them. Nothing here blocks or is thread-safe.
 class Endpoint {

@@ -13,7 +13,6 @@
 #include <optional>
 
 #include "protocol/link/framing/one_time_tags.h"
-#include "protocol/link/wire.h"
 
 namespace sluice {
 

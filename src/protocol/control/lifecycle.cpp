@@ -13,7 +13,7 @@ constexpr Duration kVerdictLinger = std::chrono::seconds(1);
 
 }  // namespace
 
-Lifecycle::Lifecycle(const MachineConfig& config, const Tree& tree, LinkSet& links,
+Lifecycle::Lifecycle(const LifecycleConfig& config, const Tree& tree, LinkSet& links,
                      LocalRanks& ranks, Time now)
     : config_(config),
       tree_(tree),
@@ -56,7 +56,7 @@ void Lifecycle::on_rank_exited(RankId rank, std::int32_t exit_code, std::string_
                                Time now) {
   if (roster_.on_exited(rank, exit_code, stages_.current())) return;
   const bool was_early = stages_.current() <= Stage::kFinalize && exit_code == 0;
-  fail(fmt::format("rank {} {}{}", config_.world_rank(rank), how,
+  fail(fmt::format("rank {} {}{}", world_rank_of(config_.world_ranks, rank), how,
                    was_early ? " before MPI_Finalize" : ""),
        exit_code, now);
 }
@@ -132,8 +132,8 @@ void Lifecycle::watch_ranks(Time now) {
   if (stages_.current() > Stage::kFinalize) return;
   const SilenceLimit& limit = config_.job.silence_limit;
   if (const std::optional<RankId> rank = roster_.find_silent(ranks_, limit.with_slack(), now)) {
-    fail(fmt::format("rank {} has been stopped for more than {}", config_.world_rank(*rank),
-                     limit.text()),
+    fail(fmt::format("rank {} has been stopped for more than {}",
+                     world_rank_of(config_.world_ranks, *rank), limit.text()),
          1, now);
   }
 }
@@ -156,7 +156,7 @@ void Lifecycle::consider_leaving(Time now) {
 void Lifecycle::on_stage_passed(const StageSummary& job, Time now) {
   if (job.a_joined_rank >= 0 && job.an_absent_rank >= 0) {
     return fail(fmt::format("rank {} exited without calling MPI_Init",
-                            config_.world_rank(job.an_absent_rank)),
+                            world_rank_of(config_.world_ranks, job.an_absent_rank)),
                 1, now);
   }
   // No rank runs while any machine is still as patient as a start needs it to be. Cut off at that

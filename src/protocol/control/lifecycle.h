@@ -4,13 +4,21 @@
 #include <set>
 
 #include "protocol/control/roster.h"
-#include "protocol/machine.h"
 
 namespace sluice {
 
+// What it refers to outlives the Lifecycle.
+struct LifecycleConfig {
+  const JobSettings& job;
+  NodeId self;
+  const std::vector<std::string>& host_names;  // by machine, for messages; may be empty
+  const std::vector<RankId>& world_ranks;      // likewise, by RankId
+  Duration start_timeout;                      // for the links to come up
+};
+
 class Lifecycle {
  public:
-  Lifecycle(const MachineConfig& config, const Tree& tree, LinkSet& links, LocalRanks& ranks,
+  Lifecycle(const LifecycleConfig& config, const Tree& tree, LinkSet& links, LocalRanks& ranks,
             Time now);
 
   // The job does not start until this link is up.
@@ -54,7 +62,7 @@ class Lifecycle {
   void send_verdict(NodeId peer);
   bool last_word_is_delivered() const;
 
-  const MachineConfig& config_;
+  const LifecycleConfig config_;
   const Tree& tree_;
   LinkSet& links_;
   LocalRanks& ranks_;

@@ -10,6 +10,14 @@
 
 namespace sluice {
 
+// What both ends of a machine's flows are told. The references outlive them.
+struct FlowConfig {
+  const JobSettings& job;
+  NodeId self;
+  const CreditLimits& credit;
+  std::uint64_t counter_origin;
+};
+
 struct DataBody {
   std::uint64_t position = 0;      // where this packet starts
   std::uint64_t epochs_ended = 0;  // how many recoveries its machine had been through

@@ -4,7 +4,7 @@
 
 namespace sluice {
 
-Inflows::Inflows(const MachineConfig& config, LinkSet& links, LocalRanks& ranks,
+Inflows::Inflows(const FlowConfig& config, LinkSet& links, LocalRanks& ranks,
                  HeavyPairs& heavy_pairs)
     : config_(config),
       writer_(links, config.self),

@@ -10,13 +10,12 @@
 #include "protocol/fabric/inbox_queues.h"
 #include "protocol/fabric/loan_timer.h"
 #include "protocol/fabric/rank_notice.h"
-#include "protocol/machine.h"
 
 namespace sluice {
 
 class Inflows {
  public:
-  Inflows(const MachineConfig& config, LinkSet& links, LocalRanks& ranks, HeavyPairs& heavy_pairs);
+  Inflows(const FlowConfig& config, LinkSet& links, LocalRanks& ranks, HeavyPairs& heavy_pairs);
 
   void on_data(NodeId origin, NodeId via, const DataBody& body, ConstBytes payload);
   void on_want(NodeId origin, NodeId via, const WantBody& want);
@@ -93,7 +92,7 @@ class Inflows {
   bool send_due_credit();
   void send_credit(Flow& flow);
 
-  const MachineConfig& config_;
+  const FlowConfig config_;
   RecordWriter writer_;
   LocalRanks& ranks_;
   HeavyPairs& heavy_pairs_;

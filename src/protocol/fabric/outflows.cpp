@@ -4,13 +4,13 @@
 
 namespace sluice {
 
-Outflows::Outflows(const MachineConfig& config, const Grid& grid, HeavyPairs& heavy_pairs,
-                   LinkSet& links, Drain& drain)
+Outflows::Outflows(const FlowConfig& config, const Grid& grid, HeavyPairs& heavy_pairs,
+                   LinkSet& links, Recovery& recovery)
     : config_(config),
       grid_(grid),
       heavy_pairs_(heavy_pairs),
       links_(links),
-      drain_(drain),
+      recovery_(recovery),
       writer_(links, config.self),
       quota_(config.credit.queued_total, config.job.shape, config.self),
       flows_(config.job.shape.nodes) {}
@@ -145,20 +145,20 @@ void Outflows::take_new_route(Flow& flow) {
 }
 
 bool Outflows::may_send(const Flow& flow, std::uint64_t credit) const {
-  return !stopped_ && flow.route != Route::kAwaitingOldRoute &&
+  return !recovery_.is_stopped() && flow.route != Route::kAwaitingOldRoute &&
          credit <= flow.limit - flow.position;
 }
 
 void Outflows::transmit(Flow& flow, const PacketHeader& header, ConstBytes payload) {
   writer_.send_via(flow.hop, flow.destination, RecordKind::kData,
-                   DataBody{flow.position, epochs_ended_, header}, payload);
+                   DataBody{flow.position, recovery_.epochs_ended(), header}, payload);
   flow.position += credit_for(payload.size());
   ++flow.packets;
-  drain_.on_sent(flow.hop);
+  recovery_.drain().on_sent(flow.hop);
 }
 
 void Outflows::advance() {
-  while (!stopped_ && !to_serve_.empty()) serve(to_serve_.pop_front());
+  while (!recovery_.is_stopped() && !to_serve_.empty()) serve(to_serve_.pop_front());
 }
 
 void Outflows::serve(Flow& flow) {

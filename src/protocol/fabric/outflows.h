@@ -12,27 +12,23 @@
 #include "protocol/fabric/heavy_pairs.h"
 #include "protocol/fabric/queue_quota.h"
 #include "protocol/fabric/rank_notice.h"
-#include "protocol/machine.h"
-#include "protocol/recovery/drain.h"
+#include "protocol/recovery/recovery.h"
 
 namespace sluice {
 
 class Outflows {
  public:
-  Outflows(const MachineConfig& config, const Grid& grid, HeavyPairs& heavy_pairs, LinkSet& links,
-           Drain& drain);
+  Outflows(const FlowConfig& config, const Grid& grid, HeavyPairs& heavy_pairs, LinkSet& links,
+           Recovery& recovery);
 
-  bool accepts_from(RankId rank) const { return !stopped_ && quota_.has_room_for(rank); }
+  bool accepts_from(RankId rank) const {
+    return !recovery_.is_stopped() && quota_.has_room_for(rank);
+  }
   void submit(PacketHeader header, ConstBytes payload);
 
   void on_credit(NodeId from, const CreditBody& credit, ConstBytes tail);
   void on_link_up(NodeId peer);
   void on_heavy_pair_changed(NodeId peer) { steer(flow_to(peer)); }
-  void stop() { stopped_ = true; }
-  void resume() {
-    stopped_ = false;
-    ++epochs_ended_;
-  }
   void advance();
 
   std::uint64_t packets_sent_to(NodeId node) const {
@@ -76,17 +72,15 @@ class Outflows {
   void request_credit(Flow& flow);
   void send_want(const Flow& flow, bool is_switching);
 
-  const MachineConfig& config_;
+  const FlowConfig config_;
   const Grid& grid_;
   HeavyPairs& heavy_pairs_;
   LinkSet& links_;
-  Drain& drain_;
+  Recovery& recovery_;
   RecordWriter writer_;
   QueueQuota quota_;
   std::vector<std::unique_ptr<Flow>> flows_;
   IntrusiveList<Flow, &Flow::to_serve> to_serve_;
-  bool stopped_ = false;
-  std::uint64_t epochs_ended_ = 0;
 };
 
 }  // namespace sluice

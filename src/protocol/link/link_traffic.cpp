@@ -1,5 +1,6 @@
 // A link's frames, in and out: numbering, acknowledgements and heartbeats.
 #include "base/mark.h"
+#include "base/wrapping.h"
 #include "protocol/link/link.h"
 
 namespace sluice::link {
@@ -56,7 +57,7 @@ bool Link::on_frame(const FrameHeader& header, ConstBytes records, Time now) {
   if (std::exchange(has_reconnected_, false)) {
     acknowledgement_due_ = std::min(acknowledgement_due_, now + kAcknowledgeReconnectAfter);
   }
-  if (comes_before(header.number, next_expected_)) {
+  if (precedes(header.number, next_expected_)) {
     SLUICE_MARK("link: replayed frame skipped");
     return true;
   }

@@ -8,8 +8,6 @@
 
 namespace sluice {
 
-using ConnectionId = std::uint64_t;  // never used twice
-
 // What the transport knows of the bytes written to a connection. A peer that is only short of
 // processor time causes no resending, since its kernel answers for it.
 struct Headway {

@@ -37,7 +37,7 @@ Recovery::Recovery(const JobSettings& job, const RecoveryLimits& limits, NodeId 
   }
 }
 
-FanIn* Recovery::as_root() {
+const FanIn* Recovery::as_root() const {
   const auto is_root = [](const FanIn& fan_in) { return fan_in.tree().is_root(); };
   const auto root = std::ranges::find_if(fan_ins_, is_root);
   return root == fan_ins_.end() ? nullptr : &*root;
@@ -266,10 +266,9 @@ Time Recovery::deadline() const {
   if (job_.recovery == RecoveryScope::kLocal || job_.shape.nodes == 1) return kNever;
   Time deadline = std::min(freeze_watch_.deadline(), timing_.deadline());
   if (!is_stopped()) return deadline;
-  const bool is_root = fan_ins_[0].tree().is_root() || fan_ins_[1].tree().is_root();
   for (const Time moment :
        {stopped_at_ + limits_.drain_patience, fan_ins_[0].deadline(), fan_ins_[1].deadline(),
-        is_root ? stopped_at_ + limits_.fence_patience : kNever}) {
+        as_root() ? stopped_at_ + limits_.fence_patience : kNever}) {
     if (moment > now_) deadline = std::min(deadline, moment);
   }
   return deadline;

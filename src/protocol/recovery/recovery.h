@@ -88,7 +88,7 @@ class Recovery {
   void gather_and_decide(Time now);
   void resume(Time now);
   void serve_overflows();
-  FanIn* as_root();
+  const FanIn* as_root() const;
 
   const JobSettings& job_;
   const RecoveryLimits& limits_;

@@ -1,7 +1,8 @@
 #include "protocol/shortcut/arrivals.h"
 
 #include "base/mark.h"
-#include "protocol/record.h"
+#include "base/wrapping.h"
+#include "protocol/encoding.h"
 
 namespace sluice {
 

@@ -46,9 +46,4 @@ class Arrivals {
   std::size_t early_bytes_ = 0;
 };
 
-// For counters that wrap.
-inline bool precedes(std::uint32_t a, std::uint32_t b) {
-  return static_cast<std::int32_t>(a - b) < 0;
-}
-
 }  // namespace sluice

@@ -1,7 +1,7 @@
 #include "protocol/shortcut/shortcuts.h"
 
 #include "base/mark.h"
-#include "protocol/record.h"
+#include "protocol/encoding.h"
 
 namespace sluice {
 

@@ -3,6 +3,7 @@
 #include <random>
 #include <vector>
 
+#include "protocol/link/framing/frame.h"
 #include "protocol/link/framing/frame_mac.h"
 
 namespace sluice::link {

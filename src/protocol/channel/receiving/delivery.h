@@ -3,6 +3,7 @@
 
 #include "protocol/bulk/bulk_paths.h"
 #include "protocol/channel/channels.h"
+#include "protocol/channel/rank_counters.h"
 
 namespace sluice {
 

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "protocol/channel/channels.h"
+#include "protocol/channel/rank_counters.h"
 
 namespace sluice {
 

@@ -2,6 +2,7 @@
 // receives.
 #pragma once
 
+#include "protocol/channel/endpoint_status.h"
 #include "protocol/channel/receiving/search.h"
 
 namespace sluice {

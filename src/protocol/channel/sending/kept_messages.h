@@ -6,6 +6,7 @@
 
 #include "protocol/bulk/bulk_paths.h"
 #include "protocol/channel/channels.h"
+#include "protocol/channel/endpoint_status.h"
 
 namespace sluice {
 

@@ -5,6 +5,7 @@
 #include <cstring>
 
 #include "base/types.h"
+#include "protocol/link/framing/one_time_tags.h"
 
 namespace sluice::link {
 
@@ -21,7 +22,6 @@ struct FrameHeader {
 };
 static_assert(sizeof(FrameHeader) == 32);
 
-inline constexpr std::size_t kTagBytes = 16;
 inline constexpr std::size_t kFrameOverhead = sizeof(FrameHeader) + kTagBytes;
 inline constexpr std::size_t kMaxFrameBytes = 264 * kKiB;  // four of the largest records fit
 
@@ -47,11 +47,6 @@ inline FrameHeader load_header(const std::byte* frame) {
 
 inline void store_header(std::byte* frame, const FrameHeader& header) {
   std::memcpy(frame, &header, sizeof header);
-}
-
-// Frame numbers wrap around.
-inline bool comes_before(std::uint64_t a, std::uint64_t b) {
-  return static_cast<std::int64_t>(a - b) < 0;
 }
 
 }  // namespace sluice::link

@@ -4,9 +4,11 @@
 
 #include <array>
 
-#include "protocol/link/framing/frame.h"
+#include "base/types.h"
 
 namespace sluice::link {
+
+inline constexpr std::size_t kTagBytes = 16;
 
 using Key = std::array<std::byte, 32>;
 using FrameTag = std::array<std::byte, kTagBytes>;

@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "base/mark.h"
+#include "base/wrapping.h"
 
 namespace sluice::link {
 namespace {
@@ -86,7 +87,7 @@ bool ReplayBuffer::acknowledge(std::uint64_t next_expected) {
 
 void ReplayBuffer::release_acknowledged() {
   auto block = blocks_.begin();
-  for (; block != blocks_.end() && !comes_before(acknowledged_, block->end_number); ++block) {
+  for (; block != blocks_.end() && !precedes(acknowledged_, block->end_number); ++block) {
     // An earlier connection delivered these frames, but sealing gave them a place in this one.
     if (block->written < block->sealed) {
       SLUICE_MARK("link: acknowledged in the middle of its replay");
@@ -102,7 +103,7 @@ void ReplayBuffer::rewind() {
     std::size_t offset = 0;
     while (offset < block.used) {
       const FrameHeader header = load_header(&block.buffer[offset]);
-      if (!comes_before(header.number, acknowledged_)) break;
+      if (!precedes(header.number, acknowledged_)) break;
       offset += frame_bytes(header);
     }
     block.sealed = block.written = offset;

@@ -1,0 +1,24 @@
+// What an endpoint and its parts are told when they are made.
+#pragma once
+
+#include "protocol/bulk/bulk_limits.h"
+#include "protocol/channel/packet.h"
+#include "protocol/channel/search_limits.h"
+#include "protocol/job_settings.h"
+
+namespace sluice {
+
+struct EndpointConfig {
+  RankId self = 0;
+  std::int32_t ranks = 1;
+  RecoveryScope recovery = RecoveryScope::kGlobal;
+  Bytes pool;                             // for unexpected messages
+  Bytes send_area;                        // for copies of unacknowledged ones
+  std::size_t max_payload = kMaxPayload;  // the eager limit, and the size of a chunk
+  std::uint32_t counter_origin = 0;       // tests start the counters near their wrap-around
+  SearchLimits search{};
+  RankConnections* connections = nullptr;  // without them, large messages cross machines in chunks
+  BulkLimits bulk{};
+};
+
+}  // namespace sluice
