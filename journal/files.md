@@ -59,5 +59,9 @@ advances the queues of all files, so ranks may wait for them in different orders
 - **Nonblocking calls are polled**, as in MPICH. Running ROMIO's blocking calls on a thread of ours would give real overlap, but that thread would
   hold ROMIO's one lock while it waited for other ranks, and the program's next file call could then deadlock. It was not tried.
   MPICH's waits for these requests spin. Ours sleep for an eighth of the time already waited, and for 1 ms at most.
+- **Freeing a pending request waits for it.** At first such a request was leaked, since nothing polled it any more, and its write could
+  still be under way when the file was closed. We could have kept a list of freed requests, to be polled by later file calls and emptied by
+  `MPI_File_close`, but an error would then have had no call to return it. An independent transfer waits for the disk alone, so waiting
+  is only delay. A collective one would wait for other ranks, and the standard forbids freeing it, so that is refused.
 - **The test of a slow file system** needs no special file system. Another rank holds a lock on the file, which stalls an atomic write in the
   kernel, and lets go only after it has exchanged long messages with the stalled rank.

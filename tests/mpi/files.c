@@ -298,6 +298,46 @@ static void a_nonblocking_write_that_stops_short_fails(void) {
   MPI_File_close(&file);
 }
 
+static int forgotten_types;
+
+static int count_forgotten(MPI_Datatype type, int key, void* value, void* state) {
+  (void)type, (void)key, (void)value, (void)state;
+  ++forgotten_types;
+  return MPI_SUCCESS;
+}
+
+/* A request keeps its datatype alive, so the type's delete callback tells when the request is gone.
+ */
+static void a_freed_request_still_writes_and_is_not_leaked(void) {
+  int* out = numbered(kShare, rank);
+  int key;
+  MPI_Datatype share;
+  MPI_Request request;
+  MPI_File file = open_file(path, kCreate);
+  MPI_Type_create_keyval(MPI_TYPE_NULL_COPY_FN, count_forgotten, &key, NULL);
+  MPI_Type_contiguous(kShare, MPI_INT, &share);
+  MPI_Type_commit(&share);
+  MPI_Type_set_attr(share, key, NULL);
+  SUCCEEDS(MPI_File_iwrite_at(file, rank * kShare * sizeof(int), out, 1, share, &request));
+  MPI_Type_free(&share);
+  SUCCEEDS(MPI_Request_free(&request));
+  CHECK(request == MPI_REQUEST_NULL && forgotten_types == 1);
+  CHECK(int_on_disk((rank + 1) * kShare - 1) == out[kShare - 1]);
+  MPI_Type_free_keyval(&key);
+
+  MPI_Barrier(WORLD);
+  SUCCEEDS(MPI_File_iwrite_at_all(file, rank * sizeof(int), &rank, 1, MPI_INT, &request));
+  CHECK_CLASS(MPI_ERR_REQUEST, MPI_Request_free(&request));
+  SUCCEEDS(MPI_Wait(&request, MPI_STATUS_IGNORE));
+  SUCCEEDS(MPI_File_close(&file));
+
+  file = open_file("/dev/full", MPI_MODE_RDWR);
+  SUCCEEDS(MPI_File_iwrite(file, out, kShare, MPI_INT, &request));
+  CHECK_CLASS(MPI_ERR_NO_SPACE, MPI_Request_free(&request));
+  SUCCEEDS(MPI_File_close(&file));
+  free(out);
+}
+
 static void external32_is_big_endian(void) {
   const int out = 0x01020300 + rank;
   int in = 0;
@@ -352,6 +392,7 @@ int main(void) {
   if (is_sluice()) RUN(a_stalled_write_does_not_stall_the_ranks_messages);
   if (is_sluice()) RUN(a_full_disk_fails_every_form_of_write);
   if (is_sluice()) RUN(a_nonblocking_write_that_stops_short_fails);
+  if (is_sluice()) RUN(a_freed_request_still_writes_and_is_not_leaked);
   if (is_sluice()) RUN(a_file_inherits_the_default_error_handler); /* MPICH frees it too soon */
   if (rank == 0) CHECK(rmdir(folder) == 0);
   return MPI_Finalize();

@@ -116,10 +116,13 @@ MPI_Request start_file_request(const char* name, std::shared_ptr<OpenFile> file,
   const std::lock_guard lock(romio_mutex());
   if (party == Party::kOneRank || !has_pending_collectives(*request->file)) request->start_now();
 
+  using EarlyFree = GeneralizedRequest::EarlyFree;
   Call call(name);
   request->programs_request = start_generalized_request(
       call, *request->file->ranks,
-      {{.query = query, .free = destroy, .cancel = nullptr, .poll = poll}, request.get()});
+      {{.query = query, .free = destroy, .cancel = nullptr, .poll = poll},
+       request.get(),
+       party == Party::kOneRank ? EarlyFree::kWaits : EarlyFree::kRefused});
   if (party == Party::kAllRanks) pending_collectives().push_back(request.get());
   return request.release()->programs_request;  // destroy() deletes it
 }

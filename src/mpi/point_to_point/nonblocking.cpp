@@ -232,11 +232,18 @@ SLUICE_MPI(Cancel)(MPI_Request* handle) {
 
 SLUICE_MPI(Request_free)(MPI_Request* handle) {
   std::optional<GeneralizedRequest> to_tell;
+  bool must_wait = false;
   const int code = act_on_requests(__func__, handle, 1, [&](Call& call, Request& request) {
-    if (request.generalized() && request.done()) to_tell = *request.generalized();
+    if (const GeneralizedRequest* generalized = request.generalized()) {
+      must_wait =
+          !request.done() && generalized->early_free() == GeneralizedRequest::EarlyFree::kWaits;
+      if (must_wait) return;
+      if (request.done()) to_tell = *generalized;
+    }
     request.release(call);
     *handle = MPI_REQUEST_NULL;
   });
+  if (must_wait && code == MPI_SUCCESS) return PMPI_Wait(handle, MPI_STATUS_IGNORE);
   return to_tell ? enter(__func__, [&] { check_callback(to_tell->free()); }) : code;
 }
 

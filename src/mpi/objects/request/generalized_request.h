@@ -3,6 +3,8 @@
 
 #include <mpi.h>
 
+#include <cstdint>
+
 namespace sluice::mpi {
 
 // The callbacks may call MPI, so hold no Call around any member function. Each returns the
@@ -17,8 +19,18 @@ class GeneralizedRequest {
     MPIX_Grequest_poll_function* poll = nullptr;
   };
 
-  GeneralizedRequest(const Callbacks& callbacks, void* state)
-      : callbacks_(callbacks), state_(state) {}
+  // What MPI_Request_free does while the request is pending.
+  enum class EarlyFree : std::uint8_t {
+    kAllowed,  // the program completes it later
+    kWaits,    // only a test or a wait would ever complete it
+    kRefused,  // it is a collective call
+  };
+
+  GeneralizedRequest(const Callbacks& callbacks, void* state,
+                     EarlyFree early_free = EarlyFree::kAllowed)
+      : callbacks_(callbacks), state_(state), early_free_(early_free) {}
+
+  EarlyFree early_free() const { return early_free_; }
 
   int query(MPI_Status* status) const;
   int free() const;
@@ -33,6 +45,7 @@ class GeneralizedRequest {
  private:
   Callbacks callbacks_;
   void* state_;
+  EarlyFree early_free_;
 };
 
 // Fails with the code, unless it is MPI_SUCCESS.
