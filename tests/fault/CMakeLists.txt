@@ -1,4 +1,5 @@
-sluice_test_program(recording_client client/main.cpp client/record.cpp client/recorded_mpi.cpp)
+sluice_test_program(recording_client client/main.cpp client/record.cpp client/recorded_mpi.cpp
+                    client/recorded_collectives.cpp)
 target_link_libraries(recording_client PRIVATE CLI11::CLI11)
 sluice_test_program(puppet puppet.cpp)
 sluice_test_program(partners partners.cpp)
@@ -19,6 +20,8 @@ sluice_job_tests(shortcuts OnTheNetwork 3)
 sluice_job_tests(shortcuts UnderOverflow 4)
 sluice_job_tests(large_messages OnlyDelay 2)
 sluice_job_tests(large_messages Fatal 2)
+sluice_job_tests(collectives OnlyDelay 3)
+sluice_job_tests(collectives Fatal 3)
 sluice_job_tests(strangers OnTheNetwork 2)
 sluice_job_tests(strangers OnThisMachine 1)
 if(NOT SLUICE_SANITIZE)  # a sanitizer must be the first library loaded

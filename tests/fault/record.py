@@ -11,7 +11,9 @@ EVENT = struct.Struct("<IBBHQ")
 FIRST_RESULT_TAG = 128  # from here up, tags belong to a second communicator
 
 Call = enum.IntEnum("Call", "NONE SEND SSEND ISEND RECV IRECV WAIT TEST PROBE IPROBE BARRIER "
-                    "ALLREDUCE FINALIZE", start=0)
+                    "ALLREDUCE FINALIZE INTER_ALLTOALL INTER_ALLREDUCE NEIGHBOR_ALLTOALL "
+                    "PERSISTENT_ALLTOALL LARGE_COUNT_ALLTOALL FILE_COLLECTIVE "
+                    "NONBLOCKING_FILE_COLLECTIVE FILE_CLOSE", start=0)
 Kind = enum.IntEnum("Kind", "SENT RECEIVED RECEIVED_ANY_TAG CONTRIBUTED REDUCED FAILED SUCCEEDED",
                     start=0)
 

@@ -8,6 +8,7 @@
 #include <filesystem>
 #include <thread>
 
+#include "recorded_collectives.h"
 #include "recorded_mpi.h"
 
 namespace sluice_test {
@@ -23,6 +24,7 @@ struct Options {
   int flood_mib = 96;
   double compute_seconds = 0;
   int halo_kib = 0;
+  bool collectives = false;
   bool errors_are_fatal = false;
 };
 
@@ -56,13 +58,16 @@ class Client {
     const bool meets = role == kInBarrier || mpi_.rank() == 0;
     MPI_Comm_split(MPI_COMM_WORLD, role == kParkedKinds ? 0 : MPI_UNDEFINED, 0, &working_);
     MPI_Comm_split(MPI_COMM_WORLD, meets ? 0 : MPI_UNDEFINED, 0, &meeting_);
+    if (options.collectives) PrepareCollectives();
   }
 
   int Run() {
     const Parked role = RoleOf(mpi_.rank());
     try {
       role == kParkedKinds ? Work() : Park(role);
+      for (auto& [role_of_partner, collectives] : collectives_) collectives.Close();
     } catch (const JobFailed&) {
+      for (auto& [role_of_partner, collectives] : collectives_) collectives.CallEverything();
       mpi_.CallEverything();
       return kFailedExitCode;
     }
@@ -84,7 +89,31 @@ class Client {
   }
   int Worker(long index) const { return workers_[(index + workers_.size()) % workers_.size()]; }
 
+  // The workers run the collectives together. Each parked rank, apart from the one in MPI_Finalize,
+  // waits in one of them for rank 0, in place of its usual call.
+  void PrepareCollectives() {
+    static_assert(kInFinalize == std::size(kCollectives));
+    const auto join = [&](Parked role, MPI_Comm comm) {
+      if (comm == MPI_COMM_NULL) return;
+      collectives_.try_emplace(role, mpi_, comm, options_.folder + "/file-" + std::to_string(role));
+    };
+    for (int role = 0; role < kInFinalize; ++role) {
+      const bool is_member = mpi_.rank() == 0 || mpi_.rank() == RankOf(Parked(role));
+      MPI_Comm pair;
+      MPI_Comm_split(MPI_COMM_WORLD, is_member ? 0 : MPI_UNDEFINED, 0, &pair);
+      join(Parked(role), pair);
+    }
+    join(kParkedKinds, working_);
+  }
+
+  void MeetInCollectives() {
+    for (auto& [role, collectives] : collectives_) {
+      if (role != kParkedKinds) collectives.Run(kCollectives[role]);
+    }
+  }
+
   void Park(Parked role) {
+    if (options_.collectives) return MeetInCollectives();
     const int flood_count = options_.flood_mib * 1024 * 1024 / kFloodBytes;
     if (role == kInRecv) mpi_.Receive(0, kRelease, Style::kBlocking);
     if (role == kInWait) mpi_.Receive(0, kRelease, Style::kWait);
@@ -99,6 +128,7 @@ class Client {
   }
 
   void ReleaseParked() {
+    if (options_.collectives) return MeetInCollectives();
     for (Parked role : {kInRecv, kInWait, kInTestLoop, kInProbe})
       mpi_.Send(RankOf(role), kRelease, 8);
     mpi_.Receive(RankOf(kInSsend), kRelease, Style::kBlocking);
@@ -117,6 +147,10 @@ class Client {
       const int collectors[] = {Worker(workers_.size() / 2), Worker(step_ * 5)};
       const bool collects = mpi_.rank() == collectors[0] || mpi_.rank() == collectors[1];
       for (int collector : collectors) SendResults(collector, !collects && index_ % 3 != 0);
+      // The results are more than a collector's pool holds, so these meet a pool that is full.
+      if (options_.collectives) {
+        for (const Call call : kCollectives) collectives_.at(kParkedKinds).Run(call);
+      }
       for (int collector : collectors) {
         if (collector == mpi_.rank()) Collect();
       }
@@ -182,6 +216,7 @@ class Client {
   int index_ = 0;  // among the workers
   long step_ = 0;
   MPI_Comm working_, meeting_;
+  std::map<Parked, RecordedCollectives> collectives_;  // the workers' are at kParkedKinds
 };
 
 }  // namespace
@@ -202,6 +237,8 @@ int main(int argc, char** argv) {
   app.add_option("--flood-mib", options.flood_mib, "Must exceed pool plus send limit");
   app.add_option("--compute-seconds", options.compute_seconds, "One rank computes so long, once");
   app.add_option("--halo-kib", options.halo_kib, "Large halos in every step");
+  app.add_flag("--collectives", options.collectives,
+               "Add the newer collectives and file calls. All ranks must see the same folder");
   app.add_flag("--errors-are-fatal", options.errors_are_fatal, "Keep MPI's default error handler");
   CLI11_PARSE(app, argc, argv);
 

@@ -20,7 +20,16 @@ enum class Call : std::uint8_t {
   kIprobe,
   kBarrier,
   kAllreduce,
-  kFinalize
+  kFinalize,
+  // Those of RecordedCollectives.
+  kInterAlltoall,
+  kInterAllreduce,
+  kNeighborAlltoall,
+  kPersistentAlltoall,
+  kLargeCountAlltoall,
+  kFileCollective,
+  kNonblockingFileCollective,
+  kFileClose,
 };
 
 enum class Kind : std::uint8_t {

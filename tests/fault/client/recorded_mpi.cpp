@@ -39,8 +39,7 @@ RecordedMpi::RecordedMpi(const std::string& folder, int largest_message)
   MPI_Comm_dup(MPI_COMM_WORLD, &results_);
 }
 
-template <typename Function>
-void RecordedMpi::Invoke(Call call, Function function) {
+void RecordedMpi::Invoke(Call call, const std::function<int()>& function) {
   record_.SetPending(call);
   const int code = function();
   if (code != MPI_SUCCESS) {
@@ -131,12 +130,16 @@ int RecordedMpi::Receive(int from, int tag, Style style) {
   }
   int bytes = 0;
   MPI_Get_count(&status, MPI_BYTE, &bytes);
-  const std::uint64_t description = Describe(std::span(inbox_).first(bytes));
-  received_fingerprint_ += Scramble(description);
-  record_.Add(any_tag ? Kind::kReceivedAnyTag : Kind::kReceived,
-              tag == MPI_ANY_TAG ? status.MPI_TAG : tag,
-              from == MPI_ANY_SOURCE ? status.MPI_SOURCE : from, description);
+  NoteArrival(from == MPI_ANY_SOURCE ? status.MPI_SOURCE : from,
+              tag == MPI_ANY_TAG ? status.MPI_TAG : tag, std::span(inbox_).first(bytes),
+              any_tag ? Kind::kReceivedAnyTag : Kind::kReceived);
   return status.MPI_TAG;
+}
+
+void RecordedMpi::NoteArrival(int from, int tag, std::span<const unsigned char> bytes, Kind kind) {
+  const std::uint64_t description = Describe(bytes);
+  NoteResult(description);
+  record_.Add(kind, tag, from, description);
 }
 
 void RecordedMpi::Barrier(MPI_Comm comm) {

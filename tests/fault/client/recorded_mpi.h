@@ -3,6 +3,7 @@
 
 #include <mpi.h>
 
+#include <functional>
 #include <map>
 
 #include "record.h"
@@ -44,10 +45,15 @@ class RecordedMpi {
   // Of all that was received so far, in whatever order.
   std::uint64_t received_fingerprint() const { return received_fingerprint_; }
 
- private:
-  template <typename Function>
-  void Invoke(Call call, Function function);
+  // For calls that are made elsewhere. Invoke records an error, and throws the first one.
+  void Invoke(Call call, const std::function<int()>& function);
+  // Makes the next payload for a rank, and records it as sent.
   Bytes Prepare(int to, int tag, int bytes);
+  void NoteArrival(int from, int tag, std::span<const unsigned char> bytes,
+                   Kind kind = Kind::kReceived);
+  void NoteResult(std::uint64_t bits) { received_fingerprint_ += Scramble(bits); }
+
+ private:
   void Probe(int from, int tag, MPI_Comm comm, Style style, MPI_Status& status);
   void Complete(MPI_Request& request, Style style, MPI_Status& status);
   MPI_Comm CommFor(int tag) const;
