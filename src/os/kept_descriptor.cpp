@@ -27,9 +27,9 @@ class Numbers {
     const std::lock_guard lock(mutex_);
     int number = static_cast<int>(
         std::max(std::min(sysconf(_SC_OPEN_MAX), kUsualLimit) - kRoom, long{STDERR_FILENO + 1}));
-    while ((number = fcntl(fd.get(), F_DUPFD_CLOEXEC, number)) >= 0) {
+    while ((number = fcntl(fd.get(), F_DUPFD_CLOEXEC, skip_owned(number))) >= 0) {
       if (owned_.insert(number).second) return number;
-      close(number++);
+      close(number++);  // another thread has just taken the number that was chosen
     }
     if (!owned_.insert(fd.get()).second) {
       throw std::system_error(EMFILE, std::generic_category(), "keeping a descriptor");
@@ -42,6 +42,16 @@ class Numbers {
   }
 
  private:
+  // Returns a number from which the kernel's search for a free one meets none that is owned. A
+  // marked descriptor must not appear under such a number even briefly: its owner might use it.
+  int skip_owned(int number) const {
+    while (!owned_.empty() && number <= *owned_.rbegin() &&
+           (owned_.contains(number) || fcntl(number, F_GETFD) >= 0)) {
+      ++number;
+    }
+    return number;
+  }
+
   std::mutex mutex_;
   std::set<int> owned_;
 };
