@@ -10,5 +10,7 @@ find_path(HWLOC_INCLUDE_DIR hwloc.h REQUIRED)
 # Likewise: libpmix is loaded only in a job that a PMIx launcher has started.
 find_path(PMIX_INCLUDE_DIR pmix.h REQUIRED
           HINTS /usr/lib/${CMAKE_LIBRARY_ARCHITECTURE}/pmix2/include)
+# And libfabric only under --bulk libfabric.
+find_path(LIBFABRIC_INCLUDE_DIR rdma/fabric.h REQUIRED)
 # Optional, and only for x86: it tags long frames faster than OpenSSL 3.0 does.
 find_library(IPSEC_MB_LIBRARY NAMES libIPSec_MB.a IPSec_MB)

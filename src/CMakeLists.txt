@@ -12,6 +12,7 @@ sluice_layer(pmi sluice_protocol sluice_os)
 # An agent always needs OpenSSL, though it too looks the functions up (protocol/link/framing/openssl.h).
 sluice_layer(agent sluice_shm -Wl,--push-state,--no-as-needed,${OPENSSL_CRYPTO_LIBRARY},--pop-state)
 sluice_layer(rank sluice_shm sluice_pmi ${CMAKE_DL_LIBS})
+target_include_directories(sluice_rank SYSTEM PRIVATE ${LIBFABRIC_INCLUDE_DIR})
 sluice_layer(mpi sluice_rank)
 include(mpi/library.cmake)
 sluice_layer(launch sluice_agent sluice_pmi nlohmann_json::nlohmann_json ${CMAKE_DL_LIBS})

@@ -16,6 +16,7 @@
 #include "os/mapping.h"
 #include "os/scheduling.h"
 #include "os/spin.h"
+#include "protocol/bulk/rdma/piece.h"
 #include "protocol/shortcut/datagram.h"
 
 namespace sluice {
@@ -59,6 +60,7 @@ shm::MachineFacts facts_of(const AgentSetup& setup) {
           .cores = cores,
           .bound_to = union_of(setup.rank_cpus),
           .shortcuts = shortcut_facts(setup, cores),
+          .rdma_key = setup.job.bulk.uses_libfabric ? rdma::key_for_tags(setup.key) : link::Key{},
           .grace = setup.grace,
           .agent_is_supervised = setup.is_supervised,
           .switchboard_name = SocketExchange::make_name()};

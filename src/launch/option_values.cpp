@@ -6,6 +6,24 @@ namespace sluice::launch {
 
 std::string version() { return SLUICE_VERSION; }
 
+std::optional<BulkTransport> parse_bulk_transport(std::string_view text) {
+  constexpr std::string_view kPrefix = "libfabric:";
+  if (text == "tcp") return BulkTransport{};
+  BulkTransport transport{.uses_libfabric = true};
+  if (text == "libfabric") return transport;
+  if (!text.starts_with(kPrefix)) return std::nullopt;
+  text.remove_prefix(kPrefix.size());
+  if (text.empty() || text.size() >= transport.provider.size()) return std::nullopt;
+  text.copy(transport.provider.data(), text.size());
+  return transport;
+}
+
+std::string name_of(const BulkTransport& transport) {
+  const std::string provider = transport.provider.data();
+  if (!transport.uses_libfabric) return "tcp";
+  return provider.empty() ? "libfabric" : "libfabric:" + provider;
+}
+
 std::optional<HostAndPort> parse_host_and_port(std::string_view text) {
   const std::size_t colon = text.rfind(':');
   if (colon == std::string_view::npos || colon == 0) return std::nullopt;

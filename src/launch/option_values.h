@@ -24,6 +24,10 @@ std::string name_of(Enumeration value, std::span<const std::string_view> names) 
   return std::string(names[static_cast<std::size_t>(value)]);
 }
 
+// "tcp", "libfabric", "libfabric:verbs"
+std::optional<BulkTransport> parse_bulk_transport(std::string_view text);
+std::string name_of(const BulkTransport& transport);
+
 // "head:7000", "[::1]:7000"
 std::optional<HostAndPort> parse_host_and_port(std::string_view text);
 

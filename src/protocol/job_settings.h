@@ -24,6 +24,14 @@ enum class RecoveryScope : std::uint8_t {
   kLocal,   // only the rejected senders pause
 };
 
+// How the data of large messages crosses machines.
+struct BulkTransport {
+  bool uses_libfabric = false;
+  std::array<char, 39> provider{};  // ends in a zero. If empty: any that drives an RDMA device
+
+  bool operator==(const BulkTransport&) const = default;
+};
+
 inline constexpr std::size_t kSmallestPool = 16 * kKiB;
 
 struct JobSettings {
@@ -35,6 +43,7 @@ struct JobSettings {
   RecoveryScope recovery = RecoveryScope::kGlobal;
   SilenceLimit silence_limit{};
   bool shortcuts = true;  // small messages may go from rank to rank by UDP
+  BulkTransport bulk{};
 
   bool operator==(const JobSettings&) const = default;
 };

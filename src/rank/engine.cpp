@@ -7,6 +7,7 @@
 
 #include "os/clock.h"
 #include "os/fatal_line.h"
+#include "rank/libfabric/libfabric_device.h"
 #include "rank/loose_binding.h"
 #include "rank/spinning.h"
 
@@ -39,13 +40,39 @@ Engine::Engine(const Attachment& attachment)
       send_area_(os::Mapping::private_memory(attachment.facts().job.send_limit_bytes)),
       port_(attachment),
       connections_(attachment),
+      rdma_(open_rdma()),
       endpoint_({.self = attachment.rank(),
                  .ranks = attachment.facts().job.shape.ranks,
                  .recovery = attachment.facts().job.recovery,
                  .pool = pool_.bytes(),
                  .send_area = send_area_.bytes(),
-                 .connections = &connections_},
+                 .connections = &connections_,
+                 .rdma = {rdma_.get(), attachment.facts().rdma_key}},
                 port_) {}
+
+Engine::~Engine() = default;
+
+std::unique_ptr<libfabric::LibfabricDevice> Engine::open_rdma() const {
+  try {
+    return libfabric::LibfabricDevice::open_if_wanted(attachment_);
+  } catch (const libfabric::Unusable& problem) {
+    abort(1, problem.what());
+  }
+}
+
+// The caller goes back to the program, or to sleep. A failure gives the program all its buffers
+// back.
+void Engine::leave_rdma() {
+  if (!rdma_) return;
+  if (has_failed()) return rdma_->shut_down();
+  if (rdma_->prepare_to_wait()) rdma_->watch();
+}
+
+void Engine::close_connections() {
+  connections_.shut_down();
+  port_.remote().close_socket();
+  if (rdma_) rdma_->shut_down();
+}
 
 void Engine::start(Task& task) {
   tasks_.start(task);
@@ -95,6 +122,7 @@ void Engine::leave_call() {
     progress(can_wait);
     connections_.leave_watch();
   }
+  leave_rdma();
   stir_waiters();
   keep_tasks_moving();
   // Releasing the mutex also orders this store before the load that follows.
@@ -109,6 +137,7 @@ void Engine::serve() {
   in_background_ = true;
   progress([] { return false; });
   connections_.leave_watch();
+  leave_rdma();
   in_background_ = false;
   keep_tasks_moving();
 }
@@ -239,9 +268,10 @@ void Engine::renew_hints() {
 bool Engine::idle(FunctionRef<int()> receives_missing) {
   const std::uint32_t stirs_seen = stirs_.load();
   const SocketConnections::Vigil vigil(connections_);
+  const bool awaits_rdma = rdma_ && rdma_->prepare_to_wait();
   const auto has_news = [&] {
     return inbox_.has_packet() || board_.needs_attention.load() || stirs_.load() != stirs_seen ||
-           has_failed() || vigil.has_news();
+           has_failed() || vigil.has_news() || (awaits_rdma && rdma_->has_news());
   };
   const shm::CoreSupply cores = attachment_.facts().cores;
   if (cores == shm::CoreSupply::kShort) {
@@ -262,6 +292,7 @@ bool Engine::idle(FunctionRef<int()> receives_missing) {
   if (end == SpinEnd::kTimeToSleep) {
     if (socket) socket->wake_on_datagram(true);
     vigil.before_sleep();
+    if (awaits_rdma) rdma_->watch();
     const os::Bell::Ticket ticket = board_.program_bell.arm();
     if (!has_news()) sleep_until(deadline, board_.program_bell, ticket);
   }
@@ -286,8 +317,9 @@ void Engine::publish_status() {
                             .endpoint = endpoint_.status(idle_threads_ > 0),
                             .pool_peak_bytes = endpoint_.take_recent_pool_peak(),
                             .waiting_threads = idle_threads_,
-                            .socket_watchers =
-                                connections_.thread_count() + (socket ? socket->thread_count() : 0),
+                            .socket_watchers = connections_.thread_count() +
+                                               (rdma_ ? rdma_->thread_count() : 0) +
+                                               (socket ? socket->thread_count() : 0),
                             .is_in_call = mutex().threads_in_calls() > 0,
                             .has_unread_news = has_unread_news})});
 }

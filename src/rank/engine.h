@@ -10,11 +10,15 @@
 #include "rank/socket_connections.h"
 
 namespace sluice {
+namespace libfabric {
+class LibfabricDevice;
+}
 
 // Everything here needs the mutex, but for abort() and what concerns failure.
 class Engine {
  public:
   explicit Engine(const Attachment& attachment);
+  ~Engine();
 
   os::CallLock& mutex() { return mutex_; }
   Endpoint& endpoint() { return endpoint_; }
@@ -42,10 +46,7 @@ class Engine {
   // Handles everything that is there.
   void serve();
 
-  void close_connections() {
-    connections_.shut_down();
-    port_.remote().close_socket();
-  }
+  void close_connections();
 
   SelfPortrait& portrait() { return portrait_; }
   void publish_status();
@@ -67,6 +68,8 @@ class Engine {
   bool read_datagrams(FunctionRef<bool()> has_enough);
   bool send_what_is_due(bool progressed);
   void keep_tasks_moving();
+  std::unique_ptr<libfabric::LibfabricDevice> open_rdma() const;
+  void leave_rdma();
   void report_damage(std::string_view part) const;
   void publish_pressure();
   void publish_tasks();
@@ -82,6 +85,7 @@ class Engine {
   os::Mapping send_area_;
   SharedPort port_;
   SocketConnections connections_;
+  std::unique_ptr<libfabric::LibfabricDevice> rdma_;  // null without --bulk libfabric
   Endpoint endpoint_;
   Tasks tasks_;
   mutable std::mutex failure_gate_;

@@ -55,6 +55,7 @@ struct MachineFacts {
   CoreSupply cores = CoreSupply::kForAll;
   os::CpuSet bound_to;  // the processors of all the ranks, if `sluice run` has bound them
   ShortcutFacts shortcuts;
+  link::Key rdma_key{};
   Duration grace{};
   bool agent_is_supervised = false;  // if not, a rank tells the user that the agent has failed
   SocketName switchboard_name{};     // see switchboard_line.h

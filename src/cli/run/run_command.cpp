@@ -69,7 +69,7 @@ struct Value {
 
 struct Values {
   Value ranks, local_nodes, pool, send_limit, recovery, report, grace, library;
-  Value nodes, node_id, join, secret_file, join_timeout, interface;
+  Value nodes, node_id, join, secret_file, join_timeout, interface, bulk;
   Value shortcuts, routing, tree_radix;
   Value silence_limit, on_deadlock, bind_to, metrics;
   std::vector<std::string> environment;
@@ -121,6 +121,7 @@ void declare(CLI::App& app, Values& values) {
   setting(values.secret_file, "--secret-file", "FILE", "Holds the secret that all machines share");
   setting(values.join_timeout, "--join-timeout", "SECONDS", "The wait for the rest (60 + N/4)");
   setting(values.interface, "--interface", "NAME", "For the links (the one that reaches HOST)");
+  setting(values.bulk, "--bulk", "tcp|libfabric[:PROVIDER]", "How large messages travel (tcp)");
 
   group = "Advanced";
   setting(values.shortcuts, "--shortcuts", "on|off", "Small messages by UDP, past the agents (on)");
@@ -162,6 +163,11 @@ JobSettings read_settings(const Values& values) {
     const std::optional<SilenceLimit> limit = SilenceLimit::parse(*values.silence_limit.text);
     if (!limit) values.silence_limit.refuse_as("off, or a time of at least 10 s, such as 60 or 5m");
     job.silence_limit = *limit;
+  }
+  if (values.bulk) {
+    const std::optional<BulkTransport> bulk = parse_bulk_transport(*values.bulk.text);
+    if (!bulk) values.bulk.refuse_as("tcp, libfabric or libfabric:PROVIDER");
+    job.bulk = *bulk;
   }
   if (values.shortcuts) job.shortcuts = values.shortcuts.choice<bool>(kSwitchNames);
   if (values.routing) job.routing = values.routing.choice<Routing>(kRoutingNames);

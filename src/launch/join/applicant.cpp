@@ -18,6 +18,7 @@ std::map<std::string, std::string> terms_of(const RunOptions& options) {
           {"--pool", format_size(job.pool_bytes)},
           {"--send-limit", format_size(job.send_limit_bytes)},
           {"--recovery", name_of(job.recovery, kRecoveryNames)},
+          {"--bulk", name_of(job.bulk)},
           {"--silence-limit", job.silence_limit.text()},
           {"--routing", name_of(job.routing, kRoutingNames)},
           {"--tree-radix", std::to_string(job.tree_radix)},

@@ -122,28 +122,30 @@ Json pool_to_avoid_overflow(const RankCounters& ranks, std::uint64_t pool_bytes)
 Json describe(const JobTotals& totals, const Report& report) {
   const RankCounters& ranks = totals.ranks;
   const LinkCounters& links = totals.links;
-  return {
-      {"held_ms", milliseconds(Duration(ranks.held_ns))},
-      {"overflow_episodes", ranks.overflow_episodes},
-      {"messages_delivered", ranks.messages_delivered},
-      {"messages_rejected", ranks.messages_rejected},
-      {"bytes_delivered", ranks.bytes_delivered},
-      {"bytes_resent", ranks.bytes_resent},
-      {"bulk_bytes",
-       {{"agent", ranks.bulk_bytes_by_agent}, {"tcp", ranks.bulk_bytes_by_tcp}, {"libfabric", 0}}},
-      {"bulk_connections_lost", ranks.bulk_connections_lost},
-      {"shortcut_packets", ranks.shortcut_packets},
-      {"shortcut_repeats", ranks.shortcut_repeats},
-      {"pool_peak_bytes", ranks.pool_peak_bytes},
-      {"send_copy_peak_bytes", ranks.send_copy_peak_bytes},
-      {"agent_peak_rss_bytes", totals.agent_peak_rss_bytes},
-      {"links_peak", links.links},
-      {"reconnects", links.reconnects},
-      {"corrupt_frames", links.corrupt_frames},
-      {"strangers_dropped", links.strangers_dropped},
-      {"pool_to_avoid_overflow_bytes", pool_to_avoid_overflow(ranks, report.job.pool_bytes)},
-      {"busiest_collectors", describe(totals.collectors, report)},
-      {"heaviest_senders", describe(totals.senders, report)}};
+  return {{"held_ms", milliseconds(Duration(ranks.held_ns))},
+          {"overflow_episodes", ranks.overflow_episodes},
+          {"messages_delivered", ranks.messages_delivered},
+          {"messages_rejected", ranks.messages_rejected},
+          {"bytes_delivered", ranks.bytes_delivered},
+          {"bytes_resent", ranks.bytes_resent},
+          {"bulk_bytes",
+           {{"agent", ranks.bulk_bytes_by_agent},
+            {"tcp", ranks.bulk_bytes_by_tcp},
+            {"libfabric", ranks.bulk_bytes_by_libfabric}}},
+          {"libfabric_fallbacks", ranks.libfabric_fallbacks},
+          {"bulk_connections_lost", ranks.bulk_connections_lost},
+          {"shortcut_packets", ranks.shortcut_packets},
+          {"shortcut_repeats", ranks.shortcut_repeats},
+          {"pool_peak_bytes", ranks.pool_peak_bytes},
+          {"send_copy_peak_bytes", ranks.send_copy_peak_bytes},
+          {"agent_peak_rss_bytes", totals.agent_peak_rss_bytes},
+          {"links_peak", links.links},
+          {"reconnects", links.reconnects},
+          {"corrupt_frames", links.corrupt_frames},
+          {"strangers_dropped", links.strangers_dropped},
+          {"pool_to_avoid_overflow_bytes", pool_to_avoid_overflow(ranks, report.job.pool_bytes)},
+          {"busiest_collectors", describe(totals.collectors, report)},
+          {"heaviest_senders", describe(totals.senders, report)}};
 }
 
 void write_to(const fs::path& file, int flags, std::string_view text) {

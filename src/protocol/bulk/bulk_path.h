@@ -11,6 +11,7 @@
 
 #include <optional>
 
+#include "protocol/channel/packet.h"
 #include "protocol/channel/requests.h"
 
 namespace sluice {
@@ -27,6 +28,10 @@ class BulkPath {
     virtual SendRequest* find_exposed(RankId peer, std::uint32_t id) = 0;
     // Optional: the receiver has all of it. This may complete the send ahead of its release.
     virtual void on_fetched(SendRequest& send) = 0;
+    // Sends a packet of the path's own on the channel of the header's destination and context.
+    // False if there is no room or the job is stopped; advance() is called again when that has
+    // changed.
+    virtual bool send_packet(const PacketHeader&, ConstBytes /*payload*/) { return false; }
   };
 
   virtual ~BulkPath() = default;

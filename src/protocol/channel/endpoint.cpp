@@ -1,6 +1,7 @@
 #include "protocol/channel/endpoint.h"
 
 #include "protocol/bulk/memory_path.h"
+#include "protocol/bulk/rdma/rdma_path.h"
 #include "protocol/bulk/tcp_path.h"
 #include "protocol/channel/receiving/receiver.h"
 #include "protocol/channel/sending/sender.h"
@@ -14,10 +15,16 @@ struct Endpoint::Parts final : BulkPath::Owner {
         sender(config, port, channels, paths),
         receiver(config, port, channels, paths) {
     paths.add(std::make_unique<MemoryPath>(port, *this));
-    if (config.connections) {
-      paths.add(std::make_unique<TcpPath>(config.bulk, config.max_payload, port,
-                                          *config.connections, *this, path_counters));
+    if (!config.connections) return;
+    auto tcp = std::make_unique<TcpPath>(config.bulk, config.max_payload, port, *config.connections,
+                                         *this, path_counters);
+    if (!config.rdma.device) {
+      paths.add(std::move(tcp));
+      return;
     }
+    auto rdma = std::make_unique<RdmaPath>(config, port, std::move(tcp), *this, path_counters);
+    rdma_path = rdma.get();
+    paths.add(std::move(rdma));
   }
 
   void on_fetch_ended(ReceiveRequest& receive) override { receiver.on_fetch_ended(receive); }
@@ -25,11 +32,17 @@ struct Endpoint::Parts final : BulkPath::Owner {
     return sender.kept().find_exposed(peer, id);
   }
   void on_fetched(SendRequest& send) override { sender.on_fetched(send); }
+  bool send_packet(const PacketHeader& header, ConstBytes payload) override {
+    return channels.send(channels.get(header.destination, lane_of(header.context)), header,
+                         payload.size(),
+                         [&](Bytes room) { std::ranges::copy(payload, room.begin()); });
+  }
 
   std::int32_t ranks;
   Channels channels;
   RankCounters path_counters;
   BulkPaths paths;
+  RdmaPath* rdma_path = nullptr;  // one of the paths, and the only one that has packets of its own
   Sender sender;
   Receiver receiver;
   std::uint64_t bytes_sent = 0;
@@ -96,6 +109,12 @@ void Endpoint::on_packet(const PacketHeader& header, ConstBytes payload) {
       break;
     case PacketKind::kWithdrawn:
       sender.on_withdrawn(channel, header.id, header.amount != 0);
+      break;
+    case PacketKind::kExpose:
+    case PacketKind::kExposed:
+    case PacketKind::kConceal:
+      require_of_peer(parts_->rdma_path, "packet for RDMA in a job that has none");
+      parts_->rdma_path->on_packet(header, payload);
       break;
     default:
       parts_->receiver.on_packet(channel, header, payload);

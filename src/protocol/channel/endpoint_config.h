@@ -2,6 +2,7 @@
 #pragma once
 
 #include "protocol/bulk/bulk_limits.h"
+#include "protocol/bulk/rdma/config.h"
 #include "protocol/channel/packet.h"
 #include "protocol/channel/search_limits.h"
 #include "protocol/job_settings.h"
@@ -19,6 +20,7 @@ struct EndpointConfig {
   SearchLimits search{};
   RankConnections* connections = nullptr;  // without them, large messages cross machines in chunks
   BulkLimits bulk{};
+  rdma::Config rdma{};  // it needs the connections too, to fall back on
 };
 
 }  // namespace sluice

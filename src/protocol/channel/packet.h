@@ -30,6 +30,10 @@ enum class PacketKind : std::uint8_t {
   kWithdrawn,  // message `id` is forgotten here; `amount` is 1 if it was in the pool
   // Between shortcuts; no endpoint sees it.
   kInvitation,  // send datagrams to port `id`, and leave at most `amount` bytes unread there
+  // For a piece of a large message that is read by RDMA. Its receiver numbers it, in `amount`.
+  kExpose,   // from the receiver: register and tag the part of message `id` that the payload names
+  kExposed,  // from the sender: where to read it, and its tag; or with no payload, a refusal
+  kConceal,  // from the receiver: no read of it is under way, or ever will be
 };
 
 enum PacketFlag : std::uint8_t {

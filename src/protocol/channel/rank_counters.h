@@ -20,6 +20,8 @@ struct RankCounters {
   // The payload of large messages from other machines, by the way that it came.
   std::uint64_t bulk_bytes_by_agent = 0;
   std::uint64_t bulk_bytes_by_tcp = 0;
+  std::uint64_t bulk_bytes_by_libfabric = 0;
+  std::uint64_t libfabric_fallbacks = 0;    // messages whose reading was given up
   std::uint64_t bulk_connections_lost = 0;  // in the middle of a message
   std::uint64_t shortcut_packets = 0;       // sent as datagrams
   std::uint64_t shortcut_repeats = 0;       // of those, sent again through the agents
@@ -39,6 +41,8 @@ struct RankCounters {
     send_copy_peak_bytes = std::max(send_copy_peak_bytes, other.send_copy_peak_bytes);
     bulk_bytes_by_agent += other.bulk_bytes_by_agent;
     bulk_bytes_by_tcp += other.bulk_bytes_by_tcp;
+    bulk_bytes_by_libfabric += other.bulk_bytes_by_libfabric;
+    libfabric_fallbacks += other.libfabric_fallbacks;
     bulk_connections_lost += other.bulk_connections_lost;
   }
 };

@@ -16,8 +16,6 @@
 namespace sluice::link {
 namespace {
 
-constexpr std::array<unsigned char, 12> kZeroNonce{};
-
 const unsigned char* raw(const void* bytes) { return static_cast<const unsigned char*>(bytes); }
 unsigned char* raw(void* bytes) { return static_cast<unsigned char*>(bytes); }
 
@@ -40,7 +38,7 @@ EVP_MAC_CTX* openssl_poly1305() {
   return context.get();
 }
 
-EVP_MAC_CTX* openssl_gmac() {
+EVP_MAC_CTX* gmac_context() {
   thread_local const MacContext context = [] {
     MacContext made = openssl_context("GMAC");
     char cipher[] = "AES-256-GCM";
@@ -52,10 +50,11 @@ EVP_MAC_CTX* openssl_gmac() {
   return context.get();
 }
 
-FrameTag openssl_tag(EVP_MAC_CTX* context, const Key& key, const OSSL_PARAM* settings,
-                     ConstBytes message) {
+template <class Tag = FrameTag>
+Tag openssl_tag(EVP_MAC_CTX* context, const Key& key, const OSSL_PARAM* settings,
+                ConstBytes message) {
   const OpenSsl& openssl = *load_openssl();
-  FrameTag tag;
+  Tag tag;
   std::size_t tag_bytes = 0;
   SLUICE_CHECK(openssl.init(context, raw(key.data()), key.size(), settings));
   SLUICE_CHECK(openssl.update(context, raw(message.data()), message.size()));
@@ -64,6 +63,8 @@ FrameTag openssl_tag(EVP_MAC_CTX* context, const Key& key, const OSSL_PARAM* set
 }
 
 #ifdef SLUICE_HAS_IPSEC_MB
+constexpr std::array<unsigned char, 12> kZeroNonce{};
+
 struct IntelGcm {
   aes_gcm_pre_t expand_key;
   aes_gcm_enc_dec_t seal;
@@ -127,10 +128,22 @@ FrameTag gmac(const Key& key, ConstBytes message) {
 }
 
 FrameTag portable_gmac(const Key& key, ConstBytes message) {
-  std::array nonce = kZeroNonce;
+  return openssl_gmac(key, {}, message);
+}
+
+FrameTag openssl_gmac(const Key& key, Nonce nonce, ConstBytes message) {
   const OSSL_PARAM settings[] = {OSSL_PARAM_octet_string("iv", nonce.data(), nonce.size()),
                                  OSSL_PARAM_END};
-  return openssl_tag(openssl_gmac(), key, settings, message);
+  return openssl_tag(gmac_context(), key, settings, message);
+}
+
+Key openssl_hmac(const Key& key, ConstBytes message) {
+  const MacContext context = openssl_context("HMAC");
+  SLUICE_CHECK(context != nullptr);
+  char digest[] = "SHA256";
+  const OSSL_PARAM settings[] = {OSSL_PARAM_utf8_string("digest", digest, sizeof digest - 1),
+                                 OSSL_PARAM_END};
+  return openssl_tag<Key>(context.get(), key, settings, message);
 }
 
 }  // namespace sluice::link

@@ -11,6 +11,7 @@ namespace sluice::link {
 inline constexpr std::size_t kTagBytes = 16;
 
 using Key = std::array<std::byte, 32>;
+using Nonce = std::array<std::byte, 12>;
 using FrameTag = std::array<std::byte, kTagBytes>;
 
 // Readies the cryptographic libraries, so that the first frame does not pay for it.
@@ -24,5 +25,9 @@ FrameTag poly1305(const Key& key, ConstBytes message);
 FrameTag gmac(const Key& key, ConstBytes message);
 // What gmac() falls back on where Intel's library is missing, or has no code for the processor.
 FrameTag portable_gmac(const Key& key, ConstBytes message);
+// The same for a key that is used many times, each time with another nonce.
+FrameTag openssl_gmac(const Key& key, Nonce nonce, ConstBytes message);
+// HMAC-SHA-256, which derives such a key.
+Key openssl_hmac(const Key& key, ConstBytes message);
 
 }  // namespace sluice::link

@@ -1,0 +1,42 @@
+// A large message is read in pieces. These are the payloads of the packets that arrange each read;
+// docs/rdma.md shows the exchange.
+#pragma once
+
+#include <cstring>
+
+#include "protocol/bulk/rdma/device.h"
+#include "protocol/link/framing/one_time_tags.h"
+
+namespace sluice::rdma {
+
+// Of a kExpose packet.
+struct PieceRequest {
+  std::uint64_t offset = 0;
+  std::uint64_t bytes = 0;
+};
+
+// Of a kExposed packet. It crosses the authenticated links, so the receiver can trust the tag to be
+// that of the piece which it asked for.
+struct PieceOffer {
+  Region region;
+  std::uint64_t tag_number = 0;  // how many tags the sender had made before
+  link::FrameTag tag{};
+};
+static_assert(std::has_unique_object_representations_v<PieceOffer>, "padding would leak memory");
+
+inline link::Key key_for_tags(const link::Key& job_key) {
+  return link::openssl_hmac(job_key, std::as_bytes(std::span("sluice rdma tags")));
+}
+
+// The links are not encrypted, so no key may cross them. All ranks of a job therefore share one,
+// and the sender's rank and count make each nonce unique.
+inline link::FrameTag tag_of_piece(const link::Key& key, RankId sender, std::uint64_t tag_number,
+                                   ConstBytes piece) {
+  link::Nonce nonce;
+  static_assert(sizeof nonce == sizeof sender + sizeof tag_number);
+  std::memcpy(nonce.data(), &sender, sizeof sender);
+  std::memcpy(nonce.data() + sizeof sender, &tag_number, sizeof tag_number);
+  return link::openssl_gmac(key, nonce, piece);
+}
+
+}  // namespace sluice::rdma

@@ -1,0 +1,212 @@
+#include "rank/libfabric/libfabric_device.h"
+
+#include <fmt/format.h>
+#include <poll.h>
+#include <rdma/fi_errno.h>
+#include <sys/epoll.h>
+#include <sys/resource.h>
+#include <sys/timerfd.h>
+
+#include "base/quantity.h"
+#include "protocol/link/framing/openssl.h"
+
+namespace sluice::libfabric {
+namespace {
+
+// Some providers have no descriptor to wait for, and none signals all that it has to do while it
+// connects. So while a read is under way, the provider gets a turn this often.
+constexpr long kLongestNapNanoseconds = 1'000'000;
+
+// A peer has a new address each time that it closes its endpoint, and the old ones stay in ours.
+constexpr std::size_t kMostStaleAddresses = 256;
+
+os::KeptDescriptor keep(int fd, const char* doing) {
+  return os::KeptDescriptor(os::FileDescriptor(os::checked(fd, doing)));
+}
+
+// The address at which this machine's links arrive. Connecting a datagram socket sends nothing.
+os::SocketAddress link_address(const Attachment& attachment) {
+  const shm::MachineFacts& facts = attachment.facts();
+  os::SocketAddress own{.v4 = {AF_INET, 0, {htonl(INADDR_LOOPBACK)}}};
+  if (facts.job.shape.nodes == 1) return own;
+  const os::SocketAddress other = attachment.segment().addresses()[facts.node == 0 ? 1 : 0];
+  const os::FileDescriptor probe(socket(other.any.sa_family, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  socklen_t length = sizeof own;
+  if (connect(probe.get(), &other.any, other.length()) == 0)
+    getsockname(probe.get(), &own.any, &length);
+  return own;
+}
+
+void require_registered(int result) {
+  if (result == 0) return;
+  rlimit locked{};
+  getrlimit(RLIMIT_MEMLOCK, &locked);
+  const std::string advice =
+      locked.rlim_cur == RLIM_INFINITY
+          ? "set FI_LOG_LEVEL=warn to see why"
+          : fmt::format("raise the limit on locked memory from {} with `ulimit -l unlimited`",
+                        format_size(locked.rlim_cur));
+  throw Unusable(fmt::format("cannot register memory with libfabric ({}); {}, or use --bulk tcp",
+                             library().describe_error(-result), advice));
+}
+
+}  // namespace
+
+std::unique_ptr<LibfabricDevice> LibfabricDevice::open_if_wanted(const Attachment& attachment) {
+  if (!attachment.facts().job.bulk.uses_libfabric) return nullptr;
+  if (!link::load_openssl()) {
+    throw Unusable("cannot load OpenSSL's libcrypto to check reads; install it, or use --bulk tcp");
+  }
+  const ProgramsHandlers handlers;
+  return std::make_unique<LibfabricDevice>(attachment);
+}
+
+LibfabricDevice::LibfabricDevice(const Attachment& attachment)
+    : attachment_(attachment),
+      info_(find_provider(attachment.facts().job.bulk.provider.data(), link_address(attachment))),
+      landing_(os::Mapping::private_memory(kLimits.landing_slots * kLimits.piece_bytes)),
+      timer_(keep(timerfd_create(CLOCK_MONOTONIC, TFD_CLOEXEC), "timerfd_create")),
+      epoll_(keep(epoll_create1(EPOLL_CLOEXEC), "epoll_create1")),
+      watcher_(attachment, epoll_) {
+  epoll_event input{.events = EPOLLIN};
+  os::checked(epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, timer_.get(), &input), "epoll_ctl");
+  serving_ = open_endpoint(kLimits.exposed_pieces);
+  open_reading();
+  try_exposing_the_most();
+}
+
+std::unique_ptr<RdmEndpoint> LibfabricDevice::open_endpoint(std::size_t places) {
+  auto endpoint = std::make_unique<RdmEndpoint>(*info_, places);
+  epoll_event input{.events = EPOLLIN};
+  epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, endpoint->descriptor(), &input);  // or the timer will do
+  return endpoint;
+}
+
+void LibfabricDevice::open_reading() {
+  std::unique_ptr<RdmEndpoint> endpoint = open_endpoint(1);
+  require_registered(endpoint->register_memory(0, landing_.bytes(), FI_READ));
+  reading_ = std::move(endpoint);
+}
+
+// Only the provider knows whether it locks memory, and how much it needs for itself. Trying now
+// turns too low a limit into an error at the start, and not into a slow job.
+void LibfabricDevice::try_exposing_the_most() {
+  const auto memory = os::Mapping::private_memory(kLimits.exposed_pieces * kLimits.piece_bytes);
+  require_registered(serving_->register_memory(0, memory.bytes(), FI_REMOTE_READ));
+  serving_->deregister(0);
+}
+
+// The provider's descriptors are in the program's table. If the program has closed ours, it has
+// probably closed those too, and the provider would use whatever files have their numbers by now.
+bool LibfabricDevice::is_usable() {
+  if (!is_shut_down_ && epoll_.get() < 0) {
+    is_shut_down_ = true;
+    std::ignore = serving_.release();
+    std::ignore = reading_.release();
+  }
+  return !is_shut_down_;
+}
+
+void LibfabricDevice::close(std::unique_ptr<RdmEndpoint>& endpoint) {
+  if (!is_usable() || !endpoint) return;
+  // A child of the program may hold a copy, which would keep it in the set.
+  epoll_ctl(epoll_.get(), EPOLL_CTL_DEL, endpoint->descriptor(), nullptr);
+  endpoint.reset();
+}
+
+void LibfabricDevice::shut_down() {
+  close(serving_);
+  close(reading_);
+  is_shut_down_ = true;
+}
+
+std::optional<rdma::Region> LibfabricDevice::expose(std::size_t place, ConstBytes piece) {
+  if (!is_usable()) return std::nullopt;
+  try {
+    if (!serving_) serving_ = open_endpoint(kLimits.exposed_pieces);
+  } catch (const Unusable&) {
+    return std::nullopt;
+  }
+  if (serving_->register_memory(place, piece, FI_REMOTE_READ) != 0) return std::nullopt;
+  return serving_->region_of(place, piece);
+}
+
+void LibfabricDevice::conceal(std::size_t place) {
+  if (is_usable()) serving_->deregister(place);
+}
+
+void LibfabricDevice::conceal_all() { close(serving_); }
+
+void LibfabricDevice::serve() {
+  if (is_usable() && serving_) serving_->poll();
+}
+
+Bytes LibfabricDevice::slot_at(std::size_t slot) const {
+  return landing_.bytes().subspan(slot * kLimits.piece_bytes, kLimits.piece_bytes);
+}
+
+rdma::Device::Start LibfabricDevice::read(std::size_t slot, RankId peer, const rdma::Region& region,
+                                          std::size_t bytes) {
+  if (stale_addresses_ >= kMostStaleAddresses && is_running_.none()) drop_reads();
+  if (!is_usable()) return Start::kFailed;
+  try {
+    if (!reading_) open_reading();
+  } catch (const Unusable&) {
+    return Start::kFailed;
+  }
+  const std::optional<fi_addr_t> address = address_of(peer, region.endpoint);
+  if (!address) return Start::kFailed;
+  const ssize_t result =
+      reading_->read(slot_at(slot).first(bytes), *address, region, contexts_.at(slot));
+  if (result != 0) return result == -FI_EAGAIN ? Start::kNotYet : Start::kFailed;
+  is_running_.set(slot);
+  return Start::kStarted;
+}
+
+std::optional<fi_addr_t> LibfabricDevice::address_of(RankId peer, const RdmEndpoint::Name& name) {
+  const auto known = peers_.find(peer);
+  if (known != peers_.end() && known->second.name == name) return known->second.address;
+  const std::optional<fi_addr_t> address = reading_->add_peer(name);
+  if (address && !peers_.insert_or_assign(peer, Peer{name, *address}).second) ++stale_addresses_;
+  return address;
+}
+
+std::optional<rdma::Device::EndedRead> LibfabricDevice::take_ended_read() {
+  if (!is_usable() || !reading_) return std::nullopt;
+  while (const std::optional<RdmEndpoint::Completion> completion = reading_->poll()) {
+    // Providers also report errors of their own operations, such as those of a lost connection.
+    for (std::size_t slot = 0; slot < contexts_.size(); ++slot) {
+      if (completion->context == &contexts_[slot] && is_running_.test(slot)) {
+        is_running_.reset(slot);
+        return EndedRead{slot, completion->has_succeeded};
+      }
+    }
+  }
+  return std::nullopt;
+}
+
+void LibfabricDevice::drop_reads() {
+  close(reading_);
+  peers_.clear();
+  stale_addresses_ = 0;
+  is_running_.reset();
+}
+
+bool LibfabricDevice::prepare_to_wait() {
+  const bool is_waiting = outlook_.is_waiting && is_usable();
+  bool is_due = outlook_.can_go_on;
+  if (is_waiting && !is_due) {
+    const itimerspec once{.it_value = {.tv_nsec = kLongestNapNanoseconds}};
+    timerfd_settime(timer_.get(), 0, &once, nullptr);
+    is_due = (serving_ && !serving_->may_wait()) || (reading_ && !reading_->may_wait());
+  }
+  if (is_due) attachment_.board().needs_attention.store(true);
+  return is_waiting && !is_due;
+}
+
+bool LibfabricDevice::has_news() const {
+  pollfd events{.fd = epoll_.unchecked(), .events = POLLIN};
+  return poll(&events, 1, 0) > 0;
+}
+
+}  // namespace sluice::libfabric

@@ -1,0 +1,81 @@
+// The RDMA path's device, on libfabric.
+//
+// Closing an endpoint is the only way that all providers have to end a read. A rank has one
+// endpoint that reads and one that is read from, so that closing either spares the other's work.
+// Otherwise one rank's failure would make its peers close theirs, and so on round the job.
+#pragma once
+
+#include <bitset>
+#include <unordered_map>
+
+#include "os/mapping.h"
+#include "protocol/bulk/rdma/config.h"
+#include "rank/libfabric/rdm_endpoint.h"
+#include "rank/socket_watcher.h"
+
+namespace sluice::libfabric {
+
+// All of it needs the engine's mutex, unless it says otherwise.
+class LibfabricDevice final : public rdma::Device {
+ public:
+  // Null unless the job has asked for libfabric. Throws Unusable.
+  static std::unique_ptr<LibfabricDevice> open_if_wanted(const Attachment& attachment);
+  explicit LibfabricDevice(const Attachment& attachment);
+
+  std::optional<rdma::Region> expose(std::size_t place, ConstBytes piece) override;
+  void conceal(std::size_t place) override;
+  void conceal_all() override;
+  ConstBytes landing_slot(std::size_t slot) const override { return slot_at(slot); }
+  Start read(std::size_t slot, RankId peer, const rdma::Region& region, std::size_t bytes) override;
+  std::optional<EndedRead> take_ended_read() override;
+  void drop_reads() override;
+  void serve() override;
+  bool must_await_resume() override { return attachment_.must_await_resume(); }
+  void expect(const Outlook& outlook) override { outlook_ = outlook; }
+
+  // Before a thread waits, or goes back to the program. True if it is to call watch() before it
+  // sleeps or returns.
+  bool prepare_to_wait();
+  // These two need no mutex. After watch(), news rings the rank's bell.
+  bool has_news() const;
+  void watch() { watcher_.switch_on(); }
+
+  int thread_count() const { return watcher_.is_running() ? 1 : 0; }
+  // When the job has ended or failed. The program's buffers are then out of the fabric's reach.
+  void shut_down();
+
+ private:
+  struct Peer {
+    RdmEndpoint::Name name{};
+    fi_addr_t address = FI_ADDR_NOTAVAIL;
+  };
+
+  // These three throw Unusable.
+  std::unique_ptr<RdmEndpoint> open_endpoint(std::size_t places);
+  void open_reading();
+  void try_exposing_the_most();
+  std::optional<fi_addr_t> address_of(RankId peer, const RdmEndpoint::Name& name);
+  void close(std::unique_ptr<RdmEndpoint>& endpoint);
+  bool is_usable();
+  Bytes slot_at(std::size_t slot) const;
+
+  static constexpr rdma::Limits kLimits{};
+
+  const Attachment& attachment_;
+  Info info_;
+  os::Mapping landing_;
+  std::array<fi_context2, kLimits.landing_slots> contexts_{};
+  os::KeptDescriptor timer_;
+  os::KeptDescriptor epoll_;  // over the timer and the endpoints' descriptors
+  SocketWatcher watcher_;
+  // One that has been closed is opened again when it is next needed.
+  std::unique_ptr<RdmEndpoint> serving_;
+  std::unique_ptr<RdmEndpoint> reading_;
+  std::unordered_map<RankId, Peer> peers_;
+  std::size_t stale_addresses_ = 0;
+  std::bitset<kLimits.landing_slots> is_running_;
+  bool is_shut_down_ = false;
+  Outlook outlook_;
+};
+
+}  // namespace sluice::libfabric

@@ -1,0 +1,136 @@
+#include "rank/libfabric/library.h"
+
+#include <dlfcn.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cstring>
+
+namespace sluice::libfabric {
+namespace {
+
+constexpr std::uint32_t kInterfaceVersion = FI_VERSION(1, 9);
+
+void configure() {
+  // A cache keeps a region readable after it has been closed, and its monitor patches munmap().
+  setenv("FI_MR_CACHE_MAX_COUNT", "0", 1);
+  setenv("FI_MR_CACHE_MONITOR", "disabled", 1);
+  // The user may overrule these. The first two keep handlers from being installed even briefly.
+  // The others shrink buffers for messages, which we never send, from 71 MiB an endpoint.
+  for (const auto& [name, value] : {std::pair{"IPATH_NO_BACKTRACE", "1"},
+                                    {"HFI_NO_BACKTRACE", "1"},
+                                    {"FI_OFI_RXM_BUFFER_SIZE", "256"},
+                                    {"FI_OFI_RXM_TX_SIZE", "64"},
+                                    {"FI_OFI_RXM_RX_SIZE", "16"},
+                                    {"FI_OFI_RXM_MSG_TX_SIZE", "32"},
+                                    {"FI_OFI_RXM_MSG_RX_SIZE", "16"},
+                                    {"FI_UNIVERSE_SIZE", "256"}}) {
+    setenv(name, value, 0);
+  }
+}
+
+Library load() {
+  configure();
+  void* const handle = dlopen("libfabric.so.1", RTLD_NOW | RTLD_LOCAL);
+  const auto find = [&]<class Function>(Function& function, const char* symbol) {
+    function = reinterpret_cast<Function>(dlsym(handle, symbol));
+    return function != nullptr;
+  };
+  Library loaded{};
+  if (handle && find(loaded.get_info, "fi_getinfo") && find(loaded.duplicate_info, "fi_dupinfo") &&
+      find(loaded.free_info, "fi_freeinfo") && find(loaded.open_fabric, "fi_fabric") &&
+      find(loaded.describe_error, "fi_strerror")) {
+    return loaded;
+  }
+  throw Unusable(
+      fmt::format("cannot load libfabric ({}); install it (Debian's libfabric1), put its folder in "
+                  "LD_LIBRARY_PATH, or use --bulk tcp",
+                  dlerror()));
+}
+
+Info hints_for(const std::string& provider) {
+  Info hints(library().duplicate_info(nullptr), library().free_info);
+  if (!hints) throw std::bad_alloc();
+  hints->caps = FI_RMA | FI_READ | FI_REMOTE_READ | FI_REMOTE_COMM;
+  hints->mode = FI_CONTEXT | FI_CONTEXT2;
+  hints->ep_attr->type = FI_EP_RDM;
+  hints->domain_attr->threading = FI_THREAD_DOMAIN;
+  // So the provider needs no thread of its own, and works only while the rank's lock is held.
+  hints->domain_attr->control_progress = hints->domain_attr->data_progress = FI_PROGRESS_MANUAL;
+  hints->domain_attr->mr_mode =
+      FI_MR_LOCAL | FI_MR_VIRT_ADDR | FI_MR_ALLOCATED | FI_MR_PROV_KEY | FI_MR_ENDPOINT;
+  if (!provider.empty()) hints->fabric_attr->prov_name = strdup(provider.c_str());
+  return hints;
+}
+
+// A layered provider has a name such as "tcp;ofi_rxm".
+bool needs_no_device(const fi_info& info) {
+  constexpr std::array<std::string_view, 6> kInSoftware{"tcp", "net", "udp",
+                                                        "shm", "sm2", "sockets"};
+  const std::string_view name = info.fabric_attr->prov_name;
+  return std::ranges::count(kInSoftware, name.substr(0, name.find(';'))) > 0;
+}
+
+bool has_address(const fi_info& info, const os::SocketAddress& wanted) {
+  const bool is_ip = info.addr_format == FI_SOCKADDR || info.addr_format == FI_SOCKADDR_IN ||
+                     info.addr_format == FI_SOCKADDR_IN6;
+  if (!is_ip || !info.src_addr || info.src_addrlen < wanted.length()) return false;
+  os::SocketAddress own;
+  std::memcpy(&own, info.src_addr, wanted.length());
+  if (own.any.sa_family != wanted.any.sa_family) return false;
+  return own.any.sa_family == AF_INET ? own.v4.sin_addr.s_addr == wanted.v4.sin_addr.s_addr
+                                      : IN6_ARE_ADDR_EQUAL(&own.v6.sin6_addr, &wanted.v6.sin6_addr);
+}
+
+}  // namespace
+
+const Library& library() {
+  static const Library kLibrary = load();
+  return kLibrary;
+}
+
+Info find_provider(const std::string& name, const os::SocketAddress& preferred) {
+  fi_info* first = nullptr;
+  const int result =
+      library().get_info(kInterfaceVersion, nullptr, nullptr, 0, hints_for(name).get(), &first);
+  const Info all(result == 0 ? first : nullptr, library().free_info);
+  const fi_info* chosen = nullptr;
+  for (const fi_info* info = all.get(); info; info = info->next) {
+    if (name.empty() && needs_no_device(*info)) continue;
+    if (!chosen) chosen = info;
+    if (std::strcmp(info->fabric_attr->prov_name, chosen->fabric_attr->prov_name) == 0 &&
+        has_address(*info, preferred)) {
+      chosen = info;
+      break;
+    }
+  }
+  if (chosen) {
+    Info copy(library().duplicate_info(chosen), library().free_info);
+    if (!copy) throw std::bad_alloc();
+    return copy;
+  }
+  if (name.empty()) {
+    throw Unusable(
+        "found no RDMA device that libfabric can use; check the device and its driver with "
+        "`fi_info -c FI_RMA`, name a provider as in --bulk libfabric:net, or use --bulk tcp");
+  }
+  throw Unusable(fmt::format(
+      "found no libfabric provider '{}' with a working device; name one that `fi_info -c FI_RMA -t "
+      "FI_EP_RDM` lists, or use --bulk tcp",
+      name));
+}
+
+ProgramsHandlers::ProgramsHandlers() {
+  for (int signal = 1; signal < NSIG; ++signal) sigaction(signal, nullptr, &actions_[signal]);
+}
+
+ProgramsHandlers::~ProgramsHandlers() {
+  for (int signal = 1; signal < NSIG; ++signal) {
+    struct sigaction now {};
+    if (sigaction(signal, nullptr, &now) == 0 && now.sa_handler != actions_[signal].sa_handler) {
+      sigaction(signal, &actions_[signal], nullptr);
+    }
+  }
+}
+
+}  // namespace sluice::libfabric

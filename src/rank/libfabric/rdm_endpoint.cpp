@@ -1,0 +1,129 @@
+#include "rank/libfabric/rdm_endpoint.h"
+
+#include <fmt/format.h>
+#include <rdma/fi_cm.h>
+#include <rdma/fi_errno.h>
+#include <rdma/fi_rma.h>
+#include <sys/random.h>
+
+#include "rank/library_thread.h"
+
+namespace sluice::libfabric {
+namespace {
+
+struct Refusal {
+  const char* step;
+  int error;
+};
+
+void check(int result, const char* step) {
+  if (result < 0) throw Refusal{step, -result};
+}
+
+// Calls a function that returns its object through a pointer, and keeps that object.
+template <class Owner>
+int open_into(Owner& owner, auto open) {
+  typename Owner::pointer object = nullptr;
+  const int result = open(&object);
+  if (result == 0) owner.reset(object);
+  return result;
+}
+
+}  // namespace
+
+RdmEndpoint::RdmEndpoint(fi_info& info, std::size_t places)
+    : rules_(*info.domain_attr), regions_(places) {
+  // A provider that starts a thread after all must not be handed the program's signals on it.
+  const BlockedSignals blocked({});
+  try {
+    open(info);
+  } catch (const Refusal& refusal) {
+    throw Unusable(fmt::format(
+        "cannot open {} of libfabric's provider {} ({}: {}); {}, or use --bulk tcp", rules_.name,
+        info.fabric_attr->prov_name, refusal.step, library().describe_error(refusal.error),
+        refusal.error == FI_ENOMEM ? "raise the limit on locked memory with `ulimit -l unlimited`"
+                                   : "set FI_LOG_LEVEL=warn to see why"));
+  }
+}
+
+void RdmEndpoint::open(fi_info& info) {
+  check(open_into(fabric_,
+                  [&](auto out) { return library().open_fabric(info.fabric_attr, out, nullptr); }),
+        "fi_fabric");
+  check(open_into(domain_, [&](auto out) { return fi_domain(fabric_.get(), &info, out, nullptr); }),
+        "fi_domain");
+  open_queue();
+  fi_av_attr table{.type = FI_AV_UNSPEC};
+  check(
+      open_into(peers_, [&](auto out) { return fi_av_open(domain_.get(), &table, out, nullptr); }),
+      "fi_av_open");
+  check(open_into(endpoint_,
+                  [&](auto out) { return fi_endpoint(domain_.get(), &info, out, nullptr); }),
+        "fi_endpoint");
+  check(fi_ep_bind(endpoint_.get(), &peers_->fid, 0), "fi_ep_bind");
+  check(fi_ep_bind(endpoint_.get(), &queue_->fid, FI_TRANSMIT | FI_RECV), "fi_ep_bind");
+  check(fi_enable(endpoint_.get()), "fi_enable");
+  std::size_t name_bytes = name_.size();
+  check(fi_getname(&endpoint_->fid, name_.data(), &name_bytes), "fi_getname");
+}
+
+void RdmEndpoint::open_queue() {
+  constexpr std::size_t kEntries = 128;  // several times the reads that can be under way
+  const auto open_with = [&](fi_wait_obj waiting) {
+    fi_cq_attr queue{.size = kEntries, .format = FI_CQ_FORMAT_CONTEXT, .wait_obj = waiting};
+    return open_into(queue_,
+                     [&](auto out) { return fi_cq_open(domain_.get(), &queue, out, nullptr); });
+  };
+  if (open_with(FI_WAIT_FD) != 0) return check(open_with(FI_WAIT_NONE), "fi_cq_open");
+  if (fi_control(&queue_->fid, FI_GETWAIT, &descriptor_) != 0) descriptor_ = -1;
+}
+
+int RdmEndpoint::register_memory(std::size_t place, ConstBytes memory, std::uint64_t access) {
+  // Where the key is ours to choose, a stranger should not be able to guess it.
+  std::uint64_t key = 0;
+  if (getrandom(&key, std::min(sizeof key, rules_.mr_key_size), 0) < 0) return -errno;
+  Owned<fid_mr> region;
+  int result = open_into(region, [&](auto out) {
+    return fi_mr_reg(domain_.get(), memory.data(), memory.size(), access, 0, key, 0, out, nullptr);
+  });
+  if (result == 0 && (rules_.mr_mode & FI_MR_ENDPOINT) != 0) {
+    result = fi_mr_bind(region.get(), &endpoint_->fid, 0);
+    if (result == 0) result = fi_mr_enable(region.get());
+  }
+  if (result == 0) regions_[place] = std::move(region);
+  return result;
+}
+
+rdma::Region RdmEndpoint::region_of(std::size_t place, ConstBytes memory) const {
+  const bool counts_from_zero = (rules_.mr_mode & FI_MR_VIRT_ADDR) == 0;
+  return {name_, counts_from_zero ? 0 : reinterpret_cast<std::uint64_t>(memory.data()),
+          fi_mr_key(regions_[place].get())};
+}
+
+std::optional<fi_addr_t> RdmEndpoint::add_peer(const Name& name) {
+  fi_addr_t address = FI_ADDR_NOTAVAIL;
+  if (fi_av_insert(peers_.get(), name.data(), 1, &address, 0, nullptr) != 1) return std::nullopt;
+  return address;
+}
+
+ssize_t RdmEndpoint::read(Bytes into, fi_addr_t peer, const rdma::Region& region,
+                          fi_context2& context) {
+  return fi_read(endpoint_.get(), into.data(), into.size(), fi_mr_desc(regions_[0].get()), peer,
+                 region.address, region.key, &context);
+}
+
+std::optional<RdmEndpoint::Completion> RdmEndpoint::poll() {
+  fi_cq_entry entry{};
+  const ssize_t entries = fi_cq_read(queue_.get(), &entry, 1);
+  if (entries == 1) return Completion{static_cast<fi_context2*>(entry.op_context), true};
+  fi_cq_err_entry error{};
+  if (entries != -FI_EAVAIL || fi_cq_readerr(queue_.get(), &error, 0) != 1) return std::nullopt;
+  return Completion{static_cast<fi_context2*>(error.op_context), false};
+}
+
+bool RdmEndpoint::may_wait() {
+  fid* queue = &queue_->fid;
+  return descriptor_ < 0 || fi_trywait(fabric_.get(), &queue, 1) != -FI_EAGAIN;
+}
+
+}  // namespace sluice::libfabric

@@ -1,0 +1,1 @@
+sluice_job_tests(libfabric Reads 2)
