@@ -198,7 +198,18 @@ never committed, so they were judged from their descriptions here.
 | A2 | `grace-outstayed` expected every rank to get an error. Ranks that outstay SIGTERM's grace are killed, so it now demands the exit code 143 on every machine, not before the grace has passed | **The first version was wrong, and the new one is sound.** The documents promise the grace and then the code 143, and P6 promises errors only to survivors, of which there are none. The launchers are waited for in turn, so only the first one's time is really measured. An early end elsewhere would show only as an error before the fault. |
 | A3 | `chatter-stop-agent` stopped a launcher for good and then waited for it to exit. `chatter-long-pause-agent` stops it for 11.5 s instead | **The first version was wrong, but the new one is not as strict.** A stopped launcher cannot exit. But an agent that wakes after 11.5 s can tell its ranks itself, well within the 30 s, so the scenario no longer shows that they fail without it. `srun-stop-agent` still stops an agent for good, but under the plain load. The stop for good should come back for `chatter`, with a script that waits for every rank's error and only then wakes or kills the launcher. That is not done yet. |
 | A4 | The resets of `few-descriptors-strangers` also hit the stranger, whose script took that for a closed port. They now spare its address | **The first version was wrong, and the new one is as strict.** The resets are meant for the job's links, and still hit all of them. The stranger now gets all of its nonsense through, and no assertion changed. |
-| A5 | The filter that refuses the ranks' connections also discarded its own resets, so `roaming` was too slow to reach its twelfth step within 60 s. It now lets resets pass. `firewall` still drops such connections silently | **The filter was wrong, but the failure was also a real weakness, which no scenario now shows.** A filter that is meant to refuse must let its resets through. By mistake it had tested silently dropped dials among partners that change in every step, and steps then took 10 s ([finding 13](../docs/audit.md#findings)). No promise bounds that time, and no message was wrong. But `firewall` has only 8 ranks, and 9d2d505 does not shorten the first dial to each new peer. A variant of `roaming` that drops the dials should be added. That is not done yet. |
+| A5 | The filter that refuses the ranks' connections also discarded its own resets, so `roaming` was too slow to reach its twelfth step within 60 s. It now lets resets pass. `firewall` still drops such connections silently | **The filter was wrong, but the failure was also a real weakness, which no scenario now shows.** A filter that is meant to refuse must let its resets through. By mistake it had tested silently dropped dials among partners that change in every step, and steps then took 10 s ([finding 13](../docs/audit.md#findings)). No promise bounds that time, and no message was wrong. But `firewall` has only 8 ranks, and 9d2d505 does not shorten the first dial to each new peer. `roaming-firewall` has since been added, and drops the dials. |
 | A6 | The bound on a rank's descriptors guessed at 16 connections and 4 more. It is now the documented 24, and 8 for the other descriptors of the two paths | **The first version was wrong, and the new bound is the right one only for large jobs.** A rank may have 12 connections that it dialled and 12 that it answered, and the two paths open 7 other descriptors, so 20 was too few and 32 leaves one to spare. But most scenarios have 8 ranks on 4 machines. A rank then has 6 peers on other machines and needs 12 connections, so about a dozen leaked descriptors would pass. The bound should allow two connections for each such peer, up to 24; A8 does that. Nothing suggests that the runtime leaks. |
 | A7 | Random seed 8021 counted 290 descriptors in an agent. That agent had just been killed, and the rank had counted those of its new parent. It now always counts those of its first parent | **The first version was wrong, and the new one is as strict.** The process that adopts an orphan is no part of the job. The agent is still counted for as long as it lives, against the same bound. |
 | A8 | `stutter-crowd` failed twice at ef2192e, with 33 new descriptors against A6's bound of 32. A listing showed 24 connections and 9 others: A6 had missed the poll set and the event of the datagrams' thread. The bound is now those 9, and two connections for each peer on another machine, up to 24. That is one more for large jobs, and 11 fewer for 8 ranks on 4 machines | **The old bound was wrong, and the new one hides no leak, but a correct rank can exceed it.** By the code, datagrams keep 5 descriptors, the connections' path keeps 4, and the table of connections has 24 places. So 33 is right, and A6's count of 7 was not. But the bound covers only what lasts. `KeptDescriptor` holds a second copy while it moves a descriptor up, which makes 34 for a moment. In a small job, a sender also accepts a peer's new connection before it closes the lost one, so each peer that dials again adds at least one until that turn of `TcpPath::advance` ends. The progress thread can do both while the program counts. And if two calls of one peer arrive in the wrong order, `TcpSender::on_call` keeps both until the older is reset or the peer dials again. A false alarm needs nearly every connection to be open, so it should be rare, and none of this lets a leak pass. The client should count again after a short wait and record the lower number, which removes the brief cases. That is not done yet. This review read the code and ran nothing. The bound was then given room for just these cases: a third connection for each peer, and one descriptor in the middle of its move. That is 34 for large jobs, and 28 for 8 ranks on 4 machines. A second reviewer found this right, and had it tightened for 7 to 11 peers, since each direction has only 12 places. That room also lets a lasting leak of up to 7 descriptors pass in the small jobs, and of one in large jobs. |
+
+## Changes made when messages stopped waiting for dials
+
+A message now [sets out in chunks](connections.md#no-message-waits-for-a-dial) while its connection is being dialled. Tests that
+relied on the very first message taking the connection now send one message first, and wait until their sockets are there.
+
+| | Change | Verdict |
+|---|---|---|
+| D1 | `e2e.connections` demanded that no byte passes through the agents. It now allows exactly the connecting messages, 1 MiB each way. `many-peers` allows the first message from each of 15 peers, where it allowed 2 of 14, and the program checks instead that the first 11 connections and the last one are made. `nothing_is_sent_during_a_stop` allows its first message, and also demands that no connection was lost | Not reviewed yet. |
+| D2 | `large_messages_go_from_rank_to_rank` of the hosted launchers, and the deadlock test of the watching thread, send a second message once they are connected. The former demands that all of the second goes from rank to rank | Not reviewed yet. |
+| D3 | The unit tests' `Transfer` passes packets once more before it begins, for the recall. No assertion changed | Not reviewed yet. |

@@ -143,7 +143,28 @@ No figures were recorded for other lengths of the wait.
 transfer. After such a fault, that pair's large messages go through the agents for 32 s, although a connection would work again. With a
 rank on every core, chunks moved halos of 1 MiB at about half the speed, as the first table under [Speed](#speed) shows.
 
-**What remains.** The record is kept for each peer, so the first silence of every new peer still costs its second. A program that keeps changing
-partners behind such a firewall therefore stays slow. An unanswered dial counts twice, once when the receiver stops waiting and
-again when its agent reports the failure, so that peer is left alone for 64 s at once. Only the audit's scenarios exercise the
-longer wait: the simulator sets the first and the longest wait to the same value.
+**What remains.** The record is kept for each peer, so the first silence of every new peer still costs its second. That needs a
+filter which lets the handshake pass and then drops the data.
+
+## No message waits for a dial
+**The problem.** A receive used to wait up to 1 s for its dial. Behind a firewall that drops dials, a program that changed partners
+in every step paid that second for each new partner, and the audit saw steps of 10 s. The overdue dial also counted as a failure twice,
+once when the receiver stopped waiting and again when its agent gave up, so the peer was left alone for 64 s.
+
+| Option | |
+|---|---|
+| Wait a few milliseconds, not a second | No length suits both loopback and a busy network, and every new partner still pays it. |
+| Send the message in chunks, and use the connection for later ones | It is the simplest. But a first message of several GiB would pass through the agents whole, and so would the rest of one whose connection was reset. |
+| Pull chunks a piece at a time until the connection is there | Each piece costs a round trip, so the dial would still slow the data down. |
+| **Pull all of it in chunks, and recall them when the connection is there** | It needs one more packet. A recall that comes too late finds nothing to break off, so the race is harmless. |
+
+Only the last was built. The receiver became simpler: a dial has no deadline and holds no receives, so it can fail only once, and
+a lost connection just gives its receives back. The price is that the start of a pair's traffic passes through the agents, so tests
+that count bytes by path now [connect first](changed-tests.md#changes-made-when-messages-stopped-waiting-for-dials).
+
+## Idle connections
+The links send a keep-alive because [some networks forget an idle path](cold-start.md), but the ranks' connections sent none.
+After a long phase without large messages, the next one would have stalled for a second, and its peer would then have been left
+alone for 32 s. The kernel's own keep-alive cures this with three socket options, and works while a rank computes or is paused.
+It probes after 5 s, which for a machine with 192 connections is about 40 packets a second. A path that dies less than 6 s before
+a message needs it still costs that second.

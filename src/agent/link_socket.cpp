@@ -64,6 +64,13 @@ void prepare_rank_socket(int socket) {
   // cannot fall back during the stop, so the kernel gives the connection up for them.
   constexpr int kLongestSilenceMilliseconds = 1500;
   set_option(socket, IPPROTO_TCP, TCP_USER_TIMEOUT, kLongestSilenceMilliseconds);
+  // Firewalls and some networks forget a path that is idle, and the next message would stall on it.
+  // These probes keep it known. If one goes unanswered, the limit above closes the connection while
+  // nothing is waiting for it.
+  constexpr int kIdleSecondsBeforeProbe = 5;
+  set_option(socket, IPPROTO_TCP, TCP_KEEPIDLE, kIdleSecondsBeforeProbe);
+  set_option(socket, IPPROTO_TCP, TCP_KEEPINTVL, 1);
+  set_option(socket, SOL_SOCKET, SO_KEEPALIVE, 1);
   // For a rank that is paused, the kernel acknowledges after this long. Since Linux 6.15, which
   // accepts no less than two ticks of its clock.
   constexpr int kTcpDelackMaxUs = 46;

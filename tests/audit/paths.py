@@ -421,6 +421,15 @@ ONLY_DELAY = {
         figures=(),
         firewall={"ranks": RESET % 1},
     ),
+    "roaming-firewall": on_paths(
+        goes_on,
+        together(stutter(8), reset(8, one_in=2000)),
+        cut([20, 33], seconds=SHORT, both_ways=False),
+        goes_on,
+        job=ROAMING,
+        figures=(),
+        firewall={"ranks": "drop"},
+    ),
     "raised-limit": on_paths(
         pause(1, "rank", 14),
         cut([2], seconds=14.5),

@@ -9,6 +9,10 @@ import processes
 from job_test import KIB, MIB, JobTest, sluice_run
 
 
+# A ring of two machines is connected by one message each way, which may travel in chunks.
+CONNECTING = 2 * MIB
+
+
 class Connections(JobTest):
     def carried(self, scene, ranks=2, nodes=2):
         """The program checks every byte. Returns how many went through agents, and how many not."""
@@ -18,28 +22,31 @@ class Connections(JobTest):
 
     def assert_all_direct(self, scene, **shape):
         through_agents, direct = self.carried(scene, **shape)
-        self.assertEqual(through_agents, 0)
-        self.assertGreater(direct, 0)
+        self.assertLessEqual(through_agents, CONNECTING)
+        self.assertGreater(direct, CONNECTING)
 
     def test_every_kind_of_buffer(self):
         self.assert_all_direct("buffers", ranks=4)
 
     def test_either_side_may_compute(self):
-        self.assertEqual(self.carried("computing"), (0, 60 * MIB))
+        through_agents, direct = self.carried("computing")
+        self.assertEqual(through_agents + direct, CONNECTING + 60 * MIB)
+        self.assertLessEqual(through_agents, CONNECTING)
 
     def test_connections_are_bounded_and_follow_the_traffic(self):
-        """Each rank hears 1 MiB from 14 peers, of which 12 fit, and later 16 MiB from another."""
+        """Each rank hears 1 MiB from 14 peers, of which 12 fit, and later 1 + 16 MiB from
+        another. The program checks that the connections are made."""
         through_agents, direct = self.carried("many-peers", ranks=16, nodes=16)
-        self.assertEqual(through_agents + direct, 16 * 30 * MIB)
-        self.assertLessEqual(through_agents, 16 * 2 * MIB)
+        self.assertEqual(through_agents + direct, 16 * 31 * MIB)
+        self.assertLessEqual(through_agents, 16 * 15 * MIB)
 
     def test_descriptors_closed_before_the_first_large_message(self):
         self.assert_all_direct("close-first")
 
     def test_descriptors_closed_in_the_middle_of_a_message(self):
         through_agents, direct = self.carried("close-midway")
-        self.assertEqual(through_agents + direct, 2 * (100 * MIB + 4 * 3_000_001))
-        self.assertGreater(min(through_agents, direct), 0)
+        self.assertEqual(through_agents + direct, CONNECTING + 2 * (100 * MIB + 4 * 3_000_001))
+        self.assertGreater(min(through_agents, direct), CONNECTING)
 
     def test_children_get_no_sockets(self):
         self.assert_all_direct("children")
@@ -81,7 +88,9 @@ class BesideARecovery(JobTest):
         time.sleep(3)
         self.assertFalse(self.is_raised("received") or self.is_raised("recovered"))
         processes.send_signal([agent], signal.SIGCONT)
-        self.assertEqual(self.finish()["bulk_bytes"]["agent"], 0, "the stop was taken for silence")
+        report = self.finish()
+        self.assertEqual(report["bulk_connections_lost"], 0, "the stop was taken for silence")
+        self.assertLessEqual(report["bulk_bytes"]["agent"], 3_000_001, "more than the first message")
 
     def test_a_paused_receiver_holds_up_no_recovery(self):
         receiver, _ = self.start("paused-transfer")

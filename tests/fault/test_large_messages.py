@@ -1,11 +1,18 @@
 """The faults of the other modules, while most bytes travel on the ranks' own connections."""
 
+import json
+import os
+import secrets
+import subprocess
 import time
 from signal import SIGKILL
 
+import processes
 import stranger
-from recorded_job import (CLIENT, DEEP, FATAL_S, MACHINES, ONLY_DELAY_S, NetworkTest, machine_named,
-                          stop_for, strike)
+from job_test import JobTest, sluice_run
+from network import Network, address
+from recorded_job import (CLIENT, DEEP, FATAL_S, JOIN_PORT, MACHINES, ONLY_DELAY_S, NetworkTest,
+                          machine_named, stop_for, strike)
 
 MACHINE, RANK = 5, 15  # the rank's left neighbour is on another machine
 
@@ -97,6 +104,47 @@ class OnlyDelay(LargeHalos):
         for connection in crowd:
             connection.close()
         self.assert_only_delay(job)
+
+
+class BehindAFirewall(JobTest):
+    """The scenes are in tests/e2e/programs/connections.cpp. Each machine has one rank."""
+
+    def start(self, scene):
+        environment = {**os.environ, "SLUICE_SECRET": secrets.token_hex(16)}
+        machines = len(self.network.machines)
+        self.launchers = [
+            subprocess.Popen([*self.network.on(machine),
+                              *sluice_run("e2e_connections", scene, ranks=machines, nodes=machines,
+                                          node_id=machine, join=f"{address(0)}:{JOIN_PORT}",
+                                          report="report")],
+                             cwd=self.scratch, env=environment, stdin=subprocess.DEVNULL)
+            for machine in self.network.machines]
+
+    def finish(self):
+        self.assertEqual({each.wait(60) for each in self.launchers}, {0})
+        self.assertGreater(self.network.packets_hit(), 0)
+        return json.loads((self.scratch / "report").read_text())
+
+    def test_new_partners_do_not_wait_for_dials_that_are_dropped(self):
+        """Waiting for a dial would add a second to every one of the five steps."""
+        self.network = Network(6, mtu=60_000)
+        self.network.drop_ranks_dials()
+        self.start("changing-partners")
+        self.assertEqual(self.finish()["bulk_bytes"]["tcp"], 0)
+        self.assertLess(float((self.scratch / "fastest").read_text()), 0.9)
+
+    def test_a_forgotten_connection_is_closed_before_a_message_needs_it(self):
+        self.network = Network(2, mtu=60_000)
+        self.start("idle")
+        processes.wait_until(lambda: len(list(self.scratch.glob("idle-*"))) == 2, 60, "both ranks")
+        for machine in self.network.machines:
+            listening = self.network.listening_ports(machine)
+            ports = self.network.connections_of(machine, "e2e_connections")
+            self.network.silence_connections(machine, set(ports) - set(listening))
+        (self.scratch / "go").touch()
+        report = self.finish()
+        self.assertEqual(report["bulk_connections_lost"], 0, "a message stalled on one")
+        self.assertGreaterEqual(report["bulk_bytes"]["tcp"], 2 * 3_000_001)
 
 
 class Fatal(LargeHalos):

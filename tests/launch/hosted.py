@@ -61,8 +61,8 @@ class Running(Hosted):
     def test_large_messages_go_from_rank_to_rank(self):
         self.assert_succeeds(self.job("abcabc", "large", SLUICE_REPORT="report.json"))
         carried = self.report()["bulk_bytes"]
-        self.assertEqual(carried["agent"] + carried["tcp"], 6 * (2 << 20))
-        self.assertGreater(carried["tcp"], 0)
+        self.assertEqual(carried["agent"] + carried["tcp"], 2 * 6 * (2 << 20))
+        self.assertGreaterEqual(carried["tcp"], 6 * (2 << 20))
 
     def test_one_rank(self):
         self.assert_sums([self.job("a", "sum")], 1)

@@ -1,9 +1,11 @@
 /* The MPI program that the launcher's tests start. Its first argument says what it does. */
 #include <mpi.h>
+#include <netinet/in.h>
 #include <signal.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/socket.h>
 #include <unistd.h>
 
 static int rank, size;
@@ -70,6 +72,26 @@ static void pass_large_message(void) {
   for (int i = 0; i < kWords; ++i) {
     if (in[i] != i * size + previous) MPI_Abort(MPI_COMM_WORLD, 1);
   }
+}
+
+static int open_tcp_sockets(void) {
+  int count = 0;
+  for (int fd = 3; fd < 2048; ++fd) {
+    int protocol = 0;
+    socklen_t length = sizeof protocol;
+    const int is_socket = getsockopt(fd, SOL_SOCKET, SO_PROTOCOL, &protocol, &length) == 0;
+    count += is_socket && protocol == IPPROTO_TCP;
+  }
+  return count;
+}
+
+/* The first message does not wait for the connections that it causes, so the second does. */
+static void pass_large_messages(void) {
+  const int before = open_tcp_sockets();
+  MPI_Barrier(MPI_COMM_WORLD);
+  pass_large_message();
+  while (open_tcp_sockets() < before + 2) usleep(10000);
+  pass_large_message();
 }
 
 static void overflow_rank_zero(void) {
@@ -145,7 +167,7 @@ int main(int argc, char** argv) {
   if (strcmp(mode, "sum") == 0) print_sum();
   if (strcmp(mode, "place") == 0) print_place();
   if (strcmp(mode, "application") == 0) print_application(argv[2]);
-  if (strcmp(mode, "large") == 0) pass_large_message();
+  if (strcmp(mode, "large") == 0) pass_large_messages();
   if (strcmp(mode, "overflow") == 0) overflow_rank_zero();
   if (strcmp(mode, "survive") == 0) survive(argv[2]);
   if (strcmp(mode, "stubborn") == 0) be_stubborn();

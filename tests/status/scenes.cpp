@@ -49,13 +49,14 @@ void SendFirst(int count, int size) {
 }
 
 // After traffic of every kind, so that a packet that was miscounted would show.
-void ReceiveFirst() {
+void ReceiveFirst(bool needs_connections) {
   Stream stream(2);
-  for (const int size : {8, 60'000, 3'000'000}) {
+  for (const int size : {8, 60'000, 3'000'000, 300'000}) {
     for (int i = 0; i < 8; ++i) stream.StartSend((Rank() + 1) % Size(), size);
     MPI_Barrier(MPI_COMM_WORLD);
     for (int i = 0; i < 8; ++i) stream.Receive((Rank() + Size() - 1) % Size(), size);
     stream.FinishSends();
+    if (needs_connections && size > 1 << 20) AwaitTcpSockets(2);
   }
   if (Rank() < 2) AwaitToken(1 - Rank());
 }
@@ -91,7 +92,7 @@ int main(int argc, char** argv) {
   } else if (scene == "large-send-first") {
     SendFirst(1, 1 << 20);
   } else if (scene.starts_with("receive-first")) {
-    ReceiveFirst();
+    ReceiveFirst(has_threads);
     return MPI_Finalize();
   } else if (Rank() != 0) {
     AwaitToken(0);

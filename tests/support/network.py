@@ -107,6 +107,11 @@ class Network:
     def block_datagrams(self):
         self._nft("add rule bridge faults forward meta l4proto udp counter name hits drop")
 
+    def drop_ranks_dials(self):
+        """They share the links' port, and are known by the start of their greeting."""
+        self._nft(f"add rule bridge faults forward meta l4proto tcp @ih,0,64 0x{b'sluiceR1'.hex()} "
+                  "counter name hits drop")
+
     def corrupt(self, per_mille, protocol="tcp"):
         """Overwrites payload bytes. A veth does not verify checksums, so TCP lets them through."""
         for offset in (0, 2, 8, 20, 40, 700):

@@ -13,7 +13,7 @@ struct BulkLimits {
   // A peer must have sent this much in large messages to be worth a dial.
   std::uint64_t bytes_worth_a_dial = kMiB;
   std::size_t most_connections = kMostConnectionsEachWay;
-  // A receive waits this long for a dial, and for each frame, before it falls back on chunks.
+  // A receive waits this long for each frame before it falls back on chunks.
   Duration patience = std::chrono::seconds(1);
   // A rank with no room for another connection closes those that have been idle for this long.
   Duration idle_lifetime = std::chrono::seconds(2);

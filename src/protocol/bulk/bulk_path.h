@@ -24,6 +24,9 @@ class BulkPath {
     virtual ~Owner() = default;
     // Gives a receive back, whole or not. Its first `arrived_bytes` are authentic.
     virtual void on_fetch_ended(ReceiveRequest& receive) = 0;
+    // Optional: the path would now take what it has declined from this peer. The chunks that are
+    // still to come are broken off, and their messages are exposed and offered again.
+    virtual void on_path_opened(RankId peer) = 0;
     // The send to this peer whose envelope had this id, if it is still exposed.
     virtual SendRequest* find_exposed(RankId peer, std::uint32_t id) = 0;
     // Optional: the receiver has all of it. This may complete the send ahead of its release.
@@ -43,7 +46,7 @@ class BulkPath {
   virtual void conceal(SendRequest& send) = 0;
 
   // At the receiver. Starts to fill the buffer up to `pulled_bytes`, or returns false. The key is
-  // the one from expose(), or 0.
+  // the one from expose(), or 0. The first `arrived_bytes` may have come in chunks already.
   virtual bool fetch(ReceiveRequest& receive, std::uint64_t key) = 0;
 
   // Does a bounded amount of work. True if it did any.

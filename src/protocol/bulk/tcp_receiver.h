@@ -28,22 +28,23 @@ class TcpReceiver {
  private:
   using ReceiveList = IntrusiveList<ReceiveRequest, &ReceiveRequest::pulling>;
 
-  struct Stream {
-    Stream(RankConnections& connections, const RankConnection& connection)
-        : id(connection.id), reader(connections, connection), writer(connections, connection) {}
+  // A peer that is connected.
+  struct Source {
+    Source(RankConnections& connections, const RankConnection& connection, Time now)
+        : id(connection.id),
+          peer(connection.peer),
+          reader(connections, connection),
+          writer(connections, connection),
+          last_progress(now) {}
 
     ConnectionId id;
+    RankId peer;
     FrameReader reader;
     FrameWriter writer;
     bool has_delivered = false;
-  };
-  // A peer that is being dialled, or is connected.
-  struct Source {
-    RankId peer = 0;
-    std::optional<Stream> stream;
     ReceiveList unpulled;
     ReceiveList pulled;              // in the order in which their data will come
-    Time last_progress{};            // the dial, the last frame, or the end of an idle time
+    Time last_progress;              // the last frame, or the end of an idle time
     std::vector<std::byte> scratch;  // one frame, for a buffer that is not contiguous
 
     bool is_busy() const { return !unpulled.empty() || !pulled.empty(); }
@@ -56,25 +57,27 @@ class TcpReceiver {
   };
   enum class Turn : std::uint8_t { kNothing, kMoved, kCanGoOn, kLost };
 
-  Source* find(RankId peer);
-  Source* dial(const ReceiveRequest& receive, Time now);
+  bool is_full() const { return sources_.size() + dialled_.size() >= limits_.most_connections; }
+  void note_unconnected(RankId peer, std::uint64_t bytes, Time now);
+  void dial(RankId peer);
   Turn take_turn(Source& source, Time now);
   Turn read_frame(Source& source, Time now);
   void on_header(Source& source);
   void on_payload(Source& source, Time now);
   Turn write_pulls(Source& source);
-  // These return whether the source is to be kept.
-  bool on_lost(Source& source, Time now);
-  bool on_deadline(Source& source, Time now);
+  // Both of these end the connection.
+  void on_lost(Source& source, Time now);
+  void on_deadline(Source& source, Time now);
   Time deadline_of(const Source& source) const;
   void disconnect(Source& source);
-  void give_up(Source& source, Time now);
+  void back_off(RankId peer, Duration least, Time now);
 
   const BulkLimits& limits_;
   RankConnections& connections_;
   BulkPath::Owner& owner_;
   RankCounters& counters_;
   std::list<Source> sources_;
+  std::vector<RankId> dialled_;  // and not answered yet
   std::unordered_map<RankId, Record> records_;
 };
 

@@ -102,6 +102,7 @@ struct Inbound {
   WantList wants;  // those that name this peer
   PullList pulls_due;
   PullList pulls_running;
+  bool recall_due = false;
   std::uint64_t fetches_running = 0;  // on a path for large messages
   std::uint64_t next_sequence = 0;
   std::uint64_t unacknowledged_slots = 0;

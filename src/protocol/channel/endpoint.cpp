@@ -28,6 +28,7 @@ struct Endpoint::Parts final : BulkPath::Owner {
   }
 
   void on_fetch_ended(ReceiveRequest& receive) override { receiver.on_fetch_ended(receive); }
+  void on_path_opened(RankId peer) override { receiver.on_path_opened(peer); }
   SendRequest* find_exposed(RankId peer, std::uint32_t id) override {
     return sender.kept().find_exposed(peer, id);
   }
@@ -106,6 +107,9 @@ void Endpoint::on_packet(const PacketHeader& header, ConstBytes payload) {
       break;
     case PacketKind::kPull:
       sender.on_pull(channel, header.id, payload.empty() ? 0 : word_in(payload), header.amount);
+      break;
+    case PacketKind::kRecall:
+      sender.on_recall(channel);
       break;
     case PacketKind::kWithdrawn:
       sender.on_withdrawn(channel, header.id, header.amount != 0);

@@ -17,7 +17,7 @@ enum class PacketKind : std::uint8_t {
   kOffer,     // answers an ask with the earliest held message that fits
   kNone,      // answers an ask: nothing fits
   kNews,      // sends were added since a kNone: just one (context, tag) if kOneSend
-  kChunk,     // the next piece of the oldest unfinished pull
+  kChunk,     // the next piece of the oldest unfinished pull; with kEnvelopeOnly, it ends here
   kNudge,     // copies are running short: acknowledge now
   kWithdraw,  // the program has cancelled message `id`, or if that is 0, transmission `amount`
   // From a channel's receiver.
@@ -27,6 +27,7 @@ enum class PacketKind : std::uint8_t {
   kAsk,        // which is the earliest held message that fits (context, tag)?
   kTake,       // message `id` is matched and leaves the backlog
   kPull,       // send message `id` up to byte `amount`, from the offset in the payload, if any
+  kRecall,     // a path for large messages has opened: break off the chunks that were pulled
   kWithdrawn,  // message `id` is forgotten here; `amount` is 1 if it was in the pool
   // Between shortcuts; no endpoint sees it.
   kInvitation,  // send datagrams to port `id`, and leave at most `amount` bytes unread there

@@ -52,6 +52,7 @@ struct OutgoingMessage {
   Place place = Place::kUnsent;
   bool envelope_only = false;
   bool accepted = false;  // the receiver has its envelope, or has taken it
+  bool recalled = false;  // its receiver would rather fetch the rest than have it in chunks
 
   TagKey tag_key() const { return {context, tag}; }
 };

@@ -2,7 +2,6 @@
 // test_connections.py says what each scene must show.
 #include <fcntl.h>
 #include <sys/mman.h>
-#include <sys/socket.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
 #include <sys/wait.h>
@@ -17,6 +16,7 @@ using namespace sluice_test;
 namespace {
 
 constexpr int kLarge = 3'000'001;
+constexpr int kWorthADial = 1 << 20;
 
 int Next() { return (Rank() + 1) % Size(); }
 int Previous() { return (Rank() + Size() - 1) % Size(); }
@@ -27,15 +27,13 @@ void PassRoundTheRing(Stream& stream, int size = kLarge) {
   stream.FinishSends();
 }
 
-int OpenTcpSockets() {
-  int count = 0;
-  for (int fd = 3; fd < 2048; ++fd) {
-    int domain = 0;
-    socklen_t length = sizeof domain;
-    const bool is_socket = getsockopt(fd, SOL_SOCKET, SO_DOMAIN, &domain, &length) == 0;
-    count += is_socket && (domain == AF_INET || domain == AF_INET6);
-  }
-  return count;
+// Until the connections are made, this message may travel in chunks. Later ones need not.
+void ConnectTheRing(std::size_t sockets = 2) {
+  const Sockets before = OpenTcpSockets();
+  MPI_Barrier(MPI_COMM_WORLD);
+  Stream stream(7);
+  PassRoundTheRing(stream, kWorthADial);
+  AwaitTcpSockets(sockets, before);
 }
 
 // Blocks of 1,000 bytes, 24 apart.
@@ -59,7 +57,9 @@ class Strided {
   MPI_Datatype type = MPI_DATATYPE_NULL;
 };
 
+// Each rank has one neighbour on its own machine.
 void EveryKindOfBuffer() {
+  ConnectTheRing(1);
   Stream stream(1);
   for (const int size : {kLarge, 65'537, 262'143, 262'144, 262'145, 40 << 20}) {
     PassRoundTheRing(stream, size);
@@ -94,6 +94,7 @@ void EveryKindOfBuffer() {
 // Each side in turn makes no call until the other's has returned.
 void WhileComputing() {
   constexpr int kSize = 30 << 20;
+  ConnectTheRing();
   Stream stream(1);
   for (const int away : {0, 1}) {
     const std::string flag = "done-" + std::to_string(away);
@@ -115,15 +116,18 @@ void WhileComputing() {
 void MorePeersThanConnections() {
   constexpr int kMostSockets = 24;
   Stream stream(1);
-  for (int shift = Size() - 1; shift > 1; --shift) {
-    stream.StartSend((Rank() + shift) % Size(), 1 << 20);
-    stream.Receive((Rank() + Size() - shift) % Size(), 1 << 20);
+  for (int shift = Size() - 1, sockets = 2; shift > 1; --shift, sockets += 2) {
+    stream.StartSend((Rank() + shift) % Size(), kWorthADial);
+    stream.Receive((Rank() + Size() - shift) % Size(), kWorthADial);
     stream.FinishSends();
-    EXPECT(OpenTcpSockets() <= kMostSockets);
+    if (sockets < kMostSockets) AwaitTcpSockets(sockets);
+    MPI_Barrier(MPI_COMM_WORLD);
+    EXPECT(OpenTcpSockets().size() <= kMostSockets);
   }
   Sleep(4);
   MPI_Barrier(MPI_COMM_WORLD);
-  EXPECT(OpenTcpSockets() < kMostSockets);
+  EXPECT(OpenTcpSockets().size() < kMostSockets);
+  ConnectTheRing();
   for (int step = 0; step < 4; ++step) PassRoundTheRing(stream, 4 << 20);
 }
 
@@ -136,6 +140,7 @@ void CloseDescriptors(bool once_connected) {
   MPI_Request request = MPI_REQUEST_NULL;
   MPI_Status status;
   if (once_connected) {
+    ConnectTheRing();
     PassRoundTheRing(stream);
     stream.StartSend(Next(), kHuge);
     MPI_Barrier(MPI_COMM_WORLD);
@@ -154,7 +159,7 @@ void CloseDescriptors(bool once_connected) {
     }
   }
   MPI_Wait(&request, &status);
-  if (once_connected) stream.Check(in, status);
+  once_connected ? stream.Check(in, status) : ConnectTheRing();
   stream.FinishSends();
   for (int step = 0; step < 3; ++step) PassRoundTheRing(stream);
   Finish();
@@ -166,11 +171,12 @@ void CloseDescriptors(bool once_connected) {
 }
 
 void ChildrenGetNoSockets() {
+  ConnectTheRing();
   Stream stream(1);
   PassRoundTheRing(stream);
-  EXPECT(OpenTcpSockets() == 2);
+  EXPECT(OpenTcpSockets().size() == 2);
   const pid_t child = fork();
-  if (child == 0) _exit(OpenTcpSockets());
+  if (child == 0) _exit(!OpenTcpSockets().empty());
   int status = -1;
   waitpid(child, &status, 0);
   EXPECT(status == 0);
@@ -181,6 +187,7 @@ void ChildrenGetNoSockets() {
 
 // A buffer whose pages a signal handler provides, as garbage collectors and checkpointers do.
 void BufferBehindAHandler() {
+  ConnectTheRing();
   static void* const buffer = mmap(nullptr, kLarge, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
   struct sigaction action {};
   action.sa_flags = SA_SIGINFO;
@@ -193,6 +200,32 @@ void BufferBehindAHandler() {
   MPI_Sendrecv(Payload(Rank(), Next(), 0, kLarge).data(), kLarge, MPI_BYTE, Next(), 1, buffer,
                kLarge, MPI_BYTE, Previous(), 1, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
   EXPECT(std::memcmp(buffer, Payload(Previous(), Rank(), 0, kLarge).data(), kLarge) == 0);
+}
+
+// Each step has new partners. Prints how long the fastest took.
+void ChangingPartners() {
+  Stream stream(1);
+  double fastest = 1e9;
+  for (int shift = 1; shift < Size(); ++shift) {
+    const double began = MPI_Wtime();
+    stream.StartSend((Rank() + shift) % Size(), kWorthADial);
+    stream.Receive((Rank() + Size() - shift) % Size(), kWorthADial);
+    stream.FinishSends();
+    MPI_Barrier(MPI_COMM_WORLD);
+    fastest = std::min(fastest, MPI_Wtime() - began);
+  }
+  if (Rank() == 0) std::ofstream("fastest") << fastest;
+}
+
+// The test takes the connections away while they are idle.
+void AfterAnIdleTime() {
+  ConnectTheRing();
+  Raise("idle-" + std::to_string(Rank()));
+  ComputeUntil("go");
+  while (!OpenTcpSockets().empty()) Sleep(0.01);
+  ConnectTheRing();
+  Stream stream(1);
+  PassRoundTheRing(stream);
 }
 
 // Rank 3 overflows the pool of rank 2, and their messages can get through only after a recovery.
@@ -219,6 +252,7 @@ void TransferBesideARecovery(bool pauses) {
     stream.Send(1, kSize);
   } else if (Rank() == 1) {
     stream.Receive(0, kLarge);
+    AwaitTcpSockets(1);
     Bytes bytes(kSize);
     MPI_Status status;
     MPI_Request request = MPI_REQUEST_NULL;
@@ -248,6 +282,8 @@ int main(int argc, char** argv) {
       {"close-midway", [] { CloseDescriptors(true); }},
       {"children", ChildrenGetNoSockets},
       {"handler", BufferBehindAHandler},
+      {"changing-partners", ChangingPartners},
+      {"idle", AfterAnIdleTime},
       {"transfer", [] { TransferBesideARecovery(false); }},
       {"paused-transfer", [] { TransferBesideARecovery(true); }}};
   scenes.at(argv[1])();

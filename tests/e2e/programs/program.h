@@ -2,6 +2,9 @@
 #pragma once
 
 #include <mpi.h>
+#include <netinet/in.h>
+#include <sys/socket.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <chrono>
@@ -10,6 +13,7 @@
 #include <deque>
 #include <fstream>
 #include <map>
+#include <set>
 #include <string>
 #include <thread>
 #include <vector>
@@ -50,6 +54,33 @@ inline void Raise(const std::string& flag) { std::ofstream{flag}; }
 inline bool IsRaised(const std::string& flag) { return access(flag.c_str(), F_OK) == 0; }
 inline void ComputeUntil(const std::string& flag) {
   while (!IsRaised(flag)) Sleep(0.002);
+}
+
+using Sockets = std::set<ino_t>;
+
+inline Sockets OpenTcpSockets() {
+  Sockets sockets;
+  for (int fd = 3; fd < 2048; ++fd) {
+    int protocol = 0;
+    socklen_t length = sizeof protocol;
+    struct stat file {};
+    if (getsockopt(fd, SOL_SOCKET, SO_PROTOCOL, &protocol, &length) == 0 &&
+        protocol == IPPROTO_TCP && fstat(fd, &file) == 0) {
+      sockets.insert(file.st_ino);
+    }
+  }
+  return sockets;
+}
+
+// No message waits for a connection between ranks, so a test that needs one has to.
+inline void AwaitTcpSockets(std::size_t count, const Sockets& besides = {}) {
+  for (int looks = 0;; ++looks) {
+    Sockets sockets = OpenTcpSockets();
+    for (const ino_t old : besides) sockets.erase(old);
+    if (sockets.size() >= count) return;
+    EXPECT(looks < 3000);
+    Sleep(0.01);
+  }
 }
 
 inline int Count(const MPI_Status& status) {

@@ -44,6 +44,7 @@ class ConnectedPair {
                    *this) {}
 
     std::optional<Bytes> reserve(RankId, std::size_t bytes) override {
+      if (outbox.size() >= pair.outbox_packets) return std::nullopt;
       reserved.resize(bytes);
       return reserved;
     }
@@ -57,7 +58,8 @@ class ConnectedPair {
 
     bool listen() override { return true; }
     bool dial(RankId) override {
-      pair.connect(self);
+      ++pair.dials;
+      if (!pair.drops_dials) pair.answer_dial(self);
       return true;
     }
     std::optional<RankConnection> take_news() override {
@@ -139,15 +141,16 @@ class ConnectedPair {
 
   Time now = Time{} + std::chrono::hours(1);
   std::size_t window = 1000;
+  std::size_t outbox_packets = 1000;
   bool refuses_dials = false;
+  bool drops_dials = false;  // then the caller may answer them
   bool resets_arrive = true;
   std::size_t dials = 0;
   std::map<ConnectionId, Connection> connections;
   std::array<Rank, 2> ranks{Rank(*this, 0), Rank(*this, 1)};
 
- private:
-  void connect(RankId dialer) {
-    const ConnectionId id = ++dials;
+  void answer_dial(RankId dialer) {
+    const ConnectionId id = dials;
     if (refuses_dials) return ranks[dialer].news.push_back({.peer = 1 - dialer, .is_dialer = true});
     Connection& connection = connections[id] = {.dialer = dialer};
     for (const RankId rank : {0, 1}) {

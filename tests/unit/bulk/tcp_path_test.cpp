@@ -19,6 +19,7 @@ struct Transfer {
     pair.ranks[1].endpoint.start(receive);
     pair.ranks[0].endpoint.start(send);
     pair.pass_packets();
+    pair.pass_packets();  // without a connection, chunks are pulled and then broken off
     pair.pass_bytes();
   }
   bool has_succeeded() const { return send.done && receive.done && in == out; }
@@ -117,6 +118,85 @@ TEST(TcpPath, APeerThatCannotBeReachedIsDialledEverLessOften) {
     ASSERT_TRUE(transfer.has_succeeded());
   }
   EXPECT_EQ(pair.dials, 7U);  // at 0, 1, 3, 7, 15, 31 and 63 s
+}
+
+TEST(TcpPath, NoMessageWaitsForADial) {
+  ConnectedPair pair;  // its clock stands still
+  pair.drops_dials = true;
+  for (int message = 0; message < 3; ++message) {
+    const Transfer transfer(pair);
+    pair.run();
+    ASSERT_TRUE(transfer.has_succeeded());
+  }
+  EXPECT_EQ(pair.dials, 1U);
+}
+
+TEST(TcpPath, NoMessageWaitsForTheDialThatFollowsAReset) {
+  ConnectedPair pair;
+  pair.window = kWholeFrame;
+  const Transfer transfer(pair);
+  pair.pass_bytes();
+  pair.drops_dials = pair.newest().is_reset = true;
+  pair.run();
+  ASSERT_TRUE(transfer.has_succeeded());
+  EXPECT_EQ(pair.dials, 2U);
+  EXPECT_EQ(transfer.counters().bulk_bytes_by_tcp, 100U);
+}
+
+TEST(TcpPath, AConnectionTakesOverFromChunksAtAnyPoint) {
+  constexpr std::size_t kChunks = kBytes / ConnectedPair::kEagerBytes + 1;
+  for (std::size_t delay = 0; delay <= kChunks; ++delay) {
+    ConnectedPair pair;
+    pair.drops_dials = true;
+    pair.outbox_packets = 1;
+    const Transfer transfer(pair);
+    for (std::size_t chunk = 0; chunk < delay; ++chunk) pair.pass_packets();
+    pair.answer_dial(1);
+    pair.run();
+    ASSERT_TRUE(transfer.has_succeeded()) << delay;
+    // One chunk came before the delay, and two more leave before the sender hears of the answer.
+    const std::size_t in_chunks = std::min((delay + 3) * ConnectedPair::kEagerBytes, kBytes);
+    EXPECT_LE(transfer.counters().bulk_bytes_by_agent, in_chunks) << delay;
+    EXPECT_EQ(transfer.counters().bulk_bytes_by_agent + transfer.counters().bulk_bytes_by_tcp,
+              kBytes);
+  }
+}
+
+// Sends a message each second. Returns how long it is until one of them causes a dial.
+Duration time_until_next_dial(ConnectedPair& pair) {
+  const Time began = pair.now;
+  pair.drops_dials = true;
+  for (const std::size_t dials = pair.dials; pair.now < began + 100s; pair.now += 1s) {
+    const Transfer transfer(pair);
+    pair.now += transfer.receive.done ? 0s : 1s;
+    pair.run();
+    SLUICE_CHECK(transfer.has_succeeded());
+    if (pair.dials > dials) break;
+  }
+  return pair.now - began;
+}
+
+TEST(TcpPath, AnUnansweredDialCountsAsOneFailure) {
+  ConnectedPair pair;
+  pair.refuses_dials = true;
+  time_until_next_dial(pair);
+  for (const Duration expected : {1s, 2s, 4s}) {
+    pair.now += 10s;
+    pair.run();
+    pair.answer_dial(1);  // the agent gives up
+    pair.run();
+    EXPECT_EQ(time_until_next_dial(pair), expected);
+  }
+}
+
+TEST(TcpPath, APeerWhoseConnectionFellSilentIsLeftAloneForLong) {
+  ConnectedPair pair;
+  pair.window = 0;
+  const Transfer transfer(pair);
+  pair.now += 1s;
+  pair.run();
+  ASSERT_TRUE(transfer.has_succeeded());
+  EXPECT_EQ(time_until_next_dial(pair), 32s);
 }
 
 TEST(TcpPath, AnAuthenticPullBeyondTheBufferEndsTheJob) {

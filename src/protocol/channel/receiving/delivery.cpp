@@ -21,9 +21,13 @@ void Delivery::from_sender(ReceiveRequest& receive, const Envelope& envelope, st
   receive.matched = envelope;
   receive.id = id;
   receive.pulled_bytes = std::min(envelope.bytes, receive.buffer.bytes);
+  fetch(receive, address);
+}
+
+void Delivery::fetch(ReceiveRequest& receive, std::uint64_t key) {
   ++fetches_running_;
-  ++channels_.get(envelope.source, lane_of(envelope.context)).in.fetches_running;
-  if (!paths_.fetch(receive, address)) on_fetch_ended(receive);
+  ++channels_.get(receive.matched.source, lane_of(receive.matched.context)).in.fetches_running;
+  if (!paths_.fetch(receive, key)) on_fetch_ended(receive);
 }
 
 // The rest of the message is pulled in chunks. If there is no rest, the pull releases the sender.
@@ -33,6 +37,15 @@ void Delivery::on_fetch_ended(ReceiveRequest& receive) {
   --channel.in.fetches_running;
   channel.in.pulls_due.push_back(receive);
   channels_.note_output(channel);
+}
+
+void Delivery::recall_chunks(RankId peer) {
+  for (const Lane lane : {Lane::kProgram, Lane::kCollective}) {
+    Channel& channel = channels_.get(peer, lane);
+    if (channel.in.pulls_due.empty() && channel.in.pulls_running.empty()) continue;
+    channel.in.recall_due = true;
+    channels_.note_output(channel);
+  }
 }
 
 void Delivery::complete(ReceiveRequest& receive, const Envelope& envelope) {
@@ -63,14 +76,21 @@ bool Delivery::send_pulls(Channel& channel) {
       complete(*receive, receive->matched);
     }
   }
-  return true;
+  return channels_.send_if_due(channel, channel.in.recall_due,
+                               {.kind = PacketKind::kRecall, .urgency = Urgency::kUrgent});
 }
 
 void Delivery::on_chunk(Channel& channel, const PacketHeader& header, ConstBytes data) {
   ReceiveRequest* receive = channel.in.pulls_running.front();
-  require_of_peer(receive && header.id == receive->id && header.amount == receive->arrived_bytes &&
-                      data.size() <= receive->pulled_bytes - receive->arrived_bytes,
+  require_of_peer(receive && header.id == receive->id && header.amount == receive->arrived_bytes,
                   "chunk out of order");
+  if (header.has(kEnvelopeOnly)) {
+    SLUICE_MARK("delivery: chunks were broken off for a path");
+    const std::uint64_t key = word_in(data);
+    return fetch(channel.in.pulls_running.pop_front(), key);
+  }
+  require_of_peer(data.size() <= receive->pulled_bytes - receive->arrived_bytes,
+                  "chunk beyond the end of a pull");
   receive->buffer.write(receive->arrived_bytes, data);
   receive->arrived_bytes += data.size();
   if (receive->matched.bytes >= least_bulk_bytes_ && !port_.is_local(channel.peer)) {

@@ -22,6 +22,8 @@ class Delivery {
   void from_sender(ReceiveRequest& receive, const Envelope& envelope, std::uint32_t id,
                    std::uint64_t address);
   void on_fetch_ended(ReceiveRequest& receive);
+  // Asks the peer to break off the chunks that it still owes, so that a path can fetch the rest.
+  void recall_chunks(RankId peer);
   bool is_fetching() const { return fetches_running_ > 0; }
   void complete(ReceiveRequest& receive, const Envelope& envelope);
 
@@ -29,6 +31,8 @@ class Delivery {
   bool send_pulls(Channel& channel);
 
  private:
+  void fetch(ReceiveRequest& receive, std::uint64_t key);
+
   std::size_t least_bulk_bytes_;
   Port& port_;
   Channels& channels_;

@@ -19,6 +19,7 @@ class Receiver {
 
   void on_packet(Channel& channel, const PacketHeader& header, ConstBytes payload);
   void on_fetch_ended(ReceiveRequest& receive) { delivery_.on_fetch_ended(receive); }
+  void on_path_opened(RankId peer) { delivery_.recall_chunks(peer); }
   void on_recovered() { episode_.on_recovered(); }
   void on_collective() { demand_.on_collective(); }
 

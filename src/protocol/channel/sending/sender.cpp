@@ -151,6 +151,13 @@ void Sender::on_pull(Channel& channel, std::uint32_t id, std::uint64_t offset, s
   channels_.note_output(channel);
 }
 
+void Sender::on_recall(Channel& channel) {
+  for (OutgoingMessage* each = channel.out.streaming.front(); each;
+       each = MessageList::next(*each)) {
+    each->recalled = each->envelope_only;
+  }
+}
+
 // This news has come another way than the channel's packets, and may have overtaken some of them.
 void Sender::on_fetched(SendRequest& send) {
   Channel& channel = channels_.get(send.destination, lane_of(send.context));
@@ -169,6 +176,10 @@ bool Sender::stream_chunks(Channel& channel) {
   Outbound& out = channel.out;
   while (OutgoingMessage* message = out.streaming.front()) {
     SendRequest* send = message->request;
+    if (send && message->recalled) {
+      if (!break_off_chunks(channel, *send)) return false;
+      continue;
+    }
     const std::uint64_t offset = send ? send->streamed_bytes : 0;  // a copy fits in one chunk
     const std::size_t bytes = std::min<std::uint64_t>(message->pulled_bytes - offset, max_payload_);
     const PacketHeader header{.kind = PacketKind::kChunk, .id = message->id, .amount = offset};
@@ -180,6 +191,30 @@ bool Sender::stream_chunks(Channel& channel) {
       send->streamed_bytes += bytes;
     }
   }
+  return true;
+}
+
+// The send goes back to awaiting a pull, and a last chunk tells the receiver its new key. If no
+// path will have the send, its chunks simply go on.
+bool Sender::break_off_chunks(Channel& channel, SendRequest& send) {
+  OutgoingMessage& message = send.message;
+  paths_.expose(send);
+  if (send.exposed_on) {
+    const PacketHeader header{.kind = PacketKind::kChunk,
+                              .flags = kEnvelopeOnly,
+                              .urgency = Urgency::kUrgent,
+                              .id = message.id,
+                              .amount = send.streamed_bytes};
+    const std::uint64_t key = send.bulk_key;
+    if (!channels_.send(channel, header, sizeof key,
+                        [&](Bytes payload) { std::memcpy(payload.data(), &key, sizeof key); })) {
+      BulkPaths::conceal(send);
+      return false;
+    }
+    channel.out.streaming.erase(message);
+    message.place = Place::kAwaitingPull;
+  }
+  message.recalled = false;
   return true;
 }
 

@@ -20,6 +20,7 @@ class Sender {
   void on_ask(Channel& channel, const Ask& ask);
   void on_take(Channel& channel, std::uint32_t id, bool had_data);
   void on_pull(Channel& channel, std::uint32_t id, std::uint64_t offset, std::uint64_t end);
+  void on_recall(Channel& channel);
   void on_fetched(SendRequest& send);
   void on_withdrawn(Channel& channel, std::uint32_t id, bool was_in_pool);
 
@@ -38,6 +39,7 @@ class Sender {
   bool send_granted_envelope(Channel& channel);
   bool serve_ask(Channel& channel);
   bool stream_chunks(Channel& channel);
+  bool break_off_chunks(Channel& channel, SendRequest& send);
   bool send_withdrawal(Channel& channel);
   bool keeps_program_waiting(const Outbound& out) const;
   bool send_message(Channel& channel, OutgoingMessage& message, PacketHeader header,
