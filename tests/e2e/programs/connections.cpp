@@ -27,8 +27,15 @@ void PassRoundTheRing(Stream& stream, int size = kLarge) {
   stream.FinishSends();
 }
 
+// The tests of libfabric run these scenes too, and it needs no connections of ours.
+bool UsesLibfabric() {
+  const char* choice = std::getenv("SLUICE_BULK");
+  return choice && std::string_view(choice).starts_with("libfabric");
+}
+
 // Until the connections are made, this message may travel in chunks. Later ones need not.
 void ConnectTheRing(std::size_t sockets = 2) {
+  if (UsesLibfabric()) return;
   const Sockets before = OpenTcpSockets();
   MPI_Barrier(MPI_COMM_WORLD);
   Stream stream(7);
@@ -120,7 +127,7 @@ void MorePeersThanConnections() {
     stream.StartSend((Rank() + shift) % Size(), kWorthADial);
     stream.Receive((Rank() + Size() - shift) % Size(), kWorthADial);
     stream.FinishSends();
-    if (sockets < kMostSockets) AwaitTcpSockets(sockets);
+    if (sockets < kMostSockets && !UsesLibfabric()) AwaitTcpSockets(sockets);
     MPI_Barrier(MPI_COMM_WORLD);
     EXPECT(OpenTcpSockets().size() <= kMostSockets);
   }
@@ -252,7 +259,7 @@ void TransferBesideARecovery(bool pauses) {
     stream.Send(1, kSize);
   } else if (Rank() == 1) {
     stream.Receive(0, kLarge);
-    AwaitTcpSockets(1);
+    if (!UsesLibfabric()) AwaitTcpSockets(1);
     Bytes bytes(kSize);
     MPI_Status status;
     MPI_Request request = MPI_REQUEST_NULL;

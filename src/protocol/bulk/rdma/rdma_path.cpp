@@ -26,7 +26,9 @@ void RdmaPath::conceal(SendRequest& send) {
 
 bool RdmaPath::fetch(ReceiveRequest& receive, std::uint64_t key) {
   if (port_.is_local(receive.matched.source)) return false;  // the key is then an address
-  const bool is_readable = (key & kIsReadable) != 0 && receive.pulled_bytes >= limits_.least_bytes;
+  // A message that has begun in chunks is offered again only because a TCP connection has opened.
+  const bool is_readable = (key & kIsReadable) != 0 && receive.arrived_bytes == 0 &&
+                           receive.pulled_bytes >= limits_.least_bytes;
   return (is_readable && reader_.fetch(receive, port_.now())) ||
          tcp_->fetch(receive, key & ~kIsReadable);
 }
