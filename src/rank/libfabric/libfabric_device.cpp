@@ -9,6 +9,7 @@
 
 #include "base/quantity.h"
 #include "protocol/link/framing/openssl.h"
+#include "rank/libfabric/tcp_provider.h"
 
 namespace sluice::libfabric {
 namespace {
@@ -116,7 +117,7 @@ void LibfabricDevice::close(std::unique_ptr<RdmEndpoint>& endpoint) {
 
 void LibfabricDevice::shut_down() {
   close(serving_);
-  close(reading_);
+  drop_reads();
   is_shut_down_ = true;
 }
 
@@ -160,6 +161,7 @@ rdma::Device::Start LibfabricDevice::read(std::size_t slot, RankId peer, const r
       reading_->read(slot_at(slot).first(bytes), *address, region, contexts_.at(slot));
   if (result != 0) return result == -FI_EAGAIN ? Start::kNotYet : Start::kFailed;
   is_running_.set(slot);
+  sources_[slot] = region.endpoint;
   return Start::kStarted;
 }
 
@@ -185,7 +187,20 @@ std::optional<rdma::Device::EndedRead> LibfabricDevice::take_ended_read() {
   return std::nullopt;
 }
 
+// See tcp_provider.h. The provider first takes in what the sockets still hold, which is a few
+// pieces.
+void LibfabricDevice::end_reads_by_hanging_up() {
+  constexpr int kMostTurns = 1000;
+  std::set<RdmEndpoint::Name> peers;
+  for (std::size_t slot = 0; slot < sources_.size(); ++slot) {
+    if (is_running_.test(slot)) peers.insert(sources_[slot]);
+  }
+  hang_up_on(peers);
+  for (int turn = 0; turn < kMostTurns && is_running_.any(); ++turn) take_ended_read();
+}
+
 void LibfabricDevice::drop_reads() {
+  if (is_running_.any() && is_usable() && is_tcp_provider(*info_)) end_reads_by_hanging_up();
   close(reading_);
   peers_.clear();
   stale_addresses_ = 0;

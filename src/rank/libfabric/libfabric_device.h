@@ -56,6 +56,7 @@ class LibfabricDevice final : public rdma::Device {
   void try_exposing_the_most();
   std::optional<fi_addr_t> address_of(RankId peer, const RdmEndpoint::Name& name);
   void close(std::unique_ptr<RdmEndpoint>& endpoint);
+  void end_reads_by_hanging_up();
   bool is_usable();
   Bytes slot_at(std::size_t slot) const;
 
@@ -74,6 +75,7 @@ class LibfabricDevice final : public rdma::Device {
   std::unordered_map<RankId, Peer> peers_;
   std::size_t stale_addresses_ = 0;
   std::bitset<kLimits.landing_slots> is_running_;
+  std::array<RdmEndpoint::Name, kLimits.landing_slots> sources_{};  // of the running reads
   bool is_shut_down_ = false;
   Outlook outlook_;
 };
