@@ -12,6 +12,7 @@ from pathlib import Path
 
 import chance
 import doctor
+import libfabric
 import network
 import results
 import verdict
@@ -25,10 +26,11 @@ def find(name):
     )
 
 
-def play(name, folder):
+def play(name, folder, bulk):
     """Records are kept only if there is something to see in them."""
+    scenario = libfabric.with_bulk(find(name), bulk) if bulk else find(name)
     try:
-        outcome = find(name).play(folder).outcome()
+        outcome = scenario.play(folder).outcome()
     except TimeoutError as error:
         outcome = verdict.outcome_of_hang(str(error))
     if name in doctor.FORGERIES and not outcome["complaints"]:
@@ -40,11 +42,11 @@ def play(name, folder):
     return outcome
 
 
-def audit(names, jobs):
+def audit(names, jobs, bulk=None):
     """True if every promise was kept."""
     folder, outcomes = Path(tempfile.mkdtemp(prefix="sluice-audit-")), {}
     with concurrent.futures.ProcessPoolExecutor(jobs) as pool:
-        running = {pool.submit(play, name, folder / name): name for name in names}
+        running = {pool.submit(play, name, folder / name, bulk): name for name in names}
         for future in concurrent.futures.as_completed(running):
             outcomes[running[future]] = future.result()
             print(results.describe(running[future], future.result()), flush=True)
@@ -65,6 +67,7 @@ def main():
     parser.add_argument(
         "--paths", action="store_true", help="aim the seeds at the paths from rank to rank"
     )
+    parser.add_argument("--bulk", help="give every job this --bulk, such as libfabric:net")
     parser.add_argument(
         "--jobs", type=int, default=max(1, os.cpu_count() // 4), help="scenarios at a time"
     )
@@ -81,7 +84,7 @@ def main():
         sys.exit("the scenarios are: " + " ".join(SCENARIOS))
     if any(find(name).networked for name in names) and not network.is_possible():
         sys.exit("these scenarios need network namespaces and nftables, so run as root")
-    sys.exit(not audit(names, arguments.jobs))
+    sys.exit(not audit(names, arguments.jobs, arguments.bulk))
 
 
 if __name__ == "__main__":

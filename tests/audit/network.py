@@ -29,10 +29,13 @@ table ip resets {
 
 # A connection between two ranks uses the links' port, and is known by the start of its greeting.
 # Packets that belong to one pass through the chain `ranks`, and all other TCP through `links`.
+# The connections of libfabric's providers use other ports. They too are between ranks, so they pass
+# through `ranks`, and before that through `provider`.
 PATHS = """
 table ip paths {
   set dialers { type ipv4_addr . inet_service . ipv4_addr; flags dynamic; size 65535; }
   chain ranks {}
+  chain provider {}
   chain links {}
   chain datagrams {}
   chain own_datagrams {}
@@ -51,6 +54,8 @@ table ip paths {
     jump learn
     ip saddr . tcp sport . ip daddr @dialers goto ranks
     ip daddr . tcp dport . ip saddr @dialers goto ranks
+    tcp sport != 7000-7001 tcp dport != 7000-7001 jump provider
+    tcp sport != 7000-7001 tcp dport != 7000-7001 goto ranks
     ip protocol tcp goto links
   }
 }

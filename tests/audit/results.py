@@ -24,11 +24,12 @@ CHECKS = {
 def describe(name, outcome):
     figures = outcome["figures"]
     told = f", all told after {figures['told']:.1f} s" if "told" in figures else ""
+    read = f" ({figures['libfabric'] >> 20} by libfabric)" if figures["libfabric"] else ""
     lines = [
         f"{'FAILED' if outcome['complaints'] else 'kept':6} {name}: {outcome['steps']} steps, "
         f"{figures['messages']:,} messages, {figures['recoveries']} recoveries, "
         f"{figures['fenced']} fenced, {figures['datagrams']:,} datagrams, "
-        f"{figures['rank to rank'] >> 20} MiB between ranks{told}"
+        f"{figures['rank to rank'] >> 20} MiB between ranks{read}{told}"
     ]
     return "\n".join(
         lines + [f"         {check}: {text}" for check, text in outcome["complaints"][:6]]
@@ -60,6 +61,8 @@ def table(outcomes):
         f"{total['fenced']:,} machines and links were fenced. Ranks sent {total['datagrams']:,} "
         f"datagrams, repeated {total['repeats']:,} of them, moved {total['rank to rank'] >> 20:,} "
         f"MiB on their own connections and lost {total['connections lost']:,} of those. "
+        f"Of that, libfabric read {total['libfabric'] >> 20:,} MiB and gave up "
+        f"{total['fallbacks']:,} messages. "
         f"The slowest survivor was told after {most['told']:.1f} s."
     )
     return "\n".join(rows)

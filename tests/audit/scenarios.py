@@ -2,6 +2,7 @@
 
 import signal
 
+from libfabric import LIBFABRIC
 from machine import KIB, Job
 from observer import METRICS, watching
 from paths import PATHS
@@ -204,4 +205,4 @@ OBSERVED = {
 
 SCENARIOS = (
     PATHS | STRANGERS | ONLY_DELAY | FATAL | HOSTED | OBSERVED | JUMBLES | PLACEMENTS | CORNERS
-)
+) | LIBFABRIC

@@ -48,3 +48,8 @@ class Promises(unittest.TestCase):
         if not network.is_possible() or len(os.sched_getaffinity(0)) < 2:
             self.skipTest("these need network namespaces, and two cores for a machine")
         self.assert_kept("chatter-troubled", "datagrams-lost-last", "checkpoint", jobs=2)
+
+    def test_a_read_that_outlasts_its_endpoint(self):
+        if not network.is_possible() or len(os.sched_getaffinity(0)) < 2:
+            self.skipTest("these need network namespaces, and two cores for a machine")
+        self.assert_kept("libfabric-net-half-a-read", "libfabric-rxm-half-a-read")

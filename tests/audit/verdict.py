@@ -37,6 +37,10 @@ def option(job, name, default):
     return dict(zip(job["options"][::2], job["options"][1::2])).get(name, default)
 
 
+def uses_libfabric(job):
+    return option(job, "--bulk", "tcp") != "tcp"
+
+
 def is_fatal(fault, leeway):
     seconds = fault.get("seconds", math.inf) - leeway
     if ONLY_DELAY_SECONDS <= seconds < FATAL_SECONDS:
@@ -230,6 +234,8 @@ class Verdict:
         peers = job["ranks"] - job["ranks"] // job["machines"]
         each_way = CONNECTIONS_OF_A_RANK // 2
         of_rank = min(each_way, peers) + min(each_way, 2 * peers) + 9 + 1
+        # libfabric's TCP providers have such connections too, and no limit on their number.
+        of_rank += 3 * peers * uses_libfabric(job)
         # A link may have six dials beside its connection, and so may its peer.
         of_agent = 13 * job["machines"] + ranks_each * CONNECTIONS_OF_A_RANK
         of_agent += MOST_STRANGERS * bool(self.report.get("strangers_dropped", 1))
@@ -380,8 +386,12 @@ class Verdict:
         self.figures["recoveries"] = count
         self.figures["datagrams"] = report["shortcut_packets"]
         self.figures["repeats"] = report["shortcut_repeats"]
-        self.figures["rank to rank"] = report["bulk_bytes"]["tcp"]
-        self.figures["connections lost"] = report["bulk_connections_lost"]
+        self.figures["libfabric"] = report["bulk_bytes"]["libfabric"]
+        self.figures["fallbacks"] = report["libfabric_fallbacks"]
+        self.figures["rank to rank"] = report["bulk_bytes"]["tcp"] + self.figures["libfabric"]
+        self.figures["connections lost"] = (
+            report["bulk_connections_lost"] + self.figures["fallbacks"]
+        )
         self.figures["fenced"] = report["machines_fenced"] + report["links_fenced"]
         if not self.faults and job["program"] in LOADS and not job["quirk"]:
             unexcused = [
