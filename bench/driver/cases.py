@@ -1,6 +1,6 @@
 """What is measured, and the figure that Sluice aims for in each row of the table."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 
 @dataclass(frozen=True)
@@ -32,11 +32,14 @@ class Case:
     against: Variant | None = None
     least_recoveries: int = 0  # with fewer, the run did not measure what the case is about
     cores: int | None = None  # the job is confined to this many
+    provider: str | None = None  # Sluice reads large messages with this one of libfabric's
 
     @property
     def shape(self):
         nodes = "on one node" if self.nodes == 1 else f"as {self.nodes} nodes"
-        return f"{self.ranks} ranks {nodes}" + (f" on {self.cores} cores" if self.cores else "")
+        cores = f" on {self.cores} cores" if self.cores else ""
+        path = f", by libfabric's `{self.provider}`" if self.provider else ""
+        return f"{self.ranks} ranks {nodes}{cores}{path}"
 
 
 def throughput(title, target):
@@ -96,6 +99,18 @@ LIGHT_JOB = "main_job --warmup 50 --compute 10000 --late-every 0"
 # About 82 MB a step at one collector, whose pool holds 67 MB.
 FLOOD = "main_job --steps 15 --warmup 2 --collectors 1 --burst 16 --late-every 1 --late-ms 150"
 
+
+def libfabric_cases(name, provider):
+    """These providers need no device. They are no guide to real RDMA, so they have no target."""
+    own_path = Variant("TCP", sluice_options="--bulk tcp")
+    return (
+        Case(f"libfabric-{name}-stream", 2, 2, "micro stream", (replace(*STREAM, target=None),),
+             against=own_path, provider=provider),
+        Case(f"libfabric-{name}-eight-streams", 16, 2, "micro all-streams --seconds 1",
+             (replace(*ALL_STREAMS, target=None),), against=own_path, cores=16, provider=provider),
+    )
+
+
 CASES = (
     Case("main-512", 512, 64, "main_job --steps 200", main_job_rows(2, p99_target=1)),
     Case("main-16-tcp", 16, 16, SMALL_JOB, main_job_rows(1)),
@@ -117,6 +132,8 @@ CASES = (
     Case("stream-shm", 2, 1, "micro stream", STREAM),
     Case("stream-tcp", 2, 2, "micro stream", STREAM),
     Case("eight-streams", 16, 2, "micro all-streams --seconds 1", ALL_STREAMS, cores=16),
+    *libfabric_cases("net", "net"),
+    *libfabric_cases("rxm", "tcp;ofi_rxm"),
     Case("small-collectives", 512, 64, "micro small-collectives --seconds 1", SMALL_COLLECTIVES),
     Case("large-collectives", 32, 4, "micro large-collectives --seconds 0.3", LARGE_COLLECTIVES),
     Case("idle", 8, 4, "micro idle --seconds 2", IDLE),

@@ -70,7 +70,8 @@ class Sluice:
 
     def launches(self, case):
         nodes = f"--local-nodes {case.nodes}" if case.nodes > 1 else ""
-        options = shlex.split(f"-n {case.ranks} {nodes} {self.options}")
+        bulk = f"--bulk libfabric:{case.provider}" if case.provider else ""
+        options = shlex.split(f"-n {case.ranks} {nodes} {bulk} {self.options}")  # the last wins
         command = program(self.build_folder / "bench", self.command or case.command)
         sluice = str(self.build_folder / "bin/sluice")
         return [Launch(confined(case, [sluice, "run", *options, *command]))]

@@ -71,4 +71,7 @@ def problems(outcome):
         found += [f"a run had {count} recoveries, and needs {case.least_recoveries} to count"
                   for count in recoveries(outcome.series["sluice"])
                   if count < case.least_recoveries]
+        found += [f"{count} messages fell back from libfabric to TCP"
+                  for run in outcome.series["sluice"].runs
+                  if case.provider and (count := run["report"]["libfabric_fallbacks"])]
     return found
