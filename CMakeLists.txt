@@ -7,7 +7,7 @@ include(cmake/layers.cmake)
 enable_testing()
 
 add_subdirectory(src)
-add_subdirectory(packaging)
 add_subdirectory(bench)
+add_subdirectory(packaging)
 add_subdirectory(examples)
 add_subdirectory(tests)

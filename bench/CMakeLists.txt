@@ -33,3 +33,10 @@ if(TARGET sluice_agent)
   add_executable(link_speed link_speed/main.cpp)
   target_link_libraries(link_speed PRIVATE sluice_agent)
 endif()
+
+# `sluice check` looks for this one beside the library's folder.
+if(TARGET sluice)
+  add_executable(path_check path_check/main.cpp micro/measure.cpp micro/point_to_point.cpp)
+  target_link_libraries(path_check PRIVATE bench_common)
+  set_target_properties(path_check PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/libexec)
+endif()

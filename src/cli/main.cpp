@@ -3,6 +3,7 @@
 
 #include <filesystem>
 
+#include "cli/check/check_command.h"
 #include "cli/report/report_command.h"
 #include "cli/run/mpiexec_command.h"
 #include "cli/run/run_command.h"
@@ -28,6 +29,7 @@ Usage: sluice COMMAND [ARG...]
   run         Run an MPI program, as in: sluice run -n 64 ./migrate
   status      Show what a running job is doing, and waiting for
   report      Sum up what sluice run --report wrote, or draw it with --html
+  check       Check and time the path of large messages between two machines
   --libdir    Print the folder for LD_LIBRARY_PATH, to run under another launcher
   --version   Print the version
 
@@ -61,6 +63,8 @@ void dispatch(const std::string& own_name, const Arguments& arguments) {
     show_status({arguments.begin() + 1, arguments.end()});
   } else if (command == "report") {
     show_report({arguments.begin() + 1, arguments.end()});
+  } else if (command == "check") {
+    check_path({arguments.begin() + 1, arguments.end()});
   } else if (command == pmi::kAgentCommand) {
     launch::run_hosted_agent(options_from_environment);
   } else if (command == pmi::kBridgeCommand) {

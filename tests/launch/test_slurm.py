@@ -60,6 +60,11 @@ class Slurm(hosted.Running, slurm.SlurmTest):
         self.assertEqual(sorted((self.directory / "output").read_text().splitlines()), sums(12))
         self.assertEqual(self.report()["nodes"], 3)
 
+    def test_sluice_check_takes_two_nodes_of_its_allocation(self):
+        run = self.start_command("salloc", "--quiet", "-N", 3, SLUICE, "check")
+        self.assert_succeeds(run)
+        self.assertEqual(len(run.lines("Every byte was right")), 1, run.out)
+
     def test_mpiexec_lines_in_an_allocation(self):
         def in_allocation(*line):
             return self.start_command("salloc", "--quiet", "-N", 3, "-n", 12, BUILD / "bin/mpiexec",

@@ -102,6 +102,9 @@ class Package(Scratch):
     def test_it_works(self):
         self.assert_runs_mpichs_programs(self.root / "usr")
 
+    def test_it_has_the_program_that_sluice_check_runs(self):
+        self.assertIn("Every byte was right", run(self.root / "usr/bin/sluice", "check"))
+
     def test_it_has_romio_and_its_licence(self):
         self.assertIn("University of Chicago", (self.root / "usr/share/doc/sluice/copyright.romio").read_text())
         program = self.directory / "files"

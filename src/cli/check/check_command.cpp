@@ -1,0 +1,117 @@
+#include "cli/check/check_command.h"
+
+#include <sys/mman.h>
+#include <sys/prctl.h>
+#include <sys/wait.h>
+
+#include <csignal>
+#include <filesystem>
+#include <fstream>
+
+#include "cli/run/run_command.h"
+#include "cli/run/slurm.h"
+#include "cli/subcommand.h"
+#include "launch/process/program.h"
+#include "launch/report/report.h"
+#include "launch/run.h"
+#include "os/exit_status.h"
+#include "os/file_descriptor.h"
+
+namespace sluice::cli {
+namespace {
+
+using namespace launch;
+
+constexpr const char* kFooter = R"(
+Machine 0 prints the result. The secret comes from SLUICE_SECRET or --secret-file.
+
+Examples:
+  sluice check --bulk libfabric:verbs --join head:7000 --node-id 0    on the machine called head,
+  sluice check --bulk libfabric:verbs --join head:7000 --node-id 1    and on another one
+  salloc -N 2 sluice check --bulk libfabric       on two nodes of a Slurm cluster
+  sluice check --bulk libfabric:net               both machines played by this one)";
+
+// All of these mean what they mean to `sluice run`, which checks their values.
+void declare(CLI::App& app, std::string& bulk) {
+  app.footer(kFooter);
+  app.add_option("--bulk", bulk, "The path to check (tcp)")
+      ->type_name("tcp|libfabric[:PROVIDER]")
+      ->envname("SLUICE_BULK");
+  app.add_option("--join", "Where machine 0 listens")->type_name("HOST:PORT");
+  app.add_option("--node-id", "Which of the two machines this is")->type_name("0|1");
+  app.add_option("--secret-file", "Holds the secret that both machines share")->type_name("FILE");
+  app.add_option("--interface", "For the links (the one that reaches HOST)")->type_name("NAME");
+}
+
+RunRequest job_of_two_ranks(const std::vector<std::string>& arguments, bool joins) {
+  RunRequest request{.arguments = arguments, .as_typed = {"check"}};
+  request.as_typed.insert(request.as_typed.end(), arguments.begin(), arguments.end());
+  std::vector<std::string>& words = request.arguments;
+  if (joins) {
+    words.insert(words.end(), {"--nodes", "2"});
+  } else if (nodes_to_spread_over() == 1 && !place_in_slurm_step()) {
+    words.insert(words.end(), {"--local-nodes", "2"});
+  }
+  const auto home = std::filesystem::path(own_library_directory()).parent_path();
+  words.insert(words.end(), {"-n", "2", "--library", "sluice", home / "libexec/path_check"});
+  return request;
+}
+
+// Running a job ends the process that does it, so a child must.
+int exit_code_of_job(const RunOptions& options) {
+  std::signal(SIGCHLD, SIG_DFL);  // were it ignored, there would be no exit status to wait for
+  const pid_t child = os::checked(fork(), "starting the job");
+  if (child == 0) {
+    prctl(PR_SET_PDEATHSIG, SIGINT);
+    run_job(options);
+  }
+  int status = 0;
+  os::checked(waitpid(child, &status, 0), "waiting for the job");
+  return os::exit_code_of(status);
+}
+
+// A job gives right answers even if its path fails, because the data then takes another. Only the
+// report shows that.
+void judge_paths(const Json& report, bool wants_libfabric) {
+  const Json& bytes = report.at("bulk_bytes");
+  const std::uint64_t by_libfabric = bytes.at("libfabric");
+  const std::uint64_t by_tcp = bytes.at("tcp");
+  const std::uint64_t by_agent = bytes.at("agent");
+  const auto in_mb = [](std::uint64_t count) { return static_cast<double>(count) / 1e6; };
+  fmt::print(
+      "Every byte was right: {:.1f} MB by libfabric, {:.1f} by TCP and {:.1f} through the "
+      "agents.\n",
+      in_mb(by_libfabric), in_mb(by_tcp), in_mb(by_agent));
+  flush_output();
+  if (wants_libfabric && by_tcp + by_agent > 0) {
+    throw LaunchError(
+        "some reads through libfabric failed or got no answer, so the times above are not the "
+        "fabric's; run this again with FI_LOG_LEVEL=warn to see what the provider says");
+  }
+  // A rank connects to a peer only once that has sent it some data through the agents.
+  if (!wants_libfabric && by_tcp < by_agent) {
+    throw LaunchError(
+        "the ranks could not keep up connections of their own; let the firewall pass new "
+        "connections to the links' port in both directions");
+  }
+}
+
+}  // namespace
+
+void check_path(const std::vector<std::string>& arguments) {
+  CLI::App app("Checks and times the path that large messages take between two machines",
+               "sluice check");
+  std::string bulk;
+  declare(app, bulk);
+  if (!parse_arguments(app, arguments)) return;
+  const bool joins = app.count("--join") + app.count("--node-id") > 0;
+  RunOptions options = parse_run_command(job_of_two_ranks(arguments, joins)).value();
+
+  const os::FileDescriptor report(os::checked(memfd_create("report", MFD_CLOEXEC), "memfd_create"));
+  options.report_path = fmt::format("/dev/fd/{}", report.get());
+  if (const int code = exit_code_of_job(options)) _exit(code);
+  if (options.join && options.join->self != 0) return;
+  judge_paths(Json::parse(std::ifstream(options.report_path)), bulk.starts_with("libfabric"));
+}
+
+}  // namespace sluice::cli
