@@ -2,7 +2,7 @@
 # Debian packages that it lacks: see tools/packages.txt.
 
 checks = test-release test-asan test-tsan lint
-.PHONY: all packages demo deb clean test $(checks) sim fuzz soak audit test-1000-nodes bench
+.PHONY: all packages demo deb clean test $(checks) sim fuzz soak audit test-1000-nodes test-rdma bench
 
 all: packages
 	@cmake --preset release > /dev/null
@@ -62,6 +62,12 @@ soak: all
 
 test-1000-nodes: all
 	cd tests/e2e && $(unittest) test_timesteps.Scale.test_1000_nodes
+
+test-rdma: all
+	@tools/install-packages rdma
+	@tools/unpack-guest-kernel
+	@cmake --build --preset release --target verbs_saboteur
+	cd tests/rdma && $(unittest) -v test_verbs
 
 audit: all
 	@tools/install-packages test
