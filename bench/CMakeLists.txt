@@ -28,10 +28,12 @@ foreach(program main_job micro stopwatch)
   target_link_libraries(${program} PRIVATE ${program}_objects)
 endforeach()
 
-# This one is no MPI program: it measures a layer of Sluice by itself.
+# These are no MPI programs: each measures a layer of Sluice by itself.
 if(TARGET sluice_agent)
   add_executable(link_speed link_speed/main.cpp)
   target_link_libraries(link_speed PRIVATE sluice_agent)
+  add_executable(join_cost join_cost/main.cpp)
+  target_link_libraries(join_cost PRIVATE sluice_launch)
 endif()
 
 # `sluice check` looks for this one beside the library's folder.
