@@ -2,9 +2,8 @@
 
 #include <cstdio>
 
-#include "launch/launch.h"
-#include "launch/status/status_socket.h"
 #include "os/clock.h"
+#include "os/fatal_line.h"
 #include "protocol/liveness.h"
 
 namespace sluice::launch {
@@ -28,13 +27,13 @@ AgentSetup for_hosting(AgentSetup setup) {
 HostedSupervisor::HostedSupervisor(const RunOptions& options, AgentSetup setup, RankLines& ranks,
                                    os::EventLoop& loop)
     : options_(options),
-      place_{job_id_of(setup.key), setup.self, setup.host_names},
-      deputy_(options, setup.self),
+      self_(setup.self),
+      final_report_(options, self_),
       ranks_(ranks),
       loop_(loop),
       agent_(for_hosting(std::move(setup)), loop),
-      observatory_(options, std::bind_front(&HostedSupervisor::say, this), place_, agent_.machine(),
-                   loop) {}
+      observatory_(options, std::bind_front(&HostedSupervisor::say, this), agent_.machine(), loop) {
+}
 
 void HostedSupervisor::run() {
   ranks_.welcome(agent_.inherited_descriptors(), loop_,
@@ -42,7 +41,7 @@ void HostedSupervisor::run() {
   // A rank's heartbeat counts only once it has joined.
   Time joined_by = os::now() + options_.job.silence_limit.with_slack();
   do {
-    agent_.turn(std::min({joined_by, kill_at_, leave_at_}));
+    agent_.turn(std::min(joined_by, countdown_.deadline()));
     if (joined_by != kNever && os::now() >= joined_by) {
       agent_.expect_ranks_to_have_joined();
       joined_by = kNever;
@@ -73,7 +72,7 @@ void HostedSupervisor::notice_verdict() {
   }
   wait_for(lines_to_say_, os::now() + kWritersHeadStart);
   agent_.fail_ranks(verdict->cause);
-  kill_at_ = os::now() + options_.grace;
+  countdown_.kill_within(options_.grace);
 }
 
 // All machines share one standard error, so only one speaks. If machine 0 blames itself, that is
@@ -82,7 +81,7 @@ void HostedSupervisor::notice_verdict() {
 // that has given us up sends nothing, and has spoken.
 std::optional<bool> HostedSupervisor::is_announcer(const Verdict& verdict) {
   const NodeId announcer = announcer_of(verdict, options_.job.shape);
-  if (place_.self != 0 || announcer == 0 || verdict.judge != 0) return announcer == place_.self;
+  if (self_ != 0 || announcer == 0 || verdict.judge != 0) return announcer == self_;
   if (const std::optional<Verdict>& deputys = agent_.machine().deputys_verdict()) {
     return announcer_of(*deputys, options_.job.shape) == 0;
   }
@@ -92,12 +91,7 @@ std::optional<bool> HostedSupervisor::is_announcer(const Verdict& verdict) {
 
 bool HostedSupervisor::is_over() {
   if (agent_.machine().verdict() && !failed_) return false;
-  if (kill_at_ != kNever && os::now() >= kill_at_) {
-    ranks_.kill_the_rest();
-    kill_at_ = kNever;
-    leave_at_ = os::now() + kFarewellLimit;
-  }
-  if (leave_at_ != kNever && os::now() >= leave_at_) return true;
+  if (countdown_.advance([this] { ranks_.kill_the_rest(); })) return true;
   return ranks_.all_have_left() && os::now() >= stay_until_ &&
          agent_.machine().exit_code().has_value();
 }
@@ -110,16 +104,8 @@ void HostedSupervisor::begin_report() {
   if (options_.report_path.empty()) return;
   Report report = observatory_.report_so_far();
   report.exit_code = report.verdict ? report.verdict->exit_code : 0;
-  if (place_.self == 0) report.measurements = observatory_.measurements();
-  reporting_.add([this, report] {
-    try {
-      if (place_.self == 0 || deputy_.must_write(report.verdict)) {
-        write_report(options_.report_path, report);
-      }
-    } catch (const LaunchError& error) {
-      report_trouble_ = error.what();
-    }
-  });
+  if (self_ == 0) report.measurements = observatory_.measurements();
+  reporting_.add([this, report] { report_trouble_ = final_report_.write(report); });
 }
 
 void HostedSupervisor::wait_for(const Errands& errands, Time deadline) {

@@ -1,18 +1,22 @@
 // Runs one machine of a job whose ranks belong to another launcher.
-//
-// That launcher may kill this process as soon as a rank has exited. So the report is written, and
-// a failure is announced, before any rank hears that the job has ended. Other threads do that
-// writing, because the agent must go on showing that it is alive however long it takes.
 #pragma once
 
 #include "agent/agent.h"
+#include "launch/ending.h"
 #include "launch/hosted/rank_lines.h"
 #include "launch/process/errands.h"
-#include "launch/report/report_deputy.h"
 #include "launch/status/observatory.h"
 
 namespace sluice::launch {
 
+// The main loop of a machine under srun or another MPI's mpiexec, where NodeSupervisor has no part.
+//
+// Make it when all the machine's ranks have connected to `ranks` and the join is over, and call
+// run() once, on the main thread. It owns the agent. Its other arguments must outlive it.
+//
+// The other launcher may kill this process as soon as a rank has exited. So the report is written,
+// and a failure is announced, before any rank hears that the job has ended. Other threads do that
+// writing, because the agent must go on showing that it is alive however long it takes.
 class HostedSupervisor {
  public:
   HostedSupervisor(const RunOptions& options, AgentSetup setup, RankLines& ranks,
@@ -31,8 +35,8 @@ class HostedSupervisor {
   void wait_for(const Errands& errands, Time deadline);
 
   const RunOptions& options_;
-  const Observatory::Place place_;
-  const ReportDeputy deputy_;
+  const NodeId self_;
+  const FinalReport final_report_;
   RankLines& ranks_;
   os::EventLoop& loop_;
   Agent agent_;
@@ -43,8 +47,7 @@ class HostedSupervisor {
   bool failed_ = false;
   Time deputy_heard_by_ = kNever;
   Time stay_until_{};
-  Time kill_at_ = kNever;
-  Time leave_at_ = kNever;
+  Countdown countdown_;
 };
 
 }  // namespace sluice::launch

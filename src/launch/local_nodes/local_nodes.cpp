@@ -7,8 +7,8 @@
 
 #include "launch/local_nodes/local_board.h"
 #include "launch/net/sockets.h"
-#include "launch/node/node_supervisor.h"
 #include "os/clock.h"
+#include "os/exit_status.h"
 #include "os/host_name.h"
 
 namespace sluice::launch {
@@ -64,6 +64,9 @@ Ending serve_as_agent(const Launch& launch, LocalBoard& board, NodeId self,
   _exit(ending.exit_code);
 }
 
+// The process that the user started. It forks an agent for each machine, each of which runs a
+// NodeSupervisor, and takes no part in the job itself. It tells the user of the first failure that
+// any agent posts, passes signals on, and ends the job if an agent dies. Call run() once.
 class LocalLauncher {
  public:
   explicit LocalLauncher(const Launch& launch)
@@ -78,7 +81,7 @@ class LocalLauncher {
          .on_child_exited = [this](pid_t child, int status) { on_child_exited(child, status); },
          .on_user_signal = [this](int signal) { pass_on(signal); }});
     board_.watch_verdicts(loop, [this](const Verdict& verdict) { on_verdict(verdict); });
-    while (is_waiting() && os::now() < kill_at_) loop.run_once(kill_at_);
+    while (is_waiting() && os::now() < countdown_.deadline()) loop.run_once(countdown_.deadline());
     loop.run_once(Time{});  // a verdict posted just before the last exit
     descendants_.kill_all();
     return conclude();
@@ -133,10 +136,7 @@ class LocalLauncher {
   }
 
   void on_interrupt(int signal) {
-    if (interrupted_by_ != 0) {
-      kill_at_ = os::now();
-      return;
-    }
+    if (interrupted_by_ != 0) return countdown_.kill_within({});
     interrupted_by_ = signal;
     descendants_.stop_sparing_core_dumps();
     pass_on(signal);
@@ -147,9 +147,7 @@ class LocalLauncher {
     for (const auto& [agent, node] : agents_) kill(agent, signal);
   }
 
-  void end_within(Duration grace) {
-    kill_at_ = std::min(kill_at_, os::now() + grace + kAgentEndLimit);
-  }
+  void end_within(Duration grace) { countdown_.kill_within(grace + kAgentEndLimit); }
 
   Ending conclude() {
     // If no agent was left to turn our reason into a verdict, we give it ourselves.
@@ -160,16 +158,20 @@ class LocalLauncher {
           {0, os::exit_code_for_signal(interrupted_by_), interruption_cause(interrupted_by_)});
     }
     const int exit_code = verdict_ ? shell_exit_code(verdict_->exit_code) : exit_code_;
-    if (!launch_.options.report_path.empty() && !board_.has_ended(0)) {
-      write_final_report(
-          launch_, {.job = launch_.options.job,
-                    .host_names = std::vector(launch_.options.job.shape.nodes, os::host_name()),
-                    .elapsed = os::now() - began_,
-                    .exit_code = exit_code,
-                    .verdict = verdict_,
-                    .measurements = board_.last_figures().load()});
-    }
+    if (!board_.has_ended(0)) write_report_for_machine_zero(exit_code);
     return {exit_code, interrupted_by_ != 0 && verdict_};
+  }
+
+  void write_report_for_machine_zero(int exit_code) {
+    const Report report{.job = launch_.options.job,
+                        .host_names = std::vector(launch_.options.job.shape.nodes, os::host_name()),
+                        .elapsed = os::now() - began_,
+                        .exit_code = exit_code,
+                        .verdict = verdict_,
+                        .measurements = board_.last_figures().load()};
+    if (const auto trouble = FinalReport(launch_.options, 0).write(report)) {
+      launch_.console.say(*trouble);
+    }
   }
 
   const Launch& launch_;
@@ -181,7 +183,7 @@ class LocalLauncher {
   std::optional<Verdict> verdict_;  // what we told the user
   int exit_code_ = 0;
   int interrupted_by_ = 0;
-  Time kill_at_ = kNever;
+  Countdown countdown_;  // we have no other machine to tell, so we leave as soon as we have killed
 };
 
 }  // namespace

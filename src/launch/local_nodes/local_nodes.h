@@ -1,7 +1,7 @@
 // `--local-nodes`: every machine of the job is an agent process here, on loopback.
 #pragma once
 
-#include "launch/launch.h"
+#include "launch/node/node_supervisor.h"
 
 namespace sluice::launch {
 

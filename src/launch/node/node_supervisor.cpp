@@ -7,8 +7,8 @@
 
 #include "base/quantity.h"
 #include "launch/binding/binding.h"
-#include "launch/status/status_socket.h"
 #include "os/clock.h"
+#include "os/exit_status.h"
 #include "os/process_state.h"
 #include "protocol/liveness.h"
 #include "shm/segment.h"
@@ -40,8 +40,8 @@ NodeSupervisor::NodeSupervisor(const Launch& launch, AgentSetup setup, os::Event
                                VerdictHandler on_verdict)
     : launch_(launch),
       self_(setup.self),
-      place_{job_id_of(setup.key), self_, setup.host_names},
-      deputy_(launch.options, self_),
+      host_names_(setup.host_names),
+      final_report_(launch.options, self_),
       on_verdict_(std::move(on_verdict)),
       began_(os::now()),
       rank_cpus_(bind_ranks(launch.options, launch.programs, setup)),
@@ -57,15 +57,15 @@ NodeSupervisor::NodeSupervisor(const Launch& launch, AgentSetup setup, os::Event
       end_rank_(launch.options.job.shape.first_rank(self_ + 1)),
       exec_errors_(end_rank_ - first_rank_) {
   if (Machine* machine = service_->machine()) {
-    observatory_.emplace(launch.options, std::bind_front(&Console::say, &launch.console), place_,
-                         *machine, loop);
+    observatory_.emplace(launch.options, std::bind_front(&Console::say, &launch.console), *machine,
+                         loop);
   }
 }
 
 Ending NodeSupervisor::run() {
   do {
     const Time next_start = start_ranks();
-    service_->turn(std::min({next_start, check_stopped_at_, kill_at_, leave_at_}));
+    service_->turn(std::min({next_start, check_stopped_at_, countdown_.deadline()}));
     if (check_stopped_at_ != kNever && os::now() >= check_stopped_at_) {
       check_stopped_ranks();
       service_->turn(kAtOnce);
@@ -166,7 +166,7 @@ void NodeSupervisor::check_stopped_ranks() {
 // Nothing here has got past MPI_Init, so a grace would only keep the user waiting.
 void NodeSupervisor::on_other_mpi(const std::string& cause) {
   fail(cause, kExitFailure);
-  kill_at_ = os::now();
+  countdown_.kill_within({});
 }
 
 void NodeSupervisor::on_interrupt(int signal) {
@@ -176,7 +176,7 @@ void NodeSupervisor::on_interrupt(int signal) {
     // the launcher that counts them.
     if (launch_.options.local_nodes) return;
     fail_as_interrupted(interrupted_by_);
-    kill_at_ = os::now();
+    countdown_.kill_within({});
     return;
   }
   interrupted_by_ = signal;
@@ -185,7 +185,7 @@ void NodeSupervisor::on_interrupt(int signal) {
   }
   fail_as_interrupted(signal);
   pass_on(signal);
-  kill_at_ = std::min(kill_at_, os::now() + kInterruptGrace);
+  countdown_.kill_within(kInterruptGrace);
 }
 
 // A scheduler sends SIGTERM ahead of its time limit so that the program can write a checkpoint,
@@ -203,7 +203,7 @@ void NodeSupervisor::begin_termination() {
     fail_as_interrupted(SIGTERM);
   }
   pass_on_sigterm();
-  kill_at_ = std::min(kill_at_, os::now() + launch_.options.grace);
+  countdown_.kill_within(launch_.options.grace);
 }
 
 void NodeSupervisor::fail_as_interrupted(int signal) {
@@ -244,21 +244,18 @@ bool NodeSupervisor::outlive_wrapper(RankId rank) {
 void NodeSupervisor::notice_verdict() {
   if (failed_ || !service_->verdict()) return;
   failed_ = true;
-  kill_at_ = std::min(kill_at_, os::now() + launch_.options.grace);
+  countdown_.kill_within(launch_.options.grace);
   if (service_->claim_announcement()) on_verdict_(*service_->verdict());
 }
 
 bool NodeSupervisor::is_over() {
-  if (kill_at_ != kNever && os::now() >= kill_at_) {
+  const auto kill_ranks = [this] {
     if (is_terminating_) fail_as_interrupted(SIGTERM);
     for (const auto& [child, rank] : running_) {
       if (!descendants_.must_spare(child)) kill(child, SIGKILL);
     }
-    kill_at_ = kNever;
-    leave_at_ = std::min(leave_at_, os::now() + kFarewellLimit);
-  }
-  if (leave_at_ != kNever && os::now() >= leave_at_) return true;
-  return running_.empty() && service_->exit_code().has_value();
+  };
+  return countdown_.advance(kill_ranks) || (running_.empty() && service_->exit_code().has_value());
 }
 
 int NodeSupervisor::conclude() {
@@ -267,16 +264,15 @@ int NodeSupervisor::conclude() {
                                           : service_->exit_code().value_or(kExitFailure));
   // Whatever the wrapper was to do after the program has not been done.
   if (exit_code == 0 && has_lost_a_wrapper_) exit_code = os::exit_code_for_signal(SIGTERM);
-  const bool is_ours = self_ == 0 || deputy_.must_write(service_->verdict());
-  if (!is_ours || launch_.options.report_path.empty()) return exit_code;
   Report report{.job = launch_.options.job,
-                .host_names = place_.host_names,
+                .host_names = host_names_,
                 .elapsed = os::now() - began_,
                 .exit_code = exit_code,
                 .verdict = service_->verdict()};
   if (observatory_ && self_ == 0) report.measurements = observatory_->measurements();
-  const bool written = write_final_report(launch_, report);
-  return written || exit_code != 0 ? exit_code : kExitFailure;
+  const std::optional<std::string> trouble = final_report_.write(report);
+  if (trouble) launch_.console.say(*trouble);
+  return trouble && exit_code == 0 ? kExitFailure : exit_code;
 }
 
 }  // namespace sluice::launch

@@ -5,16 +5,34 @@
 #include <map>
 #include <unordered_map>
 
-#include "launch/launch.h"
+#include "launch/ending.h"
 #include "launch/node/node_service.h"
 #include "launch/node/other_mpi_trap.h"
+#include "launch/output/console.h"
 #include "launch/process/descendants.h"
 #include "launch/process/signals.h"
-#include "launch/report/report_deputy.h"
 #include "launch/status/observatory.h"
 
 namespace sluice::launch {
 
+// What all the machines of one `sluice run` have in common.
+struct Launch {
+  const RunOptions& options;
+  const std::vector<Program>& programs;
+  Console& console;
+};
+
+// The main loop of a machine whose ranks `sluice run` starts, and the parent of those ranks.
+//
+// Make it once the machines know each other's addresses, call run() once, and then destroy it. The
+// launch and the loop must outlive it. It owns the NodeService, which is normally the agent.
+//
+// Everything here runs on the process's main thread, between two turns of the agent. Nothing may
+// block while the job runs, because the other machines take a silent agent for a dead one. So ranks
+// are started a few at a time, and lines for the user go through the Console.
+//
+// The VerdictHandler is called at most once, when the job has failed and this machine should say
+// so.
 class NodeSupervisor {
  public:
   using VerdictHandler = std::function<void(const Verdict&)>;
@@ -28,9 +46,9 @@ class NodeSupervisor {
   // Returns when the job is over for this machine, and machine 0 has written the report.
   Ending run();
 
-  // For handlers on the loop.
+  // Fails the job, unless it has failed already. Handlers on the loop may call this.
   void fail(const std::string& what, int exit_code);
-  // None unless the ranks run on Sluice.
+  // There is none unless the ranks run on Sluice.
   std::optional<Observatory>& observatory() { return observatory_; }
 
  private:
@@ -54,8 +72,8 @@ class NodeSupervisor {
 
   const Launch& launch_;
   const NodeId self_;
-  const Observatory::Place place_;
-  const ReportDeputy deputy_;
+  const std::vector<std::string> host_names_;
+  const FinalReport final_report_;
   const VerdictHandler on_verdict_;
   const Time began_;
   Descendants descendants_;
@@ -78,8 +96,7 @@ class NodeSupervisor {
   bool is_terminating_ = false;  // SIGTERM has reached some machine of the job
   std::set<RankId> sent_sigterm_;
   bool has_lost_a_wrapper_ = false;
-  Time kill_at_ = kNever;
-  Time leave_at_ = kNever;
+  Countdown countdown_;
 };
 
 }  // namespace sluice::launch

@@ -10,18 +10,23 @@
 
 namespace sluice::launch {
 
-Observatory::Observatory(const RunOptions& options, Speaker say, const Place& place,
-                         Machine& machine, os::EventLoop& loop)
-    : options_(options), say_(std::move(say)), place_(place), machine_(machine), began_(os::now()) {
+Observatory::Observatory(const RunOptions& options, Speaker say, Machine& machine,
+                         os::EventLoop& loop)
+    : options_(options),
+      say_(std::move(say)),
+      machine_(machine),
+      self_(machine.config().self),
+      job_id_(job_id_of(machine.config().key)),
+      began_(os::now()) {
   // Another user can take the name first, which must not stop the job.
-  if (os::FileDescriptor listener = listen_for_status(place_.job_id, place_.self)) {
+  if (os::FileDescriptor listener = listen_for_status(job_id_, self_)) {
     const auto on_message = [this](Door::Caller caller, const Message& request) {
       on_request(*local_door_, caller, request);
     };
     local_door_.emplace(loop, std::move(listener), kLocalKey, 0,
                         Door::Handlers{on_message, [](Door::Caller) {}});
   }
-  if (place_.self == 0 && options.metrics) {
+  if (self_ == 0 && options.metrics) {
     metrics_.emplace(loop, listen_for_metrics(*options.metrics), [this] {
       Report report = report_so_far();
       report.measurements = {machine_.totals(), RecoveryAccount{machine_.recoveries().figures()}};
@@ -38,7 +43,7 @@ void Observatory::on_request(Door& door, Door::Caller caller, const Message& req
 }
 
 void Observatory::turn() {
-  if (place_.self == 0 && start_notice_.take_turn(os::now())) announce_awaited_links();
+  if (self_ == 0 && start_notice_.take_turn(os::now())) announce_awaited_links();
   if (last_figures_ && os::now() >= figures_due_) {
     last_figures_->store(machine_.totals(), machine_.recoveries().figures());
     figures_due_ = os::now() + std::chrono::seconds(1);
@@ -47,7 +52,7 @@ void Observatory::turn() {
     for (const Request& request : std::exchange(waiting_, {})) {
       answer(request, status_from(*picture, request.detail));
     }
-    if (place_.self == 0 && picture->proves_deadlock()) announce_deadlock(*picture);
+    if (self_ == 0 && picture->proves_deadlock()) announce_deadlock(*picture);
   } else if (!waiting_.empty() && machine_.has_ended()) {
     for (const Request& request : std::exchange(waiting_, {})) {
       answer(request, status_without_survey());
@@ -61,7 +66,7 @@ Measurements Observatory::measurements() const {
 
 Report Observatory::report_so_far() const {
   return {.job = options_.job,
-          .host_names = place_.host_names,
+          .host_names = machine_.config().host_names,
           .world_ranks = machine_.config().world_ranks,
           .elapsed = os::now() - began_,
           .verdict = machine_.verdict()};
@@ -72,7 +77,7 @@ Json Observatory::status_from(const JobPicture& picture, StatusDetail detail) co
   Measurements& measured =
       report.measurements.emplace(Measurements{picture.totals(), picture.recoveries});
   // Machine 0 still has what the silent ones last told it.
-  if (place_.self == 0 && !picture.silent_machines().empty()) measured.totals = machine_.totals();
+  if (self_ == 0 && !picture.silent_machines().empty()) measured.totals = machine_.totals();
   if (detail == StatusDetail::kFull) {
     measured.pool_history = machine_.pool_history();
   } else if (measured.recoveries) {
@@ -83,7 +88,7 @@ Json Observatory::status_from(const JobPicture& picture, StatusDetail detail) co
 
 Json Observatory::status_without_survey() const {
   Report report = report_so_far();
-  if (place_.self == 0) report.measurements = measurements();
+  if (self_ == 0) report.measurements = measurements();
   Json status = job_status(report, {});
   status["state"] = machine_.verdict() ? "failed" : "ending";
   return status;
@@ -91,7 +96,7 @@ Json Observatory::status_without_survey() const {
 
 void Observatory::answer(const Request& request, Json status) const {
   if (!request.door->is_inside(request.caller)) return;
-  status["job"] = place_.job_id;
+  status["job"] = job_id_;
   status["program"] = options_.applications.front().command.front();
   SecureConnection& connection = request.door->connection(request.caller);
   connection.send({{kStatusTextKey, status.dump(-1, ' ', false, Json::error_handler_t::replace)}});
@@ -101,9 +106,10 @@ void Observatory::answer(const Request& request, Json status) const {
 void Observatory::announce_awaited_links() {
   constexpr std::size_t kMostNamed = 4;
   const StartProgress progress = machine_.start_progress(os::now());
+  const std::vector<std::string>& hosts = machine_.config().host_names;
   const auto name = [&](NodeId node) {
-    const bool is_known = static_cast<std::size_t>(node) < place_.host_names.size();
-    return fmt::format("machine {} ({})", node, is_known ? place_.host_names[node] : "?");
+    const bool is_known = static_cast<std::size_t>(node) < hosts.size();
+    return fmt::format("machine {} ({})", node, is_known ? hosts[node] : "?");
   };
   std::vector<std::string> waits;
   for (const Leaders::Entry& entry : progress.longest_waits.entries()) {

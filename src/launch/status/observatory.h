@@ -3,7 +3,6 @@
 #pragma once
 
 #include "agent/agent.h"
-#include "launch/launch.h"
 #include "launch/net/door.h"
 #include "launch/start_notice.h"
 #include "launch/status/last_figures.h"
@@ -14,16 +13,9 @@ namespace sluice::launch {
 
 class Observatory {
  public:
-  struct Place {
-    std::string job_id;
-    NodeId self = 0;
-    std::vector<std::string> host_names;
-  };
-
   using Speaker = std::function<void(const std::string& line)>;
 
-  Observatory(const RunOptions& options, Speaker say, const Place& place, Machine& machine,
-              os::EventLoop& loop);
+  Observatory(const RunOptions& options, Speaker say, Machine& machine, os::EventLoop& loop);
 
   // The door must last as long as turns are taken.
   void on_request(Door& door, Door::Caller caller, const Message& request);
@@ -50,8 +42,9 @@ class Observatory {
 
   const RunOptions& options_;
   const Speaker say_;
-  const Place& place_;
   Machine& machine_;
+  const NodeId self_;
+  const std::string job_id_;
   const Time began_;
   StartNotice start_notice_{options_};
   std::optional<Door> local_door_;

@@ -2,11 +2,12 @@
 // job if one fails. Machine 0 decides when a barrier, or the job, is over.
 #include <fmt/format.h>
 
-#include "launch/launch.h"
+#include "launch/ending.h"
 #include "launch/node/node_service.h"
 #include "launch/system_mpich/pmi_server.h"
 #include "launch/system_mpich/star.h"
 #include "os/clock.h"
+#include "os/exit_status.h"
 
 namespace sluice::launch {
 namespace {

@@ -1,0 +1,85 @@
+// How a job ends, whichever way it was started.
+//
+// Three classes supervise processes. NodeSupervisor starts one machine's ranks itself,
+// HostedSupervisor serves ranks that another launcher has started, and the launcher of
+// `--local-nodes` watches over the agents that it has forked. They have different ways to learn of
+// a failure and to kill a process, but they follow the same timetable and the same rule for the
+// report. Both are here.
+#pragma once
+
+#include <filesystem>
+#include <future>
+#include <optional>
+
+#include "base/function_ref.h"
+#include "launch/report/report.h"
+#include "launch/run_options.h"
+
+namespace sluice::launch {
+
+// After Ctrl-C or a hangup, ranks have this long to act on the signal. SIGTERM gives the whole
+// grace.
+inline constexpr Duration kInterruptGrace = std::chrono::seconds(1);
+// When a failed job's ranks have been killed, a machine goes on telling the others for this long.
+inline constexpr Duration kFarewellLimit = std::chrono::seconds(1);
+
+struct Ending {
+  int exit_code = 0;
+  bool interrupted = false;  // the user is waiting, so we do not wait long for a slow reader
+};
+
+// The timetable of a job that must end although its processes may not want to. They first get a
+// grace period, and are then killed. The supervisor leaves kFarewellLimit after that, even if the
+// other machines have not answered.
+//
+// The supervisor calls kill_within() for each reason to end the job, never sleeps beyond
+// deadline(), and calls advance() after every turn of its loop. A job that ends well never starts
+// the countdown.
+class Countdown {
+ public:
+  // Of several calls, the one that gives the earliest time counts.
+  void kill_within(Duration grace);
+  Time deadline() const { return std::min(kill_at_, leave_at_); }
+  // Calls `kill` if the grace period has just run out. Returns true once it is time to leave.
+  bool advance(FunctionRef<void()> kill);
+
+ private:
+  Time kill_at_ = kNever;
+  Time leave_at_ = kNever;
+};
+
+// Which machine speaks for a failed job: machine 0, or machine 1 if machine 0 is what failed.
+NodeId announcer_of(const Verdict& verdict, const JobShape& shape);
+
+// Writes the file that `--report` asks for, if that is this machine's task.
+//
+// It is normally machine 0's. If machine 0 is lost, machine 1 acts as its deputy and writes a
+// report with the cause and no figures, so that an earlier job's report is not taken for this
+// one's. Every machine makes one of these as the job begins, and calls write() once as it ends.
+class FinalReport {
+ public:
+  FinalReport(const RunOptions& options, NodeId self);
+
+  // Returns a line for the user if the file could not be written. This may wait for a file server,
+  // and may be called on any thread.
+  std::optional<std::string> write(const Report& report) const;
+
+ private:
+  bool is_ours(const std::optional<Verdict>& verdict) const;
+  std::filesystem::file_time_type last_change() const;
+
+  const RunOptions& options_;
+  const NodeId self_;
+  // Only the deputy has this. Another thread finds it out, since the file server may be slow and
+  // the job's links are waiting.
+  std::shared_future<std::filesystem::file_time_type> change_before_job_;
+};
+
+// The causes of two failures that a supervisor finds by itself.
+std::string interruption_cause(int signal);
+std::string forwarder_death_cause(int wait_status);
+
+// Only the low byte of an exit code reaches the shell, and a failure must not turn into 0 there.
+int shell_exit_code(int code);
+
+}  // namespace sluice::launch
