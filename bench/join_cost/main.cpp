@@ -2,11 +2,10 @@
 //
 // Each of them is a process on loopback. No ranks are started and no links are made.
 #include <fmt/format.h>
-#include <sodium.h>
 #include <sys/resource.h>
 #include <sys/wait.h>
 
-#include "launch/join/join_guest.h"
+#include "launch/join/join.h"
 #include "launch/join/join_host.h"
 #include "launch/net/sockets.h"
 #include "launch/process/pipe.h"
@@ -45,7 +44,8 @@ struct Usage {
 
 int main(int argc, char** argv) {
   const int machines = argc > 1 ? std::atoi(argv[1]) : 1000;
-  if (machines < 2 || sodium_init() < 0) return kExitBadUsage;
+  if (machines < 2) return kExitBadUsage;
+  start_libsodium();
   const std::uint16_t port = port_of(local_address(listen_on(loopback_address()).get()));
   // An invited machine takes any port for its links, so the guests do not search for free ones.
   RunOptions options{

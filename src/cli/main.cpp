@@ -4,13 +4,10 @@
 #include <filesystem>
 
 #include "cli/check/check_command.h"
-#include "cli/report/report_command.h"
 #include "cli/run/mpiexec_command.h"
 #include "cli/run/run_command.h"
-#include "cli/status/status_command.h"
 #include "cli/subcommand.h"
-#include "launch/hosted/hosted_agent.h"
-#include "launch/hosted/pmix_bridge.h"
+#include "launch/hosted/hosted.h"
 #include "launch/option_values.h"
 #include "launch/process/program.h"
 #include "launch/run.h"
@@ -92,7 +89,6 @@ int main(int argc, char** argv) {
     return 0;
   } catch (const std::exception& error) {
     fmt::print(stderr, "sluice: {}\n", error.what());
-    const auto* refusal = dynamic_cast<const sluice::launch::LaunchError*>(&error);
-    return refusal ? refusal->exit_code : sluice::launch::kExitFailure;
+    return sluice::launch::exit_code_for(error);
   }
 }

@@ -1,4 +1,5 @@
-// What the commands share in reading their arguments.
+// The commands that look at a job, and what they share with `sluice run` in reading their
+// arguments.
 #pragma once
 
 #include <fmt/format.h>
@@ -8,6 +9,11 @@
 #include "launch/run_options.h"
 
 namespace sluice::cli {
+
+// `sluice status` and `sluice report`, given the arguments that follow those words. Both throw
+// LaunchError.
+void show_status(const std::vector<std::string>& arguments);
+void show_report(const std::vector<std::string>& arguments);
 
 // False if the user asked for help, and has had it. Throws LaunchError.
 inline bool parse_arguments(CLI::App& app, const std::vector<std::string>& arguments) {
@@ -28,5 +34,13 @@ inline void flush_output() {
     throw std::system_error(errno, std::generic_category(), "cannot write the output");
   }
 }
+
+// The job's secret is never an option's value, which `ps` would show. This returns SLUICE_SECRET
+// and removes it, so that neither the ranks nor /proc have it. The result is empty if it was not
+// set.
+std::string take_secret_from_environment();
+
+// Returns the file's contents without the line's end. Throws LaunchError.
+std::string read_secret_file(const std::string& path);
 
 }  // namespace sluice::cli

@@ -4,7 +4,7 @@
 
 #include <csignal>
 
-#include "launch/join/join_guest.h"
+#include "launch/join/join.h"
 #include "launch/join/join_host.h"
 #include "launch/local_nodes/local_nodes.h"
 #include "launch/net/sockets.h"
@@ -16,9 +16,6 @@ namespace sluice::launch {
 namespace {
 
 bool is_machine_zero(const RunOptions& options) { return !options.join || options.join->self == 0; }
-bool writes_report(const RunOptions& options) {
-  return is_machine_zero(options) && !options.report_path.empty();
-}
 
 void prepare_process() {
   // Were a standard stream closed, a socket of ours would take its number.
@@ -28,7 +25,7 @@ void prepare_process() {
   std::signal(SIGINT, SIG_DFL);  // a shell ignores it for background commands
   disregard_user_signals();
   raise_file_limit();
-  if (sodium_init() < 0) throw LaunchError("libsodium cannot start");
+  start_libsodium();
 }
 
 [[noreturn]] void run_with_console(const RunOptions& options, const std::vector<Program>& programs,
@@ -43,7 +40,7 @@ void prepare_process() {
   }
   const bool output_is_whole = console.finish(ending.interrupted);
   if (output_is_whole || ending.exit_code != 0) _exit(ending.exit_code);
-  if (writes_report(options)) {
+  if (is_machine_zero(options) && !options.report_path.empty()) {
     mark_report_as_failed(options.report_path, "some of the ranks' output was lost");
   }
   _exit(kExitFailure);
@@ -64,6 +61,11 @@ void prepare_process() {
 
 }  // namespace
 
+void check_report_and_metrics(const RunOptions& options) {
+  if (!options.report_path.empty()) check_report_path(options.report_path);
+  if (options.metrics) listen_for_metrics(*options.metrics);  // only to try
+}
+
 AgentSetup only_machine(const RunOptions& options) {
   AgentSetup setup{.job = options.job,
                    .addresses = {loopback_address()},
@@ -76,9 +78,7 @@ AgentSetup only_machine(const RunOptions& options) {
 void run_job(const RunOptions& options) {
   prepare_process();
   const std::vector<Program> programs = find_programs(options);
-  if (writes_report(options)) check_report_path(options.report_path);
-  if (is_machine_zero(options) && options.metrics)
-    listen_for_metrics(*options.metrics);  // only to try
+  if (is_machine_zero(options)) check_report_and_metrics(options);
 
   if (options.local_nodes) run_with_console(options, programs, run_local_nodes);
   os::EventLoop loop;

@@ -1,10 +1,19 @@
-// `sluice run`, in whichever of its three forms the options describe.
+// `sluice run`, which is where to start reading this folder.
+//
+// It has three forms. A job of one machine goes straight to a NodeSupervisor (node/), which starts
+// the ranks and runs their agent. With `--join`, each machine first learns the others' addresses
+// (join/). With `--local-nodes`, this process forks a NodeSupervisor for each machine
+// (local_nodes/). Ranks that another launcher has started do not come this way; see hosted/.
 #pragma once
 
 #include "agent/agent.h"
 #include "launch/run_options.h"
 
 namespace sluice::launch {
+
+// Machine 0 calls this before the job starts, so that the user hears at once of a report that
+// cannot be written or of a port that is taken. Throws LaunchError.
+void check_report_and_metrics(const RunOptions& options);
 
 // For a job of one machine, which needs no join.
 AgentSetup only_machine(const RunOptions& options);

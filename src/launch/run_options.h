@@ -23,6 +23,11 @@ struct LaunchError : std::runtime_error {
   int exit_code;
 };
 
+inline int exit_code_for(const std::exception& error) {
+  const auto* refusal = dynamic_cast<const LaunchError*>(&error);
+  return refusal ? refusal->exit_code : kExitFailure;
+}
+
 [[noreturn]] inline void refuse_usage(const std::string& line) {
   throw LaunchError(line, kExitBadUsage);
 }

@@ -1,4 +1,4 @@
-#include "cli/report/report_command.h"
+// `sluice report`: sums up a report's file in a few lines, or draws it as a web page.
 
 #include <cstring>
 #include <filesystem>

@@ -6,7 +6,6 @@
 #include <charconv>
 
 #include "cli/run/slurm.h"
-#include "cli/secret.h"
 #include "cli/subcommand.h"
 #include "launch/option_values.h"
 

@@ -7,7 +7,7 @@
 #include <filesystem>
 #include <memory>
 
-#include "launch/net/secure_connection.h"
+#include "launch/net/keys.h"
 #include "launch/run_options.h"
 #include "os/argument_list.h"
 #include "pmi/client.h"

@@ -4,7 +4,7 @@
 
 #include <list>
 
-#include "launch/join/applicant.h"
+#include "launch/join/join.h"
 #include "launch/net/sockets.h"
 #include "launch/status/status_socket.h"
 #include "launch/status/wording.h"

@@ -3,7 +3,7 @@
 
 #include "launch/report/report.h"
 #include "launch/run_options.h"
-#include "launch/status/status_request.h"
+#include "launch/status/status_socket.h"
 
 namespace sluice::cli {
 

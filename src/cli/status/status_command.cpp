@@ -1,13 +1,11 @@
-#include "cli/status/status_command.h"
-
-#include <sodium.h>
+// `sluice status`: its options, and how it prints what status_client.h has fetched.
 
 #include <thread>
 
-#include "cli/secret.h"
 #include "cli/status/status_client.h"
 #include "cli/subcommand.h"
 #include "cli/summary.h"
+#include "launch/net/keys.h"
 #include "launch/option_values.h"
 
 namespace sluice::cli {
@@ -82,7 +80,7 @@ void show_status(const std::vector<std::string>& arguments) {
       ->type_name("FILE")
       ->envname("SLUICE_SECRET_FILE");
   if (!parse_arguments(app, arguments)) return;
-  if (sodium_init() < 0) throw LaunchError("libsodium cannot start");
+  start_libsodium();
 
   const Fetch fetch = find_job(options);
   const StatusDetail detail = options.json ? StatusDetail::kFull : StatusDetail::kBrief;

@@ -1,30 +1,79 @@
-#include "launch/hosted/hosted_agent.h"
-
-#include <sodium.h>
+#include <fmt/format.h>
 #include <sys/socket.h>
+#include <sys/stat.h>
 
+#include <sstream>
+
+#include "launch/hosted/hosted.h"
 #include "launch/hosted/hosted_supervisor.h"
-#include "launch/hosted/invitation.h"
-#include "launch/hosted/leave_rank.h"
-#include "launch/join/join_guest.h"
+#include "launch/join/join.h"
 #include "launch/join/join_host.h"
+#include "launch/net/interfaces.h"
+#include "launch/net/keys.h"
+#include "launch/net/sockets.h"
 #include "launch/process/file_limit.h"
-#include "launch/report/report.h"
 #include "launch/run.h"
+#include "os/host_name.h"
 #include "pmi/meeting.h"
 #include "pmi/placement.h"
 
 namespace sluice::launch {
 namespace {
 
+constexpr const char* kInvitationKey = "sluice-invitation";  // SECRET,PORT,HOST,HOST...
+constexpr std::size_t kMostHosts = 16;                       // a value holds 1,024 characters
+
+std::string host_key(NodeId node) { return fmt::format("sluice-host-{}", node); }
+
+// The same for machines that reach each other on loopback.
+std::string own_network() {
+  struct stat name_space {};
+  stat("/proc/self/ns/net", &name_space);
+  return fmt::format("{}-{}", boot_id(), name_space.st_ino);
+}
+
+std::vector<std::string> hosts_to_offer(pmi::Client& launcher, const pmi::Placement& placement,
+                                        const RunOptions& options) {
+  if (!options.interface.empty()) return {host_of(interface_address(options.interface, AF_INET))};
+  const std::string network = own_network();
+  for (NodeId node = 1; node < options.job.shape.nodes; ++node) {
+    if (launcher.get(host_key(node), placement.first_world_rank(node)) == network) continue;
+    std::vector<std::string> hosts = outward_hosts();
+    if (hosts.empty()) throw LaunchError(os::host_name() + " has no network address but loopback");
+    hosts.resize(std::min(hosts.size(), kMostHosts));
+    return hosts;
+  }
+  return {host_of(loopback_address())};
+}
+
+// An invitation is to these agents what `--join` and the secret are to `sluice run`. Machine 0
+// makes it up, and the other launcher's key-value store carries it to the rest.
+void send_invitation(pmi::Client& launcher, const std::string& secret, std::uint16_t port,
+                     const std::vector<std::string>& hosts) {
+  launcher.put(kInvitationKey, fmt::format("{},{},{}", secret, port, fmt::join(hosts, ",")));
+}
+
+JoinOptions read_invitation(pmi::Client& launcher, NodeId self) {
+  std::istringstream invitation(launcher.get(kInvitationKey, 0));
+  JoinOptions join{.self = self, .is_by_invitation = true};
+  std::getline(invitation, join.secret, ',') >> join.port;
+  std::getline(invitation.ignore(), join.host, ',');
+  for (std::string host; std::getline(invitation, host, ',');) join.other_hosts.push_back(host);
+  return join;
+}
+
 void become_agent() {
   leave_rank("sluice-agent",
              [](pid_t agent) { send(pmi::kFirstRankSocket, &agent, sizeof agent, MSG_NOSIGNAL); });
   raise_file_limit();
-  if (sodium_init() < 0) throw LaunchError("libsodium cannot start");
+  start_libsodium();
 }
 
-// One machine's start-up and run. It speaks to the launcher in the name of its first rank.
+// One machine's start-up. Call start(), and then run the supervisor.
+//
+// It speaks to the launcher in the name of the machine's first rank, and passes two of the
+// launcher's barriers. Before the first, every machine publishes where its ranks can call it and
+// which network it is on. Before the second, machine 0 publishes the invitation to the join.
 class HostedMachine {
  public:
   HostedMachine(pmi::Client& launcher, const OptionReader& read_options)
@@ -35,10 +84,9 @@ class HostedMachine {
         ranks_(placement_.shape, self_) {}
 
   void start() {
-    if (self_ == 0 && !options_.report_path.empty()) check_report_path(options_.report_path);
-    if (self_ == 0 && options_.metrics) listen_for_metrics(*options_.metrics);  // only to try
+    if (self_ == 0) check_report_and_metrics(options_);
     launcher_.put(pmi::agent_key(self_), ranks_.socket_name());
-    offer_host(launcher_, self_);
+    launcher_.put(host_key(self_), own_network());
     launcher_.barrier(options_.start_timeout());
     AgentSetup setup = placement_.shape.nodes == 1 ? only_machine(options_) : join();
     ranks_.gather(options_.start_timeout());
@@ -61,10 +109,10 @@ class HostedMachine {
       options_.join = read_invitation(launcher_, self_);
       return join_as_guest(options_, loop_);
     }
-    Invitation invitation(launcher_, placement_, options_);
-    options_.join = invitation.own_options();
+    const std::vector<std::string> hosts = hosts_to_offer(launcher_, placement_, options_);
+    options_.join = {.host = hosts.front(), .secret = random_text(), .is_by_invitation = true};
     host_.emplace(options_, loop_);
-    invitation.send(host_->port());
+    send_invitation(launcher_, options_.join->secret, host_->port(), hosts);
     launcher_.barrier(options_.start_timeout());
     return host_->gather();
   }
@@ -93,9 +141,7 @@ void run_hosted_agent(const OptionReader& read_options) {
   } catch (const pmi::ProcessLost& loss) {
     pmi::refuse_job(launcher, loss);
   } catch (const std::exception& error) {
-    const auto* refusal = dynamic_cast<const LaunchError*>(&error);
-    pmi::refuse_job(launcher, launcher.rank() == 0 ? 0 : 1, error.what(),
-                    refusal ? refusal->exit_code : kExitFailure);
+    pmi::refuse_job(launcher, launcher.rank() == 0 ? 0 : 1, error.what(), exit_code_for(error));
   }
   close(launcher.socket());
   // Until now, the launcher was to kill us along with the ranks. From now on we see them die, and

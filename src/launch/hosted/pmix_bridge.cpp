@@ -1,11 +1,9 @@
-#include "launch/hosted/pmix_bridge.h"
-
 #include <fmt/format.h>
 #include <sys/socket.h>
 
 #include <thread>
 
-#include "launch/hosted/leave_rank.h"
+#include "launch/hosted/hosted.h"
 #include "launch/hosted/pmix_session.h"
 #include "launch/run_options.h"
 #include "pmi/meeting.h"

@@ -9,7 +9,7 @@
 #include <csignal>
 
 #include "base/quantity.h"
-#include "launch/net/secure_connection.h"
+#include "launch/net/keys.h"
 #include "launch/net/sockets.h"
 #include "launch/run_options.h"
 #include "os/clock.h"

@@ -1,11 +1,10 @@
-#include "launch/join/join_guest.h"
 
 #include <fmt/format.h>
 #include <sodium.h>
 
 #include <thread>
 
-#include "launch/join/applicant.h"
+#include "launch/join/join.h"
 #include "launch/net/sockets.h"
 #include "launch/option_values.h"
 #include "launch/start_notice.h"

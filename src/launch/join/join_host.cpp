@@ -6,7 +6,7 @@
 #include "launch/option_values.h"
 #include "launch/process/file_limit.h"
 #include "launch/start_notice.h"
-#include "launch/status/status_request.h"
+#include "launch/status/status_socket.h"
 #include "os/clock.h"
 
 namespace sluice::launch {

@@ -1,7 +1,7 @@
 // The join as machine 0 sees it.
 #pragma once
 
-#include "launch/join/applicant.h"
+#include "launch/join/join.h"
 #include "launch/net/door.h"
 
 namespace sluice::launch {

@@ -7,14 +7,43 @@
 
 #include "launch/process/pipe.h"
 #include "launch/process/shared_array.h"
-#include "launch/status/last_figures.h"
+#include "launch/report/report.h"
 #include "os/event_loop.h"
 #include "os/socket_address.h"
 #include "protocol/control/verdict.h"
 #include "protocol/job_settings.h"
+#include "shm/published.h"
 
 namespace sluice::launch {
 
+// Machine 0's agent stores the job's figures here once a second. The launcher loads them if that
+// agent dies before it has written the report. All zeroes is the starting state.
+class LastFigures {
+ public:
+  void store(const JobTotals& totals, const RecoveryFigures& recoveries) {
+    figures_.store({totals, recoveries});
+    has_any_.store(true);
+  }
+  std::optional<Measurements> load() const {
+    if (!has_any_.load()) return std::nullopt;
+    const Figures figures = figures_.load().value_or(Figures{});
+    return Measurements{figures.totals, RecoveryAccount{figures.recoveries}};
+  }
+
+ private:
+  struct Figures {
+    JobTotals totals;
+    RecoveryFigures recoveries;
+  };
+
+  shm::Published<Figures> figures_;
+  std::atomic<bool> has_any_;
+};
+
+// The launcher makes this before it forks, so every agent has a copy, and all the copies share the
+// same memory and pipes. The launcher fills in the addresses and then calls start(). An agent calls
+// wait_for_start() before anything else, and only reads the addresses after that. Failures travel
+// from the agents to the launcher as verdicts, and from the launcher to all agents as the alarm.
 class LocalBoard {
  public:
   using Handler = std::function<void(const Verdict&)>;

@@ -43,7 +43,7 @@ Ending serve_as_agent(const Launch& launch, LocalBoard& board, NodeId self,
   board.watch_alarm(loop, [&](const Verdict& why) { supervisor.fail(why.cause, why.exit_code); });
   if (std::optional<Observatory>& observatory = supervisor.observatory();
       observatory && self == 0 && !launch.options.report_path.empty()) {
-    observatory->leave_figures_in(board.last_figures());
+    observatory->pass_figures_to(std::bind_front(&LastFigures::store, &board.last_figures()));
   }
   const Ending ending = supervisor.run();
   board.mark_ended(self);  // before any wait for a core dump, which the launcher may take over

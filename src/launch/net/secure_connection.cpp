@@ -56,19 +56,6 @@ class FrameCipher {
 
 }  // namespace
 
-std::string random_text() {
-  std::array<unsigned char, 32> bytes{};
-  std::array<char, 2 * bytes.size() + 1> text{};
-  randombytes_buf(bytes.data(), bytes.size());
-  return sodium_bin2hex(text.data(), text.size(), bytes.data(), bytes.size());
-}
-
-std::string random_bytes(std::size_t count) {
-  std::string bytes(count, '\0');
-  randombytes_buf(bytes.data(), count);
-  return bytes;
-}
-
 SecureConnection::SecureConnection(os::EventLoop& loop, os::FileDescriptor socket, Role role,
                                    const Key& key, Handlers handlers)
     : loop_(loop),

@@ -10,15 +10,12 @@
 #include <nlohmann/json.hpp>
 #include <string>
 
-#include "launch/net/key_exchange.h"
+#include "launch/net/keys.h"
 #include "os/event_loop.h"
 
 namespace sluice::launch {
 
 using Message = nlohmann::json;
-
-std::string random_bytes(std::size_t count);
-std::string random_text();  // 256 bits, in hexadecimal
 
 class SecureConnection {
  public:

@@ -8,7 +8,7 @@
 #include <climits>
 #include <filesystem>
 
-#include "launch/net/secure_connection.h"
+#include "launch/net/keys.h"
 #include "launch/net/sockets.h"
 #include "launch/process/program.h"
 #include "pmi/meeting.h"

@@ -44,8 +44,8 @@ void Observatory::on_request(Door& door, Door::Caller caller, const Message& req
 
 void Observatory::turn() {
   if (self_ == 0 && start_notice_.take_turn(os::now())) announce_awaited_links();
-  if (last_figures_ && os::now() >= figures_due_) {
-    last_figures_->store(machine_.totals(), machine_.recoveries().figures());
+  if (on_figures_ && os::now() >= figures_due_) {
+    on_figures_(machine_.totals(), machine_.recoveries().figures());
     figures_due_ = os::now() + std::chrono::seconds(1);
   }
   if (const std::unique_ptr<JobPicture> picture = machine_.take_picture()) {

@@ -5,9 +5,8 @@
 #include "agent/agent.h"
 #include "launch/net/door.h"
 #include "launch/start_notice.h"
-#include "launch/status/last_figures.h"
 #include "launch/status/metrics.h"
-#include "launch/status/status_request.h"
+#include "launch/status/status_socket.h"
 
 namespace sluice::launch {
 
@@ -24,8 +23,9 @@ class Observatory {
 
   Report report_so_far() const;  // without measurements
   Measurements measurements() const;
-  // From now on, once a second.
-  void leave_figures_in(LastFigures& place) { last_figures_ = &place; }
+  // From now on, turn() calls the handler once a second.
+  using FiguresHandler = std::function<void(const JobTotals&, const RecoveryFigures&)>;
+  void pass_figures_to(FiguresHandler handler) { on_figures_ = std::move(handler); }
 
  private:
   struct Request {
@@ -51,7 +51,7 @@ class Observatory {
   std::optional<MetricsServer> metrics_;
   std::vector<Request> waiting_;
   bool has_announced_deadlock_ = false;
-  LastFigures* last_figures_ = nullptr;
+  FiguresHandler on_figures_;
   Time figures_due_{};
 };
 

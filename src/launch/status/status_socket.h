@@ -4,11 +4,24 @@
 
 #include <map>
 #include <string>
+#include <vector>
 
-#include "launch/net/secure_connection.h"
+#include "launch/net/keys.h"
+#include "os/file_descriptor.h"
 #include "protocol/job_settings.h"
 
 namespace sluice::launch {
+
+// A request is the same here and at the join's port. The answer has kStatusTextKey or kRefusalKey.
+inline constexpr const char* kStatusKey = "status";  // its value is a StatusDetail
+// Holds the answer as JSON text, whose fields keep their order.
+inline constexpr const char* kStatusTextKey = "json";
+
+enum class StatusDetail : std::uint8_t {
+  kIdentity,  // which job this is, with no survey
+  kBrief,     // without the report's long lists
+  kFull,
+};
 
 // It is the kernel's word that counts there, so the framing's key is no secret.
 inline constexpr Key kLocalKey{};

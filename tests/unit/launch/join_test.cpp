@@ -4,7 +4,7 @@
 
 #include <future>
 
-#include "launch/join/join_guest.h"
+#include "launch/join/join.h"
 #include "launch/join/join_host.h"
 #include "launch/net/sockets.h"
 

@@ -1,4 +1,4 @@
-#include "launch/join/applicant.h"
+#include "launch/join/join.h"
 
 #include <fmt/format.h>
 

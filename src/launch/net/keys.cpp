@@ -1,8 +1,9 @@
-#include "launch/net/key_exchange.h"
+#include "launch/net/keys.h"
 
 #include <sodium.h>
 
 #include "base/check.h"
+#include "launch/run_options.h"
 
 namespace sluice::launch {
 namespace {
@@ -11,6 +12,23 @@ const unsigned char* raw(const void* bytes) { return static_cast<const unsigned 
 unsigned char* raw(void* bytes) { return static_cast<unsigned char*>(bytes); }
 
 }  // namespace
+
+void start_libsodium() {
+  if (sodium_init() < 0) throw LaunchError("libsodium cannot start");
+}
+
+std::string random_text() {
+  std::array<unsigned char, 32> bytes{};
+  std::array<char, 2 * bytes.size() + 1> text{};
+  randombytes_buf(bytes.data(), bytes.size());
+  return sodium_bin2hex(text.data(), text.size(), bytes.data(), bytes.size());
+}
+
+std::string random_bytes(std::size_t count) {
+  std::string bytes(count, '\0');
+  randombytes_buf(bytes.data(), count);
+  return bytes;
+}
 
 Key derive_key(const Key& key, std::initializer_list<std::string_view> pieces) {
   crypto_generichash_state state;

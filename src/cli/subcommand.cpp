@@ -1,4 +1,4 @@
-#include "cli/secret.h"
+#include "cli/subcommand.h"
 
 #include <fmt/format.h>
 

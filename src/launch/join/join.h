@@ -1,0 +1,75 @@
+// The join: how machines that were started separately, in any order, find each other.
+//
+// At first they know only the address of machine 0 and the job's secret. Every other machine, a
+// guest, calls machine 0 and sends an Application. When all have called, machine 0 (JoinHost)
+// answers each with the JoinRoster, from which they all derive the same addresses and the same key
+// for the job. If the job cannot start, it answers with a refusal instead.
+#pragma once
+
+#include <map>
+
+#include "agent/agent.h"
+#include "launch/net/secure_connection.h"
+#include "launch/run_options.h"
+
+namespace sluice::launch {
+
+inline constexpr const char* kVersionTerm = "Sluice version";
+
+struct Application {
+  // What all machines must agree on, by the name that the user knows it by.
+  std::map<std::string, std::string> terms;
+  NodeId node = 0;
+  std::string attempt;  // random; tells a process that calls again from another with its node id
+  std::string host_name;
+  std::string boot_id;    // the same for machines that share their cores
+  std::string link_host;  // empty: the address that this message comes from
+  std::uint16_t link_port = 0;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Application, terms, node, attempt, host_name, boot_id, link_host,
+                                   link_port)
+
+// Columns by machine, which keeps it small: everyone gets all of it.
+struct JoinRoster {
+  // Of the job's key; random. It must stay hidden: with it, a link's handshake would confirm a
+  // guess of the secret.
+  std::string seed;
+  std::vector<std::string> host_names;
+  std::vector<std::string> hosts;  // as machine 0 sees them, in numbers
+  std::vector<std::uint16_t> link_ports;
+  std::vector<std::int32_t> nodes_on_host;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(JoinRoster, seed, host_names, hosts, link_ports, nodes_on_host)
+
+// Machine 0's answer has one of these keys.
+inline constexpr const char* kRosterKey = "roster";
+inline constexpr const char* kRefusalKey = "refusal";  // a line for the user
+
+// The key of the join's port.
+Key join_key(const std::string& secret);
+
+// What every machine does in a join, machine 0 included. Making one opens the port for this
+// machine's links, so that the application can name it. take_place_in() hands that port on to the
+// agent.
+struct Applicant {
+  // Throws LaunchError.
+  explicit Applicant(const RunOptions& options);
+
+  // Where this machine should listen for a given port.
+  os::SocketAddress listening_address(std::uint16_t port) const;
+  // Ends the join on this side. Call it once.
+  AgentSetup take_place_in(const JoinRoster& roster);
+
+  const RunOptions& options;
+  os::SocketAddress join_address;
+  const Key key;                                        // of the join's port
+  const std::optional<os::SocketAddress> link_address;  // if --interface chose one
+  os::FileDescriptor link_listener;
+  Application application;
+};
+
+// The whole join for a guest. Runs the loop, and calls machine 0 again until it answers. Throws
+// LaunchError if machine 0 refuses, or if the time runs out.
+AgentSetup join_as_guest(const RunOptions& options, os::EventLoop& loop);
+
+}  // namespace sluice::launch
