@@ -64,6 +64,8 @@ struct AppContext {
   std::string directory;                 // empty for our own
 };
 
+// The command line fills this in and checks it. It does not change once the job has begun, and most
+// of the launcher holds a reference to it.
 struct RunOptions {
   JobSettings job;
   Library library = Library::kSluice;

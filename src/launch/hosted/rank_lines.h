@@ -10,6 +10,12 @@
 
 namespace sluice::launch {
 
+// These ranks cannot inherit the shared memory from the agent, and it cannot wait for their exits.
+// So each calls a local socket, on which it is handed the descriptors, and whose closing shows that
+// the rank has gone.
+//
+// The agent's main thread publishes socket_name() through the launcher, and then calls gather(),
+// which blocks. Once the agent exists it calls welcome(), and say_farewell() when the job is over.
 class RankLines {
  public:
   RankLines(const JobShape& shape, NodeId self);

@@ -6,8 +6,15 @@
 
 namespace sluice::launch {
 
-// Keep it on the loop for the whole job. It answers a machine again whose first answer was lost,
-// turns away those that come too late, and keeps the port from another job.
+// Making one opens the join's port. Call gather() once, which runs the loop until the join is over.
+// The options and the loop must outlive this object, and all of it runs on the loop's thread.
+//
+// Each machine has a seat, which it takes by applying. It gives the seat up if it hangs up before
+// the roster is sent, so a machine may be restarted until then.
+//
+// Keep this object for the whole job, while the agent runs the same loop. It then repeats the
+// roster to a machine whose first copy was lost, turns away those that come too late, and keeps
+// another job from taking the port.
 class JoinHost {
  public:
   JoinHost(const RunOptions& options, os::EventLoop& loop);

@@ -9,8 +9,14 @@
 
 namespace sluice::launch {
 
-// A caller is a stranger until its first message. Strangers cost a bounded number of descriptors:
-// the oldest makes way for the newest. The owner never hears of them.
+// Anybody can call a port, so a caller is a stranger until its first message has proved the key.
+// Strangers cost a bounded number of descriptors: the oldest makes way for the newest. The owner
+// never hears of them. `expected` is how many genuine callers may come at once, on top of that
+// bound.
+//
+// The door owns the listener and every connection. The handlers run from the loop, on its thread. A
+// caller's first on_message introduces it. From then until its on_closed, the owner may use its
+// connection to answer or to hang up. A handler must not destroy the door.
 class Door {
  public:
   using Caller = std::uint64_t;  // never 0, never used twice

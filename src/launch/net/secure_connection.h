@@ -1,4 +1,4 @@
-// A TCP connection that carries small structured messages between two holders of one key.
+// A connection that carries small structured messages between two holders of one key.
 //
 // Each side first sends a greeting with its share of a key exchange, the answerer before the
 // caller. A frame is a length and a MessagePack body, encrypted and authenticated under the
@@ -17,6 +17,13 @@ namespace sluice::launch {
 
 using Message = nlohmann::json;
 
+// One end of such a connection. It owns the socket, and is driven by the loop, which must outlive
+// it. Use it only on the thread that runs the loop. No call blocks.
+//
+// The caller may send at once, even while its socket is still connecting. The answerer may send
+// only after it has received a message, since until then it does not know that the caller has the
+// key. Messages arrive in order, and on_closed runs once, last. Destroying the object closes the
+// socket without calling a handler, and loses whatever has not been written.
 class SecureConnection {
  public:
   enum class Role : char { kCaller = 'c', kAnswerer = 'a' };
@@ -24,7 +31,9 @@ class SecureConnection {
     bool wrong_key = false;
     std::string reason;
   };
-  // They run from the loop, never from within a call here. Only on_closed may destroy this object.
+  // These run from the loop, never from within a call here. Only on_closed may destroy this object.
+  // If on_message throws Message::exception, the message counts as malformed and the connection
+  // closes.
   struct Handlers {
     std::function<void(const Message&)> on_message;
     std::function<void(const Closure&)> on_closed;
@@ -34,8 +43,11 @@ class SecureConnection {
                    Handlers handlers);
   ~SecureConnection();
 
+  // True once the other end has answered in our protocol. That does not yet prove its key.
   bool was_greeted() const { return session_key_.has_value(); }
 
+  // Copies the message, and queues it without limit. After the connection has closed it does
+  // nothing.
   void send(const Message& message);
   // Nothing more is sent or handed up. The connection closes once all before has been written.
   void hang_up();

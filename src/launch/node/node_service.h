@@ -10,7 +10,11 @@
 
 namespace sluice::launch {
 
-// Whoever starts the ranks drives this, and must not block between turns.
+// NodeSupervisor owns one and makes every call, on the main thread. It calls turn() again and
+// again, without blocking in between, until exit_code() is set or its own time has run out. For
+// each rank it calls prepare() before the start and on_rank_exited() after the end.
+// on_rank_exited() and fail() may also be called from a handler on the loop, that is, from within
+// turn().
 class NodeService {
  public:
   virtual ~NodeService() = default;

@@ -11,15 +11,19 @@
 
 namespace sluice::launch {
 
-// The ranks' output goes through a process of its own, so it still arrives when their agent has
-// died. Agents that are forked later use their copy of this object.
+// The ranks' output goes through a process of its own, the forwarder, so that it still arrives when
+// their agent has died. Making a Console forks that process, so make it after hold_signals() and
+// before any rank. Call adopt() for each rank just before starting it, and finish() once, last.
+//
+// All calls come from the main thread. say() leaves the writing to another thread, and keeps its
+// lines in order. Agents that are forked later use their own copy of this object.
 class Console {
  public:
   Console();
 
   pid_t forwarder() const { return forwarder_; }
 
-  // False means try again soon.
+  // Gives the forwarder a copy of a rank's pipes. False means that it is busy; try again soon.
   bool adopt(const RankStreams& streams);
 
   // "sluice: LINE" on standard error.

@@ -7,7 +7,9 @@
 
 namespace sluice::launch {
 
-// Orphans further down become children of this process, however they detach themselves.
+// Make one before starting any process of the job. From then on, orphans further down become
+// children of this process, however they detach themselves. kill_all() and the destructor block, so
+// they are for when the job is over.
 class Descendants {
  public:
   // Children that exist already are not the job's, and are left alone.

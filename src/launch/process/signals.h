@@ -16,6 +16,10 @@ void hold_signals();
 // For a process that has no more use for its loop. False if the time passed without one.
 bool wait_for_interrupt(Duration patience);
 
+// Call hold_signals() first. A process has one of these at a time, because it reaps every child.
+// The handlers run from the loop or from poll(), never in a signal handler, so they may do
+// anything.
+//
 // An interrupt that closely follows one of its own kind is dropped, since it is the same request:
 // Slurm and timeout(1) both send SIGTERM twice.
 class SignalWatch {

@@ -21,6 +21,8 @@ struct Measurements {
   PoolHistory pool_history;
 };
 
+// A copy of all that is known about a job at one moment. It refers to nothing else, so another
+// thread may write it out. The final report, `sluice status` and the metrics are all made from one.
 struct Report {
   JobSettings job;
   std::vector<std::string> host_names;  // by machine

@@ -10,15 +10,21 @@
 
 namespace sluice::launch {
 
+// The supervisor makes one after its agent, and calls turn() after each turn of the agent, on the
+// same thread. The options, the machine and the loop must outlive it, and the Speaker must not
+// block.
+//
+// It opens this machine's own socket for `sluice status`. Most requests cannot be answered at once,
+// because the other machines have to be asked. They wait here, and a later turn() answers them all.
 class Observatory {
  public:
   using Speaker = std::function<void(const std::string& line)>;
 
   Observatory(const RunOptions& options, Speaker say, Machine& machine, os::EventLoop& loop);
 
-  // The door must last as long as turns are taken.
+  // For a request at any door, such as the join's. The door must exist for as long as turn() is
+  // called.
   void on_request(Door& door, Door::Caller caller, const Message& request);
-  // After each turn of the agent.
   void turn();
 
   Report report_so_far() const;  // without measurements

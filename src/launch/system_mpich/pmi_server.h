@@ -15,6 +15,10 @@ using KeyValues = std::map<std::string, std::string>;
 // Which machine each rank is on, as MPICH reads it.
 std::string pmi_process_mapping(const JobShape& shape);
 
+// The owner calls connect() before it starts a rank, and disconnect() when that rank has exited. In
+// between, requests are served from the loop, on its thread. The server knows only this machine:
+// when all its ranks are in a barrier, on_barrier hands over the entries that they have put. They
+// stay blocked until the owner calls end_barrier() with the entries of all machines.
 class PmiServer {
  public:
   struct Handlers {

@@ -6,6 +6,10 @@
 
 namespace sluice::launch {
 
+// The PMI service of each machine owns one. Machines report to machine 0, which announces to all of
+// them. The owner calls advance() after each turn of the loop, and no later than deadline().
+// Handlers run on the same thread, from the loop or from within a call here.
+//
 // Unlike our own links, a connection that breaks is not made again: MPICH's would not be either.
 class Star {
  public:
