@@ -85,6 +85,7 @@ AgentSetup JoinHost::gather() {
 }
 
 void JoinHost::on_application(Door::Caller caller, const Application& application) {
+  if (seat_of_.contains(caller)) return;  // a second seat would stay taken after it has hung up
   if (const auto refusal = reason_to_refuse(application)) {
     return answer(caller, {{kRefusalKey, *refusal}});
   }

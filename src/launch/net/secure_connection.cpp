@@ -4,6 +4,7 @@
 #include <sys/epoll.h>
 #include <sys/socket.h>
 
+#include <algorithm>
 #include <cstring>
 
 #include "base/check.h"
@@ -24,6 +25,12 @@ constexpr Length kLongestFrame = 64 * kMiB;
 
 std::string_view bytes_of(const auto& value) {
   return {reinterpret_cast<const char*>(&value), sizeof value};
+}
+
+// No message has one, and the library would cast it to an integer field without checking its range.
+bool holds_float(const Message& value) {
+  return value.is_structured() ? std::any_of(value.begin(), value.end(), holds_float)
+                               : value.is_number_float();
 }
 
 // One frame's cipher: ChaCha20-Poly1305, under a nonce that no other frame of its connection has.
@@ -156,11 +163,14 @@ bool SecureConnection::take_frame() {
   try {
     const Message message = Message::from_msgpack(body);
     incoming_.erase(0, frame_bytes);
-    handlers_.on_message(message);
-  } catch (const Message::exception&) {
-    closure_ = Closure{.reason = "a message was not understood; check the versions of Sluice"};
+    if (!holds_float(message)) {
+      handlers_.on_message(message);
+      return true;
+    }
+  } catch (const Message::exception&) {  // from parsing, or from a handler that missed a field
   }
-  return true;
+  closure_ = Closure{.reason = "a message was not understood; check the versions of Sluice"};
+  return false;
 }
 
 void SecureConnection::seal_queued() {

@@ -46,8 +46,8 @@ class SecureConnection {
   // True once the other end has answered in our protocol. That does not yet prove its key.
   bool was_greeted() const { return session_key_.has_value(); }
 
-  // Copies the message, and queues it without limit. After the connection has closed it does
-  // nothing.
+  // Queues a copy of the message, without limit. It must hold no floating-point number. Once the
+  // connection has closed, this does nothing.
   void send(const Message& message);
   // Nothing more is sent or handed up. The connection closes once all before has been written.
   void hang_up();

@@ -7,6 +7,7 @@
 #include "launch/join/join.h"
 #include "launch/join/join_host.h"
 #include "launch/net/sockets.h"
+#include "launch/status/status_socket.h"
 
 namespace sluice::launch {
 
@@ -56,6 +57,34 @@ TEST_F(Join, AnotherVersionIsNamedBeforeAnyOtherDifference) {
   connection.send(guest.application);
   while (answer.is_null()) loop_.run_once(kNever);
   EXPECT_NE(answer.at(kRefusalKey).get<std::string>().find("version 99.0"), std::string::npos);
+}
+
+TEST_F(Join, ASecondApplicationTakesNoSeatAndAMalformedOneEndsTheCall) {
+  const RunOptions options{.job = {.shape = {4, 4}},
+                           .join = JoinOptions{"localhost", port_, 0, "secret"}};
+  JoinHost host(options, loop_);
+  const Applicant guest(options);
+  // Returns machine 0's answer, if there is one before it closes the connection.
+  const auto call = [&](const std::vector<Message>& messages) {
+    Message answer;
+    bool closed = false;
+    SecureConnection connection(
+        loop_, start_connecting(guest.join_address), SecureConnection::Role::kCaller, guest.key,
+        {[&](const Message& message) { answer = message; }, [&](auto) { closed = true; }});
+    for (const Message& message : messages) connection.send(message);
+    while (!closed) loop_.run_once(kNever);
+    return answer;
+  };
+  const auto application_for = [&](const Message& node) {
+    Message message = guest.application;
+    message["node"] = node;
+    return message;
+  };
+  const Message status{{kStatusKey, StatusDetail::kBrief}};
+
+  EXPECT_EQ(call({application_for(1), application_for(2), application_for(3.0), status}), nullptr);
+  EXPECT_EQ(call({status}).at(kRefusalKey),
+            "the job has not begun: the join waits for machines 1-3");
 }
 
 TEST(NameMachines, FoldsRunsAndStaysShort) {
