@@ -47,7 +47,7 @@ The *starting design* is the sketch on paper from which the project began.
 
 | Launching | |
 |---|---|
-| [launcher-join](launcher-join.md) | how 1,000 machines find each other |
+| [launcher-join](launcher-join.md) | how 1,000 machines find each other, and why that does not use TLS |
 | [launcher-output](launcher-output.md) | why a process of its own forwards the ranks' output |
 | [launcher-other-mpi](launcher-other-mpi.md) | noticing a program that uses another MPI library |
 | [launcher-slow-files](launcher-slow-files.md) | why the agent never waits for an `exec`, a report or a reader |
