@@ -40,11 +40,11 @@ EVP_MAC_CTX* openssl_poly1305() {
 
 EVP_MAC_CTX* gmac_context() {
   thread_local const MacContext context = [] {
-    MacContext made = openssl_context("GMAC");
+    MacContext made = load_openssl() ? openssl_context("GMAC") : MacContext(nullptr, nullptr);
     char cipher[] = "AES-256-GCM";
     const OSSL_PARAM settings[] = {OSSL_PARAM_utf8_string("cipher", cipher, sizeof cipher - 1),
                                    OSSL_PARAM_END};
-    SLUICE_CHECK(made && load_openssl()->set_parameters(made.get(), settings));
+    if (made && !load_openssl()->set_parameters(made.get(), settings)) made.reset();
     return made;
   }();
   return context.get();
@@ -68,6 +68,7 @@ constexpr std::array<unsigned char, 12> kZeroNonce{};
 struct IntelGcm {
   aes_gcm_pre_t expand_key;
   aes_gcm_enc_dec_t seal;
+  bool multiplies_wide;  // 512 bits at a time, and not 128
 };
 
 // The manager only picks the code for this processor. It is too large to keep.
@@ -77,7 +78,9 @@ const std::optional<IntelGcm>& intel_gcm() {
     IMB_ARCH architecture = IMB_ARCH_NONE;
     if (manager) init_mb_mgr_auto(manager.get(), &architecture);
     if (architecture < IMB_ARCH_SSE || imb_get_errno(manager.get()) != 0) return std::nullopt;
-    return IntelGcm{manager->gcm256_pre, manager->gcm256_enc};
+    const bool multiplies_wide =
+        architecture >= IMB_ARCH_AVX512 && (manager->features & IMB_FEATURE_VPCLMULQDQ) != 0;
+    return IntelGcm{manager->gcm256_pre, manager->gcm256_enc, multiplies_wide};
   }();
   return gcm;
 }
@@ -114,7 +117,10 @@ FrameTag poly1305(const Key& key, ConstBytes message) {
 
 FrameTag gmac(const Key& key, ConstBytes message) {
 #ifdef SLUICE_HAS_IPSEC_MB
-  if (const std::optional<IntelGcm>& gcm = intel_gcm()) {
+  // Where both multiply 128 bits at a time, OpenSSL starts later and then runs a third faster.
+  constexpr std::size_t kLongMessageBytes = 32 * kKiB;
+  const std::optional<IntelGcm>& gcm = intel_gcm();
+  if (gcm && (gcm->multiplies_wide || message.size() < kLongMessageBytes || !gmac_context())) {
     gcm_key_data expanded;
     gcm_context_data context;
     FrameTag tag;
@@ -134,6 +140,7 @@ FrameTag portable_gmac(const Key& key, ConstBytes message) {
 FrameTag openssl_gmac(const Key& key, Nonce nonce, ConstBytes message) {
   const OSSL_PARAM settings[] = {OSSL_PARAM_octet_string("iv", nonce.data(), nonce.size()),
                                  OSSL_PARAM_END};
+  SLUICE_CHECK(gmac_context());
   return openssl_tag(gmac_context(), key, settings, message);
 }
 

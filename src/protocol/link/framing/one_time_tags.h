@@ -23,7 +23,7 @@ FrameTag poly1305(const Key& key, ConstBytes message);
 
 // AES-256-GMAC with a nonce of zeros.
 FrameTag gmac(const Key& key, ConstBytes message);
-// What gmac() falls back on where Intel's library is missing, or has no code for the processor.
+// OpenSSL's. gmac() uses it where Intel's library is missing, or is slower on this processor.
 FrameTag portable_gmac(const Key& key, ConstBytes message);
 // The same for a key that is used many times, each time with another nonce.
 FrameTag openssl_gmac(const Key& key, Nonce nonce, ConstBytes message);
