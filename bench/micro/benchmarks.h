@@ -19,6 +19,11 @@ double barrier_seconds(const Trial& trial);
 // 200 µs of work, a halo of 4 KiB with each of two neighbours, and two dot products.
 double solver_step_seconds(const Trial& trial);
 
+// A halo of 4 KiB with each of six neighbours in a periodic grid, one dimension after another.
+double grid_halo_seconds(const Trial& trial);
+// Not timed. Sends enough to every rank that a library may take it for a lasting partner.
+void meet_every_rank(const Group& group);
+
 // One at a time. `bytes` is what one rank contributes.
 double allreduce_seconds(const Trial& trial, std::size_t bytes);
 double broadcast_seconds(const Trial& trial, std::size_t bytes);

@@ -44,6 +44,13 @@ const std::map<std::string, Benchmark> kBenchmarks{
        return {{"solver_step_us", solver_step_seconds(trial) * 1e6},
                {"allreduce_8b_us", small_allreduce_seconds(trial) * 1e6}};
      }},
+    {"halo", [](const Trial& trial) -> Figures {
+       return {{"halo_ms", grid_halo_seconds(trial) * 1e3}};
+     }},
+    {"halo-after-alltoall", [](const Trial& trial) -> Figures {
+       meet_every_rank(trial.group);
+       return {{"halo_after_alltoall_ms", grid_halo_seconds(trial) * 1e3}};
+     }},
     {"large-collectives", [](const Trial& trial) -> Figures {
        return {{"allreduce_1m_ms", allreduce_seconds(trial, kMebibyte) * 1e3},
                {"broadcast_1m_ms", broadcast_seconds(trial, kMebibyte) * 1e3},

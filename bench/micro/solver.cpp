@@ -2,6 +2,8 @@
 // that the latency of small messages decides their length.
 #include <algorithm>
 #include <array>
+#include <cmath>
+#include <vector>
 
 #include "common/payload.h"
 #include "micro/benchmarks.h"
@@ -32,12 +34,13 @@ void dot_product(const Group& group, std::uint64_t key) {
   if (sum != term * group.size * (group.size + 1) / 2) wrong_answer("a dot product is wrong");
 }
 
-// The ranks form a ring, and each swaps a halo with both of its neighbours.
+// The ranks form a ring, and each swaps a halo with those `stride` places before and after it.
 class Halos {
  public:
-  explicit Halos(const Group& group)
+  explicit Halos(const Group& group, int stride = 1)
       : group_(group),
-        neighbours_{(group.rank + group.size - 1) % group.size, (group.rank + 1) % group.size} {}
+        neighbours_{(group.rank + group.size - stride) % group.size,
+                    (group.rank + stride) % group.size} {}
 
   void swap(std::uint64_t step) {
     std::array<MPI_Request, 4> requests{};
@@ -79,6 +82,27 @@ double solver_step_seconds(const Trial& trial) {
       dot_product(trial.group, derive(step, 1));
     });
   });
+}
+
+double grid_halo_seconds(const Trial& trial) {
+  const int side = static_cast<int>(std::lround(std::cbrt(trial.group.size)));
+  std::array dimensions{Halos(trial.group), Halos(trial.group, side),
+                        Halos(trial.group, side * side % trial.group.size)};
+  return seconds_per_round(trial, [&](std::uint64_t step, Stopwatch& stopwatch) {
+    stopwatch.time([&] {
+      for (Halos& halos : dimensions) halos.swap(step);
+    });
+  });
+}
+
+void meet_every_rank(const Group& group) {
+  constexpr int kBlockBytes = 48 * 1024;
+  const std::vector<std::byte> outgoing(static_cast<std::size_t>(group.size) * kBlockBytes);
+  std::vector<std::byte> incoming(outgoing.size());
+  for (int round = 0; round < 2; ++round) {
+    MPI_Alltoall(outgoing.data(), kBlockBytes, MPI_BYTE, incoming.data(), kBlockBytes, MPI_BYTE,
+                 group.comm);
+  }
 }
 
 }  // namespace bench
