@@ -48,6 +48,9 @@ class Connections(JobTest):
         self.assertEqual(through_agents + direct, CONNECTING + 2 * (100 * MIB + 4 * 3_000_001))
         self.assertGreater(min(through_agents, direct), CONNECTING)
 
+    def test_messages_from_an_exit_handler(self):
+        self.assert_all_direct("at-exit")
+
     def test_children_get_no_sockets(self):
         self.assert_all_direct("children")
 

@@ -209,6 +209,22 @@ void BufferBehindAHandler() {
   EXPECT(std::memcmp(buffer, Payload(Previous(), Rank(), 0, kLarge).data(), kLarge) == 0);
 }
 
+// As a library does that finalizes from the destructor of a static object.
+void MessagesFromAnExitHandler() {
+  static const auto exchange = [] {
+    Stream stream(1);
+    for (int step = 0; step < 100; ++step) PassRoundTheRing(stream, 1000);
+    PassRoundTheRing(stream);
+  };
+  std::atexit([] {
+    exchange();
+    Finish();
+  });
+  ConnectTheRing();
+  exchange();
+  std::exit(0);
+}
+
 // Each step has new partners. Prints how long the fastest took.
 void ChangingPartners() {
   Stream stream(1);
@@ -289,6 +305,7 @@ int main(int argc, char** argv) {
       {"close-midway", [] { CloseDescriptors(true); }},
       {"children", ChildrenGetNoSockets},
       {"handler", BufferBehindAHandler},
+      {"at-exit", MessagesFromAnExitHandler},
       {"changing-partners", ChangingPartners},
       {"idle", AfterAnIdleTime},
       {"transfer", [] { TransferBesideARecovery(false); }},

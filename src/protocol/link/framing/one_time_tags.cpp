@@ -33,21 +33,32 @@ MacContext openssl_context(const char* algorithm) {
   return context;
 }
 
+// A program may call MPI from an exit handler. Those run after the thread's own objects have been
+// destroyed, and perhaps after OpenSSL has cleaned up, so the other libraries must then stand in.
+thread_local bool thread_is_ending = false;
+
+struct ThreadContext {
+  ~ThreadContext() { thread_is_ending = true; }
+  MacContext context;
+};
+
 EVP_MAC_CTX* openssl_poly1305() {
-  thread_local const MacContext context = openssl_context("POLY1305");
-  return context.get();
+  if (thread_is_ending) return nullptr;
+  thread_local const ThreadContext own{openssl_context("POLY1305")};
+  return own.context.get();
 }
 
 EVP_MAC_CTX* gmac_context() {
-  thread_local const MacContext context = [] {
+  if (thread_is_ending) return nullptr;
+  thread_local const ThreadContext own{[] {
     MacContext made = load_openssl() ? openssl_context("GMAC") : MacContext(nullptr, nullptr);
     char cipher[] = "AES-256-GCM";
     const OSSL_PARAM settings[] = {OSSL_PARAM_utf8_string("cipher", cipher, sizeof cipher - 1),
                                    OSSL_PARAM_END};
     if (made && !load_openssl()->set_parameters(made.get(), settings)) made.reset();
     return made;
-  }();
-  return context.get();
+  }()};
+  return own.context.get();
 }
 
 template <class Tag = FrameTag>
@@ -93,6 +104,7 @@ void prepare_cryptography() {
   tags_many_short_messages.store(load_openssl() != nullptr);
   poly1305(Key{}, std::array<std::byte, kKiB>{});
   gmac(Key{}, Key{});
+  gmac_context();
 }
 
 bool can_make_tags() {
