@@ -12,7 +12,7 @@ from pathlib import Path
 from job_test import BUILD
 from processes import wait_until
 
-SYSTEM = BUILD / "tools" / "guest"  # see tools/unpack-guest-kernel
+SYSTEM = (BUILD / "tools" / "guest").resolve()  # see tools/unpack-guest-kernel
 CABLES = ("eth0", "eth1")
 PATIENCE_SECONDS = 600  # an emulated processor is 10 to 50 times slower than its host
 
