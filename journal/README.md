@@ -74,6 +74,7 @@ The *starting design* is the sketch on paper from which the project began.
 |---|---|
 | [simulator](simulator.md) | programs that must finish, and the bugs that they found |
 | [fault-harness](fault-harness.md) | faults on real processes, and what the soak measures |
+| [testing-rdma](testing-rdma.md) | the verbs provider without hardware; a crash in libfabric; a check for users |
 | [shared-memory-review](shared-memory-review.md) | races that the simulator cannot see |
 | [stray-stores](stray-stores.md) | what a bad pointer in a rank can do to the shared memory |
 | [changed-tests](changed-tests.md) | each existing test that was changed, and whether that was sound |
