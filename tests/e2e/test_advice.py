@@ -9,7 +9,8 @@ class Advice(JobTest):
     def follow(self, size, count, *, send="send", order="any", steps=1, ranks=2, pool=16 * KIB,
                **job):
         with self.subTest(size=size, count=count, send=send, order=order, ranks=ranks, **job):
-            program = ("e2e_late_collector", send, order, size, count, steps)
+            program = ("e2e_late_collector", send, order, size, count, steps,
+                       job.get("send_limit", 16 * MIB))
             first = self.run_job(*program, ranks=ranks, pool=pool, **job)
             self.assertGreater(first["overflow_episodes"], 0)
             second = self.run_job(*program, ranks=ranks, pool=first[ADVICE], **job)

@@ -6,22 +6,27 @@ import re
 import subprocess
 from pathlib import Path
 
-from job_test import KIB, MIB, JobTest, sluice_run
+from job_test import BUILD, KIB, MIB, JobTest, sluice_run
 
 DEFAULT_POOL, SMALL_POOL = 64 * MIB, 16 * KIB
 TESTERS = next(Path("/usr/lib").glob("*/scalapack/mpich-tests"))
 DEBIAN_INPUTS = Path("/usr/share/scalapack")
 
+# A prefix for a command, which makes it overflow SMALL_POOL; and what it prints when it has.
+LATE_RECEIVER = ("/usr/bin/env", f"LD_PRELOAD={BUILD}/tests/liblate_receiver.so")
+WAS_LATE = "a receive was late"
+
 os.environ["OPENBLAS_NUM_THREADS"] = "1"
 
 
 class NetPipe(JobTest):
-    def check_integrity(self, *mode, repeats=20):
+    def check_integrity(self, *mode, repeats=20, prefix=()):
         """Returns the reports with the small pool."""
         reports = []
         for nodes in (1, 2):
             for pool in (DEFAULT_POOL, SMALL_POOL):
-                report = self.run_job("/usr/bin/NPmpich2", "-i", "-n", repeats, "-u", 2 * MIB, *mode,
+                report = self.run_job(*(prefix if pool == SMALL_POOL else ()), "/usr/bin/NPmpich2",
+                                      "-i", "-n", repeats, "-u", 2 * MIB, *mode,
                                       ranks=2, nodes=nodes, pool=pool)
                 self.assertEqual(report["output"].count("Integrity check passed"), 38)
                 self.assertNotIn("failed", report["output"])
@@ -43,7 +48,8 @@ class NetPipe(JobTest):
         self.check_integrity("-2", "-a")
 
     def test_stream(self):
-        for report in self.check_integrity("-s", repeats=200):
+        for report in self.check_integrity("-s", repeats=200, prefix=LATE_RECEIVER):
+            self.assertIn(WAS_LATE, report["output"])
             self.assert_overflowed(report)
 
 
@@ -63,8 +69,8 @@ LARGER_INPUTS = {
 
 
 class ScaLapack(JobTest):
-    def factorize(self, tester, input_name, text, passes, **options):
-        report = self.run_job(TESTERS / tester, ranks=4, files={input_name: text}, **options)
+    def factorize(self, tester, input_name, text, passes, prefix=(), **options):
+        report = self.run_job(*prefix, TESTERS / tester, ranks=4, files={input_name: text}, **options)
         self.assertRegex(report["output"], rf"\b{passes} tests completed and passed")
         self.assertRegex(report["output"], r"\b0 tests completed and failed")
         return report
@@ -75,8 +81,10 @@ class ScaLapack(JobTest):
         self.factorize(tester, input_name, debians, debian_passes, nodes=2, pool=SMALL_POOL)
         for nodes in (1, 4):
             self.factorize(tester, input_name, larger, larger_passes, nodes=nodes)
-            self.assert_overflowed(self.factorize(tester, input_name, larger, larger_passes,
-                                                  nodes=nodes, pool=SMALL_POOL))
+            report = self.factorize(tester, input_name, larger, larger_passes, LATE_RECEIVER,
+                                    nodes=nodes, pool=SMALL_POOL)
+            self.assertIn(WAS_LATE, report["output"])
+            self.assert_overflowed(report)
 
     def test_lu(self):
         self.run_tester("xdlu", "LU.dat", 240, 12)
@@ -93,12 +101,14 @@ class Blacs(JobTest):
         """Its last test is of BLACS_ABORT, so the job must end in MPI_Abort(-1)."""
         for path in (DEBIAN_INPUTS / "BLACS").glob("*.dat"):
             (self.scratch / path.name).symlink_to(path)
-        command = sluice_run(TESTERS / tester, ranks=4, local_nodes=nodes, pool=pool, grace=1,
-                             report="report.json")
+        prefix = LATE_RECEIVER if pool == SMALL_POOL else ()
+        command = sluice_run(*prefix, TESTERS / tester, ranks=4, local_nodes=nodes, pool=pool,
+                             grace=1, report="report.json")
         job = subprocess.run(command, cwd=self.scratch, stdin=subprocess.DEVNULL, text=True,
                              capture_output=True, timeout=240)
         self.assertIn("called MPI_Abort with code -1", job.stderr)
         self.assertEqual(job.returncode, 255)
+        self.assertEqual(WAS_LATE in job.stderr, pool == SMALL_POOL)
         self.assertIn("The final auxiliary test is for BLACS_ABORT", job.stdout)
         counts = re.findall(r"(\d+) PASSED, +\d+ SKIPPED, +(\d+) FAILED", job.stdout)
         self.assertEqual([sum(map(int, column)) for column in zip(*counts)], [28618, 0])

@@ -32,6 +32,8 @@ class ProgramTest(unittest.TestCase):
 
 
 class Imaging(ProgramTest):
+    """Rank 0 sends itself over 100 KiB of tiles before it receives, so a pool of 64K overflows."""
+
     def migrate(self, options):
         output, recoveries = self.run_job(options, "examples/rtm --shots 3 --late-ms 50")
         digest = re.search(r"image digest (\w+)", output)[1]
@@ -70,7 +72,9 @@ class Imaging(ProgramTest):
 
 
 class MainJob(ProgramTest):
-    JOB = "bench/main_job --steps 6 --warmup 1 --burst 16 --late-every 2 --late-ms 30"
+    # A collector sends its own results before it receives any. With bursts of 96 those alone are
+    # more than its pool has room for, so the overflows do not depend on who is faster.
+    JOB = "bench/main_job --steps 6 --warmup 1 --burst 96 --late-every 2 --late-ms 30"
 
     def test_the_digest_depends_on_the_data_alone(self):
         reference = self.figures("-n 12", self.JOB)

@@ -34,12 +34,15 @@ def scratch_folder(add_cleanup):
 
 
 def free_port():
-    """Below the ephemeral range, so that no outgoing connection takes it meanwhile."""
+    """Below the ephemeral range, so that no outgoing connection takes it meanwhile. Other tests
+    run at the same time, so this process also claims a name for the port until it exits."""
     while True:
         port = random.SystemRandom().randrange(20000, 30000)
-        with socket.socket() as probe:
+        with socket.socket() as probe, socket.socket(socket.AF_UNIX) as claim:
             try:
+                claim.bind(f"\0sluice-test-port-{port}")
                 probe.bind(("", port))
+                claim.detach()
                 return port
             except OSError:
                 continue

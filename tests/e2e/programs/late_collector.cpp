@@ -1,6 +1,7 @@
-// late_collector SEND ORDER BYTES COUNT STEPS
+// late_collector SEND ORDER BYTES COUNT STEPS SEND_LIMIT
 // In each step every other rank sends COUNT messages of BYTES to rank 0, which begins to receive
-// only when all have been sent, or when it has waited half a second for senders that are blocked.
+// only when all have arrived. Senders whose messages exceed SEND_LIMIT may block. Rank 0 then waits
+// until each has sent as much as that limit, and for half a second more.
 //   SEND   send, isend (all at once, and then a wait), or window (a wait after every 8)
 //   ORDER  any, descending (by sender), or claim (matched probes, by descending sender)
 #include "program.h"
@@ -11,23 +12,34 @@ namespace {
 
 struct Shape {
   std::string send, order;
-  int bytes, count;
+  int bytes, count, send_limit;
+
+  // How many sends are certain to return without the receiver's help.
+  int SureToBeSent() const {
+    constexpr int kOverheadBytes = 512;
+    return send == "isend" ? count : std::min(count, send_limit / (bytes + kOverheadBytes));
+  }
 };
 
-std::string SentFlag(int step, int rank) {
-  return "sent-" + std::to_string(step) + "-" + std::to_string(rank);
-}
+// A marker travels behind its sender's messages. When it arrives, those have been stored or
+// rejected. Its receive is posted beforehand, so it takes no room in the pool.
+constexpr int kMarkerTag = 2;
 
 void SendAll(const Shape& shape, Stream& results) {
+  MPI_Request marker = MPI_REQUEST_NULL;
   for (int i = 1; i <= shape.count; ++i) {
     if (shape.send == "send") {
       results.Send(0, shape.bytes);
     } else {
       results.StartSend(0, shape.bytes);
-      if (shape.send == "window" && i % 8 == 0) results.FinishSends();
     }
+    if (i == shape.SureToBeSent()) {
+      MPI_Isend(nullptr, 0, MPI_BYTE, 0, kMarkerTag, MPI_COMM_WORLD, &marker);
+    }
+    if (shape.send == "window" && i % 8 == 0) results.FinishSends();
   }
   results.FinishSends();
+  MPI_Wait(&marker, MPI_STATUS_IGNORE);
 }
 
 void Claim(Stream& results, int from, int size) {
@@ -39,12 +51,14 @@ void Claim(Stream& results, int from, int size) {
   results.Check(bytes, status);
 }
 
-void Collect(const Shape& shape, Stream& results, int step) {
-  const double patience_ends = MPI_Wtime() + 0.5;
-  for (int rank = 1; rank < Size(); ++rank) {
-    while (!IsRaised(SentFlag(step, rank)) && MPI_Wtime() < patience_ends) Sleep(0.002);
+void Collect(const Shape& shape, Stream& results) {
+  std::vector<MPI_Request> markers(Size(), MPI_REQUEST_NULL);
+  for (int from = 1; from < Size(); ++from) {
+    MPI_Irecv(nullptr, 0, MPI_BYTE, from, kMarkerTag, MPI_COMM_WORLD, &markers[from]);
   }
-  // Everything that was sent has now been stored or rejected, or will be in a moment.
+  MPI_Barrier(MPI_COMM_WORLD);
+  MPI_Waitall(Size(), markers.data(), MPI_STATUSES_IGNORE);
+  if (shape.SureToBeSent() < shape.count) Sleep(0.5);
   for (int look = 0, found = 0; look < 20; ++look, Sleep(0.002)) {
     MPI_Iprobe(Rank(), results.tag(), MPI_COMM_WORLD, &found, MPI_STATUS_IGNORE);
   }
@@ -63,16 +77,15 @@ void Collect(const Shape& shape, Stream& results, int step) {
 
 int main(int argc, char** argv) {
   MPI_Init(&argc, &argv);
-  EXPECT(argc == 6);
-  const Shape shape{argv[1], argv[2], std::atoi(argv[3]), std::atoi(argv[4])};
+  EXPECT(argc == 7);
+  const Shape shape{argv[1], argv[2], std::atoi(argv[3]), std::atoi(argv[4]), std::atoi(argv[6])};
   Stream results(1);
   for (int step = 0; step < std::atoi(argv[5]); ++step) {
-    MPI_Barrier(MPI_COMM_WORLD);
     if (Rank() == 0) {
-      Collect(shape, results, step);
+      Collect(shape, results);
     } else {
+      MPI_Barrier(MPI_COMM_WORLD);
       SendAll(shape, results);
-      Raise(SentFlag(step, Rank()));
     }
   }
   return Finish();
