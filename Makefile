@@ -1,8 +1,10 @@
 # The front door. CMake does the building: see CMakePresets.json. Each target first installs the
 # Debian packages that it lacks: see tools/packages.txt.
 
-checks = test-release test-asan test-tsan lint
-.PHONY: all packages demo deb clean test $(checks) sim fuzz soak audit test-1000-nodes test-rdma bench
+tests = test-release test-asan test-tsan
+compilations = compile-release compile-asan compile-tsan
+.PHONY: all packages demo deb clean test $(tests) $(compilations) lint sim fuzz soak audit test-1000-nodes \
+        test-rdma bench
 
 all: packages
 	@cmake --preset release > /dev/null
@@ -25,16 +27,18 @@ clean:
 
 # ---- What every commit must pass. See tests/README.md.
 
-# One after the other, so that no compiler competes with a test that has time limits.
 test:
-	@for check in $(checks); do $(MAKE) --no-print-directory $$check || exit; done
+	@tools/install-packages build test deb lint
+	@tools/run-checks
 
-test-release test-asan test-tsan: test-%:
+$(tests): test-%: compile-%
+	ctest --preset $* -j $(shell nproc)
+
+$(compilations): compile-%:
 	@tools/install-packages build test deb
 	@tools/unpack-promtool
 	@cmake --preset $* > /dev/null
 	@cmake --build --preset $*
-	ctest --preset $* -j $(shell nproc)
 
 lint:
 	@tools/install-packages build lint

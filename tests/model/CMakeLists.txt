@@ -1,7 +1,7 @@
 # Each size of a model is searched exhaustively. Each BUG_ that a model names must be found.
 function(add_model_test name)
   add_test(NAME model.${name} COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/verify ${ARGN})
-  set_tests_properties(model.${name} PROPERTIES LABELS model)
+  set_tests_properties(model.${name} PROPERTIES LABELS model COST ${starts_early})
 endfunction()
 
 set(recovery recovery MACHINES=3 OVERFLOWS=2 FREEZE)

@@ -4,6 +4,12 @@ find_package(Python3 REQUIRED COMPONENTS Interpreter)
 # ctest runs a test that asks for more processors than it has all alone.
 set(whole_machine 1024)
 
+# ctest starts the tests with the highest COST first, and in a fresh build it knows no costs. A test
+# that takes about a minute or more gets this one, or the run would end with it running alone.
+set(starts_first 1000)
+# Next come the groups in which some take 20 s. The short tests come last, and fill the gaps.
+set(starts_early 100)
+
 # sluice_test_program(NAME SOURCE...) builds a plain MPI program as build/tests/NAME.
 function(sluice_test_program name)
   add_executable(${name} ${ARGN})
@@ -26,6 +32,11 @@ endfunction()
 function(sluice_job_tests module class processors)
   set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS test_${module}.py)
   cmake_path(GET CMAKE_CURRENT_SOURCE_DIR FILENAME folder)
+  if(processors EQUAL whole_machine)
+    set(properties LABELS whole_machine)
+  else()
+    set(properties COST ${starts_early})
+  endif()
   file(STRINGS test_${module}.py lines REGEX "^class |^    def test_")
   foreach(line IN LISTS lines)
     if(line MATCHES "^class ([A-Za-z]+)")
@@ -35,7 +46,7 @@ function(sluice_job_tests module class processors)
       if(NOT method IN_LIST ARGN)
         sluice_python_test(${folder}.${module}.${class}.${method}
                            test_${module}.${class}.test_${method} PROCESSORS ${processors}
-                           TIMEOUT 300 SKIP_REGULAR_EXPRESSION "OK \\(skipped")
+                           TIMEOUT 300 SKIP_REGULAR_EXPRESSION "OK \\(skipped" ${properties})
       endif()
     endif()
   endforeach()

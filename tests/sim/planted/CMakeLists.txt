@@ -22,5 +22,6 @@ foreach(bug ${bugs})
   # The complaint must be the checker's own: a crash or a failed invariant does not count.
   add_test(NAME sim_planted_${name} COMMAND planted_${name} --seeds 20000 --jobs 4 --failures 30)
   set_tests_properties(sim_planted_${name} PROPERTIES
-    PASS_REGULAR_EXPRESSION "seed [0-9]+: ${complaint}" PROCESSORS 4 LABELS sim)
+    PASS_REGULAR_EXPRESSION "seed [0-9]+: ${complaint}" PROCESSORS 4 LABELS sim
+    COST ${starts_early})
 endforeach()
