@@ -77,4 +77,5 @@ The *starting design* is the sketch on paper from which the project began.
 | [testing-rdma](testing-rdma.md) | the verbs provider without hardware; a crash in libfabric; a check for users |
 | [shared-memory-review](shared-memory-review.md) | races that the simulator cannot see |
 | [stray-stores](stray-stores.md) | what a bad pointer in a rank can do to the shared memory |
+| [steady-tests](steady-tests.md) | forcing the conditions that tests assert, and the length of `make test` |
 | [changed-tests](changed-tests.md) | each existing test that was changed, and whether that was sound |

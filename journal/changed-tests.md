@@ -194,9 +194,9 @@ never committed, so they were judged from their descriptions here.
 
 | | Change | Verdict |
 |---|---|---|
-| A1 | The audit demanded that no recovery lists more fenced names than the limit. A recovery lists the fences of both roots, so it now demands that `largest_fence`, which is new in the report, keeps the limit, and that no list is longer than twice that | **The first version was too strict, but the new one is looser than its reason.** A machine resumes on one root's decision, and that decision needs the confirmation of every machine outside its own fence. So P3's limit belongs to each decision, and the runtime keeps it. But the checker now takes the report's word for `largest_fence`, and allows twice the limit in every job, although only two different decisions justify that. One root that fenced two machines and reported 1 would pass. The report should list each root's fence apart, and the checker should count those names itself. That is not done yet. |
+| A1 | The audit demanded that no recovery lists more fenced names than the limit. A recovery lists the fences of both roots, so it now demands that `largest_fence`, which is new in the report, keeps the limit, and that no list is longer than twice that | **The first version was too strict, but the new one is looser than its reason.** A machine resumes on one root's decision, and that decision needs the confirmation of every machine outside its own fence. So P3's limit belongs to each decision, and the runtime keeps it. But the checker now takes the report's word for `largest_fence`, and allows twice the limit in every job, although only two different decisions justify that. One root that fenced two machines and reported 1 would pass. The report should list each root's fence apart, and the checker should count those names itself. S8 does that. |
 | A2 | `grace-outstayed` expected every rank to get an error. Ranks that outstay SIGTERM's grace are killed, so it now demands the exit code 143 on every machine, not before the grace has passed | **The first version was wrong, and the new one is sound.** The documents promise the grace and then the code 143, and P6 promises errors only to survivors, of which there are none. The launchers are waited for in turn, so only the first one's time is really measured. An early end elsewhere would show only as an error before the fault. |
-| A3 | `chatter-stop-agent` stopped a launcher for good and then waited for it to exit. `chatter-long-pause-agent` stops it for 11.5 s instead | **The first version was wrong, but the new one is not as strict.** A stopped launcher cannot exit. But an agent that wakes after 11.5 s can tell its ranks itself, well within the 30 s, so the scenario no longer shows that they fail without it. `srun-stop-agent` still stops an agent for good, but under the plain load. The stop for good should come back for `chatter`, with a script that waits for every rank's error and only then wakes or kills the launcher. That is not done yet. |
+| A3 | `chatter-stop-agent` stopped a launcher for good and then waited for it to exit. `chatter-long-pause-agent` stops it for 11.5 s instead | **The first version was wrong, but the new one is not as strict.** A stopped launcher cannot exit. But an agent that wakes after 11.5 s can tell its ranks itself, well within the 30 s, so the scenario no longer shows that they fail without it. `srun-stop-agent` still stops an agent for good, but under the plain load. The stop for good should come back for `chatter`, with a script that waits for every rank's error and only then wakes or kills the launcher. S9 does that. |
 | A4 | The resets of `few-descriptors-strangers` also hit the stranger, whose script took that for a closed port. They now spare its address | **The first version was wrong, and the new one is as strict.** The resets are meant for the job's links, and still hit all of them. The stranger now gets all of its nonsense through, and no assertion changed. |
 | A5 | The filter that refuses the ranks' connections also discarded its own resets, so `roaming` was too slow to reach its twelfth step within 60 s. It now lets resets pass. `firewall` still drops such connections silently | **The filter was wrong, but the failure was also a real weakness, which no scenario now shows.** A filter that is meant to refuse must let its resets through. By mistake it had tested silently dropped dials among partners that change in every step, and steps then took 10 s ([finding 13](../docs/audit.md#findings)). No promise bounds that time, and no message was wrong. But `firewall` has only 8 ranks, and 9d2d505 does not shorten the first dial to each new peer. `roaming-firewall` has since been added, and drops the dials. |
 | A6 | The bound on a rank's descriptors guessed at 16 connections and 4 more. It is now the documented 24, and 8 for the other descriptors of the two paths | **The first version was wrong, and the new bound is the right one only for large jobs.** A rank may have 12 connections that it dialled and 12 that it answered, and the two paths open 7 other descriptors, so 20 was too few and 32 leaves one to spare. But most scenarios have 8 ranks on 4 machines. A rank then has 6 peers on other machines and needs 12 connections, so about a dozen leaked descriptors would pass. The bound should allow two connections for each such peer, up to 24; A8 does that. Nothing suggests that the runtime leaks. |
@@ -213,3 +213,21 @@ relied on the very first message taking the connection now send one message firs
 | D1 | `e2e.connections` demanded that no byte passes through the agents. It now allows exactly the connecting messages, 1 MiB each way. `many-peers` allows the first message from each of 15 peers, where it allowed 2 of 14, and the program checks instead that the first 11 connections and the last one are made. `nothing_is_sent_during_a_stop` allows its first message, and also demands that no connection was lost | Not reviewed yet. |
 | D2 | `large_messages_go_from_rank_to_rank` of the hosted launchers, and the deadlock test of the watching thread, send a second message once they are connected. The former demands that all of the second goes from rank to rank | Not reviewed yet. |
 | D3 | The unit tests' `Transfer` passes packets once more before it begins, for the recall. No assertion changed | Not reviewed yet. |
+
+## Changes that make a test's condition certain
+
+[steady-tests.md](steady-tests.md) says why. Only S1, and `stutter` in S10, had been seen to fail. The author of S8 to S10 wrote
+none of the checks that they mend.
+
+| | Change | Verdict |
+|---|---|---|
+| S1 | The HDF5 program writes a fifth dataset, whose pieces are probed for and exceed the small pool. The test counts five datasets instead of four | Not reviewed yet. |
+| S2 | NetPIPE's stream, ScaLAPACK's larger matrices and the BLACS testers run with `late_receiver.c` preloaded where an overflow is demanded. They must now also show that it had its effect | Not reviewed yet. |
+| S3 | `programs.MainJob` has bursts of 96 results instead of 16, so that a collector's own results overflow its pool. No assertion changed | Not reviewed yet. |
+| S4 | The advice tests' collector waits for a marker from each sender, where it waited for flags for half a second at most. No assertion changed | Not reviewed yet. |
+| S5 | In the launch tests' `overflow`, rank 0 waits for a marker from each sender instead of sleeping for a second. No assertion changed | Not reviewed yet. |
+| S6 | The status tests' job is ready only when every rank has left the first barrier, and `free_port` claims its port against other tests. No assertion changed | Not reviewed yet. |
+| S7 | `fault/test_fence.py` held the union of both roots' fences to the limit of one name, although the roots may differ. It now holds each decision to that limit, allows two decisions at most, and demands that they explain every listed name. **This accepts a recovery in which the two roots fenced one different name each, which the old test refused** | Not reviewed yet. |
+| S8 | Mends A1. The report lists each decision apart. The audit counts the names of each against the limit, allows two decisions at most, and demands that their union is the recovery's list. Three new forgeries must be refused. The simulator compares each logged decision with the true ones, where it compared the unions | Not reviewed yet. |
+| S9 | Mends A3. `chatter-stop-agent` is back. It wakes the launcher only when every rank of the job has exited, and the launcher must then still end in time with one cause. `chatter-long-pause-agent` stays | Not reviewed yet. |
+| S10 | `stutter` and `stutter-crowd` demanded a fence, which needed a random freeze to fall into a recovery. After the same 10 s of random freezes, they now freeze a machine across an overflow that is certain to come, and demand a new fence within 6 s. **The demand for a fence can thus be met without any of the random freezes having caused one.** Until then each step has one more reduction | Not reviewed yet. |
