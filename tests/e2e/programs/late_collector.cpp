@@ -1,7 +1,7 @@
 // late_collector SEND ORDER BYTES COUNT STEPS SEND_LIMIT
 // In each step every other rank sends COUNT messages of BYTES to rank 0, which begins to receive
-// only when all have arrived. Senders whose messages exceed SEND_LIMIT may block. Rank 0 then waits
-// until each has sent as much as that limit, and for half a second more.
+// only when all have arrived. But senders may block, at SEND_LIMIT or at the end of a window. Rank
+// 0 then waits until each has come that far, and for half a second more.
 //   SEND   send, isend (all at once, and then a wait), or window (a wait after every 8)
 //   ORDER  any, descending (by sender), or claim (matched probes, by descending sender)
 #include "program.h"
@@ -10,6 +10,8 @@ using namespace sluice_test;
 
 namespace {
 
+constexpr int kWindow = 8;
+
 struct Shape {
   std::string send, order;
   int bytes, count, send_limit;
@@ -17,7 +19,8 @@ struct Shape {
   // How many sends are certain to return without the receiver's help.
   int SureToBeSent() const {
     constexpr int kOverheadBytes = 512;
-    return send == "isend" ? count : std::min(count, send_limit / (bytes + kOverheadBytes));
+    if (send == "isend") return count;
+    return std::min(count, send == "window" ? kWindow : send_limit / (bytes + kOverheadBytes));
   }
 };
 
@@ -36,7 +39,7 @@ void SendAll(const Shape& shape, Stream& results) {
     if (i == shape.SureToBeSent()) {
       MPI_Isend(nullptr, 0, MPI_BYTE, 0, kMarkerTag, MPI_COMM_WORLD, &marker);
     }
-    if (shape.send == "window" && i % 8 == 0) results.FinishSends();
+    if (shape.send == "window" && i % kWindow == 0) results.FinishSends();
   }
   results.FinishSends();
   MPI_Wait(&marker, MPI_STATUS_IGNORE);
