@@ -3,9 +3,6 @@
 namespace sluice::collective {
 namespace {
 
-// Peers send w(w-1) messages where a root and its children would send 2(w-1).
-constexpr int kMostPeers = 4;
-
 // One tier of a tree joins units: first the ranks of a site, then the sites.
 struct Tier {
   int units;

@@ -8,6 +8,8 @@
 namespace sluice::collective {
 
 inline constexpr int kNobody = -1;
+// Peers send w(w-1) messages where a root and its children would send 2(w-1).
+inline constexpr int kMostPeers = 4;
 
 // A neighbour in a tree, and the ranks for which it speaks.
 struct Branch {

@@ -48,6 +48,18 @@ TEST(CollectiveBounds, AShortAllreduceTakesAboutTwoMessagesForEachRankAndMachine
   }
 }
 
+TEST(CollectiveBounds, AShortAllreduceOnFourMachinesHasNoRankSendToTwoOfThem) {
+  for (const JobShape& shape : {JobShape{32, 4}, {13, 4}, {9, 3}}) {
+    TestJob job({shape});
+    Buffers data(shape.ranks, kWord);
+    Mixing mixing;
+    ASSERT_TRUE(
+        job.run([&](Operation& op) { return allreduce(op, data.of(op), data.of(op), mixing); }));
+    EXPECT_EQ(job.traffic().messages_between_machines, shape.nodes * (shape.nodes - 1U));
+    EXPECT_EQ(std::ranges::max(job.traffic().messages_out_of_machine), 1U);
+  }
+}
+
 TEST(CollectiveBounds, LongMessagesEnterEachMachineAsSeldomAsPossible) {
   TestJob job({.shape = {32, 4}});
   Buffers data(32, kMiB);

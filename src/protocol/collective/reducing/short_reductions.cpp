@@ -2,6 +2,7 @@
 
 #include "protocol/collective/moving/spread.h"
 #include "protocol/collective/reducing/canonical_order.h"
+#include "protocol/collective/reducing/couriers.h"
 #include "protocol/collective/transfers.h"
 
 namespace sluice::collective {
@@ -28,12 +29,15 @@ Step merge_with(Operation& op, const Branches& neighbours, bool peers, Partials&
   Branches sources;
   sources.push_back({op.self(), own.ranks});
   for (const Branch& neighbour : neighbours) sources.push_back(neighbour);
-  std::ranges::sort(sources, {}, &Branch::rank);
+  std::ranges::sort(sources, {}, [](const Branch& source) { return source.ranks.first; });
   std::size_t total = 0;
   for (const Branch& source : sources) total += bytes_of(op, source.ranks, own.value_bytes);
 
   const Scratch arrivals(op.pool(), total);
   Transfers transfers(op, 2 * neighbours.size());
+  if (peers) {
+    for (const Branch& peer : neighbours) transfers.send(peer.rank, view_of(op, own));
+  }
   std::byte* next = arrivals.data();
   for (const Branch& source : sources) {
     const View place(next, bytes_of(op, source.ranks, own.value_bytes));
@@ -42,7 +46,6 @@ Step merge_with(Operation& op, const Branches& neighbours, bool peers, Partials&
       place.write(own.values);
       continue;
     }
-    if (peers) transfers.send(source.rank, view_of(op, own));
     transfers.receive(source.rank, place);
   }
   co_await transfers.finish();
@@ -64,7 +67,10 @@ Step reduce_up(Operation& op, const Tree& tree, View input, View output, Reducti
   Partials own{{op.self(), op.self() + 1}, values.data(), input.bytes()};
   input.read(own.values);
   if (tree.children.size() > 0) co_await merge_with(op, tree.children, false, own, reduction);
-  if (tree.peers.size() > 0) co_await merge_with(op, tree.peers, true, own, reduction);
+  if (tree.peers.size() > 0) {
+    const Branches peers = peers_or_couriers(op.team(), tree);
+    co_await merge_with(op, peers, true, own, reduction);
+  }
   if (tree.parent == kNobody) {
     output.write(own.values);
     co_return;
@@ -77,6 +83,12 @@ Step reduce_up(Operation& op, const Tree& tree, View input, View output, Reducti
 Step allreduce_by_tree(Operation& op, View input, View output, Reduction& reduction) {
   const Tree tree(op.team());
   co_await reduce_up(op, tree, input, output, reduction);
+  if (const std::optional<int> other = site_served_as_courier(op.team())) {
+    const auto bytes_from = [&](int site) {
+      return bytes_of(op, op.team().site(site), input.bytes());
+    };
+    co_await serve_as_courier(op, *other, bytes_from(op.team().own_site()), bytes_from(*other));
+  }
   co_await spread(op, output, tree.parent, tree.children);
 }
 
