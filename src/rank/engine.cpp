@@ -8,7 +8,6 @@
 #include "os/clock.h"
 #include "os/fatal_line.h"
 #include "rank/libfabric/libfabric_device.h"
-#include "rank/loose_binding.h"
 #include "rank/spinning.h"
 
 namespace sluice {
@@ -280,26 +279,24 @@ bool Engine::idle(FunctionRef<int()> receives_missing) {
   }
   const Time deadline = endpoint_.deadline();
   DatagramSocket* const socket = port_.remote().socket();
-  ++idle_threads_;
-  mutex().unlock();
-  thread_local LooseBinding binding(attachment_.facts().bound_to);
-  binding.before_spin();
-  os::Spin spin = next_spin(cores);
-  const SpinEnd end = cores == shm::CoreSupply::kShort
-                          ? SpinEnd::kTimeToSleep
-                          : spin_until(spin, has_news, socket, cores, board_);
-  binding.after_spin();
-  if (end == SpinEnd::kTimeToSleep) {
+  const auto sleep = [&] {
     if (socket) socket->wake_on_datagram(true);
     vigil.before_sleep();
     if (awaits_rdma) rdma_->watch();
     const os::Bell::Ticket ticket = board_.program_bell.arm();
     if (!has_news()) sleep_until(deadline, board_.program_bell, ticket);
+  };
+  ++idle_threads_;
+  mutex().unlock();
+  bool has_datagram = false;
+  if (cores == shm::CoreSupply::kShort) {
+    sleep();
+  } else {
+    has_datagram = spin_then_sleep(attachment_, socket, has_news, sleep);
   }
-  reclaim_core(board_);
   mutex().lock();
   if (--idle_threads_ == 0 && socket) socket->wake_on_datagram(false);
-  return end == SpinEnd::kDatagram;
+  return has_datagram;
 }
 
 void Engine::publish_status() {

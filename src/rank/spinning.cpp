@@ -1,9 +1,13 @@
 #include "rank/spinning.h"
 
 #include "os/clock.h"
+#include "os/spin.h"
+#include "rank/loose_binding.h"
 
 namespace sluice {
 namespace {
+
+enum class SpinEnd : std::uint8_t { kNews, kDatagram, kTimeToSleep };
 
 // The agent polls this word, so it is written only when it changes.
 void show_core(shm::RankBoard& board, std::int32_t value) {
@@ -11,16 +15,8 @@ void show_core(shm::RankBoard& board, std::int32_t value) {
   board.waits_on.store(value, std::memory_order_relaxed);
 }
 
-}  // namespace
-
-os::Spin next_spin(shm::CoreSupply cores) {
-  thread_local os::WaitHistory history;
-  return cores == shm::CoreSupply::kForRanks ? os::Spin(history, {}) : os::Spin(history);
-}
-
 SpinEnd spin_until(os::Spin& spin, FunctionRef<bool()> has_news, const DatagramSocket* socket,
-                   shm::CoreSupply cores, shm::RankBoard& board) {
-  const bool lends_core = cores == shm::CoreSupply::kForRanks;
+                   bool lends_core, shm::RankBoard& board) {
   const int looks_per_clock_reading = lends_core || socket ? 8 : 64;
   while (true) {
     for (int look = 0; look < looks_per_clock_reading; ++look) {
@@ -33,6 +29,20 @@ SpinEnd spin_until(os::Spin& spin, FunctionRef<bool()> has_news, const DatagramS
   }
 }
 
-void reclaim_core(shm::RankBoard& board) { show_core(board, 0); }
+}  // namespace
+
+bool spin_then_sleep(const Attachment& attachment, const DatagramSocket* socket,
+                     FunctionRef<bool()> has_news, FunctionRef<void()> sleep) {
+  thread_local os::WaitHistory history;
+  thread_local LooseBinding binding(attachment.facts().bound_to);
+  const bool lends_core = attachment.facts().cores == shm::CoreSupply::kForRanks;
+  binding.before_spin();
+  os::Spin spin = lends_core ? os::Spin(history, {}) : os::Spin(history);
+  const SpinEnd end = spin_until(spin, has_news, socket, lends_core, attachment.board());
+  binding.after_spin();
+  if (end == SpinEnd::kTimeToSleep) sleep();
+  show_core(attachment.board(), 0);
+  return end == SpinEnd::kDatagram;
+}
 
 }  // namespace sluice
