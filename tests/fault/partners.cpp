@@ -60,6 +60,28 @@ void TakeTurnsSleeping() {
   }
 }
 
+// No two ranks send to each other. Rank 0 collects from all but rank 1, which passes on its word
+// that the next step may begin.
+void FeedACollector() {
+  constexpr int kResultBytes = 8000;
+  Stream results(1);
+  Stream words(2);
+  for (int step = 0; step < 500; ++step) {
+    if (Rank() == 0) {
+      words.StartSend(1, 8);
+      for (int feeder = 2; feeder < Size(); ++feeder) results.Receive(feeder, kResultBytes);
+    } else if (Rank() == 1) {
+      words.Receive(0, 8);
+      for (int feeder = 2; feeder < Size(); ++feeder) words.StartSend(feeder, 8);
+    } else {
+      words.Receive(1, 8);
+      results.StartSend(0, kResultBytes);
+    }
+    words.FinishSends();
+    results.FinishSends();
+  }
+}
+
 // The program's new sockets get the numbers that the library's had, and must not be touched.
 void ReplaceDescriptors() {
   for (int fd = 3; fd < 1024; ++fd) close(fd);
@@ -79,6 +101,10 @@ int main(int argc, char** argv) {
   int provided = 0;
   MPI_Init_thread(&argc, &argv, MPI_THREAD_MULTIPLE, &provided);
   const std::string scene = argv[1];
+  if (scene == "feeders") {
+    FeedACollector();
+    return Finish();
+  }
   for (int step = 0; step < kWarmUpSteps; ++step) SumSaysStop(step, false);
 
   if (scene == "sums" || scene == "mixed") RunUntilFinished(scene == "mixed");

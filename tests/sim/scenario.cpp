@@ -213,6 +213,10 @@ void choose_shortcuts(Scenario& scenario, Random random) {
       .window_bytes = random.spread(kKiB, 256 * kKiB),
       .longest = random.percent(70) ? 2 * kMaxPayload : 104 + random.below(scenario.max_payload),
       .mishap_percent = random.one_of({0, 0, 1, 5})};
+  ShortcutLimits& limits = scenario.datagrams.limits;
+  limits.messages_to_feed = random.one_of<std::uint8_t>({1, 1, 2});
+  limits.shortest_feed = 0;
+  limits.feeders_per_invitation = random.one_of<std::uint32_t>({1, 1, 2});
 }
 
 }  // namespace

@@ -103,6 +103,7 @@ bool Shortcut::transmit(Bytes datagram, std::uint32_t number, bool wants_answer)
   const ShortcutWire::Sent sent = wire_.send_datagram(peer_, peer_address_->port, datagram);
   if (sent == ShortcutWire::Sent::kYes) {
     owes_answer_ = false;
+    unanswered_bytes_ = 0;
     return true;
   }
   if (sent == ShortcutWire::Sent::kTooLong && datagram.size() > kOverheadBytes) {
@@ -115,7 +116,6 @@ bool Shortcut::transmit(Bytes datagram, std::uint32_t number, bool wants_answer)
   return false;
 }
 
-// Gives the agents every packet that is in doubt, so that the next one may follow them there.
 bool Shortcut::fall_back() {
   for (; !copies_.empty(); drop_oldest_copy()) {
     Copy& copy = copies_.front();
@@ -135,6 +135,8 @@ bool Shortcut::fall_back() {
     must_be_heard_ = copy.serial;
     asked_at_ = copy.made_at;
     asking_interval_ = kFirstAskingInterval;
+    // Such copies wait long for their acknowledgement, so each fall-back sends much in vain.
+    if (is_one_way_) suspended_until_ = used_at_ + limits_.suspension;
   }
   return true;
 }
@@ -204,9 +206,29 @@ void Shortcut::on_datagram(ConstBytes datagram, PacketSink sink) {
   heard_ = header.serial;
   owes_answer_ |= header.wants_answer != 0;
   on_news(header);
-  if (packet.empty()) return;
-  require_of_peer(peer_address_.has_value(), "packet on a shortcut that is not open");
-  arrivals_.on_datagram(header, packet, own_address_->window_bytes, sink);
+  if (!packet.empty()) {
+    require_of_peer(peer_address_.has_value(), "packet on a shortcut that is not open");
+    arrivals_.on_datagram(header, packet, own_address_->window_bytes, sink);
+  }
+  if (owes_answer_ && can_send_datagrams()) answer_if_due(packet.size());
+}
+
+// Acknowledgements usually ride on a packet in the other direction. A datagram of their own costs a
+// busy receiver as much as a message does, so it waits until the sender has used half of its window
+// or of its copies, or a quarter of its patience. An empty datagram asks whether this rank is
+// listening, and is answered at once.
+void Shortcut::answer_if_due(std::size_t packet_bytes) {
+  const std::size_t window = own_address_->window_bytes;
+  used_at_ = wire_.now();
+  if (unanswered_bytes_ == 0) unanswered_since_ = used_at_;
+  unanswered_bytes_ += std::max(window_share(packet_bytes), window / kMostUnacknowledged);
+  if (packet_bytes > 0 && unanswered_bytes_ < window / 2 &&
+      used_at_ - unanswered_since_ < limits_.repeat_after / 4) {
+    return;
+  }
+  SLUICE_MARK("shortcut: an acknowledgement travelled alone");
+  std::array<std::byte, kEmptyDatagramBytes> datagram;
+  transmit(datagram, 0, false);
 }
 
 void Shortcut::on_news(const DatagramHeader& header) {

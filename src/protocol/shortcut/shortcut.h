@@ -16,6 +16,9 @@ struct ShortcutConfig {
   std::int32_t ranks = 1;
   link::Key key{};
   ShortcutLimits limits{};
+  // If not, this rank keeps no record of its peers, and ignores their invitations.
+  bool are_allowed = true;
+  bool invites_feeders = false;  // see shortcuts.h
 };
 
 struct ShortcutCounters {
@@ -41,6 +44,13 @@ class Shortcut {
 
   bool is_active() const { return is_active_; }
   void set_active(bool active) { is_active_ = active; }
+  bool is_invited() const { return peer_address_.has_value(); }
+  // Whether it was opened for a feeder, and its two ranks have not become partners since.
+  bool is_one_way() const { return is_one_way_; }
+  void set_one_way(bool one_way) { is_one_way_ = one_way; }
+  // Gives the agents every packet that is in doubt, so that the next one may follow them there.
+  // False if the outbox has no room for all of them.
+  bool fall_back();
   bool is_idle(Time now) const { return copies_.empty() && now - used_at_ >= limits_.idle_after; }
 
  private:
@@ -57,11 +67,11 @@ class Shortcut {
   bool is_open() const;
   bool has_room_for(std::size_t payload_bytes) const;
   bool transmit(Bytes datagram, std::uint32_t number, bool wants_answer);
-  bool fall_back();
   void carry(const PacketHeader& header);
   void drop_oldest_copy();
   void invite();
   void keep_in_touch();
+  void answer_if_due(std::size_t packet_bytes);
   void on_news(const DatagramHeader& header);
 
   const ShortcutLimits& limits_;
@@ -72,6 +82,7 @@ class Shortcut {
   const DatagramMac sealer_;
   const DatagramMac verifier_;
   bool is_active_ = false;
+  bool is_one_way_ = false;
   Time used_at_{};
   std::optional<DatagramAddress> own_address_;   // once the peer has been told of it
   std::optional<DatagramAddress> peer_address_;  // once we have
@@ -99,6 +110,8 @@ class Shortcut {
   std::uint64_t heard_ = 0;
   std::uint32_t missed_ = 0;
   bool owes_answer_ = false;
+  std::size_t unanswered_bytes_ = 0;  // of the peer's window
+  Time unanswered_since_{};
 };
 
 }  // namespace sluice

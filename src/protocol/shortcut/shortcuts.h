@@ -4,6 +4,10 @@
 // two of them have no core. That is most of the time of a dot product or a halo exchange. So two
 // ranks that keep sending each other small messages open a *shortcut*.
 //
+// An agent without a core of its own also limits a collector: it receives every result for it,
+// while the collector mostly waits. So a rank that many peers keep sending longer messages, its
+// *feeders*, invites some of them to one-way shortcuts. It and its agent then share the intake.
+//
 // Nothing rests on a datagram's arrival. The sender keeps a copy until it is acknowledged, and at
 // any doubt repeats it through the agents, whose path remains the reliable one. This class sits
 // between an Endpoint and that path, for peers on other machines, and keeps the promise of a Port:
@@ -41,12 +45,16 @@ class Shortcuts {
   struct Tally {
     std::uint8_t sent = 0;
     std::uint8_t received = 0;
+    std::uint8_t fed = 0;  // the longer ones among those received
+    bool is_chosen_feeder = false;
   };
 
   void count(const PacketHeader& header, std::uint8_t& messages) const;
+  void count_received(const PacketHeader& header);
+  bool is_mutual(RankId peer) const;
   bool qualifies(RankId peer) const;
   Shortcut& shortcut_to(RankId peer);
-  bool make_place(Time now);
+  bool make_place(bool is_one_way, Time now);
 
   const ShortcutConfig config_;
   ShortcutWire& wire_;
@@ -54,6 +62,7 @@ class Shortcuts {
   std::vector<Tally> tallies_;
   std::vector<std::unique_ptr<Shortcut>> by_peer_;
   std::vector<Shortcut*> active_;
+  std::uint32_t feeders_ = 0;
 };
 
 }  // namespace sluice

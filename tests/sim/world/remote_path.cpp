@@ -24,7 +24,10 @@ ShortcutConfig RemotePath::config() const {
   return {.self = self_,
           .ranks = world_.scenario.job.shape.ranks,
           .key = shortcut_key(host_.machine().config().key),
-          .limits = scenario_.limits};
+          .limits = scenario_.limits,
+          // Of the ranks without a socket, half know that from the start and half fail to open it.
+          .are_allowed = has_socket_ || self_ % 2 == 0,
+          .invites_feeders = true};
 }
 
 std::optional<Bytes> RemotePath::reserve(RankId destination, std::size_t payload_bytes) {
