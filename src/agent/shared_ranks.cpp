@@ -35,10 +35,11 @@ bool SharedRanks::deliver(const PacketHeader& header, ConstBytes payload) {
   const auto room = segment_.reserve_in_inbox(index, segment_.agent_index(), payload.size());
   if (!room) return false;
   if (!payload.empty()) std::memcpy(room->payload.data(), payload.data(), payload.size());
-  const Urgency urgency = shm::PacketRing::commit(*room, header);
+  const auto [urgency, packets] = shm::PacketRing::commit(*room, header);
 
-  Deliveries& owed = owed_wakeups_[index];
-  if (owed.packets++ == 0) receivers_.push_back(index);
+  shm::PacketRing::Wakeup& owed = owed_wakeups_[index];
+  if (owed.packets == 0) receivers_.push_back(index);
+  owed.packets += packets;
   owed.urgency = std::max(owed.urgency, urgency);
   return true;
 }
@@ -46,7 +47,7 @@ bool SharedRanks::deliver(const PacketHeader& header, ConstBytes payload) {
 bool SharedRanks::wake_receivers() {
   if (receivers_.empty()) return false;
   for (const std::int32_t index : receivers_) {
-    const Deliveries owed = std::exchange(owed_wakeups_[index], {});
+    const shm::PacketRing::Wakeup owed = std::exchange(owed_wakeups_[index], {});
     segment_.board(index).notify(owed.urgency, owed.packets);
   }
   receivers_.clear();

@@ -66,11 +66,7 @@ class SharedRanks final : public LocalRanks {
   Time began_;
   mutable std::vector<Known> known_;
   std::vector<RankId> closed_ranks_;
-  struct Deliveries {
-    Urgency urgency = Urgency::kQuiet;
-    std::int32_t packets = 0;
-  };
-  std::vector<Deliveries> owed_wakeups_;
+  std::vector<shm::PacketRing::Wakeup> owed_wakeups_;
   std::vector<std::int32_t> receivers_;
 };
 

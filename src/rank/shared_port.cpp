@@ -26,9 +26,9 @@ void SharedPort::commit(const PacketHeader& packet) {
     header.urgency = Urgency::kNormal;
     if (std::ranges::find(unhurried_, *index) == unhurried_.end()) unhurried_.push_back(*index);
   }
-  const Urgency urgency = shm::PacketRing::commit(reserved_, header);
+  const auto [urgency, packets] = shm::PacketRing::commit(reserved_, header);
   attachment_.show_writing_to(nullptr);
-  segment_.board(*index).notify(urgency);
+  segment_.board(*index).notify(urgency, packets);
 }
 
 // Within a machine the receiver does the copying. Its background thread would take the core from
@@ -41,7 +41,10 @@ bool SharedPort::can_wait_for_its_sender(const PacketHeader& header) const {
 }
 
 void SharedPort::hurry_receivers() {
-  for (const std::int32_t index : unhurried_) segment_.board(index).demand_attention();
+  for (const std::int32_t index : unhurried_) {
+    segment_.inbox(index).note_urgent_packet();
+    segment_.board(index).demand_attention();
+  }
   unhurried_.clear();
 }
 

@@ -37,10 +37,16 @@ class PacketRing {
 
   struct Reservation {
     Bytes payload;
-    const PacketRing* ring = nullptr;
+    PacketRing* ring = nullptr;
     Cell* cell = nullptr;
     Position end{};
     bool is_filling = false;  // the reader should empty the ring even if it is busy
+    std::uint32_t urgent_packets_before = 0;
+  };
+  // What a writer owes the reader after a commit: the arguments of RankBoard::notify().
+  struct Wakeup {
+    Urgency urgency = Urgency::kQuiet;
+    std::int32_t packets = 0;
   };
   struct Packet {
     PacketHeader header;  // a copy, so that it cannot change after it has been checked
@@ -53,6 +59,7 @@ class PacketRing {
   // A writer that stops between these two holds up the reader, and loses nothing.
   std::optional<Reservation> reserve(std::size_t payload_bytes, std::uint32_t filling_bytes,
                                      std::uint32_t usable_bytes = kDataBytes) {
+    const std::uint32_t urgent_packets = urgent_packets_.load();
     Position tail = tail_.load(std::memory_order_relaxed);
     Position head = known_head_.load(std::memory_order_acquire);
     bool head_is_fresh = false;
@@ -69,19 +76,33 @@ class PacketRing {
         return std::nullopt;
       } else if (tail_.compare_exchange(tail, end)) {
         Cell& cell = cells_[tail.cells % kCells];
-        return Reservation{payload_of(cell, end, payload_bytes), this, &cell, end, is_filling};
+        return Reservation{
+            payload_of(cell, end, payload_bytes), this, &cell, end, is_filling, urgent_packets};
       } else {
         head_is_fresh = false;
       }
     }
   }
 
-  // Returns how urgently the reader must be woken.
-  static Urgency commit(const Reservation& room, const PacketHeader& header) {
+  // Later packets that were committed first may have woken the reader in vain, since it cannot read
+  // past this one. Their wake-ups are then repeated. A busy collector's writers overtake each other
+  // all the time, so this must not be urgent unless one of those packets was: an urgent wake-up has
+  // the collector copy its whole inbox into its pool.
+  static Wakeup commit(const Reservation& room, const PacketHeader& header) {
+    PacketRing& ring = *room.ring;
     room.cell->header = header;
     room.cell->seal.store(seal_of(header, *room.cell, room.payload.size(), room.end));
-    return room.is_filling || room.ring->was_overtaken(room) ? Urgency::kUrgent : header.urgency;
+    if (room.is_filling || header.urgency == Urgency::kUrgent) {
+      ring.note_urgent_packet();
+      return {Urgency::kUrgent, 1};
+    }
+    if (!ring.was_overtaken(room)) return {header.urgency, 1};
+    const bool by_urgent_packet = ring.urgent_packets_.load() != room.urgent_packets_before;
+    return {by_urgent_packet ? Urgency::kUrgent : Urgency::kNormal, kCells};
   }
+
+  // For a writer whose committed packet has become urgent since, before it wakes the reader.
+  void note_urgent_packet() { ++urgent_packets_; }
 
   // Anyone may ask. `has_writer` must say whether some writer is between reserve() and commit().
   bool is_damaged(FunctionRef<bool()> has_writer) const {
@@ -166,7 +187,6 @@ class PacketRing {
     for (Scrambled<Position>* count : {&tail_, &known_head_, &head_}) count->store(origin);
   }
 
-  // A later packet that was committed first may have woken the reader in vain.
   bool was_overtaken(const Reservation& room) const {
     return tail_.load().cells != room.end.cells && is_written(room.end.cells);
   }
@@ -191,6 +211,7 @@ class PacketRing {
   // Two lines apart, since processors fetch lines in pairs.
   alignas(2 * kCacheLine) Scrambled<Position> tail_;
   Scrambled<Position> known_head_;
+  std::atomic<std::uint32_t> urgent_packets_;  // only its changes matter, so any value is safe
   alignas(2 * kCacheLine) Scrambled<Position> head_;
   alignas(2 * kCacheLine) std::array<Cell, kCells> cells_;
   std::array<std::byte, kDataBytes> data_;

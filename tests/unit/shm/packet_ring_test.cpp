@@ -73,20 +73,32 @@ TEST_F(Ring, TheLargestPacketFitsOnceItIsHalfEmpty) {
 }
 
 TEST_F(Ring, AStoppedWriterHoldsUpTheReaderAndThenWakesItForThoseBehind) {
+  for (const Urgency behind : {Urgency::kUrgent, Urgency::kNormal}) {
+    const auto slow = reserve(0);
+    const auto quick = reserve(0);
+    const auto last = reserve(0);
+    EXPECT_EQ(PacketRing::commit(*quick, {.urgency = Urgency::kNormal, .sequence = 2}).urgency,
+              Urgency::kNormal);
+    EXPECT_EQ(PacketRing::commit(*last, {.urgency = behind, .sequence = 3}).urgency, behind);
+    EXPECT_FALSE(ring->has_packet());
+    const PacketRing::Wakeup wakeup =
+        PacketRing::commit(*slow, {.urgency = Urgency::kQuiet, .sequence = 1});
+    EXPECT_EQ(wakeup.urgency, behind);
+    EXPECT_GE(wakeup.packets, 3);  // for a reader that sleeps until all of them are there
+    for (const unsigned sequence : {1, 2, 3}) EXPECT_EQ(take().sequence, sequence);
+  }
+}
+
+TEST_F(Ring, AStoppedWriterAlsoWakesTheReaderForAPacketThatBecameUrgentLater) {
   const auto slow = reserve(0);
-  const auto quick = reserve(0);
-  EXPECT_EQ(PacketRing::commit(*quick, {.urgency = Urgency::kNormal, .sequence = 2}),
-            Urgency::kNormal);
-  EXPECT_FALSE(ring->has_packet());
-  EXPECT_EQ(PacketRing::commit(*slow, {.urgency = Urgency::kQuiet, .sequence = 1}),
-            Urgency::kUrgent);
-  EXPECT_EQ(take().sequence, 1u);
-  EXPECT_EQ(take().sequence, 2u);
+  PacketRing::commit(*reserve(0), {.urgency = Urgency::kNormal});
+  ring->note_urgent_packet();
+  EXPECT_EQ(PacketRing::commit(*slow, {.urgency = Urgency::kQuiet}).urgency, Urgency::kUrgent);
 }
 
 TEST_F(Ring, OnlyAFillingRingMakesAQuietPacketUrgent) {
   for (std::uint32_t count = 1; count <= PacketRing::kCells; ++count) {
-    ASSERT_EQ(PacketRing::commit(*reserve(0), {.urgency = Urgency::kQuiet}),
+    ASSERT_EQ(PacketRing::commit(*reserve(0), {.urgency = Urgency::kQuiet}).urgency,
               count > PacketRing::kCells / 2 ? Urgency::kUrgent : Urgency::kQuiet);
   }
 }
