@@ -94,6 +94,8 @@ bool Engine::wait(FunctionRef<bool()> done, FunctionRef<int()> receives_missing)
     portrait_.show_call(call);
     connections_.take_watch();
     if (progress(is_done)) continue;
+    // Datagrams come in bursts, and within one there is no need to spin and poll for each.
+    if (port_.remote().may_have_datagram() && read_socket(is_done)) continue;
     port_.offer_to_copy();
     port_.hurry_receivers();
     if (idle(receives_missing) && !has_failed()) read_socket(is_done);

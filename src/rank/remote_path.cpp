@@ -67,6 +67,7 @@ bool RemotePath::read_datagrams(FunctionRef<bool()> has_enough, PacketSink sink)
   int datagrams = 0;
   for (; socket_ && datagrams < kMostAtOnce && !has_enough(); ++datagrams) {
     const std::optional<ConstBytes> datagram = socket_->receive();
+    may_have_datagram_ = datagram.has_value();
     if (!datagram) break;
     shortcuts_.on_datagram(*datagram, sink);
   }

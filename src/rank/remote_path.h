@@ -15,6 +15,8 @@ class RemotePath final : private ShortcutWire {
 
   // Until has_enough(), or until the socket is empty. False if there was nothing.
   bool read_datagrams(FunctionRef<bool()> has_enough, PacketSink sink);
+  // Whether the last read stopped before the socket was empty.
+  bool may_have_datagram() const { return may_have_datagram_; }
   // Whenever the rank has been asked for its attention.
   void on_attention() {
     if (!socket_) return;
@@ -44,6 +46,7 @@ class RemotePath final : private ShortcutWire {
   Shortcuts shortcuts_;
   shm::PacketRing::Reservation reserved_;
   bool outbox_is_fresh_ = false;
+  bool may_have_datagram_ = false;
   bool may_open_socket_;
   std::unique_ptr<DatagramSocket> socket_;
 };
