@@ -64,6 +64,7 @@ The *starting design* is the sketch on paper from which the project began.
 | [baseline](baseline.md) | the commit that later figures are held against |
 | [waiting](waiting.md) | spinning, sleeping and priorities on shared cores |
 | [rank-on-every-core](rank-on-every-core.md) | small messages when the agent has no core; binding |
+| [sharing-the-intake](sharing-the-intake.md) | a trace of the light main job; a collector and its agent side by side; couriers in an allreduce |
 | [latency](latency.md) | the cost of one message; epoll or io_uring |
 | [large-messages](large-messages.md) | one copy or two, and streaming between machines |
 | [connections](connections.md) | large messages from rank to rank; draining them; collectives that use them |

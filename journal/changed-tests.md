@@ -203,6 +203,12 @@ never committed, so they were judged from their descriptions here.
 | A7 | Random seed 8021 counted 290 descriptors in an agent. That agent had just been killed, and the rank had counted those of its new parent. It now always counts those of its first parent | **The first version was wrong, and the new one is as strict.** The process that adopts an orphan is no part of the job. The agent is still counted for as long as it lives, against the same bound. |
 | A8 | `stutter-crowd` failed twice at ef2192e, with 33 new descriptors against A6's bound of 32. A listing showed 24 connections and 9 others: A6 had missed the poll set and the event of the datagrams' thread. The bound is now those 9, and two connections for each peer on another machine, up to 24. That is one more for large jobs, and 11 fewer for 8 ranks on 4 machines | **The old bound was wrong, and the new one hides no leak, but a correct rank can exceed it.** By the code, datagrams keep 5 descriptors, the connections' path keeps 4, and the table of connections has 24 places. So 33 is right, and A6's count of 7 was not. But the bound covers only what lasts. `KeptDescriptor` holds a second copy while it moves a descriptor up, which makes 34 for a moment. In a small job, a sender also accepts a peer's new connection before it closes the lost one, so each peer that dials again adds at least one until that turn of `TcpPath::advance` ends. The progress thread can do both while the program counts. And if two calls of one peer arrive in the wrong order, `TcpSender::on_call` keeps both until the older is reset or the peer dials again. A false alarm needs nearly every connection to be open, so it should be rare, and none of this lets a leak pass. The client should count again after a short wait and record the lower number, which removes the brief cases. That is not done yet. This review read the code and ran nothing. The bound was then given room for just these cases: a third connection for each peer, and one descriptor in the middle of its move. That is 34 for large jobs, and 28 for 8 ranks on 4 machines. A second reviewer found this right, and had it tightened for 7 to 11 peers, since each direction has only 12 places. That room also lets a lasting leak of up to 7 descriptors pass in the small jobs, and of one in large jobs. |
 
+## Changes made when writers began to overtake quietly
+
+| | Change | Verdict |
+|---|---|---|
+| Q1 | `Ring.AStoppedWriterHoldsUpTheReaderAndThenWakesItForThoseBehind` demanded an urgent wake-up from a writer that an ordinary packet had overtaken. [That was costly](sharing-the-intake.md). It now demands a wake-up as urgent as the most urgent packet behind the writer, which counts all of those packets. A new test covers a packet that becomes urgent later | Not reviewed yet. |
+
 ## Changes made when messages stopped waiting for dials
 
 A message now [sets out in chunks](connections.md#no-message-waits-for-a-dial) while its connection is being dialled. Tests that

@@ -1,0 +1,70 @@
+# The light main job: sharing out what one process did alone
+
+## The problem
+
+With 32 ranks as 4 nodes on 32 cores and little arithmetic, the main job ran at 0.76 of MPICH's speed, and an allreduce of 8 bytes at 0.82.
+Earlier work had guessed at the causes from flat profiles. This time we timed every MPI call of every rank on one clock, and traced each
+system call of the agents.
+
+All figures are from a virtual machine with 32 cores of AMD EPYC (Milan) and Linux 6.18, in µs. **The machine was noisy.** Its host
+sometimes took cores away, and eight builds that were by mistake identical gave medians from 603 to 699 µs. So a difference of under 10% in
+one table proves little. Figures from different tables cannot be compared.
+
+| µs after the step began, median of 2,000 steps | MPICH | Sluice, a fast run | Sluice, a slow run |
+|---|---|---|---|
+| a typical rank has its halos | 99 | 118 | 121 |
+| the busiest collector begins to receive | 96 | 144 | 127 |
+| it has all of its 680 KB | 446 | 496 | 624 |
+| it leaves the global sum | 470 | 536 | 663 |
+
+In the slow run the collector's agent was busy without a break from 155 to 620 µs. It spent 106 µs in `recv`, 185 in checking tags and copying into
+the inbox, 99 in `send`, and 31 in reading outboxes. Nobody slept, and nobody waited for credit. **The agent was simply one core's worth of work,** while
+seven other cores of its node were waiting. Runs differ because the host places the virtual cores under different caches. Writing 8 KB into a ring took 0.33 µs
+when its reader shared a cache with the writer, and 1.3 µs when it did not.
+
+## What was kept
+
+**A collector takes some of its feeders from its agent.** If every sender used a shortcut, the collector would do all of the agent's work on top of its own.
+That was hardly better than none doing so: 601 to 647 µs a step, against 506 to 603 with eight of the 21 senders. So the collector invites a share of them, and
+the two processes work side by side. Each such sender also spares its own agent the sending. [The protocol](../docs/protocol.md#shortcuts) has the rules.
+
+This gain needs a path that carries a whole result in one datagram, and a socket buffer of about 1 MiB, which kernels before 6.18 grant only if
+`net.core.rmem_max` has been raised. **On an Ethernet with an MTU of 1,500 bytes it does nothing.** With 16 ranks as 16 nodes, where each agent has a core,
+it made no clear difference (919 against 950), so it is not used there.
+
+**Writers may overtake each other in an inbox quietly.** With the agent relieved, the collector turned out to spend 179 µs in its own four sends. When a writer found
+that a later packet had been committed before its own, it raised an urgent wake-up, in case the later one had been urgent. With eight writers that happens in every
+step. The collector's background thread then woke, took the lock, and copied the whole inbox into the pool. The ring now counts its urgent packets, so the
+writer knows whether there was one. Eight ranks on one node then slept 550 times in 2,000 steps, where they had slept 5,500 times.
+
+**Three ranks share the exchange of a short allreduce.** Among four nodes the first rank of each made three `sendto` calls and three `recv` calls in a row. Recursive
+doubling would make it two of each, but cross the network twice. Now two more ranks of the node take one exchange each. The allreduce went from 45 to 35 µs, where
+MPICH took 44. Reading a burst of datagrams without polling before each took it to 31. **Where ranks share cores this costs two more wake-ups:** with 32 ranks as 4 nodes on 8
+cores, 488 µs against 426. Both ends must agree on who exchanges, and a rank does not know whether the ranks of another machine spin, so we accepted that.
+Teams of more than four machines are unchanged.
+
+The first rank's datagrams had also been carrying the acknowledgements between collectors. Without them 3% of all datagrams were repeated through the agents, so a receiver
+now acknowledges with an empty datagram when half of the window is used.
+
+**Ranks that share cores skip the bookkeeping** of spins and shortcuts, which they never use. In a profile of an allreduce with eight ranks on each core it was about 5% of the time,
+nearly all of it cache misses after each wake-up.
+
+## What lost
+
+| Idea | Result |
+|---|---|
+| Prefetching the lines of a ring before a copy, for reading or for writing; `rep movsb`; prefetching the next packet | No gain in a test of the copy alone, and none in the job. |
+| The agent yields to the rank whose core it has borrowed in every turn | 695 µs against 685. |
+| A quarter as many acknowledgements, and four times the standing credit | With 32 as 4, 684 against 685. |
+| Four times the standing credit, with 16 ranks as 16 nodes | 880 against 944, since the busiest sender no longer waits for credit. It is a real gain, but all of that credit can be in flight at an overflow, and [doubles what is resent](collector-intake.md#what-flow-control-still-needs). |
+| Only waits that outlast the whole spin count against spinning, so that idle agents keep spinning | With 16 as 16, 971 against 976. |
+| A slow yield counts as a lost time slice only if the thread was preempted, to tell a busy host from a busy neighbour | No difference, even while ranks were stopped for 3 ms at a time. |
+| Threads in the agent for `recv` and `send` | Not built. Each byte would cross between two more caches, which is the cost that we wanted to spread, and each thread would need a waiting rank's core. |
+
+## What is left
+
+With 512 ranks as 64 nodes, 44% of the processor time is the program's own, 31% the agents' (two thirds of it in the kernel), and 24% Sluice's and the kernel's within the ranks. No single
+function of ours has over 5%. Twice Open MPI's rate would need nearly all of that to go.
+
+On a host that took two cores' worth of time away, single runs of the light main job fell to 1,200 to 1,500 µs a step, while MPICH stayed near 500. We suspect that ranks then
+stop spinning and wake slowly, but the two changes to the spin that are listed above were never measured in such a minute.
