@@ -222,7 +222,7 @@ relied on the very first message taking the connection now send one message firs
 
 ## Changes that make a test's condition certain
 
-[steady-tests.md](steady-tests.md) says why. Only S1, and `stutter` in S10, had been seen to fail. The author of S8 to S10 wrote
+[steady-tests.md](steady-tests.md) says why. Only S1, S11, and `stutter` in S10, had been seen to fail. The author of S8 to S10 wrote
 none of the checks that they mend.
 
 | | Change | Verdict |
@@ -237,3 +237,4 @@ none of the checks that they mend.
 | S8 | Mends A1. The report lists each decision apart. The audit counts the names of each against the limit, allows two decisions at most, and demands that their union is the recovery's list. Three new forgeries must be refused. The simulator compares each logged decision with the true ones, where it compared the unions | Not reviewed yet. |
 | S9 | Mends A3. `chatter-stop-agent` is back. It wakes the launcher only when every rank of the job has exited, and the launcher must then still end in time with one cause. `chatter-long-pause-agent` stays | Not reviewed yet. |
 | S10 | `stutter` and `stutter-crowd` demanded a fence, which needed a random freeze to fall into a recovery. After the same 10 s of random freezes, they now freeze a machine across an overflow that is certain to come, and demand a new fence within 6 s. **The demand for a fence can thus be met without any of the random freezes having caused one.** Until then each step has one more reduction | Not reviewed yet. |
+| S11 | The tests' `OpenTcpSockets` finds a socket's inode through `/proc/self/fd` instead of `fstat`, which TSan reported as a race with the progress thread's `close`. No assertion changed | Not reviewed yet. |

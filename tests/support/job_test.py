@@ -87,7 +87,9 @@ class JobTest(unittest.TestCase):
         left_behind = [pid for pid in processes.descendants(os.getpid()) if pid not in others]
         processes.send_signal(left_behind, signal.SIGKILL)
         output = (folder / "output").read_text(errors="replace")
-        self.assertEqual(outcome, 0, f"\n{' '.join(command)}\n{output[-3000:]}")
+        # A sanitizer's report begins with what matters.
+        excerpt = output if len(output) < 9000 else f"{output[:6000]}\n[...]\n{output[-3000:]}"
+        self.assertEqual(outcome, 0, f"\n{' '.join(command)}\n{excerpt}")
         self.assertEqual(left_behind, [], "processes outlived the job")
         report = json.loads((folder / "report.json").read_text())
         self.assert_sound_report(report, ranks, nodes, pool, send_limit)

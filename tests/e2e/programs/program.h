@@ -58,6 +58,7 @@ inline void ComputeUntil(const std::string& flag) {
 
 using Sockets = std::set<ino_t>;
 
+// The progress thread may close one meanwhile. TSan would report that as a race with fstat().
 inline Sockets OpenTcpSockets() {
   Sockets sockets;
   for (int fd = 3; fd < 2048; ++fd) {
@@ -65,7 +66,8 @@ inline Sockets OpenTcpSockets() {
     socklen_t length = sizeof protocol;
     struct stat file {};
     if (getsockopt(fd, SOL_SOCKET, SO_PROTOCOL, &protocol, &length) == 0 &&
-        protocol == IPPROTO_TCP && fstat(fd, &file) == 0) {
+        protocol == IPPROTO_TCP &&
+        stat(("/proc/self/fd/" + std::to_string(fd)).c_str(), &file) == 0) {
       sockets.insert(file.st_ino);
     }
   }
