@@ -44,6 +44,7 @@ bool Reader::advance(Time now, Device::Outlook& outlook) {
   const bool was_stopped = std::exchange(is_stopped_, config_.device->must_await_resume());
   bool progressed = take_ended_reads();
   const bool may_read = !is_stopped_ && make_room_for_reads();
+  bool can_go_on = false;
   std::list<Source> served;
   for (auto next = sources_.begin(); next != sources_.end();) {
     const auto source = next++;
@@ -51,10 +52,10 @@ bool Reader::advance(Time now, Device::Outlook& outlook) {
     if (may_read) progressed |= start_reads(*source);
     const bool has_delivered = deliver_piece(*source, now);
     progressed |= has_delivered;
-    outlook.can_go_on |= has_delivered;
+    can_go_on |= has_delivered;
     if (source->has_failed || now >= deadline_of(*source)) {
       give_up(*source, now);
-      progressed = outlook.can_go_on = true;  // its slots are free for the others
+      progressed = can_go_on = true;  // its slots are free for the others
     }
     if (source->receives.empty()) {
       sources_.erase(source);
@@ -65,7 +66,7 @@ bool Reader::advance(Time now, Device::Outlook& outlook) {
   }
   sources_.splice(sources_.end(), served);
   progressed |= release_unwanted();
-  outlook.can_go_on &= !sources_.empty();
+  outlook.can_go_on |= can_go_on && !sources_.empty();
   outlook.is_waiting |= count(State::kReading) > 0 || (may_read && count(State::kOffered) > 0);
   return progressed;
 }
