@@ -78,14 +78,15 @@ bool Exposer::expose_next() {
   // The tag comes first, so that a page fault in the buffer reaches the program's handler.
   const ConstBytes bytes{piece.send->data.base + piece.part.offset, piece.part.bytes};
   const std::uint64_t tag_number = tags_made_++;
-  const link::FrameTag tag = tag_of_piece(config_.key, self_, tag_number, bytes);
-  const std::optional<Region> region = config_.device->expose(place - places_.begin(), bytes);
+  const std::optional<link::FrameTag> tag = tag_of_piece(config_.key, self_, tag_number, bytes);
+  const std::optional<Region> region =
+      tag ? config_.device->expose(place - places_.begin(), bytes) : std::nullopt;
   if (!region) {
     SLUICE_MARK("rdma: a piece could not be registered");
     piece.send = nullptr;
     return true;
   }
-  *place = Exposure{piece, PieceOffer{*region, tag_number, tag}};
+  *place = Exposure{piece, PieceOffer{*region, tag_number, *tag}};
   ++places_taken_;
   requests_.pop_front();
   return true;

@@ -30,8 +30,9 @@ inline link::Key key_for_tags(const link::Key& job_key) {
 
 // The links are not encrypted, so no key may cross them. All ranks of a job therefore share one,
 // and the sender's rank and count make each nonce unique.
-inline link::FrameTag tag_of_piece(const link::Key& key, RankId sender, std::uint64_t tag_number,
-                                   ConstBytes piece) {
+inline std::optional<link::FrameTag> tag_of_piece(const link::Key& key, RankId sender,
+                                                  std::uint64_t tag_number, ConstBytes piece) {
+  if (!link::has_openssl_gmac()) return std::nullopt;
   link::Nonce nonce;
   static_assert(sizeof nonce == sizeof sender + sizeof tag_number);
   std::memcpy(nonce.data(), &sender, sizeof sender);

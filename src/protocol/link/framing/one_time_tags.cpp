@@ -156,6 +156,8 @@ FrameTag openssl_gmac(const Key& key, Nonce nonce, ConstBytes message) {
   return openssl_tag(gmac_context(), key, settings, message);
 }
 
+bool has_openssl_gmac() { return gmac_context() != nullptr; }
+
 Key openssl_hmac(const Key& key, ConstBytes message) {
   const MacContext context = openssl_context("HMAC");
   SLUICE_CHECK(context != nullptr);
