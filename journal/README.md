@@ -68,6 +68,7 @@ The *starting design* is the sketch on paper from which the project began.
 | [latency](latency.md) | the cost of one message; epoll or io_uring |
 | [large-messages](large-messages.md) | one copy or two, and streaming between machines |
 | [connections](connections.md) | large messages from rank to rank; draining them; collectives that use them |
+| [rdma-reads](rdma-reads.md) | large messages through libfabric; late reads, and what closing a region or an endpoint really does |
 | [scale-series](scale-series.md) | what rehearsing the run on 1,000 machines found |
 | [stopwatch](stopwatch.md) | timing a recovery from outside, and why a gap between messages is no lower bound |
 

@@ -70,7 +70,9 @@ void Engine::leave_rdma() {
 void Engine::close_connections() {
   connections_.shut_down();
   port_.remote().close_socket();
-  if (rdma_) rdma_->shut_down();
+  if (!rdma_) return;
+  rdma_->shut_down();
+  rdma_->end_thread();
 }
 
 void Engine::start(Task& task) {

@@ -8,7 +8,7 @@
 #include <sys/timerfd.h>
 
 #include "base/quantity.h"
-#include "protocol/link/framing/openssl.h"
+#include "protocol/link/framing/one_time_tags.h"
 #include "rank/libfabric/tcp_provider.h"
 
 namespace sluice::libfabric {
@@ -20,6 +20,12 @@ constexpr long kLongestNapNanoseconds = 1'000'000;
 
 // A peer has a new address each time that it closes its endpoint, and the old ones stay in ours.
 constexpr std::size_t kMostStaleAddresses = 256;
+
+// Endpoints that it is not safe to close. They are never called again, so they do nothing.
+std::vector<std::unique_ptr<RdmEndpoint>>& abandoned_endpoints() {
+  static auto* const kEndpoints = new std::vector<std::unique_ptr<RdmEndpoint>>;
+  return *kEndpoints;
+}
 
 os::KeptDescriptor keep(int fd, const char* doing) {
   return os::KeptDescriptor(os::FileDescriptor(os::checked(fd, doing)));
@@ -55,7 +61,7 @@ void require_registered(int result) {
 
 std::unique_ptr<LibfabricDevice> LibfabricDevice::open_if_wanted(const Attachment& attachment) {
   if (!attachment.facts().job.bulk.uses_libfabric) return nullptr;
-  if (!link::load_openssl()) {
+  if (!link::has_openssl_gmac()) {
     throw Unusable("cannot load OpenSSL's libcrypto to check reads; install it, or use --bulk tcp");
   }
   const ProgramsHandlers handlers;
@@ -68,7 +74,7 @@ LibfabricDevice::LibfabricDevice(const Attachment& attachment)
       landing_(os::Mapping::private_memory(kLimits.landing_slots * kLimits.piece_bytes)),
       timer_(keep(timerfd_create(CLOCK_MONOTONIC, TFD_CLOEXEC), "timerfd_create")),
       epoll_(keep(epoll_create1(EPOLL_CLOEXEC), "epoll_create1")),
-      watcher_(attachment, epoll_) {
+      watcher_(std::in_place, attachment, epoll_) {
   epoll_event input{.events = EPOLLIN};
   os::checked(epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, timer_.get(), &input), "epoll_ctl");
   serving_ = open_endpoint(kLimits.exposed_pieces);
@@ -102,8 +108,8 @@ void LibfabricDevice::try_exposing_the_most() {
 bool LibfabricDevice::is_usable() {
   if (!is_shut_down_ && epoll_.get() < 0) {
     is_shut_down_ = true;
-    std::ignore = serving_.release();
-    std::ignore = reading_.release();
+    abandoned_endpoints().push_back(std::move(serving_));
+    abandoned_endpoints().push_back(std::move(reading_));
   }
   return !is_shut_down_;
 }
@@ -112,6 +118,10 @@ void LibfabricDevice::close(std::unique_ptr<RdmEndpoint>& endpoint) {
   if (!is_usable() || !endpoint) return;
   // A child of the program may hold a copy, which would keep it in the set.
   epoll_ctl(epoll_.get(), EPOLL_CTL_DEL, endpoint->descriptor(), nullptr);
+  // The last resort, for reads that hanging up has failed to end.
+  if (endpoint == reading_ && is_running_.any() && !can_close_during_read(*info_)) {
+    abandoned_endpoints().push_back(std::move(endpoint));
+  }
   endpoint.reset();
 }
 
@@ -200,7 +210,7 @@ void LibfabricDevice::end_reads_by_hanging_up() {
 }
 
 void LibfabricDevice::drop_reads() {
-  if (is_running_.any() && is_usable() && is_tcp_provider(*info_)) end_reads_by_hanging_up();
+  if (is_running_.any() && is_usable() && !can_close_during_read(*info_)) end_reads_by_hanging_up();
   close(reading_);
   peers_.clear();
   stale_addresses_ = 0;

@@ -38,11 +38,13 @@ class LibfabricDevice final : public rdma::Device {
   bool prepare_to_wait();
   // These two need no mutex. After watch(), news rings the rank's bell.
   bool has_news() const;
-  void watch() { watcher_.switch_on(); }
+  void watch() { watcher_->switch_on(); }
 
-  int thread_count() const { return watcher_.is_running() ? 1 : 0; }
+  int thread_count() const { return watcher_ && watcher_->is_running() ? 1 : 0; }
   // When the job has ended or failed. The program's buffers are then out of the fabric's reach.
   void shut_down();
+  // After MPI_Finalize, when no other thread can be waiting.
+  void end_thread() { watcher_.reset(); }
 
  private:
   struct Peer {
@@ -68,7 +70,7 @@ class LibfabricDevice final : public rdma::Device {
   std::array<fi_context2, kLimits.landing_slots> contexts_{};
   os::KeptDescriptor timer_;
   os::KeptDescriptor epoll_;  // over the timer and the endpoints' descriptors
-  SocketWatcher watcher_;
+  std::optional<SocketWatcher> watcher_;
   // One that has been closed is opened again when it is next needed.
   std::unique_ptr<RdmEndpoint> serving_;
   std::unique_ptr<RdmEndpoint> reading_;

@@ -63,12 +63,10 @@ Info hints_for(const std::string& provider) {
   return hints;
 }
 
-// A layered provider has a name such as "tcp;ofi_rxm".
 bool needs_no_device(const fi_info& info) {
   constexpr std::array<std::string_view, 6> kInSoftware{"tcp", "net", "udp",
                                                         "shm", "sm2", "sockets"};
-  const std::string_view name = info.fabric_attr->prov_name;
-  return std::ranges::count(kInSoftware, name.substr(0, name.find(';'))) > 0;
+  return std::ranges::count(kInSoftware, core_provider(info)) > 0;
 }
 
 bool has_address(const fi_info& info, const os::SocketAddress& wanted) {
@@ -87,6 +85,11 @@ bool has_address(const fi_info& info, const os::SocketAddress& wanted) {
 const Library& library() {
   static const Library kLibrary = load();
   return kLibrary;
+}
+
+std::string_view core_provider(const fi_info& info) {
+  const std::string_view name = info.fabric_attr->prov_name;
+  return name.substr(0, name.find(';'));
 }
 
 Info find_provider(const std::string& name, const os::SocketAddress& preferred) {

@@ -37,6 +37,9 @@ using Info = std::unique_ptr<fi_info, decltype(&fi_freeinfo)>;
 // With no name, only a provider that drives hardware will do. Throws Unusable.
 Info find_provider(const std::string& name, const os::SocketAddress& preferred);
 
+// "tcp" for the layered provider "tcp;ofi_rxm".
+std::string_view core_provider(const fi_info& info);
+
 // Libraries that libfabric pulls in install handlers for SIGTERM and five more signals. This puts
 // the program's own back when it goes.
 class ProgramsHandlers {

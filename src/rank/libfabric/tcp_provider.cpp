@@ -6,8 +6,10 @@
 
 namespace sluice::libfabric {
 
-bool is_tcp_provider(const fi_info& info) {
-  return std::string_view(info.fabric_attr->prov_name).starts_with("tcp");
+bool can_close_during_read(const fi_info& info) {
+  constexpr std::uint32_t kMended = FI_VERSION(118, 0);  // how the providers of 1.18 are numbered
+  return info.fabric_attr->prov_version >= kMended ||
+         (core_provider(info) != "tcp" && core_provider(info) != "net");
 }
 
 void hang_up_on(const std::set<RdmEndpoint::Name>& peers) {
