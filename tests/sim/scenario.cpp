@@ -2,6 +2,7 @@
 
 #include <array>
 
+#include "protocol/bulk/rdma/piece.h"
 #include "protocol/channel/packet.h"
 #include "protocol/channel/slot_arena.h"
 
@@ -80,6 +81,19 @@ void choose_connections(Scenario& scenario, Random& random) {
   bulk.patience = random.spread(20us, 100ms);
   bulk.idle_lifetime = random.spread(20us, 10ms);
   bulk.first_retry = bulk.longest_retry = random.spread(1us, 10ms);
+}
+
+void choose_rdma(Scenario& scenario, Random random) {
+  if (scenario.max_payload < sizeof(rdma::PieceOffer))
+    return;  // the rings would be too small for it
+  if (!scenario.has_connections || !random.percent(45)) return;
+  scenario.rdma = {
+      .is_used = true,
+      .limits = {.piece_bytes = random.spread(scenario.max_payload / 4, 4 * scenario.max_payload),
+                 .landing_slots = random.one_of<std::size_t>({1, 2, 4, 16}),
+                 .slots_per_peer = random.one_of<std::size_t>({1, 2, 4}),
+                 .exposed_pieces = random.one_of<std::size_t>({1, 3, 32})},
+      .mishap_percent = random.one_of({0, 0, 1, 5})};
 }
 
 void choose_timing(Scenario& scenario, Random& random) {
@@ -245,6 +259,7 @@ Scenario choose_scenario(Random& random) {
   choose_freezes(scenario, random);
   choose_connections(scenario, random);
   choose_shortcuts(scenario, Random(Random(random).next()));
+  choose_rdma(scenario, Random(Random(random).next() + 1));
   return scenario;
 }
 
@@ -282,6 +297,12 @@ std::string describe(const Scenario& scenario) {
   if (scenario.has_connections) {
     text += fmt::format("\nconnections between ranks: at most {}, frames of {}",
                         scenario.bulk.most_connections, scenario.bulk.frame_bytes);
+  }
+  if (scenario.rdma.is_used) {
+    const rdma::Limits& limits = scenario.rdma.limits;
+    text += fmt::format("\nRDMA: pieces of {}, {} slots, {} places, {}% of each mishap",
+                        limits.piece_bytes, limits.landing_slots, limits.exposed_pieces,
+                        scenario.rdma.mishap_percent);
   }
   if (job.shortcuts) {
     const Scenario::Datagrams& datagrams = scenario.datagrams;

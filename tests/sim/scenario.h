@@ -6,6 +6,7 @@
 
 #include "engine/timeline.h"
 #include "protocol/bulk/bulk_limits.h"
+#include "protocol/bulk/rdma/config.h"
 #include "protocol/channel/search_limits.h"
 #include "protocol/fabric/credit_limits.h"
 #include "protocol/job_settings.h"
@@ -83,6 +84,11 @@ struct Scenario {
   bool has_connections = false;  // between ranks, for large messages
   int refused_connection_percent = 0;
   BulkLimits bulk;
+  struct Rdma {
+    bool is_used = false;
+    rdma::Limits limits;
+    int mishap_percent = 0;  // each of: refused, not yet, late, never ending, failed, altered
+  } rdma;
   std::uint32_t channel_origin = 0;
   std::uint64_t machine_origin = 0;
 

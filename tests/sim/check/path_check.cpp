@@ -29,10 +29,10 @@ std::uint64_t fabric_limit(const Scenario& scenario) {
 }  // namespace
 
 std::string describe_packet(const Packet& packet) {
-  constexpr std::array kKinds = {"message",   "grant-end",  "demand", "offer",    "none",
-                                 "news",      "chunk",      "nudge",  "withdraw", "ack",
-                                 "reject",    "grant",      "ask",    "take",     "pull",
-                                 "withdrawn", "invitation", "expose", "exposed",  "conceal"};
+  constexpr std::array kKinds = {
+      "message", "grant-end", "demand",    "offer",      "none",   "news",    "chunk",
+      "nudge",   "withdraw",  "ack",       "reject",     "grant",  "ask",     "take",
+      "pull",    "recall",    "withdrawn", "invitation", "expose", "exposed", "conceal"};
   const PacketHeader& header = packet.header;
   const auto kind = static_cast<std::size_t>(header.kind);
   return fmt::format(

@@ -142,6 +142,7 @@ void Calls::record(const Send& send) {
   SendEntry& entry = world_.ledger.sends[send.id];
   entry.done = world_.ledger.tick();
   entry.cancelled = request.cancelled;
+  rank_.rdma().expect_out_of_reach(request.data);
   send.memory->reclaim(request.data.bytes);
 }
 

@@ -18,6 +18,7 @@ Rank::Rank(World& world, RankId self)
       inbox_(world.scenario.inbox_bytes),
       outbox_(world.scenario.outbox_bytes),
       connections_(world, self),
+      rdma_(world, self),
       remote_(world, self, *this),
       program_(std::make_unique<Program>(world, *this, self)),
       endpoint_(endpoint_config(), *this),
@@ -34,16 +35,18 @@ EndpointConfig Rank::endpoint_config() {
     memory.assign((bytes + 7) / 8, 0xdededededededede);
     return std::as_writable_bytes(std::span(memory)).first(bytes);
   };
-  return {.self = self_,
-          .ranks = scenario.job.shape.ranks,
-          .recovery = scenario.job.recovery,
-          .pool = allocate(pool_, scenario.job.pool_bytes),
-          .send_area = allocate(send_area_, scenario.job.send_limit_bytes),
-          .max_payload = scenario.max_payload,
-          .counter_origin = scenario.channel_origin,
-          .search = scenario.search,
-          .connections = scenario.has_connections ? &connections_ : nullptr,
-          .bulk = scenario.bulk};
+  return {
+      .self = self_,
+      .ranks = scenario.job.shape.ranks,
+      .recovery = scenario.job.recovery,
+      .pool = allocate(pool_, scenario.job.pool_bytes),
+      .send_area = allocate(send_area_, scenario.job.send_limit_bytes),
+      .max_payload = scenario.max_payload,
+      .counter_origin = scenario.channel_origin,
+      .search = scenario.search,
+      .connections = scenario.has_connections ? &connections_ : nullptr,
+      .bulk = scenario.bulk,
+      .rdma = {.device = scenario.rdma.is_used ? &rdma_ : nullptr, .limits = scenario.rdma.limits}};
 }
 
 void Rank::when_running(Duration delay, void (Rank::*action)()) {
@@ -105,7 +108,7 @@ void Rank::serve() {
   }
   while (needs_attention_) {
     make_progress([] { return false; });
-    needs_attention_ |= connections_.can_go_on();
+    needs_attention_ |= connections_.can_go_on() || rdma_.can_go_on();
   }
 }
 
@@ -205,7 +208,7 @@ Endpoint& Rank::endpoint() {
 void Rank::end_call() {
   if (!std::exchange(in_call_, false)) return;
   make_progress([this] { return inbox_.front().header.kind == PacketKind::kMessage; });
-  if (connections_.can_go_on()) demand_attention();
+  if (connections_.can_go_on() || rdma_.can_go_on()) demand_attention();
 }
 
 bool Rank::test(FunctionRef<bool()> done) {

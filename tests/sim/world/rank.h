@@ -11,6 +11,7 @@
 #include "protocol/channel/endpoint.h"
 #include "scenario.h"
 #include "world/connections.h"
+#include "world/rdma_card.h"
 #include "world/remote_path.h"
 #include "world/ring.h"
 
@@ -49,6 +50,7 @@ class Rank final : private Port, private RemotePath::Owner {
   Instant last_heartbeat() const;
   RankCounters counters() const { return endpoint_.counters(); }
   RankSide& connections() { return connections_; }
+  RdmaCard& rdma() { return rdma_; }
   void demand_attention();
   void await(Obstacle obstacle) { obstacles_[obstacle] = true; }
   void on_cleared(Obstacle obstacle);
@@ -106,6 +108,7 @@ class Rank final : private Port, private RemotePath::Owner {
   Ring outbox_;
   std::optional<Packet> reserved_;
   RankSide connections_;
+  RdmaCard rdma_;
   RemotePath remote_;
   std::unique_ptr<Program> program_;  // owns requests, and so outlives the endpoint
   Endpoint endpoint_;
