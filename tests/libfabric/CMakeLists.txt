@@ -1,1 +1,17 @@
+sluice_test_program(libfabric_scenes scenes.cpp)
+
+find_library(LIBFABRIC_LIBRARY libfabric.so.1 REQUIRED)
+add_library(faulty_libfabric MODULE faulty_libfabric.cpp)
+target_compile_definitions(faulty_libfabric PRIVATE REAL_LIBFABRIC="${LIBFABRIC_LIBRARY}")
+target_include_directories(faulty_libfabric SYSTEM PRIVATE ${LIBFABRIC_INCLUDE_DIR})
+set_target_properties(faulty_libfabric PROPERTIES OUTPUT_NAME fabric SUFFIX .so.1
+                      LIBRARY_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/tests/faulty)
+
+sluice_job_tests(libfabric Start 1)
 sluice_job_tests(libfabric Reads 2)
+sluice_job_tests(libfabric MainJob 4)
+sluice_job_tests(libfabric Processes 4)
+sluice_job_tests(libfabric OnTheNetwork 4)
+if(NOT SLUICE_SANITIZE)  # a sanitizer holds on to memory that has been freed
+  sluice_job_tests(libfabric Memory 4)
+endif()

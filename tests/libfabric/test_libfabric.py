@@ -1,27 +1,237 @@
 """Large messages that are read through libfabric. README.md here says how to choose the provider."""
 
+import json
 import os
+import re
+import signal
+import subprocess
+import sys
+import time
 from unittest import mock
 
-from job_test import MIB, JobTest
+from job_test import BUILD, HYDRA, KIB, MIB, SOURCE, JobTest, sluice_run
+
+sys.path.append(str(SOURCE / "tests" / "fault"))
+from recorded_job import MACHINES, FaultTest, NetworkTest, stop_for, strike
 
 PROVIDERS = os.environ.get("TEST_LIBFABRIC_PROVIDERS", "net tcp;ofi_rxm").split()
+# The provider `net` never frees some descriptions of its endpoints, about 1 KiB for each.
+os.environ["LSAN_OPTIONS"] = (f"suppressions={SOURCE / 'tests' / 'libfabric' / 'leaks.txt'}"
+                              ":print_suppressions=0")
+
+
+def environment(**variables):
+    return mock.patch.dict(os.environ, variables)
+
+
+def stand_in(fault=""):
+    """Jobs that start meanwhile load faulty_libfabric.cpp in place of the library."""
+    return environment(LD_LIBRARY_PATH=str(BUILD / "tests" / "faulty"), TEST_FABRIC_FAULT=fault)
+
+
+def for_each_provider(test):
+    """Runs a test with SLUICE_BULK set to each provider in turn."""
+    def run(self):
+        for provider in PROVIDERS:
+            with self.subTest(provider), environment(SLUICE_BULK=f"libfabric:{provider}"):
+                test(self)
+    return run
 
 
 class LibfabricTest(JobTest):
-    def for_each_provider(self, check):
-        """Jobs that `check` starts use libfabric."""
-        for provider in PROVIDERS:
-            with self.subTest(provider), mock.patch.dict(os.environ,
-                                                         SLUICE_BULK=f"libfabric:{provider}"):
-                check()
+    def scene(self, *arguments, ranks=2, fault=""):
+        with stand_in(fault):
+            return self.run_job("libfabric_scenes", *arguments, ranks=ranks, nodes=ranks)
+
+    def failure(self, scene, prefix=(), **options):
+        """Runs a job that must fail, and returns what it printed."""
+        command = [*prefix, *sluice_run("libfabric_scenes", scene, ranks=2, local_nodes=2, **options)]
+        job = subprocess.run(command, cwd=self.scratch, stdin=subprocess.DEVNULL, text=True,
+                             stdout=subprocess.PIPE, stderr=subprocess.STDOUT, timeout=120)
+        self.assertNotEqual(job.returncode, 0, job.stdout)
+        return job.stdout
+
+
+class Start(LibfabricTest):
+    def assert_refused(self, advice, **options):
+        lines = self.failure("signals", **options).splitlines()
+        self.assertEqual(len(lines), 1, lines)
+        self.assertRegex(lines[0], advice)
+
+    def test_not_loaded_unless_asked_for(self):
+        self.run_job("libfabric_scenes", "not-loaded", ranks=2, nodes=2)
+
+    @for_each_provider
+    def test_takes_no_signals(self):
+        self.run_job("libfabric_scenes", "signals", ranks=2, nodes=2)
+        self.scene("signals")
+
+    def test_missing_library(self):
+        (self.scratch / "libfabric.so.1").touch()
+        with environment(LD_LIBRARY_PATH=str(self.scratch)):
+            self.assert_refused("cannot load libfabric .*install it", bulk="libfabric")
+
+    def test_missing_provider(self):
+        self.assert_refused("no libfabric provider 'nonesuch'.*fi_info", bulk="libfabric:nonesuch")
+
+    def test_missing_device(self):
+        """A provider that needs none must not be taken in its place."""
+        with environment(FI_PROVIDER="net,tcp,ofi_rxm"):
+            self.assert_refused("no RDMA device.*name a provider", bulk="libfabric")
+
+    @for_each_provider
+    def test_too_little_locked_memory(self):
+        with stand_in("locked"):
+            self.assert_refused("locked memory from 64K.*ulimit -l",
+                                prefix=["prlimit", "--memlock=65536"])
+
+    def test_misspelt_option(self):
+        self.assert_refused("--bulk must be tcp, libfabric or", bulk="verbs")
+
+    def test_under_another_launcher(self):
+        with environment(SLUICE_BULK=f"libfabric:{PROVIDERS[0]}", SLUICE_REPORT="report.json"):
+            subprocess.run([*HYDRA, "-hosts", "a,b", "-n", "2", BUILD / "tests" / "libfabric_scenes",
+                            "signals"], cwd=self.scratch, stdin=subprocess.DEVNULL, timeout=120,
+                           check=True)
+        report = json.loads((self.scratch / "report.json").read_text())
+        self.assertGreater(report["bulk_bytes"]["libfabric"], 0)
 
 
 class Reads(LibfabricTest):
-    def test_either_side_may_compute(self):
-        def check():
-            report = self.run_job("e2e_connections", "computing", ranks=2, nodes=2)
-            self.assertEqual(sum(report["bulk_bytes"].values()), 60 * MIB)
-            self.assertGreater(report["bulk_bytes"]["libfabric"], 0)
+    def carried(self, scene, ranks=2):
+        """The scenes of the TCP path, which check every byte. Returns how many there were."""
+        ways = self.run_job("e2e_connections", scene, ranks=ranks, nodes=2)["bulk_bytes"]
+        self.assertGreater(ways["libfabric"], 0)
+        return sum(ways.values())
 
-        self.for_each_provider(check)
+    @for_each_provider
+    def test_every_kind_of_buffer(self):
+        self.carried("buffers", ranks=4)
+        self.carried("handler")
+
+    @for_each_provider
+    def test_either_side_may_compute(self):
+        self.assertEqual(self.carried("computing"), 60 * MIB)
+
+    @for_each_provider
+    def test_descriptors_closed_in_the_middle_of_a_message(self):
+        self.assertEqual(self.carried("close-midway"), 2 * (100 * MIB + 4 * 3_000_001))
+
+    @for_each_provider
+    def test_exposed_only_while_pending(self):
+        self.assertGreater(self.scene("exposure")["bulk_bytes"]["libfabric"], 0)
+
+    @for_each_provider
+    def test_a_late_read_reaches_no_buffer_of_the_program(self):
+        report = self.scene("late-read", ranks=3, fault="late-read")
+        self.assertEqual(report["libfabric_fallbacks"], 2)
+        self.assertEqual(report["bulk_bytes"]["libfabric"], 0)
+
+    @for_each_provider
+    def test_reads_that_never_end_are_dropped(self):
+        report = self.scene("silence", ranks=4, fault="silence")
+        self.assertGreaterEqual(report["libfabric_fallbacks"], 2)
+        self.assertGreater(report["bulk_bytes"]["libfabric"], 0)
+
+    @for_each_provider
+    def test_the_job_ends_with_half_a_read(self):
+        """libfabric 1.17 crashes if such an endpoint is closed."""
+        self.assertEqual(sum(self.scene("long", fault="cut")["bulk_bytes"].values()), 30_000_010)
+
+    @for_each_provider
+    def test_messages_from_an_exit_handler(self):
+        self.assertEqual(sum(self.scene("exit-handler")["bulk_bytes"].values()), 8 * 3_000_001)
+
+    @for_each_provider
+    def test_a_paused_sender_is_asked_over_tcp(self):
+        report = self.scene("paused-sender")
+        self.assertEqual(report["libfabric_fallbacks"], 1)
+        self.assertEqual(report["bulk_bytes"]["libfabric"], 0)
+
+    @for_each_provider
+    def test_a_failed_send_is_no_longer_exposed(self):
+        with stand_in("death"):
+            self.assertIn("rank 1 ", self.failure("receiver-dies"))
+        (self.scratch / "concealed").unlink()
+
+
+class Memory(LibfabricTest):
+    @for_each_provider
+    def test_flat_over_100000_transfers(self):
+        report = self.scene("many", 100_000)
+        print(report["output"])
+        growth = [int(kib) for kib in re.findall(r"grew by (-?\d+) KiB", report["output"])]
+        self.assertEqual(len(growth), 2)
+        # The least that the heap could leak for each transfer, 32 bytes, would come to 3 MiB.
+        self.assertLess(max(growth), 1024)
+
+
+class MainJob(LibfabricTest):
+    """Halos of two pieces, a burst that overflows its collector, and a reduction."""
+
+    def run_main_job(self):
+        report = self.run_job("e2e_timesteps", 10, 4, 600_000, ranks=8, nodes=4, pool=64 * KIB)
+        self.assert_overflowed(report)
+        return report, re.search(r"digest (\w+)", report["output"])[1]
+
+    @for_each_provider
+    def test_same_digest_as_over_tcp(self):
+        with environment(SLUICE_BULK="tcp"):
+            over_tcp, expected = self.run_main_job()
+        for fault in ("", "wrong-key", "damage", "refusal"):
+            with self.subTest(fault=fault), stand_in(fault):
+                report, digest = self.run_main_job()
+                ways = report["bulk_bytes"]
+                print(os.environ["SLUICE_BULK"], fault, ways, report["libfabric_fallbacks"])
+                self.assertEqual(digest, expected)
+                self.assertEqual(sum(ways.values()), sum(over_tcp["bulk_bytes"].values()))
+                self.assertGreater(ways["libfabric"], 0)
+                if fault:
+                    self.assertGreater(report["libfabric_fallbacks"], 0)
+
+
+class Recorded:
+    """The fault tests' main job, whose every message is recorded and checked, with large halos.
+    Its sums are compared with those of a run on one machine."""
+
+    traffic = ("--halo-kib", 600)
+    RANK = 15  # its left neighbour is on another machine
+
+    def reading_job(self):
+        return self.busy_job("--step-ms", 1, name=f"job-{time.monotonic_ns()}")
+
+    def _reference(self, steps):
+        with environment(SLUICE_BULK="tcp"):
+            return super()._reference(steps)
+
+    def assert_only_delay(self, job):
+        report = super().assert_only_delay(job)
+        print(report["bulk_bytes"], report["libfabric_fallbacks"], "fell back")
+        self.assertGreater(report["bulk_bytes"]["libfabric"], 0)
+
+
+class Processes(Recorded, FaultTest):
+    @for_each_provider
+    def test_rank_paused(self):
+        job = self.reading_job()
+        for length in (0.03, 0.3, 2):
+            stop_for(job.rank_pids([self.RANK]), length)
+            job.advance(2)
+        self.assert_only_delay(job)
+
+    @for_each_provider
+    def test_rank_killed(self):
+        job = self.reading_job()
+        at = strike(job.rank_pids([self.RANK]), signal.SIGKILL)
+        self.assert_fatal(job, at, [self.RANK], rf"[Rr]ank {self.RANK}\b")
+
+
+class OnTheNetwork(Recorded, NetworkTest):
+    @for_each_provider
+    def test_resets(self):
+        """They strike the provider's connections, the links and the TCP path alike."""
+        job = self.reading_job()
+        for turn in range(40):
+            self.network.reset_connections(turn * 3 % MACHINES)
+            time.sleep(0.03)
+        self.assert_only_delay(job)

@@ -1,4 +1,4 @@
-// timesteps STEPS RESULTS_EACH
+// timesteps STEPS RESULTS_EACH [HALO_BYTES]
 // The main job in small: halos, a burst at a late collector, and a reduction. Every byte is
 // checked, and rank 0 prints a digest of the floating-point sums.
 #include <bit>
@@ -11,16 +11,14 @@ using namespace sluice_test;
 
 namespace {
 
-constexpr int kHaloBytes = 20'000;
-
 double Contribution(int rank, int step) {
   return std::ldexp(static_cast<double>(Scramble(rank, step, 0) >> 11), -53) + 1;
 }
 
-void ExchangeHalos(Stream& halos) {
+void ExchangeHalos(Stream& halos, int bytes) {
   const int neighbours[] = {(Rank() + 1) % Size(), (Rank() + Size() - 1) % Size()};
-  for (int to : neighbours) halos.StartSend(to, kHaloBytes);
-  for (int from : neighbours) halos.Receive(from, kHaloBytes);
+  for (int to : neighbours) halos.StartSend(to, bytes);
+  for (int from : neighbours) halos.Receive(from, bytes);
   halos.FinishSends();
 }
 
@@ -36,14 +34,15 @@ double Reduce(int step) {
 
 int main(int argc, char** argv) {
   MPI_Init(&argc, &argv);
-  EXPECT(argc == 3);
+  EXPECT(argc == 3 || argc == 4);
   const int steps = std::atoi(argv[1]), each = std::atoi(argv[2]);
+  const int halo_bytes = argc == 4 ? std::atoi(argv[3]) : 20'000;
 
   Stream halos(1), results(2), markers(3);
   std::uint64_t digest = 0;
   for (int step = 0; step < steps; ++step) {
     const int collector = step * (Size() / 3 + 1) % Size();
-    ExchangeHalos(halos);
+    ExchangeHalos(halos, halo_bytes);
     if (Rank() != collector) {
       for (int i = 0; i < each; ++i) results.Send(collector);
       markers.Send(collector, 8);

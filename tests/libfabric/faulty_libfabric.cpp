@@ -1,0 +1,182 @@
+// Stands in for libfabric.so.1, and passes every call on to the real one, whichever provider that
+// uses. On the way it counts regions and reads, and injects the fault that TEST_FABRIC_FAULT names:
+//
+//   wrong-key     some reads go out with a key that the sender does not know
+//   damage        some reads succeed with one bit flipped
+//   refusal       some registrations fail
+//   late-read     a process's first read never ends, and scribbles on its target once told to
+//   silence       a process's first eight reads never end
+//   cut           the provider gets no more turns once a read has partly arrived
+//   death         a process dies at its first read
+//   locked        registrations fail beyond `ulimit -l`, as on a real device
+#include <dlfcn.h>
+#include <rdma/fi_domain.h>
+#include <rdma/fi_endpoint.h>
+#include <rdma/fi_errno.h>
+#include <rdma/fi_rma.h>
+#include <sys/resource.h>
+#include <sys/socket.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <atomic>
+#include <csignal>
+#include <cstring>
+#include <fstream>
+#include <map>
+#include <span>
+#include <string_view>
+#include <thread>
+
+namespace {
+
+std::atomic<long> regions_exposed, reads_done, endpoints_opened;
+std::map<void*, std::span<char>> targets;  // of the reads, by their contexts
+
+bool Injects(std::string_view fault) {
+  const char* const chosen = std::getenv("TEST_FABRIC_FAULT");
+  return chosen && chosen == fault;
+}
+
+// The fifth time, and every fiftieth after it.
+bool Strikes(std::string_view fault) {
+  static long times = 0;
+  return Injects(fault) && ++times % 50 == 5;
+}
+
+template <class Function>
+Function Real(const char* name) {
+  static void* const library = dlopen(REAL_LIBFABRIC, RTLD_NOW | RTLD_LOCAL);
+  return reinterpret_cast<Function>(dlsym(library, name));
+}
+#define REAL(function) Real<decltype(&function)>(#function)
+
+// An object's functions are in a table. A process uses one provider, so it has one of each kind.
+template <class Table>
+Table real;
+
+template <class Table>
+Table& Intercept(Table*& table) {
+  static Table ours;
+  ours = real<Table> = *table;
+  table = &ours;
+  return ours;
+}
+
+void ScribbleWhenTold(void* target, std::size_t bytes) {
+  while (access("scribble", F_OK) != 0) usleep(2000);
+  std::memset(target, 0xee, bytes);
+  std::ofstream{"scribbled"};
+}
+
+ssize_t Read(fid_ep* endpoint, void* target, std::size_t bytes, void* descriptor, fi_addr_t peer,
+             std::uint64_t address, std::uint64_t key, void* context) {
+  static long reads = 0;
+  ++reads;
+  if (Injects("death")) raise(SIGKILL);
+  if (reads <= 8 && Injects("silence")) return 0;
+  if (reads == 1 && Injects("late-read")) {
+    std::thread(ScribbleWhenTold, target, bytes).detach();
+    return 0;
+  }
+  const std::span<char> landing = targets[context] = {static_cast<char*>(target), bytes};
+  landing.front() = landing.back() = 0;
+  // While the provider is still connecting it takes no read, and none may be counted as struck.
+  const bool has_wrong_key = reads_done > 0 && Strikes("wrong-key");
+  return real<fi_ops_rma>.read(endpoint, target, bytes, descriptor, peer, address,
+                               has_wrong_key ? ~key : key, context);
+}
+
+// On loopback a read would otherwise arrive all at once. Sluice's own sockets have higher numbers.
+void ShrinkSocketBuffers() {
+  const int bytes = 4096;
+  for (int fd = 3; fd < 64; ++fd) setsockopt(fd, SOL_SOCKET, SO_SNDBUF, &bytes, sizeof bytes);
+}
+
+ssize_t TakeCompletion(fid_cq* queue, void* entry, std::size_t count) {
+  if (Injects("cut")) ShrinkSocketBuffers();
+  const auto is_half_done = [](const auto& read) {
+    return read.second.front() && !read.second.back();
+  };
+  if (Injects("cut") && std::ranges::any_of(targets, is_half_done)) return -FI_EAGAIN;
+  const ssize_t taken = real<fi_ops_cq>.read(queue, entry, count);
+  if (taken != 1) return taken;
+  ++reads_done;
+  const auto target = targets.extract(static_cast<fi_cq_entry*>(entry)->op_context).mapped();
+  if (Strikes("damage")) target.back() ^= 1;
+  return taken;
+}
+
+int Deregister(fid* region) {
+  --regions_exposed;
+  return real<fi_ops>.close(region);
+}
+
+int Register(fid* domain, const void* memory, std::size_t bytes, std::uint64_t access,
+             std::uint64_t offset, std::uint64_t key, std::uint64_t flags, fid_mr** region,
+             void* context) {
+  if (access != FI_READ && access != FI_REMOTE_READ) std::abort();  // nobody else may write here
+  rlimit locked{};
+  getrlimit(RLIMIT_MEMLOCK, &locked);
+  if (Injects("locked") && bytes > locked.rlim_cur) return -FI_ENOMEM;
+  if (access == FI_REMOTE_READ && Strikes("refusal")) return -FI_EFAULT;
+  const int result =
+      real<fi_ops_mr>.reg(domain, memory, bytes, access, offset, key, flags, region, context);
+  if (result == 0 && access == FI_REMOTE_READ) {
+    ++regions_exposed;
+    Intercept((*region)->fid.ops).close = Deregister;
+  }
+  return result;
+}
+
+int OpenEndpoint(fid_domain* domain, fi_info* info, fid_ep** endpoint, void* context) {
+  const int result = real<fi_ops_domain>.endpoint(domain, info, endpoint, context);
+  // A provider may open endpoints of another type for its own connections.
+  if (result != 0 || info->ep_attr->type != FI_EP_RDM) return result;
+  Intercept((*endpoint)->rma).read = Read;
+  ++endpoints_opened;
+  return result;
+}
+
+int OpenQueue(fid_domain* domain, fi_cq_attr* attributes, fid_cq** queue, void* context) {
+  const int result = real<fi_ops_domain>.cq_open(domain, attributes, queue, context);
+  if (result == 0) Intercept((*queue)->ops).read = TakeCompletion;
+  return result;
+}
+
+int OpenDomain(fid_fabric* fabric, fi_info* info, fid_domain** domain, void* context) {
+  const int result = real<fi_ops_fabric>.domain(fabric, info, domain, context);
+  if (result != 0) return result;
+  fi_ops_domain& functions = Intercept((*domain)->ops);
+  functions.endpoint = OpenEndpoint;
+  functions.cq_open = OpenQueue;
+  Intercept((*domain)->mr).reg = Register;
+  return result;
+}
+
+}  // namespace
+
+#pragma GCC visibility push(default)
+extern "C" {
+
+long test_regions_exposed() { return regions_exposed; }
+long test_reads_done() { return reads_done; }
+long test_endpoints_opened() { return endpoints_opened; }
+
+// Like the libraries of some providers, this one takes a signal whatever the environment says.
+int fi_getinfo(std::uint32_t version, const char* node, const char* service, std::uint64_t flags,
+               const fi_info* hints, fi_info** info) {
+  std::signal(SIGTERM, [](int) {});
+  return REAL(fi_getinfo)(version, node, service, flags, hints, info);
+}
+fi_info* fi_dupinfo(const fi_info* info) { return REAL(fi_dupinfo)(info); }
+void fi_freeinfo(fi_info* info) { REAL(fi_freeinfo)(info); }
+const char* fi_strerror(int error) { return REAL(fi_strerror)(error); }
+
+int fi_fabric(fi_fabric_attr* attributes, fid_fabric** fabric, void* context) {
+  const int result = REAL(fi_fabric)(attributes, fabric, context);
+  if (result == 0) Intercept((*fabric)->ops).domain = OpenDomain;
+  return result;
+}
+}
+#pragma GCC visibility pop
