@@ -238,3 +238,10 @@ none of the checks that they mend.
 | S9 | Mends A3. `chatter-stop-agent` is back. It wakes the launcher only when every rank of the job has exited, and the launcher must then still end in time with one cause. `chatter-long-pause-agent` stays | Not reviewed yet. |
 | S10 | `stutter` and `stutter-crowd` demanded a fence, which needed a random freeze to fall into a recovery. After the same 10 s of random freezes, they now freeze a machine across an overflow that is certain to come, and demand a new fence within 6 s. **The demand for a fence can thus be met without any of the random freezes having caused one.** Until then each step has one more reduction | Not reviewed yet. |
 | S11 | The tests' `OpenTcpSockets` finds a socket's inode through `/proc/self/fd` instead of `fstat`, which TSan reported as a race with the progress thread's `close`. No assertion changed | Not reviewed yet. |
+
+
+## A change to the tests on the verbs provider
+
+| | Change | Verdict |
+|---|---|---|
+| V1 | `rdma`'s test of memory sent 100,000 messages and demanded that all were read through libfabric. On an overloaded host 4,400 fell back to TCP, as they must when a peer is silent for 1 s. The program now goes on until the device has made 101,000 reads. No assertion changed | Not reviewed yet. |

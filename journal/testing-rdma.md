@@ -18,7 +18,8 @@ time-stamp counter for an emulated HPET, and it also emulated the processor's in
 model that lacks those instructions, the stream made 20 to 23 MB/s. We changed both at once, and do not know which helped.
 
 A guest on a busy host sometimes stands still for over a second, and a read is then rightly given up. So no test demands that nothing falls
-back. Each demands that something was read, and the tests of faults also demand a fallback.
+back. Each demands that something was read, and the tests of faults also demand a fallback. The test of memory at first sent exactly 100,000
+messages and demanded as many reads. It failed with flat memory, because 4,400 had fallen back, so it now goes on until it has its reads.
 
 ## Making the device fail
 

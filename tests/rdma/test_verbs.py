@@ -8,7 +8,7 @@ import shlex
 import unittest
 
 from guests import PATIENCE_SECONDS, boot_pair
-from job_test import BUILD, KIB, SLUICE, scratch_folder
+from job_test import BUILD, KIB, SLUICE, SOURCE, scratch_folder
 
 VERBS = "libfabric:verbs"
 RANKS = 4
@@ -142,9 +142,17 @@ class MainJob(GuestTest):
             self.assertEqual(guest.run("pgrep --exact main_job; rdma resource show mr"), "")
 
 
+class WithinOneGuest(GuestTest):
+    def test_what_make_test_demands_of_reads(self):
+        """Late reads, reads that never end, every kind of buffer, and programs that compute."""
+        guests[0].run(f"cd {SOURCE}/tests/libfabric && PYTHONPATH=../support "
+                      f"TEST_BUILD_DIR={BUILD} TEST_LIBFABRIC_PROVIDERS=verbs "
+                      "python3 -B -m unittest test_libfabric.Reads")
+
+
 class Memory(GuestTest):
     def test_it_is_flat_over_100000_transfers(self):
-        job = Job(BUILD / "tests" / "many_transfers", ranks=2)
+        job = Job("--env", f"LD_PRELOAD={SABOTEUR}", BUILD / "tests" / "many_transfers", ranks=2)
         report = job.finish(seconds=3600)
         self.assertGreaterEqual(report["bulk_bytes"]["libfabric"], 100_000 * 32 * KIB)
 

@@ -30,6 +30,7 @@ std::map<const ibv_mr*, Range> readable;  // by other machines
 std::map<MPI_Request, Range> sends;
 std::set<rdma_cm_id*> dialled;
 decltype(ibv_context_ops::post_send) real_post = nullptr;
+long reads_posted = 0;
 
 // Sluice loads these libraries privately, so RTLD_NEXT would not find them.
 template <class Function>
@@ -64,7 +65,9 @@ void maybe_signal(std::string_view fault, int signal) {
 int post_and_maybe_reset(ibv_qp* queue, ibv_send_wr* work, ibv_send_wr** refused) {
   const std::scoped_lock lock(mutex);
   const int result = real_post(queue, work, refused);
-  if (work->opcode != IBV_WR_RDMA_READ || !is_time_for("reset")) return result;
+  if (work->opcode != IBV_WR_RDMA_READ) return result;
+  ++reads_posted;
+  if (!is_time_for("reset")) return result;
   for (rdma_cm_id* connection : dialled) {
     if (connection->qp == queue) CONNECTION_MANAGER(rdma_disconnect)(connection);
   }
@@ -79,6 +82,11 @@ void forget(rdma_cm_id* connection) {
 }  // namespace
 
 extern "C" {
+
+long saboteur_reads_posted() {
+  const std::scoped_lock lock(mutex);
+  return reads_posted;
+}
 
 ibv_mr* ibv_reg_mr_iova2(ibv_pd* domain, void* start, size_t bytes, uint64_t address,
                          unsigned access) {
