@@ -34,7 +34,9 @@ library now prints each fault, and the tests look for that line.
 The first test of a paused rank sent SIGSTOP from outside. The signal fell between two halo swaps, and nothing had to fall back.
 Now the rank stops itself, or kills itself, just after it has registered a piece.
 
-The verbs provider showed no fault in the path.
+The verbs provider showed no fault in the path. The guests' plain processor did show one elsewhere. Intel's GMAC has no code for it, as for ARM,
+so a large message that was sent from an exit handler found no way to make its tag, and aborted the rank. Such a thread now makes a
+temporary OpenSSL context.
 
 ## A crash when an endpoint closes
 

@@ -144,7 +144,7 @@ class MainJob(GuestTest):
 
 class WithinOneGuest(GuestTest):
     def test_what_make_test_demands_of_reads(self):
-        """Late reads, reads that never end, every kind of buffer, and programs that compute."""
+        # Late reads, reads that never end, every kind of buffer, and programs that compute.
         guests[0].run(f"cd {SOURCE}/tests/libfabric && PYTHONPATH=../support "
                       f"TEST_BUILD_DIR={BUILD} TEST_LIBFABRIC_PROVIDERS=verbs "
                       "python3 -B -m unittest test_libfabric.Reads")

@@ -48,16 +48,18 @@ EVP_MAC_CTX* openssl_poly1305() {
   return own.context.get();
 }
 
+MacContext new_gmac_context() {
+  MacContext made = load_openssl() ? openssl_context("GMAC") : MacContext(nullptr, nullptr);
+  char cipher[] = "AES-256-GCM";
+  const OSSL_PARAM settings[] = {OSSL_PARAM_utf8_string("cipher", cipher, sizeof cipher - 1),
+                                 OSSL_PARAM_END};
+  if (made && !load_openssl()->set_parameters(made.get(), settings)) made.reset();
+  return made;
+}
+
 EVP_MAC_CTX* gmac_context() {
   if (thread_is_ending) return nullptr;
-  thread_local const ThreadContext own{[] {
-    MacContext made = load_openssl() ? openssl_context("GMAC") : MacContext(nullptr, nullptr);
-    char cipher[] = "AES-256-GCM";
-    const OSSL_PARAM settings[] = {OSSL_PARAM_utf8_string("cipher", cipher, sizeof cipher - 1),
-                                   OSSL_PARAM_END};
-    if (made && !load_openssl()->set_parameters(made.get(), settings)) made.reset();
-    return made;
-  }()};
+  thread_local const ThreadContext own{new_gmac_context()};
   return own.context.get();
 }
 
@@ -152,8 +154,11 @@ FrameTag portable_gmac(const Key& key, ConstBytes message) {
 FrameTag openssl_gmac(const Key& key, Nonce nonce, ConstBytes message) {
   const OSSL_PARAM settings[] = {OSSL_PARAM_octet_string("iv", nonce.data(), nonce.size()),
                                  OSSL_PARAM_END};
-  SLUICE_CHECK(gmac_context());
-  return openssl_tag(gmac_context(), key, settings, message);
+  if (EVP_MAC_CTX* const own = gmac_context()) return openssl_tag(own, key, settings, message);
+  // In an exit handler, on a processor for which Intel's library has no code, nothing can stand in.
+  const MacContext temporary = new_gmac_context();
+  SLUICE_CHECK(temporary != nullptr);
+  return openssl_tag(temporary.get(), key, settings, message);
 }
 
 bool has_openssl_gmac() { return gmac_context() != nullptr; }
