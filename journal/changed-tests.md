@@ -239,7 +239,6 @@ none of the checks that they mend.
 | S10 | `stutter` and `stutter-crowd` demanded a fence, which needed a random freeze to fall into a recovery. After the same 10 s of random freezes, they now freeze a machine across an overflow that is certain to come, and demand a new fence within 6 s. **The demand for a fence can thus be met without any of the random freezes having caused one.** Until then each step has one more reduction | Not reviewed yet. |
 | S11 | The tests' `OpenTcpSockets` finds a socket's inode through `/proc/self/fd` instead of `fstat`, which TSan reported as a race with the progress thread's `close`. No assertion changed | Not reviewed yet. |
 
-
 ## A change to the tests on the verbs provider
 
 | | Change | Verdict |
