@@ -49,11 +49,26 @@ now acknowledges with an empty datagram when half of the window is used.
 **Ranks that share cores skip the bookkeeping** of spins and shortcuts, which they never use. In a profile of an allreduce with eight ranks on each core it was about 5% of the time,
 nearly all of it cache misses after each wake-up.
 
+The light main job's median step, as the median of seven alternating runs in each of two noisy sittings. The first sitting did not yet have the quiet overtaking, and its row without feeders did not read in bursts.
+
+| | first sitting | second |
+|---|---|---|
+| before all this | | 694 |
+| no feeder is invited | 761 | 723 |
+| every third (kept) | 676, and 639 with the reading of bursts | 648 |
+| every second | 640 | 706 |
+| every third, and the agent writes to inboxes past the cache | 615 | 667 |
+| every second, likewise | 622 | 585 |
+| that, with four times the window | 569 | 570 |
+| MPICH | 508 | 521 |
+
 ## What lost
 
 | Idea | Result |
 |---|---|
 | Prefetching the lines of a ring before a copy, for reading or for writing; `rep movsb`; prefetching the next packet | No gain in a test of the copy alone, and none in the job. |
+| Non-temporal stores for the agent's copy into an inbox | In the test of the copy, 0.57 µs against 1.3 between caches, but against 0.33 within one, and a small loss on a newer EPYC. In the job about 3% (see above), which is within the noise, for code that suits one processor. |
+| A window of four times the size | Perhaps 5% (see above), for 8 MiB of the kernel's memory in each rank. |
 | The agent yields to the rank whose core it has borrowed in every turn | 695 µs against 685. |
 | A quarter as many acknowledgements, and four times the standing credit | With 32 as 4, 684 against 685. |
 | Four times the standing credit, with 16 ranks as 16 nodes | 880 against 944, since the busiest sender no longer waits for credit. It is a real gain, but all of that credit can be in flight at an overflow, and [doubles what is resent](collector-intake.md#what-flow-control-still-needs). |
