@@ -32,17 +32,17 @@ A longer sleep in the receiver was the obvious alternative. It only lowers the c
   under a number that another of its parts still owned. What TSan reported was harmless, because the watchdog has a descriptor
   table of its own. But the other threads share one, and could have used that socket by mistake. The search now skips
   owned numbers, and the test passed 36 times in 36.
-- **A second fault in the runtime.** A program that sends from an exit handler crashed 124 times in 70 s with 24 jobs at once on 4 cores, and never in 200 runs
-  with 10 at once. The progress thread first used OpenSSL after OpenSSL's own exit handler had run. It is now told to register none.
+- **A second fault in the runtime.** A program that sends from an exit handler crashed in 59 runs of 599 with 24 jobs at once on 4 cores, and in none of 200
+  with 10 at once. The progress thread first used OpenSSL after OpenSSL's own exit handler had run. It is now told to register none, and 588 runs passed.
 - Under TSan and load, the test of the limit on connections failed 20 times in 27, because it looked at the library's sockets with
-  `fstat` while the progress thread closed idle ones. It now looks at them by name.
+  `fstat` while the progress thread closed idle ones. It now looks at them by name, and 20 runs passed.
 - Our own first marker for the advice tests was wrong, and deadlocked in 3 runs of 6 under load. We had assumed that nonblocking sends
   may fill the whole send limit, but they are copied only up to a quarter of it.
 - The status tests froze a machine as soon as rank 0 had left the first barrier, and so could trap other ranks in it.
 - The fence tests held the union of both roots' fences to the limit of one decision.
 - Two tests that ran at once could choose the same port.
 
-The last three were found by reading, and were never seen to fail.
+The last three of these were found by reading, and were never seen to fail.
 
 ## What still rests on time
 
