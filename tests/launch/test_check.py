@@ -3,7 +3,9 @@
 import re
 
 from harness import SECRET, LaunchTest
-from job_test import SLUICE, free_port
+from job_test import SLUICE, SOURCE, free_port
+
+LEAKS_OF_LIBFABRIC = f"suppressions={SOURCE}/tests/libfabric/leaks.txt:print_suppressions=0"
 
 
 class Check(LaunchTest):
@@ -25,7 +27,8 @@ class Check(LaunchTest):
 
     def test_libfabric_between_two_machines_that_join(self):
         line = ("--bulk", "libfabric:net", "--join", f"127.0.0.1:{free_port()}", "--node-id")
-        runs = [self.check(*line, node, env={"SLUICE_SECRET": SECRET}) for node in range(2)]
+        variables = {"SLUICE_SECRET": SECRET, "LSAN_OPTIONS": LEAKS_OF_LIBFABRIC}
+        runs = [self.check(*line, node, env=variables) for node in range(2)]
         self.assert_succeeds(runs[1])
         self.assertEqual(runs[1].out, "")
         code = runs[0].code

@@ -89,9 +89,9 @@ void judge_paths(const Json& report, bool wants_libfabric) {
         "fabric's; run this again with FI_LOG_LEVEL=warn to see what the provider says");
   }
   // A rank connects to a peer only once that has sent it some data through the agents.
-  if (!wants_libfabric && by_tcp < by_agent) {
+  if (!wants_libfabric && by_tcp == 0) {
     throw LaunchError(
-        "the ranks could not keep up connections of their own; let the firewall pass new "
+        "the ranks could not use connections of their own; let the firewall pass new "
         "connections to the links' port in both directions");
   }
 }
