@@ -93,3 +93,14 @@ Three alternating runs on the EPYC, median and worst, give the cost of doing wit
 | allreduce of 1 MiB | ms | 4.36 (4.38) | 4.75 (4.84) | 0.92 |
 | broadcast of 1 MiB | ms | 3.63 (3.65) | 4.06 (4.14) | 0.89 |
 | allgather of 1 MiB each | ms | 50.6 (53.4) | 60.0 (60.7) | 0.84 |
+
+## OpenSSL for long frames, where there is no wide multiplication
+
+The table of Milan's figures above had held a cheaper answer all along: from about 26 KiB on, OpenSSL's GMAC is faster than Intel's
+code for AVX2. It was overlooked because our own code beat both. Frames of 32 KiB and more now use OpenSSL, unless the processor has
+AVX-512 with its wide carry-less multiplication. The tags are the same. [The figures](connections.md#a-second-look-at-speed) are with the other trials of that day.
+
+The change made us ask when a thread's OpenSSL context is destroyed, and the answer was a crash that had been there since ranks sent
+datagrams. C++ destroys a thread's objects before it runs the exit handlers, so a program that sent a message of a few hundred bytes from such a
+handler used a context that had been freed. The other two libraries now stand in from that point on. Where Intel's library is missing,
+as on ARM, nothing can stand in for GMAC, and a frame of 2 KiB or more from an exit handler still ends the job.
