@@ -80,6 +80,7 @@ void choose_connections(Scenario& scenario, Random& random) {
   // Timers this short go off in the middle of healthy transfers.
   bulk.patience = random.spread(20us, 100ms);
   bulk.idle_lifetime = random.spread(20us, 10ms);
+  bulk.release_delay = bulk.patience / 10;
   bulk.first_retry = bulk.longest_retry = random.spread(1us, 10ms);
 }
 

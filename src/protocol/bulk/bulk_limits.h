@@ -15,6 +15,9 @@ struct BulkLimits {
   std::size_t most_connections = kMostConnectionsEachWay;
   // A receive waits this long for each frame before it falls back on chunks.
   Duration patience = std::chrono::seconds(1);
+  // How long a release may wait if the sender has been told on the connection. It is the delay that
+  // a send suffers if the connection falls silent at just that moment.
+  Duration release_delay = std::chrono::milliseconds(100);
   // A rank with no room for another connection closes those that have been idle for this long.
   Duration idle_lifetime = std::chrono::seconds(2);
   // A peer that could not be reached is left alone for a time, which doubles with each failure.

@@ -27,6 +27,8 @@ class BulkPath {
     // Optional: the path would now take what it has declined from this peer. The chunks that are
     // still to come are broken off, and their messages are exposed and offered again.
     virtual void on_path_opened(RankId peer) = 0;
+    // A receive's `sender_was_told` lets its release wait. This says that the news may be lost.
+    virtual void on_path_closed() = 0;
     // The send to this peer whose envelope had this id, if it is still exposed.
     virtual SendRequest* find_exposed(RankId peer, std::uint32_t id) = 0;
     // Optional: the receiver has all of it. This may complete the send ahead of its release.

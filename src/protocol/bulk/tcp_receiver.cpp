@@ -165,10 +165,13 @@ void TcpReceiver::on_payload(Source& source, Time now) {
   source.last_progress = now;
   if (!std::exchange(source.has_delivered, true)) records_[source.peer] = {};
   if (receive.arrived_bytes < receive.pulled_bytes) return;
-  // This only saves the sender the wait for its release. While it has more to send, the release has
-  // time to arrive, and a write for each message would slow the stream down.
-  if (source.pulled.size() == 1 && source.writer.has_room()) {
+  // This completes the send without the agents. But while the sender has more to send, a write for
+  // each short message would slow the stream down, and a release has time to arrive.
+  const bool is_worth_a_write =
+      source.pulled.size() == 1 || receive.pulled_bytes >= limits_.frame_bytes;
+  if (is_worth_a_write && source.writer.has_room()) {
     source.writer.add({Kind::kFetched, receive.id});
+    receive.sender_was_told = true;
   }
   owner_.on_fetch_ended(source.pulled.pop_front());
 }
@@ -211,6 +214,7 @@ void TcpReceiver::on_deadline(Source& source, Time now) {
 void TcpReceiver::disconnect(Source& source) {
   if (source.is_busy()) ++counters_.bulk_connections_lost;
   connections_.close(source.id);
+  owner_.on_path_closed();
   while (!source.pulled.empty()) owner_.on_fetch_ended(source.pulled.pop_front());
   while (!source.unpulled.empty()) owner_.on_fetch_ended(source.unpulled.pop_front());
 }

@@ -5,6 +5,7 @@
 #include <array>
 #include <optional>
 #include <utility>
+#include <vector>
 
 #include "protocol/channel/packet.h"
 #include "protocol/channel/requests.h"
@@ -102,6 +103,7 @@ struct Inbound {
   WantList wants;  // those that name this peer
   PullList pulls_due;
   PullList pulls_running;
+  std::vector<std::uint32_t> releases_due;  // of messages whose receives are done; see Delivery
   bool recall_due = false;
   std::uint64_t fetches_running = 0;  // on a path for large messages
   std::uint64_t next_sequence = 0;

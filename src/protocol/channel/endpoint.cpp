@@ -29,6 +29,7 @@ struct Endpoint::Parts final : BulkPath::Owner {
 
   void on_fetch_ended(ReceiveRequest& receive) override { receiver.on_fetch_ended(receive); }
   void on_path_opened(RankId peer) override { receiver.on_path_opened(peer); }
+  void on_path_closed() override { receiver.on_path_closed(); }
   SendRequest* find_exposed(RankId peer, std::uint32_t id) override {
     return sender.kept().find_exposed(peer, id);
   }

@@ -136,6 +136,7 @@ struct ReceiveRequest {
   std::uint32_t id = 0;
   std::uint64_t pulled_bytes = 0;
   std::uint64_t arrived_bytes = 0;
+  bool sender_was_told = false;  // by the path, that all has arrived; that news may yet be lost
 };
 
 // The endpoint must complete every request through this, or a nonblocking collective would hang.

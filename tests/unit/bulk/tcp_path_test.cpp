@@ -39,6 +39,9 @@ TEST(TcpPath, OnlyTheEnvelopeHasToPassThroughTheAgents) {
   pair.pass_bytes();
   EXPECT_TRUE(transfer.has_succeeded());
   EXPECT_EQ(transfer.counters().bulk_bytes_by_tcp, kBytes);
+  pair.ranks[1].pump();
+  EXPECT_TRUE(pair.ranks[1].outbox.empty());
+  pair.now += ConnectedPair::kLimits.release_delay;
   pair.run();  // the release is expected, once
   EXPECT_THROW(
       pair.ranks[0].endpoint.on_packet({.kind = PacketKind::kPull, .source = 1, .id = 1}, {}),
@@ -107,6 +110,29 @@ TEST(TcpPath, ALostShortcutLeavesTheSendToItsRelease) {
   EXPECT_TRUE(transfer.receive.done && !transfer.send.done);
   pair.pass_packets();
   EXPECT_TRUE(transfer.has_succeeded());
+}
+
+TEST(TcpPath, ASendIsReleasedSoonIfItsConnectionFallsSilentAtTheEnd) {
+  ConnectedPair pair;
+  const Transfer transfer(pair);
+  pair.window = 0;
+  pair.run();
+  ASSERT_TRUE(transfer.receive.done && !transfer.send.done);
+  EXPECT_EQ(pair.ranks[1].endpoint.deadline(), pair.now + 100ms);
+  pair.now += 100ms;
+  pair.pass_packets();
+  EXPECT_TRUE(transfer.has_succeeded());
+}
+
+TEST(TcpPath, ReleasesLeaveTogetherBeforeManyHavePiledUp) {
+  ConnectedPair pair;
+  for (int message = 1; message <= 200; ++message) {
+    const Transfer transfer(pair);
+    pair.pass_bytes();
+    pair.pass_bytes();
+    ASSERT_TRUE(transfer.has_succeeded());
+    ASSERT_EQ(pair.ranks[1].outbox.size(), message % 64 == 0 ? 64U : 0U);
+  }
 }
 
 TEST(TcpPath, APeerThatCannotBeReachedIsDialledEverLessOften) {

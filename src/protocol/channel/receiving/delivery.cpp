@@ -3,6 +3,11 @@
 #include "base/mark.h"
 
 namespace sluice {
+namespace {
+
+constexpr std::size_t kMostDeferredReleases = 64;
+
+}  // namespace
 
 std::uint64_t word_in(ConstBytes payload) {
   std::uint64_t word = 0;
@@ -35,8 +40,29 @@ void Delivery::on_fetch_ended(ReceiveRequest& receive) {
   Channel& channel = channels_.get(receive.matched.source, lane_of(receive.matched.context));
   --fetches_running_;
   --channel.in.fetches_running;
+  // The sender of a held channel ignores the news if it has not read the take yet.
+  if (receive.sender_was_told && !channel.in.held &&
+      channel.in.releases_due.size() < kMostDeferredReleases) {
+    defer_release(channel, receive.id);
+    return complete(receive, receive.matched);
+  }
   channel.in.pulls_due.push_back(receive);
   channels_.note_output(channel);
+}
+
+void Delivery::defer_release(Channel& channel, std::uint32_t id) {
+  SLUICE_MARK("delivery: a release was deferred");
+  if (deferred_.empty()) deferred_until_ = port_.now() + release_delay_;
+  deferred_.push_back({&channel, id});
+  if (deferred_.size() == kMostDeferredReleases) send_deferred_releases();
+}
+
+void Delivery::send_deferred_releases() {
+  for (const Release& release : deferred_) {
+    release.channel->in.releases_due.push_back(release.id);
+    channels_.note_output(*release.channel);
+  }
+  deferred_.clear();
 }
 
 void Delivery::recall_chunks(RankId peer) {
@@ -56,6 +82,10 @@ void Delivery::complete(ReceiveRequest& receive, const Envelope& envelope) {
 }
 
 bool Delivery::send_pulls(Channel& channel) {
+  for (auto& ids = channel.in.releases_due; !ids.empty(); ids.pop_back()) {
+    const PacketHeader release{.kind = PacketKind::kPull, .id = ids.back()};
+    if (!channels_.send(channel, release)) return false;
+  }
   while (ReceiveRequest* receive = channel.in.pulls_due.front()) {
     const std::uint64_t offset = receive->arrived_bytes;
     const bool needs_data = offset < receive->pulled_bytes;

@@ -12,6 +12,7 @@ class Delivery {
   Delivery(const EndpointConfig& config, Port& port, Channels& channels, const BulkPaths& paths,
            RankCounters& counters)
       : least_bulk_bytes_(config.bulk.least_bytes),
+        release_delay_(config.bulk.release_delay),
         port_(port),
         channels_(channels),
         paths_(paths),
@@ -27,18 +28,36 @@ class Delivery {
   bool is_fetching() const { return fetches_running_ > 0; }
   void complete(ReceiveRequest& receive, const Envelope& envelope);
 
+  // A release costs both agents a wake-up, and with a rank on every core that interrupts a rank.
+  // If a path has told the sender already, the release matters only in case that news was lost. So
+  // such releases are deferred, and sent together.
+  void send_deferred_releases();
+  void advance() {
+    if (!deferred_.empty() && port_.now() >= deferred_until_) send_deferred_releases();
+  }
+  Time deadline() const { return deferred_.empty() ? kNever : deferred_until_; }
+
   void on_chunk(Channel& channel, const PacketHeader& header, ConstBytes data);
   bool send_pulls(Channel& channel);
 
  private:
+  struct Release {
+    Channel* channel;
+    std::uint32_t id;
+  };
+
+  void defer_release(Channel& channel, std::uint32_t id);
   void fetch(ReceiveRequest& receive, std::uint64_t key);
 
   std::size_t least_bulk_bytes_;
+  Duration release_delay_;
   Port& port_;
   Channels& channels_;
   const BulkPaths& paths_;
   RankCounters& counters_;
   std::uint64_t fetches_running_ = 0;
+  std::vector<Release> deferred_;
+  Time deferred_until_{};
 };
 
 // The payload of a packet with kEnvelopeOnly, or of a pull that has an offset.

@@ -252,7 +252,8 @@ bool Receiver::serve_held_channels() {
 }
 
 Time Receiver::deadline() const {
-  return episode_.awaits_recovery() ? kNever : std::min(grants_.deadline(), search_.deadline());
+  if (episode_.awaits_recovery()) return delivery_.deadline();
+  return std::min({grants_.deadline(), search_.deadline(), delivery_.deadline()});
 }
 
 void Receiver::publish_closed() {

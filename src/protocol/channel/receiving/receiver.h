@@ -20,12 +20,16 @@ class Receiver {
   void on_packet(Channel& channel, const PacketHeader& header, ConstBytes payload);
   void on_fetch_ended(ReceiveRequest& receive) { delivery_.on_fetch_ended(receive); }
   void on_path_opened(RankId peer) { delivery_.recall_chunks(peer); }
+  void on_path_closed() { delivery_.send_deferred_releases(); }
   void on_recovered() { episode_.on_recovered(); }
   void on_collective() { demand_.on_collective(); }
 
   // Decides what to grant and ask, now that receives have freed slots and replies have come. True
   // if that answered a probe.
-  bool plan() { return (!episode_.held().empty() || closed_) && serve_held_channels(); }
+  bool plan() {
+    delivery_.advance();
+    return (!episode_.held().empty() || closed_) && serve_held_channels();
+  }
   Time deadline() const;
   // Sends the replies and requests that the channel has due. False if the path filled first.
   bool emit(Channel& channel);
