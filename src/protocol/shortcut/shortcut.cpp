@@ -14,10 +14,11 @@ constexpr Duration kFirstAskingInterval = std::chrono::milliseconds(1);
 std::size_t window_share(std::size_t payload_bytes) { return payload_bytes + kKiB; }
 
 // A rank that is computing does not read its socket, so what must wake it goes through the agents.
+// The envelope of a collective need not: a rank reads its socket while it has one running.
 bool suits_a_datagram(const PacketHeader& header) {
-  return header.urgency != Urgency::kUrgent &&
-         (header.kind == PacketKind::kAck ||
-          (header.kind == PacketKind::kMessage && !header.has(kGranted)));
+  const bool is_message = header.kind == PacketKind::kMessage && !header.has(kGranted);
+  if (is_message && is_collective_envelope(header)) return true;
+  return header.urgency != Urgency::kUrgent && (is_message || header.kind == PacketKind::kAck);
 }
 
 }  // namespace

@@ -26,6 +26,10 @@ struct ShortcutCounters {
   std::uint64_t repeats = 0;  // of those, sent again through the agents
 };
 
+inline bool is_collective_envelope(const PacketHeader& header) {
+  return header.has(kCollectiveLane) && header.has(kEnvelopeOnly);
+}
+
 class Shortcut {
  public:
   Shortcut(const ShortcutConfig& config, RankId peer, ShortcutWire& wire,

@@ -34,7 +34,7 @@ void Shortcuts::commit(const PacketHeader& header) {
 
 void Shortcuts::count(const PacketHeader& header, std::uint8_t& messages) const {
   if (messages < config_.limits.messages_to_qualify && header.kind == PacketKind::kMessage &&
-      header.amount <= config_.limits.longest_payload) {
+      (header.amount <= config_.limits.longest_payload || is_collective_envelope(header))) {
     ++messages;
   }
 }
