@@ -219,6 +219,7 @@ relied on the very first message taking the connection now send one message firs
 | D1 | `e2e.connections` demanded that no byte passes through the agents. It now allows exactly the connecting messages, 1 MiB each way. `many-peers` allows the first message from each of 15 peers, where it allowed 2 of 14, and the program checks instead that the first 11 connections and the last one are made. `nothing_is_sent_during_a_stop` allows its first message, and also demands that no connection was lost | Not reviewed yet. |
 | D2 | `large_messages_go_from_rank_to_rank` of the hosted launchers, and the deadlock test of the watching thread, send a second message once they are connected. The former demands that all of the second goes from rank to rank | Not reviewed yet. |
 | D3 | The unit tests' `Transfer` passes packets once more before it begins, for the recall. No assertion changed | Not reviewed yet. |
+| D4 | `OnlyTheEnvelopeHasToPassThroughTheAgents` lets 100 ms pass before it expects the release, which is now deferred, and demands that none comes sooner | Not reviewed yet. |
 
 ## Changes that make a test's condition certain
 
