@@ -220,6 +220,7 @@ relied on the very first message taking the connection now send one message firs
 | D2 | `large_messages_go_from_rank_to_rank` of the hosted launchers, and the deadlock test of the watching thread, send a second message once they are connected. The former demands that all of the second goes from rank to rank | Not reviewed yet. |
 | D3 | The unit tests' `Transfer` passes packets once more before it begins, for the recall. No assertion changed | Not reviewed yet. |
 | D4 | `OnlyTheEnvelopeHasToPassThroughTheAgents` lets 100 ms pass before it expects the release, which is now deferred, and demands that none comes sooner | Not reviewed yet. |
+| D5 | The binding tests demanded that all of the library's threads may use all of their machine's cores. With a rank on every core, the progress thread now stays on its rank's core, and they demand exactly that. The agent and the watchdog are checked as before | Not reviewed yet. |
 
 ## Changes that make a test's condition certain
 

@@ -9,8 +9,8 @@ BackgroundThread::BackgroundThread(const Attachment& attachment, Engine& engine)
       engine_(engine),
       // A fault in one of the program's buffers must reach its handler, and the kernel kills a
       // process whose thread has blocked that.
-      thread_(start_library_thread("sluice", {SIGSEGV, SIGBUS}, attachment.facts().bound_to,
-                                   [this] { run(); })) {}
+      thread_(start_library_thread("sluice", {SIGSEGV, SIGBUS},
+                                   cpus_for_moving_data(attachment.facts()), [this] { run(); })) {}
 
 BackgroundThread::~BackgroundThread() {
   quit_.store(true);

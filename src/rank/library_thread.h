@@ -5,6 +5,7 @@
 
 #include "os/cpu_set.h"
 #include "os/scheduling.h"
+#include "shm/segment.h"
 
 namespace sluice {
 
@@ -24,6 +25,13 @@ class BlockedSignals {
  private:
   sigset_t before_{};
 };
+
+// Where the threads that move a rank's data may run. With a rank on every core they stay on their
+// own rank's, which an empty set means. On another core they would hold up that core's rank, while
+// their own waited for the engine's mutex with its core idle.
+inline os::CpuSet cpus_for_moving_data(const auto& facts) {
+  return facts.cores == shm::CoreSupply::kForRanks ? os::CpuSet() : facts.bound_to;
+}
 
 // Starts one of the library's threads. The program's signals belong to the program's threads, so it
 // blocks all but those `allowed`. It may run on any of `cpus`, so that it need not wait for the one

@@ -16,10 +16,11 @@ SocketWatcher::SocketWatcher(const Attachment& attachment, const os::KeptDescrip
   epoll_event input{.events = EPOLLIN};
   os::checked(epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, sockets_.get(), &never), "epoll_ctl");
   os::checked(epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, quit_.get(), &input), "epoll_ctl");
-  thread_ = start_library_thread("sluice-sockets", {}, attachment.facts().bound_to, [this] {
-    run();
-    has_ended_.store(true);
-  });
+  thread_ =
+      start_library_thread("sluice-sockets", {}, cpus_for_moving_data(attachment.facts()), [this] {
+        run();
+        has_ended_.store(true);
+      });
 }
 
 SocketWatcher::~SocketWatcher() {

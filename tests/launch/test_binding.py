@@ -61,7 +61,7 @@ class Binding(LaunchTest):
         self.assertEqual(self.shares("-n 3 --bind-to core", cores="core:2 pu:2", env=broken),
                          "0 1 23")
 
-    def test_the_agent_and_the_librarys_threads_may_use_all_of_their_machines_cores(self):
+    def test_the_agent_and_the_watchdog_may_use_all_of_their_machines_cores(self):
         self.check_machines_cores("--bind-to", "core")
 
     def test_they_may_with_the_default_binding_too(self):
@@ -78,7 +78,9 @@ class Binding(LaunchTest):
                     if (task / "comm").read_text().startswith("sluice")]
             self.assertGreaterEqual(len(ours), 2)
             for task in ours:
-                self.assertEqual(os.sched_getaffinity(int(task.name)), machine)
+                moves_data = (task / "comm").read_text().strip() in ("sluice", "sluice-sockets")
+                self.assertEqual(os.sched_getaffinity(int(task.name)),
+                                 {CPUS[rank]} if moves_data else machine)
         (self.directory / "go").touch()
         self.assert_succeeds(run)
 
