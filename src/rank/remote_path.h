@@ -11,6 +11,7 @@ class RemotePath final : private ShortcutWire {
  public:
   explicit RemotePath(const Attachment& attachment);
 
+  const Shortcuts& shortcuts() const { return shortcuts_; }
   Shortcuts& shortcuts() { return shortcuts_; }
 
   // Until has_enough(), or until the socket is empty. False if there was nothing.

@@ -21,6 +21,9 @@ class SharedPort final : public Port {
   std::optional<Bytes> reserve(RankId destination, std::size_t payload_bytes) override;
   void commit(const PacketHeader& header) override;
   bool is_local(RankId rank) const override { return local_index(rank).has_value(); }
+  bool has_shortcut_for(RankId destination, std::size_t bytes) const override {
+    return remote_.shortcuts().would_take(destination, bytes);
+  }
   bool is_closed(RankId destination) const override;
   void set_closed(bool closed) override;
   void raise_alert(Time rejected_at) override;

@@ -66,6 +66,7 @@ class Channels {
     return send(channel, header, 0, [](Bytes) {});
   }
 
+  const Port& port() const { return port_; }
   std::uint64_t packets_sent() const { return packets_sent_; }
   const std::vector<const Channel*>& in_use() const { return in_use_; }
 

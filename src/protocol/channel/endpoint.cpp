@@ -74,6 +74,10 @@ bool Endpoint::is_cancelling_to(RankId destination) {
   return Sender::is_cancelling(parts_->channels.get(destination, Lane::kProgram).out);
 }
 
+bool Endpoint::has_shortcut_for(RankId destination, std::size_t bytes) const {
+  return parts_->channels.port().has_shortcut_for(destination, bytes);
+}
+
 std::optional<Envelope> Endpoint::probe(const Pattern& pattern, Patience patience) {
   parts_->last_probed = pattern.source;
   return parts_->receiver.probe(pattern, patience);

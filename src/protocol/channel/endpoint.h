@@ -28,6 +28,8 @@ class Endpoint {
   void cancel(ReceiveRequest& receive);
   // Whether some cancel of a send to this rank still awaits that rank's answer.
   bool is_cancelling_to(RankId destination);
+  // As in Port.
+  bool has_shortcut_for(RankId destination, std::size_t bytes) const;
 
   // What a receive would get now. Repeated calls come to see messages that senders still hold.
   // A caller that waits must repeat the call until it succeeds, but may sleep in between.

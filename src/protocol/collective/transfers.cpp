@@ -10,7 +10,8 @@ void Transfers::send_slice(int peer, const View& data) {
   const Team& team = operation_.team();
   const RankRange site = team.site(team.own_site());
   const bool spares_the_agent =
-      data.bytes() >= team.tuning().rendezvous_bytes && site.size() > 1 && !site.contains(peer);
+      data.bytes() >= team.tuning().rendezvous_bytes && site.size() > 1 && !site.contains(peer) &&
+      !operation_.endpoint_.has_shortcut_for(team.job_rank(peer), data.bytes());
   send(peer, data, spares_the_agent ? SendMode::kSynchronous : team.tuning().send_mode);
 }
 

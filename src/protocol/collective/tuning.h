@@ -31,7 +31,8 @@ struct Tuning {
   // With enough data for every rank of a site, each rank carries pieces of this size.
   std::size_t lane_bytes = 128 * kKiB;
   // Between machines, the slices of a long reduction go by rendezvous from this size on. They can
-  // then travel from rank to rank, where eager ones would all pass through one agent.
+  // then travel from rank to rank, where eager ones would all pass through one agent. One that
+  // fits a datagram passes the agents by in any case, and stays eager.
   std::size_t rendezvous_bytes = 32 * kKiB;
 
   // Blocks up to these sizes are bundled and forwarded, as long as a bundle fits in a segment.

@@ -54,7 +54,7 @@ bool Shortcut::has_room_for(std::size_t payload_bytes) const {
 
 std::optional<Bytes> Shortcut::reserve(std::size_t payload_bytes, Time now) {
   used_at_ = now;
-  if (is_open() && has_room_for(payload_bytes)) {
+  if (would_take(payload_bytes)) {
     reserved_ = {.datagram = std::vector<std::byte>(kOverheadBytes + payload_bytes)};
     return reserved_->packet().subspan(sizeof(PacketHeader));
   }

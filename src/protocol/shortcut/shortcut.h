@@ -38,6 +38,10 @@ class Shortcut {
   // As in Port. Only an active shortcut sends datagrams.
   std::optional<Bytes> reserve(std::size_t payload_bytes, Time now);
   void commit(const PacketHeader& header);
+  // Whether a message of this size would now travel as a datagram.
+  bool would_take(std::size_t payload_bytes) const {
+    return is_open() && has_room_for(payload_bytes);
+  }
 
   void on_invitation(const PacketHeader& header);
   void on_carried(const PacketHeader& header, ConstBytes payload, PacketSink sink);

@@ -28,6 +28,9 @@ class Shortcuts {
   // As in Port.
   std::optional<Bytes> reserve(RankId destination, std::size_t payload_bytes);
   void commit(const PacketHeader& header);
+  bool would_take(RankId destination, std::size_t payload_bytes) const {
+    return by_peer_[destination] && by_peer_[destination]->would_take(payload_bytes);
+  }
 
   // For every packet that the agents bring, and for whatever the socket receives. Both throw
   // ProtocolViolation, but never for a datagram that a stranger has made.

@@ -64,6 +64,8 @@ TEST(Shortcuts, CarryTheEnvelopesOfCollectivesButNotThoseThatMustWakeAProgram) {
     first.deliver_to(second);
     second.deliver_to(first);
   }
+  EXPECT_TRUE(first.shortcuts.would_take(1, ShortcutLimits{}.longest_payload));
+  EXPECT_FALSE(first.shortcuts.would_take(1, ShortcutLimits{}.longest_payload + 1));
   first.send_envelope(kCollectiveLane);
   EXPECT_TRUE(first.outbox.empty());
   first.send_envelope(0);
