@@ -168,3 +168,49 @@ After a long phase without large messages, the next one would have stalled for a
 alone for 32 s. The kernel's own keep-alive cures this with three socket options, and works while a rank computes or is paused.
 It probes after 5 s, which for a machine with 192 connections is about 40 packets a second. A path that dies less than 6 s before
 a message needs it still costs that second.
+
+## A second look at speed
+Four rows were short of their targets: the halos of 1 MiB, eight streams, one stream, and the allreduce of 1 MiB. The trials below ran on
+32 cores of a Zen 3, in three sittings, with the variants taking turns. Runs of one variant differ by up to 40%, so each figure is a
+median with its range, and most differences prove nothing. The first sitting's host was busy.
+
+**Profiles.** In a single stream the tags took twice as long as the copies, and with no tags the stream ran at 3.8 GB/s and not 2.0.
+In the halos, by contrast, the tag was under 5% of all time, and Sluice's copies cost what Open MPI's do. What stood out there was that Open MPI's
+runs hardly varied and Sluice's did. That pointed at scheduling, and not at work.
+
+| Sitting | Trial | Before | After | |
+|---|---|---|---|---|
+| 1 | OpenSSL's GMAC, one stream, GB/s | 2.00 (1.77 to 2.31) | 2.44 (2.26 to 2.76) | [kept](link-mac.md#openssl-for-long-frames-where-there-is-no-wide-multiplication) |
+| 2 | the same | 2.50 (2.17 to 2.89) | 2.35 (2.22 to 2.97) | so the gain is not proven here |
+| 2 | the same, halos, ms a step | 8.6 (8.2 to 9.8) | 8.1 (7.6 to 9.3) | |
+| 3 | progress thread on its rank's core, halos | 8.3 (7.7 to 9.2) | 7.3 (7.0 to 8.7) | kept; faster in all six pairs of runs |
+| 3 | progress thread held back for 30 ms, halos | 8.3 (7.7 to 9.2) | 7.9 (6.7 to 8.6) | only a diagnosis |
+| 3 | agents never spin; ranks never leave their cores, halos | 8.6 (7.6 to 11.3) | 8.2; 8.2 | no clear gain |
+| 3 | ranks always spin, halos | 8.3 (7.7 to 9.2) | 8.0 (7.2 to 9.3) | no clear gain |
+| 1 | reading local messages in pieces, between frames, halos | 9.0 (8.3 to 9.1) | 19.9 (19.4 to 21.3) | a loss that we could not explain |
+| 1 | no limit on unsent bytes, halos | 9.0 (8.3 to 9.1) | 9.2 (8.1 to 10.3) | no gain |
+| 3 | deferred releases alone, halos | 8.6 (7.7 to 11.1) | 8.6 (7.6 to 11.3) | no gain |
+| 2 | deferred releases alone, allreduce, ms | 4.8 (3.9 to 5.3) | 4.8 (4.4 to 5.5) | no gain |
+| 2 | with envelopes as datagrams too | 4.8 (3.9 to 5.3) | 4.1 (2.9 to 4.3) | kept; sitting 3 gave 5.4 and 4.1 |
+| 2 | with eager slices too | 4.8 (3.9 to 5.3) | 2.6 (2.4 to 2.8) | kept, where a slice fits a datagram |
+| 1 | `vmsplice`, eight streams, GB/s | 9.0 (8.9 to 9.1) | 11.4 (11.0 to 11.9) | not kept; sitting 2 gave 10.2 and 11.1 |
+| 1 | `vmsplice`, one stream | 2.44 (2.26 to 2.76) | 2.15 (1.78 to 2.22) | sitting 2 gave 2.40 and 3.05 |
+| 1 | `vmsplice`, halos | 9.0 (8.3 to 9.1) | 10.0 (9.6 to 10.0) | |
+
+**The progress thread** could run on any core of its machine, so that it need not wait for its own rank's. But with a rank on every
+core it then took another rank's core while it held the engine's mutex, and its own rank, in its next `MPI_Isend`, waited for that mutex on
+an idle core. It now stays on its rank's core in that layout. The price is that a rank which computes while its neighbours wait no longer borrows their cores.
+The trial had also stopped agents from spinning and ranks from leaving their cores, on both sides of the comparison.
+
+**Releases and envelopes.** The guess was that the release of each message, which wakes two agents, was what slowed the streams. Deferring it
+changed nothing that showed. It stays because a release on the flow makes a shortcut repeat its datagrams and close, and
+a collective's envelopes now travel as datagrams. Sending the release as a datagram too would be simpler, and was not measured.
+
+**Eager slices.** A slice of 32 KiB took a rendezvous in order to spare the agents, although a datagram of that size spares them too. It now stays eager if
+its shortcut would carry it. **That helps only where the path takes datagrams of 32 KiB,** such as loopback or InfiniBand's connected mode, and only for slices
+of just that size. On Ethernet the allreduce gains only what the envelopes give. We do not know why the rendezvous of six such slices costs 1.5 ms.
+
+**`vmsplice`** lends the send's pages to the socket and so saves one copy. It would probably meet the target for eight streams, but it slowed the halos, which matter more.
+It also needs a pipe, raises `SIGPIPE` on a connection that was reset, and leaves the kernel reading a buffer that has been given back.
+
+**Not built.** A second thread for the tags is the only way that we see to bring one stream near the peers on this processor. It would need a spare core.

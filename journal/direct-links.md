@@ -24,3 +24,8 @@ that completes a round with every peer, the halo neighbours do not displace the 
 **Closing a link** only closes its connection. Forgetting the link altogether would need a handshake of its own, since a record could
 be on its way, and what is kept is about 2 KiB. One trap was the drain, which acknowledges every link that has carried data since the last
 recovery, and would have dialled all the closed ones. So the marker with which a flow leaves a link is acknowledged at once.
+
+## Measured afterwards
+`micro halo` and `micro halo-after-alltoall` exchange 4 KiB with six neighbours. As 125 local nodes on 32 cores of a Zen 3, three alternating runs
+took 1.98, 1.93 and 1.88 ms a step without the alltoall, and 1.94, 1.84 and 1.89 ms after it. So the alltoall no longer costs the halos anything. This is not
+the program that gave 5.3 and 11 ms, and it was not run on the old code, so only the ratio compares.
