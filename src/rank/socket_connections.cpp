@@ -1,6 +1,5 @@
 #include "rank/socket_connections.h"
 
-#include <fcntl.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
 #include <poll.h>
@@ -25,25 +24,6 @@ msghdr message_of(std::span<const Piece> pieces, std::array<iovec, kMostPieces>&
     vectors[i] = {const_cast<std::byte*>(pieces[i].data()), pieces[i].size()};
   }
   return {.msg_iov = vectors.data(), .msg_iovlen = pieces.size()};
-}
-
-// A trial only: it neither guards its descriptors nor blocks SIGPIPE.
-ssize_t splice_frame(int socket, const std::array<iovec, kMostPieces>& pieces) {
-  static const int null = open("/dev/null", O_WRONLY);
-  static const std::array<int, 2> pipe = [] {
-    std::array<int, 2> ends{};
-    os::checked(pipe2(ends.data(), O_NONBLOCK), "pipe2");
-    fcntl(ends[0], F_SETPIPE_SZ, 512 * kKiB);
-    return ends;
-  }();
-  ssize_t lent = ::write(pipe[1], pieces[0].iov_base, pieces[0].iov_len);
-  lent += vmsplice(pipe[1], &pieces[1], 1, 0);
-  lent += ::write(pipe[1], pieces[2].iov_base, pieces[2].iov_len);
-  const ssize_t bytes = splice(pipe[0], nullptr, socket, nullptr, lent, SPLICE_F_NONBLOCK);
-  const int error = errno;
-  if (bytes < lent) splice(pipe[0], nullptr, null, nullptr, lent, SPLICE_F_NONBLOCK);
-  errno = error;
-  return bytes;
 }
 
 }  // namespace
@@ -211,9 +191,7 @@ std::optional<std::size_t> SocketConnections::write(ConnectionId id,
   }
   std::array<iovec, kMostPieces> vectors;
   const msghdr message = message_of(pieces, vectors);
-  const ssize_t bytes = pieces.size() == 3 && pieces[1].size() >= 64 * kKiB
-                            ? splice_frame(socket.fd.get(), vectors)
-                            : sendmsg(socket.fd.get(), &message, MSG_DONTWAIT | MSG_NOSIGNAL);
+  const ssize_t bytes = sendmsg(socket.fd.get(), &message, MSG_DONTWAIT | MSG_NOSIGNAL);
   const int error = errno;
   busy_connection.store(0);
   if (job_is_stopped()) attachment_.wake_agent();  // its drain is waiting for this
