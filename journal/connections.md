@@ -214,3 +214,7 @@ of just that size. On Ethernet the allreduce gains only what the envelopes give.
 It also needs a pipe, raises `SIGPIPE` on a connection that was reset, and leaves the kernel reading a buffer that has been given back.
 
 **Not built.** A second thread for the tags is the only way that we see to bring one stream near the peers on this processor. It would need a spare core.
+
+**The result** is in [docs/performance.md](../docs/performance.md#large-messages-measured-again). The allreduce and the broadcast gained a third. The halos gained
+5% there, which is less than the trials promised and is within the spread. The streams did not move. Halos of 16 KiB, which none of this should touch, made
+6.8 million steps an hour (5.1 to 6.9) against 6.1 (6.0 to 6.9).
