@@ -211,7 +211,7 @@ its shortcut would carry it. **That helps only where the path takes datagrams of
 of just that size. On Ethernet the allreduce gains only what the envelopes give. We do not know why the rendezvous of six such slices costs 1.5 ms.
 
 **`vmsplice`** lends the send's pages to the socket and so saves one copy. It would probably meet the target for eight streams, but it slowed the halos, which matter more.
-It also needs a pipe, raises `SIGPIPE` on a connection that was reset, and leaves the kernel reading a buffer that has been given back.
+It also needs a pipe, raises `SIGPIPE` on a connection that was reset, and leaves the kernel reading a buffer that has been given back. The trial is in 56663bb.
 
 **Not built.** A second thread for the tags is the only way that we see to bring one stream near the peers on this processor. It would need a spare core.
 
