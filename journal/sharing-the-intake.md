@@ -78,6 +78,9 @@ The light main job's median step, as the median of seven alternating runs in eac
 
 ## What is left
 
+[The last sitting](../docs/performance.md#after-the-changes-to-small-messages) has the figures. The light main job gained about a sixth, and is still well behind MPICH.
+With 16 ranks as 16 nodes the job may have lost 3%.
+
 With 512 ranks as 64 nodes, 44% of the processor time is the program's own, 31% the agents' (two thirds of it in the kernel), and 24% Sluice's and the kernel's within the ranks. No single
 function of ours has over 5%. Twice Open MPI's rate would need nearly all of that to go.
 
