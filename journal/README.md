@@ -81,3 +81,40 @@ The *starting design* is the sketch on paper from which the project began.
 | [stray-stores](stray-stores.md) | what a bad pointer in a rank can do to the shared memory |
 | [steady-tests](steady-tests.md) | forcing the conditions that tests assert, and the length of `make test` |
 | [changed-tests](changed-tests.md) | each existing test that was changed, and whether that was sound |
+
+## Older words
+
+Most entries were written before the project took up the field's usual terms, and they keep the words and file names of
+their day. `src/protocol` has since been split into `common/`, `rank/` and `agent/`.
+
+| In an entry | Now |
+|---|---|
+| a message that travels whole | an eager message |
+| envelope only; a pull | rendezvous, or its request-to-send; a clear-to-send |
+| arrived message | unexpected message |
+| want (of a rank); pending receive | an entry of the posted queue; posted receive |
+| want (of a flow) | credit request |
+| ask; answer; "none" | query; offer; "no match" |
+| news; lead | new-send notice; tag hint |
+| sweep | a pass over the posted queue, tracked by a `QueryCursor` |
+| ripe | eligible to be queried for |
+| fetch (past a full pool) | data query |
+| watches; seats and rows | pending probes; the pattern cache and its tiers |
+| nudge; demand | acknowledgement request; backlog size |
+| withdraw, withdrawn | cancel request, cancel acknowledgement |
+| era | generation |
+| background thread | progress thread |
+| a tight pool, a brimming pool | high, critical pool pressure |
+| patience | timeout |
+| fabric | flows |
+| parked packet; entrance | queued packet; ingress link |
+| open link (in a drain) | undrained link |
+| invitation (of a shortcut) | setup packet |
+| lanes (of a broadcast) | stripes |
+| probe (of a link) | trial dial |
+| verdict | job failure |
+| pulse; survey; picture | status digest; status poll; snapshot |
+| standstill | deadlock evidence |
+| switchboard; doorkeeper | connection broker; handshaker |
+| headway | send progress |
+| bell; observatory; self-portrait | doorbell; status service; status publisher |

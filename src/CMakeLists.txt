@@ -1,15 +1,15 @@
-# Each layer depends only on those listed before it.
+# Each layer depends only on those listed before it. layers.txt has the finer rules.
 sluice_layer(base fmt::fmt-header-only)
 sluice_layer(protocol sluice_base ${SODIUM_LIBRARY} ${CMAKE_DL_LIBS})
 target_include_directories(sluice_protocol SYSTEM PRIVATE ${OPENSSL_INCLUDE_DIR})
 if(IPSEC_MB_LIBRARY)
   target_link_libraries(sluice_protocol PUBLIC ${IPSEC_MB_LIBRARY})
-  set_property(SOURCE protocol/link/framing/one_time_tags.cpp PROPERTY COMPILE_DEFINITIONS SLUICE_HAS_IPSEC_MB)
+  set_property(SOURCE protocol/common/crypto/one_time_tags.cpp PROPERTY COMPILE_DEFINITIONS SLUICE_HAS_IPSEC_MB)
 endif()
 sluice_layer(os sluice_base Threads::Threads)
 sluice_layer(shm sluice_protocol sluice_os)
 sluice_layer(pmi sluice_protocol sluice_os)
-# An agent always needs OpenSSL, though it too looks the functions up (protocol/link/framing/openssl.h).
+# An agent always needs OpenSSL, though it too looks the functions up (protocol/common/crypto/openssl.h).
 sluice_layer(agent sluice_shm -Wl,--push-state,--no-as-needed,${OPENSSL_CRYPTO_LIBRARY},--pop-state)
 sluice_layer(rank sluice_shm sluice_pmi ${CMAKE_DL_LIBS})
 target_include_directories(sluice_rank SYSTEM PRIVATE ${LIBFABRIC_INCLUDE_DIR})

@@ -7,6 +7,7 @@ add_subdirectory(mpi)
 add_subdirectory(unit)
 add_subdirectory(sim)
 if(NOT SLUICE_SANITIZE)
+  add_test(NAME layers COMMAND python3 ${CMAKE_CURRENT_SOURCE_DIR}/layers/test_layers.py)
   add_subdirectory(model)
   # A sanitized library cannot be loaded by a program that is not.
   add_subdirectory(languages)

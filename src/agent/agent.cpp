@@ -16,8 +16,8 @@
 #include "os/mapping.h"
 #include "os/scheduling.h"
 #include "os/spin.h"
-#include "protocol/bulk/rdma/piece.h"
-#include "protocol/shortcut/datagram.h"
+#include "protocol/common/datagram.h"
+#include "protocol/common/rdma_key.h"
 
 namespace sluice {
 namespace {
@@ -63,7 +63,7 @@ shm::MachineFacts facts_of(const AgentSetup& setup) {
           .rdma_key = setup.job.bulk.uses_libfabric ? rdma::key_for_tags(setup.key) : link::Key{},
           .grace = setup.grace,
           .agent_is_supervised = setup.is_supervised,
-          .switchboard_name = SocketExchange::make_name()};
+          .broker_name = SocketExchange::make_name()};
 }
 
 }  // namespace
@@ -92,7 +92,7 @@ struct Agent::Parts {
     os::mark_as_ours(bell.get());
     segment.agent().heartbeat.store(os::now());
     network.serve(machine.links());
-    sockets.serve(machine.open_switchboard(sockets));
+    sockets.serve(machine.open_broker(sockets));
     // Edge-triggered, so that it never has to be read.
     loop.add(bell.get(), EPOLLIN | EPOLLET, [](std::uint32_t) {});
     // Among --local-nodes, only our own ranks can tell us when their cores are free.
@@ -216,7 +216,7 @@ void Agent::on_rank_left(RankId rank) { parts_->on_rank_gone(rank, 0, "ended"); 
 
 void Agent::expect_ranks_to_have_joined() {
   const std::optional<RankId> rank = parts_->ranks.find_unjoined();
-  if (!rank || machine().verdict()) return;
+  if (!rank || machine().failure()) return;
   const int world_rank = machine().config().world_rank(*rank);
   machine().fail(fmt::format("rank {} has been stopped for more than {}", world_rank,
                              machine().config().job.silence_limit.text()),

@@ -8,7 +8,7 @@
 #include "os/cpu_set.h"
 #include "os/event_loop.h"
 #include "os/socket_address.h"
-#include "protocol/machine.h"
+#include "protocol/agent/machine.h"
 
 namespace sluice {
 
@@ -22,7 +22,7 @@ struct AgentSetup {
   std::int32_t nodes_on_host = 1;             // how many of the job's machines share these cores
   Duration grace = std::chrono::seconds(10);  // a rank that lost its agent ends itself after this
   bool is_supervised = false;                 // someone else tells the user if this agent fails
-  bool owner_fails_ranks = false;     // a verdict reaches the ranks only through fail_ranks()
+  bool owner_fails_ranks = false;     // a failure reaches the ranks only through fail_ranks()
   std::vector<RankId> world_ranks;    // by RankId; empty if they are the same
   std::vector<pid_t> rank_pids;       // this machine's, if another launcher has started them
   std::vector<os::CpuSet> rank_cpus;  // for each of our ranks, if the owner binds them
@@ -56,7 +56,7 @@ class Agent {
 
   Machine& machine();
   bool has_started() const;  // every rank of the job has called MPI_Init, or has exited
-  // Call before printing the verdict. False if a rank that had given up on us has told the user.
+  // Call before printing the failure. False if a rank that had given up on us has told the user.
   bool claim_announcement();
 
  private:

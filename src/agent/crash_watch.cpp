@@ -7,7 +7,7 @@
 #include "os/clock.h"
 #include "os/exit_status.h"
 #include "os/local_socket.h"
-#include "protocol/liveness.h"
+#include "protocol/common/liveness.h"
 
 namespace sluice {
 namespace {

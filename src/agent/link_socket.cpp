@@ -97,7 +97,7 @@ int pending_error(int socket) {
   return error;
 }
 
-Headway headway_of(int socket) {
+SendProgress send_progress_of(int socket) {
   tcp_info info{};
   socklen_t length = sizeof info;
   if (getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &length) < 0) return {};
@@ -106,8 +106,8 @@ Headway headway_of(int socket) {
 }
 
 void discard_backlog(int socket) {
-  int backlog = 0;
-  if (ioctl(socket, SIOCOUTQ, &backlog) < 0 || backlog < kMoreThanAHandshakeBytes) return;
+  int socket_queue = 0;
+  if (ioctl(socket, SIOCOUTQ, &socket_queue) < 0 || socket_queue < kMoreThanAHandshakeBytes) return;
   const linger none{.l_onoff = 1, .l_linger = 0};
   setsockopt(socket, SOL_SOCKET, SO_LINGER, &none, sizeof none);
 }

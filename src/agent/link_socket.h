@@ -3,7 +3,7 @@
 
 #include "os/file_descriptor.h"
 #include "os/socket_address.h"
-#include "protocol/link/wire.h"
+#include "protocol/agent/link/wire.h"
 
 namespace sluice {
 
@@ -19,7 +19,7 @@ os::FileDescriptor start_connecting(const os::SocketAddress& address);
 int pending_error(int socket);
 
 // None, where the kernel does not tell.
-Headway headway_of(int socket);
+SendProgress send_progress_of(int socket);
 
 // If more than a handshake is still on its way, makes the close a reset. Otherwise the kernel would
 // keep those bytes, and the peer its end, for as long as the path drops them.

@@ -102,7 +102,7 @@ void Network::Parts::on_ready(ConnectionId id, std::uint32_t events) {
     }
     if (events == EPOLLOUT) return;
   }
-  // A broken connection is read to its end too: the peer's last words may be a verdict.
+  // A broken connection is read to its end too: the peer's last words may report a failure.
   for (int reads = 0; reads < kReadsPerEvent && read_once(id); ++reads) {
   }
 }
@@ -229,10 +229,10 @@ std::size_t Network::write(ConnectionId connection, std::span<const ConstBytes> 
   return taken;
 }
 
-Headway Network::headway(ConnectionId connection) {
+SendProgress Network::send_progress(ConnectionId connection) {
   const Parts::Socket* socket = parts_->find(connection);
   SLUICE_CHECK(socket);
-  return headway_of(socket->fd.get());
+  return send_progress_of(socket->fd.get());
 }
 
 void Network::close(ConnectionId connection) {

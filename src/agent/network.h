@@ -6,7 +6,7 @@
 
 #include "os/event_loop.h"
 #include "os/socket_address.h"
-#include "protocol/link/link_set.h"
+#include "protocol/agent/link/link_set.h"
 
 namespace sluice {
 
@@ -25,7 +25,7 @@ class Network : public Wire {
 
   ConnectionId dial(NodeId peer) override;
   std::size_t write(ConnectionId connection, std::span<const ConstBytes> pieces) override;
-  Headway headway(ConnectionId connection) override;
+  SendProgress send_progress(ConnectionId connection) override;
   void close(ConnectionId connection) override;
   void fill_random(Bytes out) override;
 

@@ -60,7 +60,7 @@ PoolPressure SharedRanks::pool_pressure() const {
     highest =
         std::max(highest, segment_.board(index).pool_pressure.load(std::memory_order_relaxed));
   }
-  return std::min(highest, PoolPressure::kBrimming);
+  return std::min(highest, PoolPressure::kCritical);
 }
 
 void SharedRanks::set_stopped(bool stopped) {
@@ -86,8 +86,8 @@ void SharedRanks::on_job_finalized() {
   segment_.wake_all_ranks();
 }
 
-void SharedRanks::on_job_failed(const Verdict& verdict) {
-  if (passes_on_failure_) segment_.declare_failure(segment_.agent_index(), verdict.cause);
+void SharedRanks::on_job_failed(const JobFailure& failure) {
+  if (passes_on_failure_) segment_.declare_failure(segment_.agent_index(), failure.cause);
 }
 
 Time SharedRanks::last_heartbeat(RankId rank) const {
@@ -133,7 +133,7 @@ std::optional<RankId> SharedRanks::find_unjoined() const {
 
 void SharedRanks::read_news(Machine& machine, Time now) {
   shm::MachineBoard& shared = segment_.machine();
-  if (shared.has_failed() && !machine.verdict()) {  // only a rank that gave up on us does that
+  if (shared.has_failed() && !machine.failure()) {  // only a rank that gave up on us does that
     machine.fail(
         segment_.failure_is_stray()
             ? segment_.failure_cause()

@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "os/clock.h"
-#include "protocol/machine.h"
+#include "protocol/agent/machine.h"
 #include "shm/segment.h"
 
 namespace sluice {
@@ -22,7 +22,7 @@ class SharedRanks final : public LocalRanks {
   Time read_clock() const override { return os::now(); }
   void on_job_started() override;
   void on_job_finalized() override;
-  void on_job_failed(const Verdict& verdict) override;
+  void on_job_failed(const JobFailure& failure) override;
   Time last_heartbeat(RankId rank) const override;
   JobTotals totals() const override;
   RankStatus status_of(RankId rank, Time now) const override;

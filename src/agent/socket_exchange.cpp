@@ -10,7 +10,7 @@
 #include "agent/link_socket.h"
 #include "os/clock.h"
 #include "os/local_socket.h"
-#include "shm/switchboard_line.h"
+#include "shm/broker_line.h"
 
 namespace sluice {
 
@@ -36,10 +36,10 @@ SocketExchange::~SocketExchange() {
   if (listener_) loop_.remove(listener_.get());
 }
 
-void SocketExchange::serve(Switchboard& switchboard) {
-  switchboard_ = &switchboard;
+void SocketExchange::serve(ConnectionBroker& broker) {
+  broker_ = &broker;
   if (segment_.facts().job.shape.nodes == 1) return;
-  listener_ = os::listen_locally(segment_.facts().switchboard_name.data());
+  listener_ = os::listen_locally(segment_.facts().broker_name.data());
   // Edge-triggered, so that a caller for whom there is no descriptor does not keep us awake.
   loop_.add(listener_.get(), EPOLLIN | EPOLLET, [this](std::uint32_t) { accept_line(); });
 }
@@ -67,7 +67,7 @@ void SocketExchange::read_line(int fd) {
   if (bytes != sizeof request || rank.has_value() == (request.kind == Kind::kIntroduce)) {
     return drop_line(fd);
   }
-  if (request.kind == Kind::kDial) return switchboard_->dial(*rank, request.rank, os::now());
+  if (request.kind == Kind::kDial) return broker_->dial(*rank, request.rank, os::now());
   if (request.kind == Kind::kRelease) return release(request.connection);
 
   const std::int64_t index = std::int64_t{request.rank} - segment_.first_rank();
@@ -94,7 +94,7 @@ void SocketExchange::drop_line(int fd) {
 
 void SocketExchange::release(ConnectionId id) {
   copies_.erase(id);
-  switchboard_->on_released(id);
+  broker_->on_released(id);
 }
 
 bool SocketExchange::can_connect(RankId rank) const {
@@ -119,7 +119,7 @@ void SocketExchange::report_failed_dial(RankId rank, RankId peer) {
   send(line_of(rank), &failure, sizeof failure, MSG_NOSIGNAL);
 }
 
-Backlog SocketExchange::backlog(ConnectionId id) {
+SocketQueue SocketExchange::socket_queue(ConnectionId id) {
   const Copy& copy = copies_.at(id);
   // In this order, a write that ends in between is seen by one or the other.
   const bool is_being_written =

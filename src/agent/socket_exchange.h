@@ -9,7 +9,7 @@
 #include <unordered_map>
 
 #include "agent/network.h"
-#include "protocol/connection/switchboard.h"
+#include "protocol/agent/connection/connection_broker.h"
 #include "shm/segment.h"
 
 namespace sluice {
@@ -23,12 +23,12 @@ class SocketExchange final : public RankSockets {
   ~SocketExchange() override;
 
   // Starts passing the ranks' requests on.
-  void serve(Switchboard& switchboard);
+  void serve(ConnectionBroker& broker);
 
   bool can_connect(RankId rank) const override;
   bool hand_over(RankId rank, const RankConnection& connection) override;
   void report_failed_dial(RankId rank, RankId peer) override;
-  Backlog backlog(ConnectionId id) override;
+  SocketQueue socket_queue(ConnectionId id) override;
 
  private:
   struct Line {
@@ -49,7 +49,7 @@ class SocketExchange final : public RankSockets {
   os::EventLoop& loop_;
   const shm::Segment& segment_;
   Network& network_;
-  Switchboard* switchboard_ = nullptr;
+  ConnectionBroker* broker_ = nullptr;
   os::FileDescriptor listener_;
   std::size_t most_descriptors_;
   std::unordered_map<int, Line> lines_;  // by descriptor

@@ -114,7 +114,7 @@ void add_figures(Lines& lines, const Json& job) {
                                         format_size(job.at("send_limit_bytes")))});
 }
 
-void add_leaders(Lines& lines, const Json& report, const char* label, const char* field) {
+void add_top_ranks(Lines& lines, const Json& report, const char* label, const char* field) {
   const std::string text = list_first(report.value(field, Json::array()), [](const Json& rank) {
     return fmt::format("rank {} ({})", rank.at("rank").get<int>(),
                        approximate_size(rank.at("bytes")));
@@ -159,8 +159,8 @@ std::vector<SummaryLine> summarize_report(const Json& report) {
   }
   add_figures(lines, report);
   add_slowest_recovery(lines, report);
-  add_leaders(lines, report, "Collectors", "busiest_collectors");
-  add_leaders(lines, report, "Senders", "heaviest_senders");
+  add_top_ranks(lines, report, "Collectors", "busiest_collectors");
+  add_top_ranks(lines, report, "Senders", "heaviest_senders");
   if (const Json pool = report.value("pool_to_avoid_overflow_bytes", Json()); !pool.is_null()) {
     lines.push_back(
         {"Advice", fmt::format("--pool {} would have avoided overflow", format_size(pool))});

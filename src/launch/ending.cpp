@@ -17,8 +17,8 @@ bool Countdown::advance(FunctionRef<void()> kill) {
   return os::now() >= leave_at_;
 }
 
-NodeId announcer_of(const Verdict& verdict, const JobShape& shape) {
-  return shape.nodes > 1 && verdict.cause.starts_with("machine 0 ") ? 1 : 0;
+NodeId announcer_of(const JobFailure& failure, const JobShape& shape) {
+  return shape.nodes > 1 && failure.cause.starts_with("machine 0 ") ? 1 : 0;
 }
 
 // `--local-nodes` needs no deputy: its launcher outlives machine 0, and has figures too.
@@ -29,7 +29,7 @@ FinalReport::FinalReport(const RunOptions& options, NodeId self) : options_(opti
 }
 
 std::optional<std::string> FinalReport::write(const Report& report) const try {
-  if (is_ours(report.verdict)) write_report(options_.report_path, report);
+  if (is_ours(report.failure)) write_report(options_.report_path, report);
   return std::nullopt;
 } catch (const LaunchError& error) {
   return error.what();
@@ -37,10 +37,10 @@ std::optional<std::string> FinalReport::write(const Report& report) const try {
 
 // The deputy leaves a file alone that has changed during the job. Machine 0 may only be cut off
 // from us, and may have written it on a file system that we share.
-bool FinalReport::is_ours(const std::optional<Verdict>& verdict) const {
+bool FinalReport::is_ours(const std::optional<JobFailure>& failure) const {
   if (!change_before_job_.valid()) return self_ == 0 && !options_.report_path.empty();
   const std::filesystem::file_time_type before = change_before_job_.get();  // joins its thread
-  return verdict && announcer_of(*verdict, options_.job.shape) == self_ &&
+  return failure && announcer_of(*failure, options_.job.shape) == self_ &&
          !is_stream(options_.report_path) && last_change() == before;
 }
 

@@ -49,7 +49,7 @@ class Countdown {
 };
 
 // Which machine speaks for a failed job: machine 0, or machine 1 if machine 0 is what failed.
-NodeId announcer_of(const Verdict& verdict, const JobShape& shape);
+NodeId announcer_of(const JobFailure& failure, const JobShape& shape);
 
 // Writes the file that `--report` asks for, if that is this machine's task.
 //
@@ -65,7 +65,7 @@ class FinalReport {
   std::optional<std::string> write(const Report& report) const;
 
  private:
-  bool is_ours(const std::optional<Verdict>& verdict) const;
+  bool is_ours(const std::optional<JobFailure>& failure) const;
   std::filesystem::file_time_type last_change() const;
 
   const RunOptions& options_;

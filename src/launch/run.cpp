@@ -50,10 +50,13 @@ void prepare_process() {
                                    AgentSetup setup, os::EventLoop& loop,
                                    JoinHost* host = nullptr) {
   run_with_console(options, programs, [&](const Launch& launch) {
-    const auto say = [&](const Verdict& verdict) { launch.console.say_job_failed(verdict.cause); };
+    const auto say = [&](const JobFailure& failure) {
+      launch.console.say_job_failed(failure.cause);
+    };
     NodeSupervisor supervisor(launch, std::move(setup), loop, say);
-    if (std::optional<Observatory>& observatory = supervisor.observatory(); host && observatory) {
-      host->pass_status_requests_to(std::bind_front(&Observatory::on_request, &*observatory));
+    if (std::optional<StatusService>& status_service = supervisor.status_service();
+        host && status_service) {
+      host->pass_status_requests_to(std::bind_front(&StatusService::on_request, &*status_service));
     }
     return supervisor.run();
   });

@@ -7,8 +7,8 @@
 #include <string>
 #include <vector>
 
-#include "protocol/job_settings.h"
-#include "protocol/start_timeout.h"
+#include "protocol/common/job_settings.h"
+#include "protocol/common/start_timeout.h"
 
 namespace sluice::launch {
 

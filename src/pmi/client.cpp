@@ -10,7 +10,7 @@
 #include "base/quantity.h"
 #include "os/clock.h"
 #include "os/local_socket.h"
-#include "protocol/start_timeout.h"
+#include "protocol/common/start_timeout.h"
 
 namespace sluice::pmi {
 namespace {
@@ -98,9 +98,9 @@ pid_t Client::process() const {
   return bridged_launcher_ ? *bridged_launcher_ : os::peer_of(socket_).pid;
 }
 
-std::string Client::ask(const std::string& request, Duration patience) {
+std::string Client::ask(const std::string& request, Duration timeout) {
   const std::string command = request.substr(0, request.find(' '));
-  const Time deadline = os::now() + patience;
+  const Time deadline = os::now() + timeout;
   std::string answer;
   bool is_open = send_line(socket_, fmt::format("cmd={}\n", request));
   while (is_open && !answer.ends_with('\n')) {
@@ -110,7 +110,7 @@ std::string Client::ask(const std::string& request, Duration patience) {
               ? fmt::format("the launcher did not answer PMI's {}", command)
               : fmt::format("not every rank called MPI_Init within {} of rank {}; if one is only "
                             "slow, raise SLUICE_JOIN_TIMEOUT",
-                            format_duration(patience), rank_));
+                            format_duration(timeout), rank_));
     }
     char piece[1024];
     const ssize_t bytes = recv(socket_, piece, sizeof piece, 0);
@@ -165,7 +165,7 @@ std::string Client::get(const std::string& key, int owner) {
       fmt::format("the launcher has no {}; do all ranks have Sluice in LD_LIBRARY_PATH?", key));
 }
 
-void Client::barrier(Duration patience) { ask("barrier_in", patience); }
+void Client::barrier(Duration timeout) { ask("barrier_in", timeout); }
 
 void Client::finalize() {
   ask("finalize", kAnswerLimit);

@@ -54,14 +54,14 @@ class Client {
   // PMIx keeps the keys of each rank apart, so it must be told the `owner` who has put this one.
   std::string get(const std::string& key, int owner);
   std::optional<std::string> find(const std::string& key, std::optional<int> owner = {});
-  void barrier(Duration patience);
+  void barrier(Duration timeout);
   void finalize();  // closes the socket
 
   // Asks the launcher to kill the job. Never throws.
   void abort(int exit_code) const;
 
  private:
-  std::string ask(const std::string& request, Duration patience);
+  std::string ask(const std::string& request, Duration timeout);
   const std::string& space();
 
   int socket_;

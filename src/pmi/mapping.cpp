@@ -53,16 +53,16 @@ std::string gather_mapping(Client& launcher) {
 
 std::string find_mapping(Client& launcher) {
   if (auto mapping = launchers_mapping(launcher)) return *mapping;
-  const Duration patience = start_timeout(launcher.size());  // each may have a machine to itself
+  const Duration timeout = start_timeout(launcher.size());  // each may have a machine to itself
   launcher.put(place_key(launcher.rank()), own_place());
-  launcher.barrier(patience);
+  launcher.barrier(timeout);
   if (launcher.rank() == 0) {
     const std::string mapping = gather_mapping(launcher);
     for (std::size_t offset = 0; offset < mapping.size(); offset += kLongestValue) {
       launcher.put(piece_key(offset), mapping.substr(offset, kLongestValue));
     }
   }
-  launcher.barrier(patience);
+  launcher.barrier(timeout);
   std::string mapping;
   while (!mapping.ends_with("))")) mapping += launcher.get(piece_key(mapping.size()), 0);
   return mapping;

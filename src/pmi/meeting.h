@@ -4,7 +4,7 @@
 #include <string>
 
 #include "pmi/client.h"
-#include "protocol/job_shape.h"
+#include "protocol/common/job_shape.h"
 
 namespace sluice::pmi {
 
@@ -27,8 +27,8 @@ inline int barrier_count(const JobShape& shape) { return shape.nodes > 1 ? 2 : 1
 
 // The first rank is told the agent's pid at once.
 // On the agent's socket, a rank sends its RankId and then its output streams, and is answered with
-// the segment and the agent's bell, and then the agent's pid. It ends its side when it finalizes or
-// dies. The agent's last byte says that all is done.
+// the segment and the agent's doorbell, and then the agent's pid. It ends its side when it
+// finalizes or dies. The agent's last byte says that all is done.
 inline constexpr char kFarewell = 'F';
 
 // Ends a job that cannot start, with one line. Many processes may have the same to say, so the

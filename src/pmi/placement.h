@@ -7,7 +7,7 @@
 #include <string_view>
 #include <vector>
 
-#include "protocol/job_shape.h"
+#include "protocol/common/job_shape.h"
 
 namespace sluice::pmi {
 

@@ -13,7 +13,7 @@
 #include "os/clock.h"
 #include "os/local_socket.h"
 #include "os/process_environment.h"
-#include "protocol/liveness.h"
+#include "protocol/common/liveness.h"
 
 namespace sluice::pmi {
 namespace {

@@ -43,10 +43,10 @@ class Attachment {
   // Has the agent fail the job, with `what` completing "rank 5 ...". The first report stands.
   void report_abort(int exit_code, std::string_view what) const;
 
-  // These are the watchdog's. If the program has closed the agent's bell, wake_agent() wakes the
-  // watchdog instead, which passes the wake-up on through its own copy.
+  // These are the watchdog's. If the program has closed the agent's doorbell, wake_agent() wakes
+  // the watchdog instead, which passes the wake-up on through its own copy.
   std::vector<int> descriptors() const;  // -1 for one that has been closed
-  os::Bell& watchdog_bell() const { return watchdog_bell_; }
+  os::Doorbell& watchdog_bell() const { return watchdog_bell_; }
   void pass_on_wakeup() const;
 
   // Between reserving a cell and committing it; then null. Filling the cell may take any time, and
@@ -61,7 +61,7 @@ class Attachment {
   shm::Segment segment_;
   std::int32_t index_;
   os::KeptDescriptor agent_bell_;
-  mutable os::Bell watchdog_bell_{};
+  mutable os::Doorbell watchdog_bell_{};
   mutable std::atomic<bool> owes_wakeup_ = false;
   mutable std::once_flag abort_reported_;
   std::optional<AgentLine> agent_line_;

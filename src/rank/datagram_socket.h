@@ -6,7 +6,7 @@
 
 #include "os/kept_descriptor.h"
 #include "os/socket_address.h"
-#include "protocol/shortcut/shortcut_wire.h"
+#include "protocol/rank/shortcut/shortcut_wire.h"
 #include "rank/socket_watcher.h"
 
 namespace sluice {

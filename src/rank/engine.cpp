@@ -13,7 +13,7 @@
 namespace sluice {
 namespace {
 
-void sleep_until(Time deadline, os::Bell& bell, os::Bell::Ticket ticket) {
+void sleep_until(Time deadline, os::Doorbell& bell, os::Doorbell::Ticket ticket) {
   if (deadline == kNever) return bell.sleep(ticket);
   bell.sleep(ticket, std::max(deadline - os::now(), Duration{}));
 }
@@ -87,18 +87,18 @@ void Engine::publish_tasks() {
 
 bool Engine::wait(FunctionRef<bool()> done, FunctionRef<int()> receives_missing) {
   const Latch is_done(done);
-  const char* const call = portrait_.call();
+  const char* const call = publisher_.call();
   while (!has_failed()) {
     if (is_done()) {
-      port_.withdraw_offer();
+      port_.stop_volunteering();
       return true;
     }
-    portrait_.show_call(call);
+    publisher_.show_call(call);
     connections_.take_watch();
     if (progress(is_done)) continue;
     // Datagrams come in bursts, and within one there is no need to spin and poll for each.
     if (port_.remote().may_have_datagram() && read_socket(is_done)) continue;
-    port_.offer_to_copy();
+    port_.volunteer_to_copy();
     port_.hurry_receivers();
     if (idle(receives_missing) && !has_failed()) read_socket(is_done);
   }
@@ -131,17 +131,17 @@ void Engine::leave_call() {
   // Releasing the mutex also orders this store before the load that follows.
   board_.is_in_call.store(mutex_.threads_in_calls() > 1, std::memory_order_relaxed);
   mutex_.leave();
-  // Whoever asked for attention during the call left the background thread asleep.
+  // Whoever asked for attention during the call left the progress thread asleep.
   if (board_.needs_attention.load()) board_.demand_attention();
 }
 
 void Engine::serve() {
   if (has_failed()) return board_.needs_attention.store(false);
-  in_background_ = true;
+  on_progress_thread_ = true;
   progress([] { return false; });
   connections_.leave_watch();
   leave_rdma();
-  in_background_ = false;
+  on_progress_thread_ = false;
   keep_tasks_moving();
 }
 
@@ -178,7 +178,7 @@ bool Engine::read_socket(FunctionRef<bool()> has_enough) {
 // Returns whether there has been progress, here or before.
 bool Engine::send_what_is_due(bool progressed) {
   progressed |= pump();
-  while (tasks_.has_unfinished() && tasks_.run(in_background_)) {
+  while (tasks_.has_unfinished() && tasks_.run(on_progress_thread_)) {
     pump();
     publish_tasks();
     progressed = true;
@@ -204,9 +204,9 @@ void Engine::publish_pressure() {
   const auto publish = [](auto& hint, auto value) {
     if (hint.load(std::memory_order_relaxed) != value) hint.store(value, std::memory_order_relaxed);
   };
-  const PoolPressure pressure = endpoint_.pressure(in_background_);
+  const PoolPressure pressure = endpoint_.pressure(on_progress_thread_);
   publish(board_.pool_pressure, pressure);
-  publish(board_.nears_overflow, pressure != PoolPressure::kLow && in_background_);
+  publish(board_.nears_overflow, pressure != PoolPressure::kLow && on_progress_thread_);
 }
 
 bool Engine::read_inbox(FunctionRef<bool()> has_enough) {
@@ -264,7 +264,7 @@ void Engine::renew_hints() {
   }
   board_.needs_attention.store(true);
   board_.program_bell.ring_anyway();
-  if (mutex_.threads_in_calls() == 0) board_.background_bell.ring_anyway();
+  if (mutex_.threads_in_calls() == 0) board_.progress_bell.ring_anyway();
 }
 
 // Returns, with the mutex, when there may be something new. True if that is a datagram.
@@ -287,7 +287,7 @@ bool Engine::idle(FunctionRef<int()> receives_missing) {
     if (socket) socket->wake_on_datagram(true);
     vigil.before_sleep();
     if (awaits_rdma) rdma_->watch();
-    const os::Bell::Ticket ticket = board_.program_bell.arm();
+    const os::Doorbell::Ticket ticket = board_.program_bell.arm();
     if (!has_news()) sleep_until(deadline, board_.program_bell, ticket);
   };
   ++idle_threads_;
@@ -314,15 +314,15 @@ void Engine::publish_status() {
   const DatagramSocket* const socket = port_.remote().socket();
   const bool has_unread_news = inbox_.has_packet() || board_.needs_attention.load();
   board_.status.store(
-      {now, portrait_.draw({.now = now,
-                            .endpoint = endpoint_.status(idle_threads_ > 0),
-                            .pool_peak_bytes = endpoint_.take_recent_pool_peak(),
-                            .waiting_threads = idle_threads_,
-                            .socket_watchers = connections_.thread_count() +
-                                               (rdma_ ? rdma_->thread_count() : 0) +
-                                               (socket ? socket->thread_count() : 0),
-                            .is_in_call = mutex().threads_in_calls() > 0,
-                            .has_unread_news = has_unread_news})});
+      {now, publisher_.draw({.now = now,
+                             .endpoint = endpoint_.status(idle_threads_ > 0),
+                             .pool_peak_bytes = endpoint_.take_recent_pool_peak(),
+                             .waiting_threads = idle_threads_,
+                             .socket_watchers = connections_.thread_count() +
+                                                (rdma_ ? rdma_->thread_count() : 0) +
+                                                (socket ? socket->thread_count() : 0),
+                             .is_in_call = mutex().threads_in_calls() > 0,
+                             .has_unread_news = has_unread_news})});
 }
 
 void Engine::stir_waiters() {

@@ -5,9 +5,9 @@
 
 #include "os/call_lock.h"
 #include "rank/runtime.h"
-#include "rank/self_portrait.h"
 #include "rank/shared_port.h"
 #include "rank/socket_connections.h"
+#include "rank/status_publisher.h"
 
 namespace sluice {
 namespace libfabric {
@@ -48,7 +48,7 @@ class Engine {
 
   void close_connections();
 
-  SelfPortrait& portrait() { return portrait_; }
+  StatusPublisher& publisher() { return publisher_; }
   void publish_status();
   // Without the mutex: has whoever holds it publish, when it next makes progress.
   void ask_for_status() {
@@ -90,8 +90,8 @@ class Engine {
   Tasks tasks_;
   mutable std::mutex failure_gate_;
   mutable std::atomic<bool> has_failed_ = false;
-  bool in_background_ = false;
-  SelfPortrait portrait_;
+  bool on_progress_thread_ = false;
+  StatusPublisher publisher_;
   std::atomic<bool> status_is_due_ = false;
   // One thread's progress may complete another's request.
   int idle_threads_ = 0;

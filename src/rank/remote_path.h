@@ -1,7 +1,7 @@
 // A rank's ways to other machines: its outbox, which the agent reads, and its shortcuts.
 #pragma once
 
-#include "protocol/shortcut/shortcuts.h"
+#include "protocol/rank/shortcut/shortcuts.h"
 #include "rank/datagram_socket.h"
 
 namespace sluice {

@@ -6,7 +6,7 @@
 #include <cstdlib>
 
 #include "pmi/client.h"
-#include "rank/background_thread.h"
+#include "rank/progress_thread.h"
 #include "rank/watchdog.h"
 
 namespace sluice {
@@ -38,7 +38,7 @@ struct Runtime::Parts {
   Attachment attachment = Attachment::from_environment();
   Engine engine{attachment};
   std::optional<Watchdog> watchdog{std::in_place, attachment, engine};
-  std::optional<BackgroundThread> background{std::in_place, attachment, engine};
+  std::optional<ProgressThread> progress_thread{std::in_place, attachment, engine};
 };
 
 Runtime::Runtime() : parts_(std::make_unique<Parts>()) {
@@ -60,7 +60,7 @@ std::string Runtime::failure() const { return parts_->attachment.segment().failu
 
 void Runtime::expect_calls_from_any_thread() {
   const std::lock_guard lock(parts_->engine.mutex());
-  parts_->engine.portrait().expect_calls_from_any_thread();
+  parts_->engine.publisher().expect_calls_from_any_thread();
 }
 
 bool Runtime::finalize() {
@@ -72,7 +72,7 @@ bool Runtime::finalize() {
     parts_->watchdog->take_leave();
     if (has_failed()) return false;
   }
-  parts_->background.reset();
+  parts_->progress_thread.reset();
   parts_->watchdog.reset();
   parts_->engine.close_connections();
   return true;
@@ -84,7 +84,7 @@ void Runtime::abort(int exit_code, const std::string& what) {
 
 Runtime::Call::Call(Runtime& runtime, const char* name) : runtime_(runtime) {
   runtime.parts_->engine.enter_call();
-  runtime.parts_->engine.portrait().on_call(name);
+  runtime.parts_->engine.publisher().on_call(name);
 }
 
 Runtime::Call::~Call() { runtime_.parts_->engine.leave_call(); }

@@ -1,4 +1,4 @@
-// One process's runtime: its endpoint, joined to shared memory, and kept moving by a background
+// One process's runtime: its endpoint, joined to shared memory, and kept moving by a progress
 // thread while the program computes. This is all that the MPI layer stands on.
 #pragma once
 
@@ -6,7 +6,7 @@
 #include <string>
 
 #include "base/function_ref.h"
-#include "protocol/channel/endpoint.h"
+#include "protocol/rank/endpoint.h"
 #include "rank/tasks.h"
 
 namespace sluice {
@@ -55,7 +55,7 @@ class Runtime {
     // Makes progress until done(), which runs under the lock. The lock is free while this waits.
     // False if the job fails first.
     [[nodiscard]] bool wait(FunctionRef<bool()> done);
-    // The same for a caller that can tell how many pending receives done() needs, at the least. It
+    // The same for a caller that can tell how many posted receives done() needs, at the least. It
     // is then not woken for each of them.
     [[nodiscard]] bool wait(FunctionRef<bool()> done, FunctionRef<int()> receives_missing);
     // Makes progress without waiting, and returns done(); false too if the job has failed.

@@ -31,12 +31,12 @@ void SharedPort::commit(const PacketHeader& packet) {
   segment_.board(*index).notify(urgency, packets);
 }
 
-// Within a machine the receiver does the copying. Its background thread would take the core from
+// Within a machine the receiver does the copying. Its progress thread would take the core from
 // its program, or leave the data in another core's cache, and nobody needs that until the sender
 // waits.
 bool SharedPort::can_wait_for_its_sender(const PacketHeader& header) const {
   constexpr std::size_t kMostUnhurried = 32;
-  return header.kind == PacketKind::kMessage && header.flags == kEnvelopeOnly &&
+  return header.kind == PacketKind::kMessage && header.flags == kRendezvous &&
          unhurried_.size() < kMostUnhurried;
 }
 
@@ -48,18 +48,18 @@ void SharedPort::hurry_receivers() {
   unhurried_.clear();
 }
 
-void SharedPort::offer_to_copy() {
+void SharedPort::volunteer_to_copy() {
   if (unhurried_.size() != 1 || attachment_.facts().cores == shm::CoreSupply::kShort) return;
   attachment_.board().copies_for.store(unhurried_.front() + 1, std::memory_order_relaxed);
 }
 
 // Not in an exchange, where both cores have a copy to make already.
-bool SharedPort::takes_offer_of(std::int32_t sender) const {
-  const auto offer_of = [&](std::int32_t index) {
+bool SharedPort::accepts_help_from(std::int32_t sender) const {
+  const auto copies_for = [&](std::int32_t index) {
     return segment_.board(index).copies_for.load(std::memory_order_relaxed);
   };
   const std::int32_t self = attachment_.index();
-  return offer_of(sender) == self + 1 && offer_of(self) == 0 && unhurried_.empty();
+  return copies_for(sender) == self + 1 && copies_for(self) == 0 && unhurried_.empty();
 }
 
 // Thousands may be waiting, and only a few dozen packets fit, so it wakes a word of them at a time.
@@ -111,7 +111,7 @@ void SharedPort::raise_alert(Time rejected_at) {
 bool SharedPort::read_memory(RankId owner, std::uint64_t address, Bytes out) {
   constexpr std::size_t kWorthASystemCall = 16 * kKiB;
   const std::optional<std::int32_t> index = local_index(owner);
-  return index && out.size() >= kWorthASystemCall && !takes_offer_of(*index) &&
+  return index && out.size() >= kWorthASystemCall && !accepts_help_from(*index) &&
          peer_memory_.read(segment_.board(*index), address, out);
 }
 

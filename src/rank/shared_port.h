@@ -4,7 +4,7 @@
 
 #include <vector>
 
-#include "protocol/channel/port.h"
+#include "protocol/rank/base/port.h"
 #include "rank/peer_memory.h"
 #include "rank/remote_path.h"
 
@@ -35,11 +35,11 @@ class SharedPort final : public Port {
   // Before this rank waits: has those to whom it sent a large message look at it, even if they are
   // computing. Otherwise they do so in their next wait, or within a heartbeat.
   void hurry_receivers();
-  // A rank that waits on a core of its own, having sent large messages to one rank alone, offers to
-  // copy them into that rank's inbox. Two cores that copy once each are faster than one system
-  // call.
-  void offer_to_copy();
-  void withdraw_offer() { attachment_.board().copies_for.store(0, std::memory_order_relaxed); }
+  // A rank that waits on a core of its own, having sent large messages to one rank alone,
+  // volunteers to copy them into that rank's inbox. Two cores that copy once each are faster than
+  // one system call.
+  void volunteer_to_copy();
+  void stop_volunteering() { attachment_.board().copies_for.store(0, std::memory_order_relaxed); }
   // After reading the inbox.
   void wake_inbox_waiters();
   void renew_hints();
@@ -50,7 +50,7 @@ class SharedPort final : public Port {
     return index >= 0 && index < segment_.rank_count() ? std::optional(index) : std::nullopt;
   }
   bool can_wait_for_its_sender(const PacketHeader& header) const;
-  bool takes_offer_of(std::int32_t sender) const;
+  bool accepts_help_from(std::int32_t sender) const;
 
   const Attachment& attachment_;
   const shm::Segment& segment_;

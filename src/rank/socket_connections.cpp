@@ -52,7 +52,7 @@ bool SocketConnections::listen() {
 
 void SocketConnections::start() {
   line_ = os::KeptDescriptor(
-      os::connect_locally(attachment_.facts().switchboard_name.data(), SOCK_NONBLOCK));
+      os::connect_locally(attachment_.facts().broker_name.data(), SOCK_NONBLOCK));
   if (!os::peer_of(line_.get()).is_own_user)
     throw std::system_error(EPERM, std::generic_category());
   epoll_ = os::KeptDescriptor(

@@ -8,10 +8,10 @@
 #include <array>
 #include <memory>
 
-#include "protocol/connection/rank_connections.h"
+#include "protocol/common/rank_connections.h"
 #include "rank/attachment.h"
 #include "rank/socket_watcher.h"
-#include "shm/switchboard_line.h"
+#include "shm/broker_line.h"
 
 namespace sluice {
 
@@ -51,7 +51,7 @@ class SocketConnections final : public RankConnections {
    public:
     explicit Vigil(SocketConnections& connections);
     bool has_news() const;      // for a thread that spins
-    void before_sleep() const;  // from then on a ready socket rings the rank's bell
+    void before_sleep() const;  // from then on a ready socket rings the rank's doorbell
 
    private:
     const SocketConnections* polled_ = nullptr;

@@ -2,8 +2,9 @@
 //
 // A rank's threads sleep on futexes in shared memory, where the agent and the other ranks can wake
 // them, and Linux has no call that waits for a futex and a socket at once. So this thread waits for
-// the sockets, and rings the same bell as everyone else. While a thread of the program is looking
-// at the sockets itself, it switches the watcher off, so a busy transfer causes no wake-ups at all.
+// the sockets, and rings the same doorbell as everyone else. While a thread of the program is
+// looking at the sockets itself, it switches the watcher off, so a busy transfer causes no wake-ups
+// at all.
 #pragma once
 
 #include <mutex>

@@ -10,14 +10,14 @@ void Tasks::start(Task& task) {
   advance(task);
 }
 
-bool Tasks::run(bool in_background) {
+bool Tasks::run(bool on_progress_thread) {
   const auto run_all_in = [&](Queue& queue) {
     const bool has_any = !queue.empty();
     while (!queue.empty()) advance(queue.pop_front());
     return has_any;
   };
   const bool ran_any = run_all_in(for_any_);
-  return (!in_background && run_all_in(for_program_)) || ran_any;
+  return (!on_progress_thread && run_all_in(for_program_)) || ran_any;
 }
 
 void Tasks::advance(Task& task) {

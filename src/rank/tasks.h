@@ -4,7 +4,7 @@
 // receives.
 #pragma once
 
-#include "protocol/channel/requests.h"
+#include "protocol/rank/base/requests.h"
 
 namespace sluice {
 
@@ -16,7 +16,7 @@ class Task : public CompletionListener {
   // Goes on until it is done or has to wait.
   virtual void advance() = 0;
   virtual bool done() const = 0;
-  // Whether advance() may run the program's own code, which must stay off the background thread.
+  // Whether advance() may run the program's own code, which must stay off the progress thread.
   virtual bool calls_the_program() const { return false; }
 
   // Has advance() called again soon.
@@ -35,7 +35,7 @@ class Tasks {
   // Advances it once. It must then stay in place until it is done, or the job has failed.
   void start(Task& task);
   // Advances those that have been woken. False if there were none that this thread may run.
-  bool run(bool in_background);
+  bool run(bool on_progress_thread);
   bool has_unfinished() const { return unfinished_ > 0; }
 
  private:

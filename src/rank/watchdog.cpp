@@ -5,7 +5,7 @@
 
 #include "os/clock.h"
 #include "os/fatal_line.h"
-#include "protocol/liveness.h"
+#include "protocol/common/liveness.h"
 #include "rank/library_thread.h"
 
 namespace sluice {
@@ -77,8 +77,8 @@ void Watchdog::keep_descriptors() const {
 }
 
 void Watchdog::rest(Duration at_most) {
-  os::Bell& bell = attachment_.watchdog_bell();
-  const os::Bell::Ticket ticket = bell.arm();
+  os::Doorbell& bell = attachment_.watchdog_bell();
+  const os::Doorbell::Ticket ticket = bell.arm();
   attachment_.pass_on_wakeup();
   if (!quit_.load() && !is_leaving_.load()) bell.sleep(ticket, at_most);
 }

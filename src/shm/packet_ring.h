@@ -14,7 +14,7 @@
 #include <optional>
 
 #include "base/function_ref.h"
-#include "protocol/channel/packet.h"
+#include "protocol/common/packet.h"
 #include "shm/stray_stores.h"
 
 namespace sluice::shm {

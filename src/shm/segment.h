@@ -1,7 +1,7 @@
 // The memory that a machine's agent shares with its ranks.
 //
-// A program's stray store into it must end in a verdict or do no harm. Every word is therefore of
-// one of three kinds, and a new one must be too:
+// A program's stray store into it must end in a job-fatal error or do no harm. Every word is
+// therefore of one of three kinds, and a new one must be too:
 //  - The agent's own words, on the AgentBoard, which ranks map read-only.
 //  - Words that decide something. They are Scrambled or have a checksum, and their reader checks.
 //  - Hints and wake-ups, for which any value is safe. Their owner renews them regularly, and every
@@ -10,16 +10,16 @@
 
 #include <string>
 
-#include "os/bell.h"
 #include "os/cpu_set.h"
+#include "os/doorbell.h"
 #include "os/mapping.h"
 #include "os/socket_address.h"
-#include "protocol/channel/rank_counters.h"
-#include "protocol/control/verdict.h"
-#include "protocol/job_settings.h"
-#include "protocol/link/framing/one_time_tags.h"
-#include "protocol/pool_pressure.h"
-#include "protocol/status/rank_status.h"
+#include "protocol/common/crypto/one_time_tags.h"
+#include "protocol/common/job_failure.h"
+#include "protocol/common/job_settings.h"
+#include "protocol/common/pool_pressure.h"
+#include "protocol/common/rank_counters.h"
+#include "protocol/common/rank_status.h"
 #include "shm/packet_ring.h"
 #include "shm/published.h"
 
@@ -58,7 +58,7 @@ struct MachineFacts {
   link::Key rdma_key{};
   Duration grace{};
   bool agent_is_supervised = false;  // if not, a rank tells the user that the agent has failed
-  SocketName switchboard_name{};     // see switchboard_line.h
+  SocketName broker_name{};          // see broker_line.h
 };
 
 struct Text {
@@ -113,12 +113,12 @@ enum class RankPhase : std::uint64_t { kStarting, kJoined, kFinalizing, kAborted
 
 struct RankBoard {
   // Read by everyone who sends to this rank, and seldom written.
-  alignas(2 * kCacheLine) os::Bell program_bell;  // threads that wait in a call
-  std::atomic<std::int32_t> packets_awaited;      // with fewer, waking them would be in vain
+  alignas(2 * kCacheLine) os::Doorbell program_bell;  // threads that wait in a call
+  std::atomic<std::int32_t> packets_awaited;          // with fewer, waking them would be in vain
   Flag closed;
   Flag inbox_has_waiters;
   std::atomic<PoolPressure> pool_pressure;
-  Flag nears_overflow;  // tight, and the program is away: the inbox takes little
+  Flag nears_overflow;  // nearly full, and the program is away: the inbox takes little
   Flag has_tasks;       // such as a nonblocking collective, which any message may move on
   std::atomic<std::int32_t> pid;
   // A random word in the rank's private memory. Reading it along with a message proves that the pid
@@ -138,7 +138,7 @@ struct RankBoard {
   alignas(2 * kCacheLine) std::atomic<std::int32_t> waits_on;
 
   alignas(2 * kCacheLine) Flag needs_attention;
-  os::Bell background_bell;
+  os::Doorbell progress_bell;
 
   // For the agent.
   alignas(2 * kCacheLine) Flag awaits_resume;
@@ -166,7 +166,7 @@ struct RankBoard {
   void demand_attention() {
     needs_attention.store(true);
     program_bell.ring();  // it may have been left armed, so this proves no sleeper
-    if (!is_in_call.load()) background_bell.ring();
+    if (!is_in_call.load()) progress_bell.ring();
   }
 };
 

@@ -68,7 +68,7 @@ class OnlyDelay(LargeHalos):
         self.assert_only_delay(job)
 
     def test_only_the_ranks_connections_fall_silent(self):
-        """The links work, so no verdict helps, and a strict recovery may not fence the path."""
+        """The links work, so the job does not fail, and a strict recovery may not fence the path."""
         job = self.busy_job("--step-ms", 1, recovery="strict")
         for machine in range(MACHINES):
             listening = self.network.listening_ports(machine)

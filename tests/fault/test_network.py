@@ -220,7 +220,7 @@ class OnlyDelay(NetworkTest):
 
     def test_older_job_on_the_same_port(self):
         """Same secret, shape and port. The older job's machines wake up, dial the newer job's root
-        as if it were theirs, and then flood their verdict."""
+        as if it were theirs, and then flood their failure."""
         older = self.busy_job(name="older")
         sleepers = [pid for machine in all_but(ROOT) for pid in older.machine_pids(machine)]
         strike(sleepers, SIGSTOP)

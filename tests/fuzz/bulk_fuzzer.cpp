@@ -8,9 +8,9 @@
 
 #include <list>
 
-#include "protocol/bulk/frames.h"
-#include "unit/bulk/connected_pair.h"
-#include "unit/bulk/switchboard_pair.h"
+#include "protocol/rank/bulk/frames.h"
+#include "unit/protocol/agent/connection/broker_pair.h"
+#include "unit/protocol/rank/bulk/connected_pair.h"
 
 namespace sluice::testing {
 namespace {
@@ -132,7 +132,7 @@ class Game {
 
 // The rank that is called gets a connection only if all three messages came unchanged.
 void shake_hands(FuzzedDataProvider& input) {
-  SwitchboardEnd dialer(0), acceptor(1);
+  BrokerEnd dialer(0), acceptor(1);
   Time now{};
   for (int calls = 0; calls < 20 && input.remaining_bytes() > 0; ++calls) {
     const std::size_t before = acceptor.handed_over.size();
@@ -149,8 +149,8 @@ void shake_hands(FuzzedDataProvider& input) {
         now);
     SLUICE_CHECK(!is_changed || acceptor.handed_over.size() == before);
     now += std::chrono::seconds(input.ConsumeIntegralInRange(0, 11));
-    dialer.switchboard.advance(now);
-    acceptor.switchboard.advance(now);
+    dialer.broker.advance(now);
+    acceptor.broker.advance(now);
   }
   SLUICE_CHECK(acceptor.handed_over.size() <= kMostConnectionsEachWay);
 }

@@ -7,7 +7,7 @@
 #include <list>
 #include <vector>
 
-#include "protocol/channel/endpoint.h"
+#include "protocol/rank/endpoint.h"
 
 namespace sluice::testing {
 namespace {
@@ -15,8 +15,10 @@ namespace {
 using Blob = std::vector<std::byte>;
 constexpr RankId kRanks = 2;
 constexpr std::size_t kLargestEager = 400;
-constexpr SearchLimits kTinySearch{
-    .seats = 2, .seats_per_rank = 0, .seats_per_back_row = 1, .leads = 2};
+constexpr SearchLimits kTinySearch{.cached_patterns = 2,
+                                   .cached_patterns_per_rank = 0,
+                                   .patterns_per_back_tier = 1,
+                                   .tag_hints = 2};
 
 struct Packet {
   PacketHeader header;
@@ -139,7 +141,7 @@ class EndpointScript {
       case 2:
         return endpoint.start(add_receive(process, pattern()));
       case 3:
-        endpoint.probe(pattern(), process.has_neighbours ? Patience::kWait : Patience::kTest);
+        endpoint.probe(pattern(), process.has_neighbours ? WaitMode::kWait : WaitMode::kTest);
         return;
       case 4:
         if (const auto claim = endpoint.claim(pattern())) process.claims.push_back(*claim);

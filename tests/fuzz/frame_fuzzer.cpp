@@ -2,7 +2,7 @@
 // between resets, short writes and timers. Only whole, authentic frames may come out, in order.
 #include <fuzzer/FuzzedDataProvider.h>
 
-#include "unit/link/scripted_peer.h"
+#include "unit/protocol/agent/link/scripted_peer.h"
 
 namespace sluice::testing {
 namespace {

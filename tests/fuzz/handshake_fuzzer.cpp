@@ -2,7 +2,7 @@
 // No link may come up, no record may come out, and no buffer may be spent.
 #include <fuzzer/FuzzedDataProvider.h>
 
-#include "unit/link/scripted_peer.h"
+#include "unit/protocol/agent/link/scripted_peer.h"
 
 namespace sluice::testing {
 namespace {

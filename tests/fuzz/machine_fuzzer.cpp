@@ -1,13 +1,13 @@
 // One machine among three peers that hold the job's key and send any records they like, while its
-// own ranks send, overflow, finalize and exit. It may reach a verdict, but must never crash.
+// own ranks send, overflow, finalize and exit. It may declare the job failed, but must never crash.
 #include <fuzzer/FuzzedDataProvider.h>
 
 #include <deque>
 #include <vector>
 
-#include "protocol/fabric/flow.h"
-#include "protocol/machine.h"
-#include "protocol/recovery/timing.h"
+#include "protocol/agent/flow/flow.h"
+#include "protocol/agent/machine.h"
+#include "protocol/agent/recovery/timing.h"
 
 namespace sluice::testing {
 namespace {
@@ -18,7 +18,7 @@ constexpr JobShape kShape{.ranks = 8, .nodes = 4};
 constexpr NodeId kSecondRoot = 2;
 
 // Joins the machine's links to its peers' without delay. A connection's ends are 2n and 2n + 1.
-struct Switchboard {
+struct ConnectionBroker {
   struct End {
     NodeId node;
     bool is_new = true;
@@ -27,7 +27,7 @@ struct Switchboard {
   };
 
   struct Socket : Wire {
-    Socket(Switchboard& on, NodeId at) : board(on), node(at) {}
+    Socket(ConnectionBroker& on, NodeId at) : board(on), node(at) {}
     ConnectionId dial(NodeId peer) override {
       SLUICE_CHECK(peer >= 0 && peer < kShape.nodes && peer != node);
       board.ends.insert(board.ends.end(), {{node}, {peer}});
@@ -40,10 +40,10 @@ struct Switchboard {
       return unread.size() - before;
     }
     void close(ConnectionId id) override { board.ends[id].is_open = false; }
-    Headway headway(ConnectionId) override { return {}; }
+    SendProgress send_progress(ConnectionId) override { return {}; }
     void fill_random(Bytes out) override { std::memcpy(out.data(), &++draws, sizeof draws); }
 
-    Switchboard& board;
+    ConnectionBroker& board;
     NodeId node;
     std::uint64_t draws = 0;
     LinkSet* links = nullptr;
@@ -75,7 +75,7 @@ struct Questions : LinkListener {
   void on_records(NodeId, ConstBytes records, Time) override {
     while (!records.empty()) {
       const auto header = take_value<RecordHeader>(records);
-      if (header.kind == RecordKind::kTimesWanted) asked.push_back(header.destination);
+      if (header.kind == RecordKind::kTimingRequest) asked.push_back(header.destination);
       records = records.subspan(header.body_bytes);
     }
   }
@@ -103,8 +103,8 @@ struct Ranks : LocalRanks {
   void on_recovered(RankId rank) override { SLUICE_CHECK(kShape.node_of(rank) == node); }
   void on_job_started() override {}
   void on_job_finalized() override {}
-  void on_job_failed(const Verdict& verdict) override {
-    SLUICE_CHECK(verdict.exit_code % 256 != 0 && verdict.cause.size() <= kMaxCauseBytes);
+  void on_job_failed(const JobFailure& failure) override {
+    SLUICE_CHECK(failure.exit_code % 256 != 0 && failure.cause.size() <= kMaxCauseBytes);
   }
   Time last_heartbeat(RankId) const override { return now; }
   JobTotals totals() const override { return {}; }
@@ -134,7 +134,7 @@ class MachineScript {
                    .largest_loan = 500,
                    .queued_total = 4000}};
     for (NodeId node = 0; node < kShape.nodes; ++node) {
-      Switchboard::Socket& socket = board_.sockets.emplace_back(board_, node);
+      ConnectionBroker::Socket& socket = board_.sockets.emplace_back(board_, node);
       socket.links = node == self_ ? &machine_.emplace(config, socket, ranks_, ranks_.now).links()
                                    : &peers_.emplace_back(LinkConfig{node, kShape.nodes}, socket,
                                                           questions_, ranks_.now);
@@ -165,12 +165,12 @@ class MachineScript {
     } while (board_.deliver(ranks_.now));
     machine_->deadline();
     machine_->totals();
-    // What the log holds goes into the report and into every survey.
+    // What the log holds goes into the report and into every status poll.
     const RecoveryAccount account = machine_->recoveries().account();
     for (const RecoveryRecord& record : account.latest) {
       SLUICE_CHECK(record.total() >= 0ns && record.strict_total() >= record.total());
     }
-    machine_->take_picture();
+    machine_->take_snapshot();
   }
 
   bool is_over() const { return machine_->exit_code().has_value(); }
@@ -262,27 +262,27 @@ class MachineScript {
       std::vector<NodeId> next_hops(byte() % 3);
       for (NodeId& node : next_hops) node = any_machine();
       put_list(body, next_hops);
-      return send(any_peer(), RecordKind::kArrived, body);
+      return send(any_peer(), RecordKind::kDrainAck, body);
     }
     put_value(body, std::array<std::uint32_t, 2>{byte() % 2U, byte() % 2U});  // tree, is final
     put_value(body, std::array<std::uint64_t, 2>{byte(), byte()});  // confirmed, overflowed
-    std::vector<Evidence::OpenLink> open_links(byte() % 5);
-    for (auto& open : open_links) open = {any_machine(), {any_machine(), any_machine()}};
-    put_list(body, open_links);
-    send(any_peer(), RecordKind::kDrained, body);
+    std::vector<Evidence::UndrainedLink> undrained_links(byte() % 5);
+    for (auto& open : undrained_links) open = {any_machine(), {any_machine(), any_machine()}};
+    put_list(body, undrained_links);
+    send(any_peer(), RecordKind::kDrainReport, body);
   }
 
   void send_times() {
     if (self_ != 0 && byte() % 2 == 0) {
       Blob body;
       put_value(body, std::array<std::uint64_t, 2>{byte() % 4U, word() + 1});  // known, wanted
-      return send(0, RecordKind::kTimesWanted, body);
+      return send(0, RecordKind::kTimingRequest, body);
     }
     // An answer that shows a slow round trip brings another question.
     for (settle(); !questions_.asked.empty(); settle()) {
       const NodeId child = questions_.asked.back();
       questions_.asked.pop_back();
-      send(child, RecordKind::kTimes, any_times());
+      send(child, RecordKind::kTimingReply, any_times());
     }
   }
 
@@ -302,17 +302,17 @@ class MachineScript {
     return body;
   }
 
-  // An answer to the first survey that holds machine 0's log.
+  // An answer to the first status poll that holds machine 0's log.
   void send_log() {
     const NodeId peer = any_peer();
-    machine_->survey(ranks_.now);
+    machine_->poll_status(ranks_.now);
     Blob body;
     put_value(body, std::array{self_, self_, self_, peer});
-    put_value(body, std::array<std::uint64_t, 2>{1, 1});  // the survey's number, and the part
+    put_value(body, std::array<std::uint64_t, 2>{1, 1});  // the poll's number, and the part
     put_value(body, RecoveryFigures{});
-    const Blob lists = body_of(RecordKind::kSurveyAnswer, peer);
+    const Blob lists = body_of(RecordKind::kStatusReply, peer);
     body.insert(body.end(), lists.begin(), lists.end());
-    send(peer, RecordKind::kSurveyAnswer, body);
+    send(peer, RecordKind::kStatusReply, body);
   }
 
   void act_locally(RankId rank) {
@@ -353,7 +353,7 @@ class MachineScript {
 
   FuzzedDataProvider& input_;
   NodeId self_ = 0;
-  Switchboard board_;
+  ConnectionBroker board_;
   Questions questions_;
   Ranks ranks_;
   std::array<std::uint64_t, kShape.nodes> positions_{};

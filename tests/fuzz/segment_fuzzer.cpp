@@ -1,5 +1,5 @@
 // Two ranks and their agent share a real segment and exchange messages, while stray stores land
-// anywhere in it that a rank can write, except in payloads. The job must then reach a verdict, or
+// anywhere in it that a rank can write, except in payloads. The job must then fail, or
 // deliver every message unchanged and finalize. It must never crash or stall.
 #include <fuzzer/FuzzedDataProvider.h>
 
@@ -21,7 +21,7 @@ struct DeadWire : Wire {
   ConnectionId dial(NodeId) override { return ++dials; }
   std::size_t write(ConnectionId, std::span<const ConstBytes>) override { return 0; }
   void close(ConnectionId) override {}
-  Headway headway(ConnectionId) override { return {}; }
+  SendProgress send_progress(ConnectionId) override { return {}; }
   void fill_random(Bytes) override {}
 
   ConnectionId dials = 0;
@@ -44,7 +44,7 @@ struct Rank {
     if (!engine.has_failed()) body(engine.endpoint());
     engine.leave_call();
   }
-  // As the background thread: only when it has been asked to.
+  // As the progress thread: only when it has been asked to.
   void serve() {
     if (attachment.board().needs_attention.load()) engine.serve();
   }
@@ -184,7 +184,7 @@ class SegmentScript {
 
   // Each round stands for the two seconds in which the timers all fire.
   void run_until(FunctionRef<bool()> is_done) {
-    for (int round = 0; !machine_.verdict() && !is_done(); ++round) {
+    for (int round = 0; !machine_.failure() && !is_done(); ++round) {
       SLUICE_CHECK(round < 1000);
       for (Rank& rank : ranks_) {
         rank.engine.renew_hints();

@@ -5,7 +5,7 @@
 #include <list>
 
 #include "process.h"
-#include "protocol/machine.h"
+#include "protocol/agent/machine.h"
 
 namespace sluice::model {
 
@@ -49,13 +49,15 @@ class Host final : private LocalRanks, private Wire {
   Time read_clock() const override { return now(); }
   void on_job_started() override;
   void on_job_finalized() override {}
-  void on_job_failed(const Verdict& verdict) override { throw std::runtime_error(verdict.cause); }
+  void on_job_failed(const JobFailure& failure) override {
+    throw std::runtime_error(failure.cause);
+  }
   Time last_heartbeat(RankId) const override { return now(); }
 
   ConnectionId dial(NodeId peer) override;
   std::size_t write(ConnectionId connection, std::span<const ConstBytes> pieces) override;
   void close(ConnectionId connection) override;
-  Headway headway(ConnectionId) override { return {}; }
+  SendProgress send_progress(ConnectionId) override { return {}; }
   void fill_random(Bytes out) override { random_.fill(out); }
 
   void turn();

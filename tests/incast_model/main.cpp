@@ -129,7 +129,8 @@ void declare_options(CLI::App& app, Settings& settings) {
       "--direct", [&] { job.routing = Routing::kDirect; }, "No relays");
   app.add_flag_callback(
       "--local", [&] { job.recovery = RecoveryScope::kLocal; }, "No quiesce");
-  app.add_option("--lent", settings.credit.lent_total, "Credit on loan; half in a tight pool (4M)")
+  app.add_option("--lent", settings.credit.lent_total,
+                 "Credit on loan; half in a nearly full pool (4M)")
       ->transform(size);
   app.add_option("--standing", settings.credit.standing_total, "Credit left with all senders (2M)")
       ->transform(size);

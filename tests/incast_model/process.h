@@ -5,7 +5,7 @@
 #include <list>
 
 #include "os/mapping.h"
-#include "protocol/channel/endpoint.h"
+#include "protocol/rank/endpoint.h"
 #include "settings.h"
 
 namespace sluice::model {

@@ -2,8 +2,8 @@
 #pragma once
 
 #include "engine/timeline.h"
-#include "protocol/fabric/credit_limits.h"
-#include "protocol/job_settings.h"
+#include "protocol/agent/flow/credit_limits.h"
+#include "protocol/common/job_settings.h"
 
 namespace sluice::model {
 

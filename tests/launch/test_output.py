@@ -125,7 +125,7 @@ class Output(LaunchTest):
         self.assertEqual(len(run.process.communicate()[0].splitlines()), 4 * 200001)
         self.assert_succeeds(run)
 
-    def test_a_stalled_reader_delays_neither_the_verdict_nor_an_interrupt(self):
+    def test_a_stalled_reader_delays_neither_the_failure_nor_an_interrupt(self):
         script = "mkdir first 2>/dev/null && exec yes; sleep 0.5; exit 3"
         run = self.start("-n", 2, "--grace", 0, "sh", "-c", script, stdout=subprocess.PIPE)
         wait_until(lambda: FATAL in run.err and "yes" not in self.processes().values(), "the end")

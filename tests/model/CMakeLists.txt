@@ -13,7 +13,7 @@ add_model_test(recovery.gossip recovery MACHINES=3 OVERFLOWS=1 GOSSIP)
 add_model_test(recovery.frozen_machine recovery MACHINES=4 OVERFLOWS=1 FREEZE)
 add_model_test(drain.fenced drain PACKETS=3 EPOCHS=2)
 add_model_test(drain.strict drain PACKETS=3 EPOCHS=3 STRICT)
-add_model_test(channel.three_receives ${channel} WITHOUT_LEADS)  # with them, four times the states
+add_model_test(channel.three_receives ${channel} WITHOUT_HINTS)  # with them, four times the states
 add_model_test(channel.four_sends channel SENDERS=1 SENDS=4 RECEIVES=2 POOL=1)
 add_model_test(channel.two_slots channel SENDERS=1 SENDS=3 RECEIVES=2 POOL=2)
 add_model_test(channel.two_senders channel SENDERS=2 SENDS=2 RECEIVES=1 POOL=1)

@@ -1,26 +1,27 @@
-/* Senders and one receiver with a tiny pool, after src/protocol/channel and with its names:
- * rejection, grants, and the sweep with ask, offer, none, news, leads and take. The program is free:
- * each send has either tag, each receive has any pattern, and both come at any time. Every packet
- * is sent in a step of its own, as if the path were full or the job stopped in between. Any
- * unsolicited message may be rejected, as a trimmed one is, and any lead may find no room.
+/* Senders and one receiver with a tiny pool, after src/protocol/rank/channel and with its names:
+ * rejection, grants, and the search with queries, offers, notices, tag hints and takes. The program
+ * is free: each send has either tag, each receive has any pattern, and both come at any time. Every
+ * packet is sent in a step of its own, as if the path were full or the job stopped in between. Any
+ * unsolicited message may be rejected, as a trimmed one is, and any hint may find no room.
  *
- * Left out: probes, cancelling, the pull that follows a take, and messages of more than one slot.
- * Parameters: SENDERS (1 or 2), SENDS (by each), RECEIVES and POOL. WITHOUT_LEADS saves states. */
+ * Left out: probes, cancelling, the rendezvous after a take, and messages of more than one slot.
+ * Parameters: SENDERS (1 or 2), SENDS (by each), RECEIVES and POOL. WITHOUT_HINTS saves states. */
 
 #define s    _pid  /* the sender, and its channel */
 #define ANY  2
 #define NONE 255
 #define admits(pattern, value) (pattern == ANY || pattern == value)
 #define fits(r, from, m) \
-  (want[r].pending && admits(want[r].source, from) && admits(want[r].tag, message[from].tag[m]))
+  (entry[r].pending && admits(entry[r].source, from) && admits(entry[r].tag, message[from].tag[m]))
 
-mtype = { Message, Granted, GrantEnd, Demand, Offer, None, News, Reject, Grant, Ask, Take };
+mtype = { Message, Granted, GrantEnd, BacklogSize, Offer, NoMatch, NewSend,
+          Reject, Grant, Query, Take };
 
 typedef Messages { bit tag[SENDS]; bit delivered[SENDS]; bit in_pool[SENDS]; byte count };
-typedef Want { bit pending; byte source; byte tag };
+typedef PostedEntry { bit pending; byte source; byte tag };
 
 Messages message[SENDERS];
-Want want[RECEIVES];  /* numbered in posting order */
+PostedEntry entry[RECEIVES];  /* numbered in posting order */
 byte posted;
 
 chan to_receiver[SENDERS] = [3] of { mtype, byte, byte };  /* kind, message or figure, sequence */
@@ -40,9 +41,9 @@ inline deliver(from, which, to) {
     assert(j >= to || !fits(j, from, which))
   }
   message[from].delivered[which] = true;
-  want[to].pending = false;
-  want[to].source = 0;
-  want[to].tag = 0
+  entry[to].pending = false;
+  entry[to].source = 0;
+  entry[to].tag = 0
 }
 
 #include "sender.pml"
@@ -53,20 +54,20 @@ end:
   do
   :: d_step { message[s].count < SENDS -> start_send(0, false) }
   :: d_step { message[s].count < SENDS -> start_send(1, false) }
-#ifndef WITHOUT_LEADS
-  :: d_step { message[s].count < SENDS && out.answered_none -> start_send(0, true) }
-  :: d_step { message[s].count < SENDS && out.answered_none -> start_send(1, true) }
+#ifndef WITHOUT_HINTS
+  :: d_step { message[s].count < SENDS && out.answered_no_match -> start_send(0, true) }
+  :: d_step { message[s].count < SENDS && out.answered_no_match -> start_send(1, true) }
 #endif
   :: d_step { sender_has_output && len(to_receiver[s]) < 3 -> sender_emit() }
   :: d_step { len(to_sender[s]) > 0 -> sender_on_packet() }
   :: d_step { len(to_receiver[s]) > 0 -> receiver_on_packet(false) }
   :: d_step { to_receiver[s] ? [Message, _, _] && !inbound[s].held -> receiver_on_packet(true) }
-  :: d_step { to_receiver[s] ? [News, _, _] -> receiver_on_packet(true) }
+  :: d_step { to_receiver[s] ? [NewSend, _, _] -> receiver_on_packet(true) }
   :: d_step { inbound[s].waiting && unreserved >= 1 -> grant(1) }
   :: d_step { inbound[s].waiting && unreserved >= 2 -> grant(2) }
   :: d_step { inbound[s].to_examine -> examine(ANY) }
-  :: d_step { inbound[s].to_examine && has_lead(0) -> examine(0) }
-  :: d_step { inbound[s].to_examine && has_lead(1) -> examine(1) }
+  :: d_step { inbound[s].to_examine && has_hint(0) -> examine(0) }
+  :: d_step { inbound[s].to_examine && has_hint(1) -> examine(1) }
   :: d_step { receiver_has_output && len(to_sender[s]) < 3 -> receiver_emit() }
   od
 }
@@ -83,7 +84,7 @@ end:
   post(0, 0) post(0, 1) post(0, ANY)
   post(1, 0) post(1, 1) post(1, ANY)
   post(ANY, 0) post(ANY, 1) post(ANY, ANY)
-  :: d_step { ripe_below < posted -> ripen_wildcards() }
+  :: d_step { eligible_below < posted -> make_wildcards_eligible() }
   od
 }
 

@@ -1,7 +1,8 @@
-/* The drain of src/protocol/recovery/drain.cpp on one route: machine 0 sends to machine 2 through
- * the relay 1, which also sends packets of its own. The trees are left out (see recovery.pml). In
- * their place a root sees whatever each machine last chose to report, and may resume at any moment,
- * fencing the machines that have not reported and the links that are named as open.
+/* The drain of src/protocol/agent/recovery/drain.cpp on one route: machine 0 sends to machine 2
+ * through the relay 1, which also sends packets of its own. The trees are left out (see
+ * recovery.pml). In their place a root sees whatever each machine last chose to report, and may
+ * resume at any moment, fencing the machines that have not reported and the links that are named as
+ * undrained.
  *
  * Parameters: PACKETS and EPOCHS. With STRICT the root fences nothing, and the drain must end. */
 
@@ -21,7 +22,7 @@ chan acknowledgements[2] = [2 * PACKETS + 1] of { byte, byte, bool };
 
 byte epoch[3], epochs_ended[3];
 byte decided;  /* the latest epoch in which the root has resumed */
-byte statement[3] = UNREPORTED;  /* each machine's open links in epoch `decided` + 1 */
+byte statement[3] = UNREPORTED;  /* each machine's undrained links in epoch `decided` + 1 */
 byte packets_left = PACKETS;
 
 /* Only the check reads this: the packets in flight, by origin and by their sender's epochs_ended. */
@@ -34,7 +35,7 @@ byte in_flight[2 * (EPOCHS + 1)];
 #else
 #define onward_link (onward_epoch == epoch[me] -> SECOND_LINK : 0)
 #endif
-#define open_links ((acknowledged < (has_reported -> reported : sent) -> 1 << me : 0) | onward_link)
+#define undrained_links ((acknowledged < (has_reported -> reported : sent) -> 1 << me : 0) | onward_link)
 
 hidden byte origin, ended, heard_epoch, records, is_onward, n, fenced_links;
 
@@ -77,8 +78,8 @@ end:
               assert(nfull(acknowledgements[me - 1]));
               acknowledgements[me - 1] ! epoch[me], received, relayed_late != 0 }
   :: d_step { !is_stopped && epoch[me] < EPOCHS && epoch[me] <= decided -> epoch[me]++ }
-  :: d_step { is_stopped && epoch[me] > decided && statement[me] != open_links ->
-              statement[me] = open_links;
+  :: d_step { is_stopped && epoch[me] > decided && statement[me] != undrained_links ->
+              statement[me] = undrained_links;
               reported = (has_reported -> reported : sent);
               has_reported = true }
   :: d_step { is_stopped && epoch[me] <= decided ->

@@ -2,25 +2,25 @@
 
 #define IDLE     0
 #define GRANTING 1
-#define ASKING   2
+#define QUERYING 2
 
 typedef Inbound {
   byte next_sequence, request, reserved_slots;
-  byte asked;          /* the tag */
-  byte answer = NONE;  /* the message offered, which stays true until it leaves the backlog */
-  byte answer_asked;
+  byte queried;       /* the tag */
+  byte offer = NONE;  /* the message offered, which stays true until it leaves the backlog */
+  byte offer_queried;
   byte take_due = NONE;
-  /* The sweep: the sender has nothing for the wants below these numbers. */
+  /* The cursor: the sender has nothing for the entries below these numbers. */
   byte named_done, wildcard_done;
   byte restart_at = NONE;
   byte nothing_fits;  /* a bit for each tag, and one for ANY */
-  byte leads;         /* a bit for each tag */
+  byte hints;         /* a bit for each tag */
   bit held, reject_due, request_due, with_data, waiting, to_examine
 };
 Inbound inbound[SENDERS];
 #define here inbound[s]
 
-byte pooled, reserved, ripe_below;
+byte pooled, reserved, eligible_below;
 #define unreserved (POOL - pooled - reserved)
 
 inline earliest_receive(which) {
@@ -34,9 +34,9 @@ inline earliest_receive(which) {
 inline start_receive(from, with_tag, first_sender) {
   r = posted;
   posted++;
-  want[r].pending = true;
-  want[r].source = from;
-  want[r].tag = with_tag;
+  entry[r].pending = true;
+  entry[r].source = from;
+  entry[r].tag = with_tag;
   for (number : 0 .. SENDERS - 1) {
     i = (first_sender + number) % SENDERS;
     for (m : 0 .. SENDS - 1) {
@@ -50,7 +50,7 @@ inline start_receive(from, with_tag, first_sender) {
     }
   }
   if
-  :: want[r].pending && from != ANY && inbound[from].held -> inbound[from].to_examine = true
+  :: entry[r].pending && from != ANY && inbound[from].held -> inbound[from].to_examine = true
   :: else
   fi
 }
@@ -80,19 +80,19 @@ inline enqueue(has_backlog) {
 inline skip_answered(next, from, done) {
   next = done;
   do
-  :: next < posted && !(want[next].pending && want[next].source == from) -> next++
-  :: next < posted && known_empty(want[next].tag) -> next++; done = next
+  :: next < posted && !(entry[next].pending && entry[next].source == from) -> next++
+  :: next < posted && known_empty(entry[next].tag) -> next++; done = next
   :: else -> break
   od
 }
 
-/* Leaves the want in `found`, or NONE. */
+/* Leaves the entry in `found`, or NONE. */
 inline next_unanswered() {
   do
   :: true ->
      skip_answered(named, s, here.named_done);
      skip_answered(wildcard, ANY, here.wildcard_done);
-     found = (wildcard < ripe_below && wildcard < named -> wildcard
+     found = (wildcard < eligible_below && wildcard < named -> wildcard
               : (named < posted -> named : NONE));
      if
      :: here.restart_at == NONE || found < here.restart_at -> break
@@ -101,66 +101,66 @@ inline next_unanswered() {
   od
 }
 
-#define has_lead(tag) ((here.leads & 1 << tag) != 0)
+#define has_hint(tag) ((here.hints & 1 << tag) != 0)
 
-/* Leaves a want that the sweep has passed in `found`, or else drops the lead. */
-inline follow_lead(lead) {
+/* Leaves an entry that the cursor has passed in `found`, or else drops the hint. */
+inline follow_hint(hint) {
   r = 0;
   do
-  :: r < posted && !(want[r].pending && admits(want[r].tag, lead) &&
-                     ((want[r].source == s && r < here.named_done) ||
-                      (want[r].source == ANY && r < here.wildcard_done))) -> r++
+  :: r < posted && !(entry[r].pending && admits(entry[r].tag, hint) &&
+                     ((entry[r].source == s && r < here.named_done) ||
+                      (entry[r].source == ANY && r < here.wildcard_done))) -> r++
   :: else -> break
   od;
   if
   :: r < posted ->
-#ifdef BUG_lead_dropped_early
-     here.leads = here.leads & ~(1 << lead);
+#ifdef BUG_hint_dropped_early
+     here.hints = here.hints & ~(1 << hint);
 #endif
      found = r
-  :: else -> here.leads = here.leads & ~(1 << lead)
+  :: else -> here.hints = here.hints & ~(1 << hint)
   fi
 }
 
-inline ask(for_want) {
-  here.request = ASKING;
+inline query(for_entry) {
+  here.request = QUERYING;
   here.request_due = true;
-  here.asked = want[for_want].tag;
+  here.queried = entry[for_entry].tag;
   if
   :: here.with_data = true
-  :: want[for_want].source == ANY -> here.with_data = false  /* another fetch is under way */
+  :: entry[for_entry].source == ANY -> here.with_data = false  /* another data query runs */
   fi
 }
 
-inline forget_answer() {
-  here.answer = NONE;
-  here.answer_asked = 0
+inline forget_offer() {
+  here.offer = NONE;
+  here.offer_queried = 0
 }
 
-inline use_answer() {
-  earliest_receive(here.answer);
+inline use_offer() {
+  earliest_receive(here.offer);
   if
   :: r == RECEIVES
-#ifndef BUG_answer_given_to_wider_receive
-  :: r < RECEIVES && !admits(here.answer_asked, want[r].tag) -> ask(r)
+#ifndef BUG_offer_given_to_wider_receive
+  :: r < RECEIVES && !admits(here.offer_queried, entry[r].tag) -> query(r)
 #endif
   :: else ->
      assert(here.request != GRANTING && here.take_due == NONE);
-     deliver(s, here.answer, r);
-     here.take_due = here.answer;
-     forget_answer()
+     deliver(s, here.offer, r);
+     here.take_due = here.offer;
+     forget_offer()
   fi
 }
 
-/* Which lead goes first, or whether the sweep does (ANY), is left open. */
-inline examine(first_lead) {
+/* Which hint goes first, or whether the cursor does (ANY), is left open. */
+inline examine(first_hint) {
   here.to_examine = false;
   if
-  :: here.request == IDLE && here.answer != NONE ->
-     earliest_receive(here.answer);
+  :: here.request == IDLE && here.offer != NONE ->
+     earliest_receive(here.offer);
      if
-     :: r < RECEIVES && want[r].source == ANY -> ask(r)  /* a small message is fetched */
-     :: use_answer()
+     :: r < RECEIVES && entry[r].source == ANY -> query(r)  /* for its data */
+     :: use_offer()
      fi
   :: else
   fi;
@@ -168,47 +168,47 @@ inline examine(first_lead) {
   :: here.request == IDLE ->
      next_unanswered();
      if
-     :: first_lead != ANY -> follow_lead(first_lead)
+     :: first_hint != ANY -> follow_hint(first_hint)
      :: else
      fi;
      for (i : 0 .. 1) {
        if
-       :: found == NONE && has_lead(i) -> follow_lead(i)
+       :: found == NONE && has_hint(i) -> follow_hint(i)
        :: else
        fi
      }
      if
-     :: found != NONE -> ask(found)
+     :: found != NONE -> query(found)
      :: else
      fi
   :: else
   fi
 }
 
-inline ripen_wildcards() {
-  for (r : ripe_below .. posted - 1) {
+inline make_wildcards_eligible() {
+  for (r : eligible_below .. posted - 1) {
     for (i : 0 .. SENDERS - 1) {
       inbound[i].to_examine =
-          inbound[i].to_examine || (inbound[i].held && want[r].pending && want[r].source == ANY)
+          inbound[i].to_examine || (inbound[i].held && entry[r].pending && entry[r].source == ANY)
     }
   }
-  ripe_below = posted
+  eligible_below = posted
 }
 
 inline on_reply() {
-  assert(here.request == ASKING && !here.request_due);
+  assert(here.request == QUERYING && !here.request_due);
   here.request = IDLE;
   here.to_examine = true;
   if
-  :: kind == None ->
-     here.nothing_fits = here.nothing_fits | 1 << here.asked;
-     here.leads = (here.asked == ANY -> 0 : here.leads & ~(1 << here.asked));
+  :: kind == NoMatch ->
+     here.nothing_fits = here.nothing_fits | 1 << here.queried;
+     here.hints = (here.queried == ANY -> 0 : here.hints & ~(1 << here.queried));
      next_unanswered()
   :: kind == Offer ->
-     here.answer = value;
-     here.answer_asked = here.asked;
+     here.offer = value;
+     here.offer_queried = here.queried;
      if
-     :: here.with_data -> use_answer()
+     :: here.with_data -> use_offer()
      :: else
      fi
   fi
@@ -249,9 +249,9 @@ inline on_granted_message() {
   assert(here.request == GRANTING && !here.request_due && here.reserved_slots > 0);
   here.reserved_slots--;
   reserved--;
-#ifndef BUG_stale_answer_kept
+#ifndef BUG_stale_offer_kept
   if
-  :: here.answer == value -> forget_answer()
+  :: here.offer == value -> forget_offer()
   :: else
   fi;
 #endif
@@ -268,21 +268,21 @@ inline on_grant_end() {
   here.to_examine = value;
   if
   :: !here.held ->  /* the code does this when it is next held; doing it now saves states */
-     forget_answer();
+     forget_offer();
      here.named_done = 0;
      here.wildcard_done = 0;
      here.restart_at = NONE;
-     here.leads = 0;
+     here.hints = 0;
      here.nothing_fits = 0
   :: else
   fi
 }
 
-inline on_news(has_room) {
+inline on_notice(has_room) {
   assert(here.held);
   here.nothing_fits = 0;
   if
-  :: value != ANY && has_room -> here.leads = here.leads | 1 << value
+  :: value != ANY && has_room -> here.hints = here.hints | 1 << value
   :: else -> here.restart_at = (here.restart_at == NONE -> posted : here.restart_at)
   fi;
   here.to_examine = true
@@ -294,13 +294,13 @@ inline receiver_on_packet(lacks_room) {
   :: kind == Message -> on_message(lacks_room)
   :: kind == Granted -> on_granted_message()
   :: kind == GrantEnd -> on_grant_end()
-  :: kind == News -> on_news(!lacks_room)
-  :: here.request == GRANTING  /* it overrides the ask, and its end will report the backlog */
-  :: kind == Demand -> assert(here.held && !here.reject_due); enqueue(value)
+  :: kind == NewSend -> on_notice(!lacks_room)
+  :: here.request == GRANTING  /* it overrides the query, and its end will report the backlog */
+  :: kind == BacklogSize -> assert(here.held && !here.reject_due); enqueue(value)
   :: else -> on_reply()
   fi;
   if
-  :: here.request != ASKING -> here.asked = 0; here.with_data = false  /* saves states */
+  :: here.request != QUERYING -> here.queried = 0; here.with_data = false  /* saves states */
   :: else
   fi
 }
@@ -320,6 +320,6 @@ inline receiver_emit() {
   :: here.request == GRANTING ->
      to_sender[s] ! Grant, here.reserved_slots, here.next_sequence;
      here.request_due = false
-  :: else -> to_sender[s] ! Ask, here.asked, here.next_sequence; here.request_due = false
+  :: else -> to_sender[s] ! Query, here.queried, here.next_sequence; here.request_due = false
   fi
 }

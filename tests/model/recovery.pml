@@ -1,6 +1,6 @@
-/* The stop, the two fan-ins and the resume of src/protocol/recovery/recovery.cpp, with the same
- * names. Overflows come at any moment, any machine may be slow for any length of time, and patience
- * may run out at any moment. There are no packets here: drain.pml has those.
+/* The stop, the two fan-ins and the resume of src/protocol/agent/recovery/recovery.cpp, with the
+ * same names. Overflows come at any moment, any machine may be slow for any length of time, and a
+ * timeout may expire at any moment. There are no packets here: drain.pml has those.
  *
  * Parameters: MACHINES (3 or 4, with radix 2) and OVERFLOWS (for the whole job). With STRICT nobody
  * is fenced. With FREEZE one machine may stop for ever, and the others must still resume. With
@@ -65,7 +65,7 @@ inline stop() {
   tell_followers(Stop, 0)
 }
 
-inline fan_in(is_impatient) {
+inline fan_in(has_timed_out) {
   gathered[t] = bit_of(me) | (has_overflow[me] -> bit_of(me) << 4 : 0);
   subtree = bit_of(me);
   for (n : 0 .. MACHINES - 1) {
@@ -89,18 +89,18 @@ inline fan_in(is_impatient) {
 #endif
   :: else ->
      if
-     :: is_impatient || confirmed_in(gathered[t]) == subtree ||
+     :: has_timed_out || confirmed_in(gathered[t]) == subtree ||
         (superior_epoch[t] < epoch[me] && overflowed_in(gathered[t]) != 0) ->
         assert(nfull(link(me, superior(t, me))));
         link(me, superior(t, me)) ! Drained, epoch[me], t, gathered[t];
         sent[t] = gathered[t];
         superior_epoch[t] = epoch[me]
-     :: else -> has_patience_left = true
+     :: else -> is_before_timeout = true
      fi
   fi
 }
 
-inline decide(is_impatient) {
+inline decide(has_timed_out) {
   evidence = gathered[me / 2];
   if
   :: its_epoch(1 - me / 2, 2 - me) == epoch[me] -> evidence = evidence | report(1 - me / 2, 2 - me)
@@ -111,13 +111,13 @@ inline decide(is_impatient) {
   :: unheard == 0
 #ifndef STRICT
 #ifdef BUG_time_alone_resumes
-  :: unheard != 0 -> has_patience_left = true; unheard = (is_impatient -> 0 : UNDECIDED)
+  :: unheard != 0 -> is_before_timeout = true; unheard = (has_timed_out -> 0 : UNDECIDED)
 #else
   :: unheard != 0 && (unheard & (unheard - 1)) == 0 && overflowed_in(evidence) != 0 &&
      (unheard & overflowed_in(evidence)) == 0 ->
      if
-     :: is_impatient
-     :: else -> has_patience_left = true; unheard = UNDECIDED
+     :: has_timed_out
+     :: else -> is_before_timeout = true; unheard = UNDECIDED
      fi
 #endif
 #endif
@@ -160,14 +160,14 @@ inline resume() {
   }
 }
 
-inline advance(is_impatient) {
+inline advance(has_timed_out) {
   do
-  :: has_patience_left = false;
+  :: is_before_timeout = false;
      if :: must_stop -> stop() :: else fi;
      if
      :: is_stopped(me) && resumes_heard < epoch[me] && newest_epoch == epoch[me] ->
-        for (t : 0 .. 1) { fan_in(is_impatient) }
-        if :: is_root -> decide(is_impatient) :: else fi
+        for (t : 0 .. 1) { fan_in(has_timed_out) }
+        if :: is_root -> decide(has_timed_out) :: else fi
      :: else
      fi;
      if
@@ -209,7 +209,7 @@ active [MACHINES] proctype Machine() {
   byte fences[EPOCHS];
   byte reports[2 * MACHINES], report_epochs[2 * MACHINES];
   byte sent[2], superior_epoch[2];
-  bool has_patience_left;
+  bool is_before_timeout;
 end:
   do
   :: d_step { frozen != me && overflows_left > 0 && !has_overflow[me] ->
@@ -220,7 +220,7 @@ end:
 #if MACHINES > 3
   :: d_step { has_record(3) -> on_record_from(3) }
 #endif
-  :: d_step { frozen != me && has_patience_left -> advance(true) }
+  :: d_step { frozen != me && is_before_timeout -> advance(true) }
 #ifdef GOSSIP
   :: d_step { frozen != me && epoch[(me + 1) % MACHINES] > newest_epoch ->
               newest_epoch = epoch[(me + 1) % MACHINES]; advance(false) }

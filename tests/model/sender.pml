@@ -8,9 +8,9 @@ typedef Outbound {
   byte place[SENDS];
   byte unsent, in_flight, next_sequence;
   byte granted = NONE;  /* slots left of the grant being served */
-  byte asked = NONE;    /* the tag */
-  byte news_tag = ANY;  /* ANY: it names none */
-  bit held, answered_none, news_due, demand_due
+  byte queried = NONE;  /* the tag */
+  byte notice_tag = ANY;  /* ANY: it names none */
+  bit held, answered_no_match, notice_due, backlog_size_due
 };
 Outbound outbound[SENDERS];
 #define out outbound[s]
@@ -30,15 +30,15 @@ inline start_send(its_tag, may_name) {
   message[s].count++;
   out.unsent++;
   if
-#ifndef BUG_no_news
-  :: out.answered_none ->
-#ifdef BUG_news_overwritten
-     out.answered_none = may_name;
+#ifndef BUG_no_notice
+  :: out.answered_no_match ->
+#ifdef BUG_notice_overwritten
+     out.answered_no_match = may_name;
 #else
-     out.answered_none = may_name && !out.news_due;
+     out.answered_no_match = may_name && !out.notice_due;
 #endif
-     out.news_tag = (out.answered_none -> its_tag : ANY);
-     out.news_due = true
+     out.notice_tag = (out.answered_no_match -> its_tag : ANY);
+     out.notice_due = true
   :: else
 #else
   :: true
@@ -54,13 +54,13 @@ inline transmit_oldest(as, to) {
   out.unsent--
 }
 
-inline serve_ask() {
-  find_earliest(UNSENT, out.asked);
+inline serve_query() {
+  find_earliest(UNSENT, out.queried);
   if
   :: m < SENDS -> to_receiver[s] ! Offer, m, 0
-  :: else -> to_receiver[s] ! None, 0, 0; out.answered_none = true
+  :: else -> to_receiver[s] ! NoMatch, 0, 0; out.answered_no_match = true
   fi;
-  out.asked = NONE
+  out.queried = NONE
 }
 
 inline serve_grant() {
@@ -74,16 +74,19 @@ inline serve_grant() {
 }
 
 #define sender_has_output \
-  (out.held -> (out.news_due || out.demand_due || out.asked != NONE || out.granted != NONE) \
+  (out.held -> (out.notice_due || out.backlog_size_due || \
+                out.queried != NONE || out.granted != NONE) \
              : out.unsent > 0)
 
 /* Within a step, the first option that can run is taken. */
 inline sender_emit() {
   if
   :: !out.held -> transmit_oldest(Message, IN_FLIGHT); out.in_flight++
-  :: out.news_due -> to_receiver[s] ! News, out.news_tag, 0; out.news_due = false; out.news_tag = ANY
-  :: out.demand_due -> to_receiver[s] ! Demand, (out.unsent > 0), 0; out.demand_due = false
-  :: out.asked != NONE -> serve_ask()
+  :: out.notice_due ->
+     to_receiver[s] ! NewSend, out.notice_tag, 0; out.notice_due = false; out.notice_tag = ANY
+  :: out.backlog_size_due ->
+     to_receiver[s] ! BacklogSize, (out.unsent > 0), 0; out.backlog_size_due = false
+  :: out.queried != NONE -> serve_query()
   :: else -> serve_grant()
   fi
 }
@@ -102,10 +105,10 @@ inline on_ack(next_expected) {
 inline on_reject() {
   assert(!out.held && out.in_flight > 0);
   out.held = true;
-  out.answered_none = false;
-  out.news_due = false;
-  out.news_tag = ANY;
-  out.demand_due = false;
+  out.answered_no_match = false;
+  out.notice_due = false;
+  out.notice_tag = ANY;
+  out.backlog_size_due = false;
   do
   :: out.in_flight > 0 ->
      find_earliest(IN_FLIGHT, ANY);
@@ -124,7 +127,7 @@ inline on_reject() {
 inline on_take(which) {
   assert(out.place[which] == UNSENT);
   find_earliest(UNSENT, ANY);
-  out.demand_due = out.demand_due || m == which;
+  out.backlog_size_due = out.backlog_size_due || m == which;
 #ifndef BUG_taken_message_kept
   out.place[which] = GONE;
   out.unsent--
@@ -139,10 +142,10 @@ inline sender_on_packet() {
   :: kind == Grant ->
      assert(out.held && out.granted == NONE);
      out.granted = value;
-     out.asked = NONE
-  :: kind == Ask ->
-     assert(out.held && out.granted == NONE && out.asked == NONE);
-     out.asked = value
+     out.queried = NONE
+  :: kind == Query ->
+     assert(out.held && out.granted == NONE && out.queried == NONE);
+     out.queried = value
   :: kind == Take -> on_take(value)
   fi
 }

@@ -2,9 +2,9 @@
 
 #include <array>
 
-#include "protocol/bulk/rdma/piece.h"
-#include "protocol/channel/packet.h"
-#include "protocol/channel/slot_arena.h"
+#include "protocol/common/packet.h"
+#include "protocol/rank/base/slot_arena.h"
+#include "protocol/rank/bulk/rdma/piece.h"
 
 namespace sluice::sim {
 namespace {
@@ -62,10 +62,10 @@ CreditLimits choose_credit(const Scenario& scenario, Random& random) {
 
 SearchLimits choose_search_limits(Random& random) {
   if (random.percent(50)) return {};
-  return {.seats = random.spread(1, 16),
-          .seats_per_rank = 0,
-          .seats_per_back_row = random.spread(4, 8),
-          .leads = random.spread(1, 16)};
+  return {.cached_patterns = random.spread(1, 16),
+          .cached_patterns_per_rank = 0,
+          .patterns_per_back_tier = random.spread(4, 8),
+          .tag_hints = random.spread(1, 16)};
 }
 
 void choose_connections(Scenario& scenario, Random& random) {
@@ -78,14 +78,14 @@ void choose_connections(Scenario& scenario, Random& random) {
   if (random.percent(30)) bulk.most_connections = random.between(1, 3);
   if (random.percent(50)) return;
   // Timers this short go off in the middle of healthy transfers.
-  bulk.patience = random.spread(20us, 100ms);
+  bulk.timeout = random.spread(20us, 100ms);
   bulk.idle_lifetime = random.spread(20us, 10ms);
-  bulk.release_delay = bulk.patience / 10;
+  bulk.release_delay = bulk.timeout / 10;
   bulk.first_retry = bulk.longest_retry = random.spread(1us, 10ms);
 }
 
 void choose_rdma(Scenario& scenario, Random random) {
-  if (scenario.max_payload < sizeof(rdma::PieceOffer))
+  if (scenario.max_payload < sizeof(rdma::ExposedPiece))
     return;  // the rings would be too small for it
   if (!scenario.has_connections || !random.percent(45)) return;
   scenario.rdma = {
@@ -188,15 +188,15 @@ void choose_faults(Scenario& scenario, Random& random) {
   }
 }
 
-// Simulated jobs are small and quick. With short patience and a wide fence, they meet as many
+// Simulated jobs are small and quick. With short timeouts and a wide fence, they meet as many
 // fences as a large job does, even without a fault.
 RecoveryLimits choose_recovery_limits(Random& random) {
   if (random.percent(30)) return {};
   const Duration unit = random.spread(2us, 2ms);
-  return {.drain_patience = random.up_to(4 * unit),
-          .patience_per_level = random.up_to(2 * unit),
+  return {.drain_timeout = random.up_to(4 * unit),
+          .timeout_per_level = random.up_to(2 * unit),
           .update_interval = 1us + random.up_to(unit),
-          .fence_patience = random.up_to(12 * unit),
+          .fence_timeout = random.up_to(12 * unit),
           .fenced_percent = random.one_of({2, 15, 30, 60})};
 }
 
@@ -292,9 +292,9 @@ std::string describe(const Scenario& scenario) {
       scenario.outbox_bytes, scenario.socket_bytes, credit.standing_total, credit.standing_heavy,
       credit.heavy_pairs, credit.heavy_after, credit.lent_total, credit.lent_per_link,
       credit.queued_total);
-  text += fmt::format("\nrecovery: drain patience {:.3f} ms, fence after {:.3f} ms, of {}%",
-                      in_ms(scenario.recovery.drain_patience),
-                      in_ms(scenario.recovery.fence_patience), scenario.recovery.fenced_percent);
+  text += fmt::format("\nrecovery: drain timeout {:.3f} ms, fence after {:.3f} ms, of {}%",
+                      in_ms(scenario.recovery.drain_timeout),
+                      in_ms(scenario.recovery.fence_timeout), scenario.recovery.fenced_percent);
   if (scenario.has_connections) {
     text += fmt::format("\nconnections between ranks: at most {}, frames of {}",
                         scenario.bulk.most_connections, scenario.bulk.frame_bytes);

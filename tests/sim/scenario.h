@@ -5,13 +5,13 @@
 #include <vector>
 
 #include "engine/timeline.h"
-#include "protocol/bulk/bulk_limits.h"
-#include "protocol/bulk/rdma/config.h"
-#include "protocol/channel/search_limits.h"
-#include "protocol/fabric/credit_limits.h"
-#include "protocol/job_settings.h"
-#include "protocol/recovery/recovery_limits.h"
-#include "protocol/shortcut/shortcut_wire.h"
+#include "protocol/agent/flow/credit_limits.h"
+#include "protocol/agent/recovery/recovery_limits.h"
+#include "protocol/common/job_settings.h"
+#include "protocol/rank/bulk/bulk_limits.h"
+#include "protocol/rank/bulk/rdma/config.h"
+#include "protocol/rank/channel/search_limits.h"
+#include "protocol/rank/shortcut/shortcut_wire.h"
 
 namespace sluice::sim {
 

@@ -7,7 +7,7 @@ target_link_libraries(unit_tests PRIVATE sluice_agent sluice_protocol sluice_os 
 
 if(SLUICE_SANITIZE MATCHES thread)
   # The others have one thread, and would take minutes.
-  add_test(NAME unit COMMAND unit_tests --gtest_brief=1 --gtest_filter=Ring.*:Bell.*:CallLock.*:SharedSegment.*)
+  add_test(NAME unit COMMAND unit_tests --gtest_brief=1 --gtest_filter=Ring.*:Doorbell.*:CallLock.*:SharedSegment.*)
 elseif(SLUICE_SANITIZE)
   # UBSan's check of dynamic types opens a pipe, and so cries wolf when no descriptor is free.
   set(famine LinkNetwork.StrangersGiveUpTheirDescriptorsToPeers:LinkNetwork.DoesNotSpinWhenOutOfDescriptors)

@@ -173,7 +173,7 @@ std::string pool_fill(const Json& report) {
       chart.svg(kTitle));
 }
 
-std::string leaders(const Json& list, std::string_view title, std::string_view note) {
+std::string top_ranks(const Json& list, std::string_view title, std::string_view note) {
   std::string rows;
   for (const Json& leader : list) {
     const double bytes = leader.at("bytes");
@@ -191,10 +191,10 @@ std::string figures(const Json& report) {
   const std::vector<Json> recoveries = recoveries_kept(report);
   return timeline(report, recoveries) + against_budget(recoveries) + pool_fill(report) +
          "<div class=\"pair\">\n" +
-         leaders(report.value("busiest_collectors", Json::array()), "Busiest collectors",
-                 "The most that each had in its pool, or waiting for room there.") +
-         leaders(report.value("heaviest_senders", Json::array()), "Heaviest senders",
-                 "Payload sent, not counting resends.") +
+         top_ranks(report.value("busiest_collectors", Json::array()), "Busiest collectors",
+                   "The most that each had in its pool, or waiting for room there.") +
+         top_ranks(report.value("heaviest_senders", Json::array()), "Heaviest senders",
+                   "Payload sent, not counting resends.") +
          "</div>\n";
 }
 

@@ -18,7 +18,7 @@ using namespace launch;
 using namespace std::chrono_literals;
 
 // An agent that has not greeted us by then may be the silent one, so we turn to more.
-constexpr Duration kGreetingPatience = 150ms;
+constexpr Duration kGreetingTimeout = 150ms;
 constexpr Duration kGreetingLimit = 1500ms;
 constexpr Duration kAnswerLimit = 5s;
 
@@ -112,7 +112,7 @@ std::optional<Json> ask_local_job(const std::string& job_id, StatusDetail detail
       }
       inquiry.call(std::move(socket), kLocalKey);
     }
-    if (!inquiry.wait(kGreetingPatience)) continue;
+    if (!inquiry.wait(kGreetingTimeout)) continue;
     if (next == nodes.size() || inquiry.status()) return inquiry.status();
   }
   throw LaunchError(fmt::format(

@@ -4,14 +4,14 @@
 
 #include "os/clock.h"
 #include "os/fatal_line.h"
-#include "protocol/liveness.h"
+#include "protocol/common/liveness.h"
 
 namespace sluice::launch {
 namespace {
 
 // When one agent ends, the launcher may stop listening to all of them.
 constexpr Duration kAnnouncersHeadStart = std::chrono::milliseconds(250);
-constexpr Duration kPatienceWithDeputy = std::chrono::seconds(5);
+constexpr Duration kDeputyTimeout = std::chrono::seconds(5);
 // After a failure, survivors wait no longer than this for the report, and for the line.
 constexpr Duration kWritersHeadStart = std::chrono::seconds(2);
 constexpr Duration kLongestPause = std::chrono::milliseconds(10);  // between turns of the agent
@@ -32,8 +32,8 @@ HostedSupervisor::HostedSupervisor(const RunOptions& options, AgentSetup setup, 
       ranks_(ranks),
       loop_(loop),
       agent_(for_hosting(std::move(setup)), loop),
-      observatory_(options, std::bind_front(&HostedSupervisor::say, this), agent_.machine(), loop) {
-}
+      status_service_(options, std::bind_front(&HostedSupervisor::say, this), agent_.machine(),
+                      loop) {}
 
 void HostedSupervisor::run() {
   ranks_.welcome(agent_.inherited_descriptors(), loop_,
@@ -46,8 +46,8 @@ void HostedSupervisor::run() {
       agent_.expect_ranks_to_have_joined();
       joined_by = kNever;
     }
-    observatory_.turn();
-    notice_verdict();
+    status_service_.turn();
+    notice_failure();
   } while (!is_over());
   if (!failed_) begin_report();
   const std::optional<std::string> trouble = wait_for_report(kNever);
@@ -57,10 +57,10 @@ void HostedSupervisor::run() {
   ranks_.say_farewell();
 }
 
-void HostedSupervisor::notice_verdict() {
-  const std::optional<Verdict>& verdict = agent_.machine().verdict();
-  if (failed_ || !verdict) return;
-  const std::optional<bool> speaks = is_announcer(*verdict);
+void HostedSupervisor::notice_failure() {
+  const std::optional<JobFailure>& failure = agent_.machine().failure();
+  if (failed_ || !failure) return;
+  const std::optional<bool> speaks = is_announcer(*failure);
   if (!speaks) return;
   failed_ = true;
   begin_report();
@@ -68,10 +68,10 @@ void HostedSupervisor::notice_verdict() {
   if (!*speaks) {
     stay_until_ = os::now() + kAnnouncersHeadStart;
   } else if (agent_.claim_announcement()) {
-    say(os::fatal_line(verdict->cause));
+    say(os::fatal_line(failure->cause));
   }
   wait_for(lines_to_say_, os::now() + kWritersHeadStart);
-  agent_.fail_ranks(verdict->cause);
+  agent_.fail_ranks(failure->cause);
   countdown_.kill_within(options_.grace);
 }
 
@@ -79,18 +79,18 @@ void HostedSupervisor::notice_verdict() {
 // normally machine 1. But when the whole job has been suspended, every machine blames itself. So
 // machine 0 waits to hear what machine 1 thinks, and until then there is no answer. A machine 1
 // that has given us up sends nothing, and has spoken.
-std::optional<bool> HostedSupervisor::is_announcer(const Verdict& verdict) {
-  const NodeId announcer = announcer_of(verdict, options_.job.shape);
-  if (self_ != 0 || announcer == 0 || verdict.judge != 0) return announcer == self_;
-  if (const std::optional<Verdict>& deputys = agent_.machine().deputys_verdict()) {
+std::optional<bool> HostedSupervisor::is_announcer(const JobFailure& failure) {
+  const NodeId announcer = announcer_of(failure, options_.job.shape);
+  if (self_ != 0 || announcer == 0 || failure.declared_by != 0) return announcer == self_;
+  if (const std::optional<JobFailure>& deputys = agent_.machine().deputys_failure()) {
     return announcer_of(*deputys, options_.job.shape) == 0;
   }
-  deputy_heard_by_ = std::min(deputy_heard_by_, os::now() + kPatienceWithDeputy);
+  deputy_heard_by_ = std::min(deputy_heard_by_, os::now() + kDeputyTimeout);
   return os::now() >= deputy_heard_by_ ? std::optional(false) : std::nullopt;
 }
 
 bool HostedSupervisor::is_over() {
-  if (agent_.machine().verdict() && !failed_) return false;
+  if (agent_.machine().failure() && !failed_) return false;
   if (countdown_.advance([this] { ranks_.kill_the_rest(); })) return true;
   return ranks_.all_have_left() && os::now() >= stay_until_ &&
          agent_.machine().exit_code().has_value();
@@ -102,9 +102,9 @@ void HostedSupervisor::say(const std::string& line) {
 
 void HostedSupervisor::begin_report() {
   if (options_.report_path.empty()) return;
-  Report report = observatory_.report_so_far();
-  report.exit_code = report.verdict ? report.verdict->exit_code : 0;
-  if (self_ == 0) report.measurements = observatory_.measurements();
+  Report report = status_service_.report_so_far();
+  report.exit_code = report.failure ? report.failure->exit_code : 0;
+  if (self_ == 0) report.measurements = status_service_.measurements();
   reporting_.add([this, report] { report_trouble_ = final_report_.write(report); });
 }
 

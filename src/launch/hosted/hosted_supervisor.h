@@ -5,7 +5,7 @@
 #include "launch/ending.h"
 #include "launch/hosted/rank_lines.h"
 #include "launch/process/errands.h"
-#include "launch/status/observatory.h"
+#include "launch/status/status_service.h"
 
 namespace sluice::launch {
 
@@ -26,8 +26,8 @@ class HostedSupervisor {
   void run();
 
  private:
-  void notice_verdict();
-  std::optional<bool> is_announcer(const Verdict& verdict);
+  void notice_failure();
+  std::optional<bool> is_announcer(const JobFailure& failure);
   bool is_over();
   void say(const std::string& line);
   void begin_report();
@@ -40,7 +40,7 @@ class HostedSupervisor {
   RankLines& ranks_;
   os::EventLoop& loop_;
   Agent agent_;
-  Observatory observatory_;
+  StatusService status_service_;
   Errands lines_to_say_;
   std::optional<std::string> report_trouble_;  // belongs to the errand while that runs
   Errands reporting_;

@@ -27,14 +27,14 @@ RankLines::RankLines(const JobShape& shape, NodeId self)
       name_("sluice-" + random_text()),
       listener_(os::listen_locally(name_)) {}
 
-void RankLines::gather(Duration patience) {
-  const Time deadline = os::now() + patience;
+void RankLines::gather(Duration timeout) {
+  const Time deadline = os::now() + timeout;
   admit(os::FileDescriptor(pmi::kFirstRankSocket), deadline);
   while (std::ssize(lines_) < count_) {
     if (os::now() >= deadline || !os::wait_for_input(listener_.get(), deadline)) {
       throw LaunchError(fmt::format("only {} of the {} ranks on {} reached their agent within {}",
                                     lines_.size(), count_, os::host_name(),
-                                    format_duration(patience)));
+                                    format_duration(timeout)));
     }
     admit(os::FileDescriptor(accept4(listener_.get(), nullptr, nullptr, SOCK_CLOEXEC)), deadline);
   }

@@ -6,7 +6,7 @@
 #include <string>
 
 #include "os/event_loop.h"
-#include "protocol/job_shape.h"
+#include "protocol/common/job_shape.h"
 
 namespace sluice::launch {
 
@@ -23,7 +23,7 @@ class RankLines {
   const std::string& socket_name() const { return name_; }
 
   // Waits for all the machine's ranks, and then stops listening. Throws LaunchError.
-  void gather(Duration patience);
+  void gather(Duration timeout);
   std::vector<pid_t> pids() const;  // in order; 0 for one that our PID namespace does not have
   // A launcher may have bound each rank to a core, and we inherited the first one's.
   void share_their_cores() const;

@@ -10,9 +10,9 @@
 
 namespace sluice::launch {
 
-LocalBoard::Note LocalBoard::Note::of(const Verdict& verdict) {
-  Note note{.exit_code = verdict.exit_code};
-  verdict.cause.copy(note.cause, kMaxCauseBytes);
+LocalBoard::Note LocalBoard::Note::of(const JobFailure& failure) {
+  Note note{.exit_code = failure.exit_code};
+  failure.cause.copy(note.cause, kMaxCauseBytes);
   return note;
 }
 
@@ -25,14 +25,14 @@ void LocalBoard::start() {
   start_.writer = {};
 }
 
-void LocalBoard::watch_verdicts(os::EventLoop& loop, Handler handler) {
-  loop.add(verdicts_.reader.get(), EPOLLIN, [this, handler = std::move(handler)](std::uint32_t) {
+void LocalBoard::watch_failures(os::EventLoop& loop, Handler handler) {
+  loop.add(failures_.reader.get(), EPOLLIN, [this, handler = std::move(handler)](std::uint32_t) {
     Note note;
-    while (read(verdicts_.reader.get(), &note, sizeof note) == sizeof note) handler(note.verdict());
+    while (read(failures_.reader.get(), &note, sizeof note) == sizeof note) handler(note.failure());
   });
 }
 
-void LocalBoard::raise_alarm(const Verdict& why) {
+void LocalBoard::raise_alarm(const JobFailure& why) {
   notices_[0].alarm = Note::of(why);
   alarm_.writer = {};
 }
@@ -41,7 +41,7 @@ bool LocalBoard::wait_for_start() {
   // The launcher's own ends must be the last ones open. The start is closed last, so that no agent
   // runs before all have let go of the others.
   alarm_.writer = {};
-  verdicts_.reader = {};
+  failures_.reader = {};
   start_.writer = {};
   char nothing;
   while (read(start_.reader.get(), &nothing, 1) < 0 && errno == EINTR) continue;
@@ -54,8 +54,8 @@ void LocalBoard::watch_alarm(os::EventLoop& loop, Handler handler) {
            [this, &loop, handler = std::move(handler)](std::uint32_t) {
              loop.remove(alarm_.reader.get());
              const Note& note = notices_[0].alarm;
-             handler(note.exit_code != 0 ? note.verdict()
-                                         : Verdict{0, kExitFailure, "the launcher died"});
+             handler(note.exit_code != 0 ? note.failure()
+                                         : JobFailure{0, kExitFailure, "the launcher died"});
            });
 }
 
@@ -64,11 +64,11 @@ bool LocalBoard::launcher_is_alive() const {
   return notices_[0].alarm.exit_code != 0 || poll(&alarm, 1, 0) == 0;
 }
 
-void LocalBoard::post_verdict(const Verdict& verdict) {
+void LocalBoard::post_failure(const JobFailure& failure) {
   static_assert(sizeof(Note) <= PIPE_BUF, "agents' notes must not mix");
-  const Note note = Note::of(verdict);
-  // Only the first verdict counts, so a full pipe loses nothing.
-  [[maybe_unused]] const ssize_t written = write(verdicts_.writer.get(), &note, sizeof note);
+  const Note note = Note::of(failure);
+  // Only the first failure counts, so a full pipe loses nothing.
+  [[maybe_unused]] const ssize_t written = write(failures_.writer.get(), &note, sizeof note);
 }
 
 }  // namespace sluice::launch

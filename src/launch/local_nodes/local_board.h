@@ -10,8 +10,8 @@
 #include "launch/report/report.h"
 #include "os/event_loop.h"
 #include "os/socket_address.h"
-#include "protocol/control/verdict.h"
-#include "protocol/job_settings.h"
+#include "protocol/common/job_failure.h"
+#include "protocol/common/job_settings.h"
 #include "shm/published.h"
 
 namespace sluice::launch {
@@ -43,10 +43,10 @@ class LastFigures {
 // The launcher makes this before it forks, so every agent has a copy, and all the copies share the
 // same memory and pipes. The launcher fills in the addresses and then calls start(). An agent calls
 // wait_for_start() before anything else, and only reads the addresses after that. Failures travel
-// from the agents to the launcher as verdicts, and from the launcher to all agents as the alarm.
+// from the agents to the launcher as failures, and from the launcher to all agents as the alarm.
 class LocalBoard {
  public:
-  using Handler = std::function<void(const Verdict&)>;
+  using Handler = std::function<void(const JobFailure&)>;
 
   explicit LocalBoard(std::int32_t nodes);
 
@@ -56,8 +56,8 @@ class LocalBoard {
 
   // For the launcher.
   void start();  // when every agent is forked, and its address filled in
-  void watch_verdicts(os::EventLoop& loop, Handler handler);
-  void raise_alarm(const Verdict& why);  // once at most
+  void watch_failures(os::EventLoop& loop, Handler handler);
+  void raise_alarm(const JobFailure& why);  // once at most
   bool has_ended(NodeId node) const { return ended_[node]; }
 
   // For an agent.
@@ -65,7 +65,7 @@ class LocalBoard {
   // The handler runs once, if the launcher raises the alarm or dies.
   void watch_alarm(os::EventLoop& loop, Handler handler);
   bool launcher_is_alive() const;
-  void post_verdict(const Verdict& verdict);
+  void post_failure(const JobFailure& failure);
   void mark_ended(NodeId self) { ended_[self] = true; }  // in good order
 
  private:
@@ -73,8 +73,8 @@ class LocalBoard {
     std::int32_t exit_code = 0;
     char cause[kMaxCauseBytes + 1] = {};
 
-    static Note of(const Verdict& verdict);
-    Verdict verdict() const { return {.exit_code = exit_code, .cause = cause}; }
+    static Note of(const JobFailure& failure);
+    JobFailure failure() const { return {.exit_code = exit_code, .cause = cause}; }
   };
   struct Notices {
     std::atomic<bool> started = false;
@@ -89,7 +89,7 @@ class LocalBoard {
   // Nothing is written to these two. The launcher closes them, which every agent sees.
   Pipe start_;
   Pipe alarm_;
-  Pipe verdicts_{O_NONBLOCK};
+  Pipe failures_{O_NONBLOCK};
 };
 
 }  // namespace sluice::launch

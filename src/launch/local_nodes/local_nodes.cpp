@@ -21,11 +21,11 @@ Ending serve_as_agent(const Launch& launch, LocalBoard& board, NodeId self,
                       os::FileDescriptor listener) {
   const JobSettings& job = launch.options.job;
   os::EventLoop loop;
-  const auto on_verdict = [&](const Verdict& verdict) {
+  const auto on_failure = [&](const JobFailure& failure) {
     if (board.launcher_is_alive()) {
-      board.post_verdict(verdict);
+      board.post_failure(failure);
     } else if (self == 0) {
-      launch.console.say_job_failed(verdict.cause);
+      launch.console.say_job_failed(failure.cause);
     }
   };
   NodeSupervisor supervisor(launch,
@@ -39,11 +39,12 @@ Ending serve_as_agent(const Launch& launch, LocalBoard& board, NodeId self,
                              .grace = launch.options.grace,
                              .is_supervised = job.shape.nodes > 1,
                              .start_timeout = launch.options.start_timeout()},
-                            loop, on_verdict);
-  board.watch_alarm(loop, [&](const Verdict& why) { supervisor.fail(why.cause, why.exit_code); });
-  if (std::optional<Observatory>& observatory = supervisor.observatory();
-      observatory && self == 0 && !launch.options.report_path.empty()) {
-    observatory->pass_figures_to(std::bind_front(&LastFigures::store, &board.last_figures()));
+                            loop, on_failure);
+  board.watch_alarm(loop,
+                    [&](const JobFailure& why) { supervisor.fail(why.cause, why.exit_code); });
+  if (std::optional<StatusService>& status_service = supervisor.status_service();
+      status_service && self == 0 && !launch.options.report_path.empty()) {
+    status_service->pass_figures_to(std::bind_front(&LastFigures::store, &board.last_figures()));
   }
   const Ending ending = supervisor.run();
   board.mark_ended(self);  // before any wait for a core dump, which the launcher may take over
@@ -58,7 +59,7 @@ Ending serve_as_agent(const Launch& launch, LocalBoard& board, NodeId self,
     if (!board.wait_for_start()) _exit(kExitFailure);
     ending = serve_as_agent(launch, board, self, std::move(listener));
   } catch (const std::exception& error) {
-    board.post_verdict({self, kExitFailure, fmt::format("machine {}: {}", self, error.what())});
+    board.post_failure({self, kExitFailure, fmt::format("machine {}: {}", self, error.what())});
   }
   launch.console.finish(ending.interrupted);
   _exit(ending.exit_code);
@@ -80,9 +81,9 @@ class LocalLauncher {
         {.on_interrupt = [this](int signal) { on_interrupt(signal); },
          .on_child_exited = [this](pid_t child, int status) { on_child_exited(child, status); },
          .on_user_signal = [this](int signal) { pass_on(signal); }});
-    board_.watch_verdicts(loop, [this](const Verdict& verdict) { on_verdict(verdict); });
+    board_.watch_failures(loop, [this](const JobFailure& failure) { on_failure(failure); });
     while (is_waiting() && os::now() < countdown_.deadline()) loop.run_once(countdown_.deadline());
-    loop.run_once(Time{});  // a verdict posted just before the last exit
+    loop.run_once(Time{});  // a failure posted just before the last exit
     descendants_.kill_all();
     return conclude();
   }
@@ -123,15 +124,15 @@ class LocalLauncher {
   // The agents would notice a dead one only by its silence, ten seconds later.
   void raise_alarm(const std::string& cause) {
     if (alarm_) return;
-    alarm_ = Verdict{.exit_code = kExitFailure, .cause = cause};
+    alarm_ = JobFailure{.exit_code = kExitFailure, .cause = cause};
     board_.raise_alarm(*alarm_);
     end_within(launch_.options.grace);
   }
 
-  void on_verdict(const Verdict& verdict) {
-    if (verdict_) return;
-    verdict_ = verdict;
-    launch_.console.say_job_failed(verdict.cause);
+  void on_failure(const JobFailure& failure) {
+    if (failure_) return;
+    failure_ = failure;
+    launch_.console.say_job_failed(failure.cause);
     end_within(launch_.options.grace);
   }
 
@@ -150,16 +151,16 @@ class LocalLauncher {
   void end_within(Duration grace) { countdown_.kill_within(grace + kAgentEndLimit); }
 
   Ending conclude() {
-    // If no agent was left to turn our reason into a verdict, we give it ourselves.
-    if (alarm_) on_verdict(*alarm_);
+    // If no agent was left to declare the job failed for our reason, we do it ourselves.
+    if (alarm_) on_failure(*alarm_);
     const bool finished_within_the_grace = interrupted_by_ == SIGTERM && agents_.empty();
     if (interrupted_by_ != 0 && !finished_within_the_grace) {
-      on_verdict(
+      on_failure(
           {0, os::exit_code_for_signal(interrupted_by_), interruption_cause(interrupted_by_)});
     }
-    const int exit_code = verdict_ ? shell_exit_code(verdict_->exit_code) : exit_code_;
+    const int exit_code = failure_ ? shell_exit_code(failure_->exit_code) : exit_code_;
     if (!board_.has_ended(0)) write_report_for_machine_zero(exit_code);
-    return {exit_code, interrupted_by_ != 0 && verdict_};
+    return {exit_code, interrupted_by_ != 0 && failure_};
   }
 
   void write_report_for_machine_zero(int exit_code) {
@@ -167,7 +168,7 @@ class LocalLauncher {
                         .host_names = std::vector(launch_.options.job.shape.nodes, os::host_name()),
                         .elapsed = os::now() - began_,
                         .exit_code = exit_code,
-                        .verdict = verdict_,
+                        .failure = failure_,
                         .measurements = board_.last_figures().load()};
     if (const auto trouble = FinalReport(launch_.options, 0).write(report)) {
       launch_.console.say(*trouble);
@@ -179,8 +180,8 @@ class LocalLauncher {
   Descendants descendants_;
   LocalBoard board_;
   std::unordered_map<pid_t, NodeId> agents_;
-  std::optional<Verdict> alarm_;    // what we told the agents
-  std::optional<Verdict> verdict_;  // what we told the user
+  std::optional<JobFailure> alarm_;    // what we told the agents
+  std::optional<JobFailure> failure_;  // what we told the user
   int exit_code_ = 0;
   int interrupted_by_ = 0;
   Countdown countdown_;  // we have no other machine to tell, so we leave as soon as we have killed

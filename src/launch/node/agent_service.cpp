@@ -21,7 +21,7 @@ class AgentService : public NodeService {
 
   bool has_started() override { return agent_.has_started(); }
   pid_t wrapped_program(RankId rank) override { return agent_.wrapped_program(rank); }
-  const std::optional<Verdict>& verdict() override { return agent_.machine().verdict(); }
+  const std::optional<JobFailure>& failure() override { return agent_.machine().failure(); }
   bool claim_announcement() override { return agent_.claim_announcement(); }
   std::optional<int> exit_code() override { return agent_.machine().exit_code(); }
   Machine* machine() override { return &agent_.machine(); }

@@ -31,7 +31,7 @@ class NodeService {
   virtual bool has_started() { return false; }
   // The MPI program below the rank's wrapper script, if one is known to be running; or else 0.
   virtual pid_t wrapped_program(RankId) { return 0; }
-  virtual const std::optional<Verdict>& verdict() = 0;
+  virtual const std::optional<JobFailure>& failure() = 0;
   // False if the user has been told of the failure already.
   virtual bool claim_announcement() { return true; }
   // Set once this machine has nothing more to do for the others.

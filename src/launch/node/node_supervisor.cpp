@@ -10,7 +10,7 @@
 #include "os/clock.h"
 #include "os/exit_status.h"
 #include "os/process_state.h"
-#include "protocol/liveness.h"
+#include "protocol/common/liveness.h"
 #include "shm/segment.h"
 
 namespace sluice::launch {
@@ -37,12 +37,12 @@ const Program& program_of(const Launch& launch, RankId rank) {
 }  // namespace
 
 NodeSupervisor::NodeSupervisor(const Launch& launch, AgentSetup setup, os::EventLoop& loop,
-                               VerdictHandler on_verdict)
+                               FailureHandler on_failure)
     : launch_(launch),
       self_(setup.self),
       host_names_(setup.host_names),
       final_report_(launch.options, self_),
-      on_verdict_(std::move(on_verdict)),
+      on_failure_(std::move(on_failure)),
       began_(os::now()),
       rank_cpus_(bind_ranks(launch.options, launch.programs, setup)),
       service_(make_service(launch.options, std::move(setup), rank_cpus_, loop)),
@@ -57,8 +57,8 @@ NodeSupervisor::NodeSupervisor(const Launch& launch, AgentSetup setup, os::Event
       end_rank_(launch.options.job.shape.first_rank(self_ + 1)),
       exec_errors_(end_rank_ - first_rank_) {
   if (Machine* machine = service_->machine()) {
-    observatory_.emplace(launch.options, std::bind_front(&Console::say, &launch.console), *machine,
-                         loop);
+    status_service_.emplace(launch.options, std::bind_front(&Console::say, &launch.console),
+                            *machine, loop);
   }
 }
 
@@ -70,18 +70,18 @@ Ending NodeSupervisor::run() {
       check_stopped_ranks();
       service_->turn(kAtOnce);
     }
-    if (observatory_) observatory_->turn();
+    if (status_service_) status_service_->turn();
     if (trap_ && service_->has_started()) trap_.reset();
     if (Machine* machine = service_->machine(); machine && machine->is_terminating()) {
       begin_termination();
     }
-    notice_verdict();
+    notice_failure();
   } while (!is_over());
   return {conclude(), interrupted_by_ != 0 && failed_};
 }
 
 void NodeSupervisor::fail(const std::string& what, int exit_code) {
-  if (!service_->verdict()) service_->fail(what, exit_code);
+  if (!service_->failure()) service_->fail(what, exit_code);
 }
 
 // Returns when to call it again.
@@ -180,7 +180,7 @@ void NodeSupervisor::on_interrupt(int signal) {
     return;
   }
   interrupted_by_ = signal;
-  if (signal == SIGTERM && (is_terminating_ || !service_->verdict())) {
+  if (signal == SIGTERM && (is_terminating_ || !service_->failure())) {
     return is_terminating_ ? pass_on_sigterm() : begin_termination();
   }
   fail_as_interrupted(signal);
@@ -194,7 +194,7 @@ void NodeSupervisor::begin_termination() {
   if (std::exchange(is_terminating_, true)) return;
   if (service_->has_started()) {
     service_->machine()->begin_termination();
-    if (self_ == 0 && !service_->verdict()) {
+    if (self_ == 0 && !service_->failure()) {
       launch_.console.say(
           fmt::format("SIGTERM: the ranks have {} to finish; a second signal ends the job at once",
                       format_duration(launch_.options.grace)));
@@ -234,18 +234,18 @@ void NodeSupervisor::pass_on_sigterm() {
 // child, and takes the wrapper's place. False if there is no such program.
 bool NodeSupervisor::outlive_wrapper(RankId rank) {
   const pid_t program = service_->wrapped_program(rank);
-  if (program == 0 || !service_->has_started() || service_->verdict()) return false;
+  if (program == 0 || !service_->has_started() || service_->failure()) return false;
   running_[program] = rank;
   has_lost_a_wrapper_ = true;
   begin_termination();
   return true;
 }
 
-void NodeSupervisor::notice_verdict() {
-  if (failed_ || !service_->verdict()) return;
+void NodeSupervisor::notice_failure() {
+  if (failed_ || !service_->failure()) return;
   failed_ = true;
   countdown_.kill_within(launch_.options.grace);
-  if (service_->claim_announcement()) on_verdict_(*service_->verdict());
+  if (service_->claim_announcement()) on_failure_(*service_->failure());
 }
 
 bool NodeSupervisor::is_over() {
@@ -260,7 +260,7 @@ bool NodeSupervisor::is_over() {
 
 int NodeSupervisor::conclude() {
   int exit_code =
-      shell_exit_code(service_->verdict() ? service_->verdict()->exit_code
+      shell_exit_code(service_->failure() ? service_->failure()->exit_code
                                           : service_->exit_code().value_or(kExitFailure));
   // Whatever the wrapper was to do after the program has not been done.
   if (exit_code == 0 && has_lost_a_wrapper_) exit_code = os::exit_code_for_signal(SIGTERM);
@@ -268,8 +268,8 @@ int NodeSupervisor::conclude() {
                 .host_names = host_names_,
                 .elapsed = os::now() - began_,
                 .exit_code = exit_code,
-                .verdict = service_->verdict()};
-  if (observatory_ && self_ == 0) report.measurements = observatory_->measurements();
+                .failure = service_->failure()};
+  if (status_service_ && self_ == 0) report.measurements = status_service_->measurements();
   const std::optional<std::string> trouble = final_report_.write(report);
   if (trouble) launch_.console.say(*trouble);
   return trouble && exit_code == 0 ? kExitFailure : exit_code;

@@ -11,7 +11,7 @@
 #include "launch/output/console.h"
 #include "launch/process/descendants.h"
 #include "launch/process/signals.h"
-#include "launch/status/observatory.h"
+#include "launch/status/status_service.h"
 
 namespace sluice::launch {
 
@@ -31,14 +31,14 @@ struct Launch {
 // block while the job runs, because the other machines take a silent agent for a dead one. So ranks
 // are started a few at a time, and lines for the user go through the Console.
 //
-// The VerdictHandler is called at most once, when the job has failed and this machine should say
+// The FailureHandler is called at most once, when the job has failed and this machine should say
 // so.
 class NodeSupervisor {
  public:
-  using VerdictHandler = std::function<void(const Verdict&)>;
+  using FailureHandler = std::function<void(const JobFailure&)>;
 
   NodeSupervisor(const Launch& launch, AgentSetup setup, os::EventLoop& loop,
-                 VerdictHandler on_verdict);
+                 FailureHandler on_failure);
 
   // Returns when no process of this machine is left, which a core dump can delay for long.
   ~NodeSupervisor() { descendants_.kill_all(); }
@@ -49,7 +49,7 @@ class NodeSupervisor {
   // Fails the job, unless it has failed already. Handlers on the loop may call this.
   void fail(const std::string& what, int exit_code);
   // There is none unless the ranks run on Sluice.
-  std::optional<Observatory>& observatory() { return observatory_; }
+  std::optional<StatusService>& status_service() { return status_service_; }
 
  private:
   Time start_ranks();
@@ -66,7 +66,7 @@ class NodeSupervisor {
   void pass_on(int signal);
   void pass_on_sigterm();
   bool outlive_wrapper(RankId rank);
-  void notice_verdict();
+  void notice_failure();
   bool is_over();
   int conclude();
 
@@ -74,12 +74,12 @@ class NodeSupervisor {
   const NodeId self_;
   const std::vector<std::string> host_names_;
   const FinalReport final_report_;
-  const VerdictHandler on_verdict_;
+  const FailureHandler on_failure_;
   const Time began_;
   Descendants descendants_;
   const std::vector<os::CpuSet> rank_cpus_;  // from the first rank on; empty if they are not bound
   const std::unique_ptr<NodeService> service_;
-  std::optional<Observatory> observatory_;
+  std::optional<StatusService> status_service_;
   SignalWatch signals_;
   std::optional<OtherMpiTrap> trap_;  // until the job has started
 

@@ -19,7 +19,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr LineSink::Author kLauncher = 1;
-constexpr Duration kPatienceWhenInterrupted = 1s;
+constexpr Duration kTimeoutWhenInterrupted = 1s;
 
 bool output_and_error_are_one_file() {
   struct stat output {};
@@ -68,7 +68,7 @@ void Console::say(const std::string& line) {
 
 bool Console::finish(bool interrupted) {
   intake_ = {};
-  Time deadline = interrupted ? os::now() + kPatienceWhenInterrupted : kNever;
+  Time deadline = interrupted ? os::now() + kTimeoutWhenInterrupted : kNever;
   os::EventLoop loop;
   const SignalWatch signals(loop, {[&](int) { deadline = os::now(); }, [](pid_t, int) {}});
 

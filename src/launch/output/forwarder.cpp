@@ -21,7 +21,7 @@ namespace {
 
 constexpr std::size_t kSpareDescriptors = 16;
 constexpr Duration kPromptDelay = std::chrono::milliseconds(100);
-constexpr Duration kPromptPatience = std::chrono::seconds(2);
+constexpr Duration kPromptTimeout = std::chrono::seconds(2);
 
 class Forwarder {
  public:
@@ -157,7 +157,7 @@ class Forwarder {
       return prompts_.contains(pipe) && prompts_.at(pipe).line == Line::kOpen;
     };
     if (!is_open()) return;
-    const Time deadline = os::now() + kPromptPatience;
+    const Time deadline = os::now() + kPromptTimeout;
     while (is_open() && os::now() < deadline && os::wait_for_input(pipe, deadline)) {
       copy_from(streams_.at(pipe));
     }

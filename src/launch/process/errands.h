@@ -32,8 +32,8 @@ class Errands {
     }).detach();
   }
 
-  bool are_done_within(Duration patience) const {
-    return !latest_.valid() || latest_.wait_for(patience) == std::future_status::ready;
+  bool are_done_within(Duration timeout) const {
+    return !latest_.valid() || latest_.wait_for(timeout) == std::future_status::ready;
   }
 
  private:

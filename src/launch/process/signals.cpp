@@ -57,10 +57,10 @@ void hold_signals() {
   while (sigtimedwait(&stale, nullptr, &at_once) > 0) continue;
 }
 
-bool wait_for_interrupt(Duration patience) {
+bool wait_for_interrupt(Duration timeout) {
   const sigset_t signals = interrupts();
-  const auto seconds = std::chrono::floor<std::chrono::seconds>(patience);
-  const timespec limit{seconds.count(), std::chrono::nanoseconds(patience - seconds).count()};
+  const auto seconds = std::chrono::floor<std::chrono::seconds>(timeout);
+  const timespec limit{seconds.count(), std::chrono::nanoseconds(timeout - seconds).count()};
   return sigtimedwait(&signals, nullptr, &limit) > 0;
 }
 

@@ -14,7 +14,7 @@ void disregard_user_signals();
 void hold_signals();
 
 // For a process that has no more use for its loop. False if the time passed without one.
-bool wait_for_interrupt(Duration patience);
+bool wait_for_interrupt(Duration timeout);
 
 // Call hold_signals() first. A process has one of these at a time, because it reaps every child.
 // The handlers run from the loop or from poll(), never in a signal handler, so they may do

@@ -86,9 +86,9 @@ Json describe(const RecoveryFigures& log, const Report& report) {
           {"quiesced_ms", milliseconds(log.quiesced)}};
 }
 
-Json describe(const Leaders& leaders, const Report& report) {
+Json describe(const TopRanks& top_ranks, const Report& report) {
   Json list = Json::array();
-  for (const auto [rank, bytes] : leaders.entries()) {
+  for (const auto [rank, bytes] : top_ranks.entries()) {
     const auto node = static_cast<std::size_t>(report.job.shape.node_of(static_cast<RankId>(rank)));
     const std::string host = node < report.host_names.size() ? report.host_names[node] : "";
     list.push_back({{"rank", report.world_rank(rank)}, {"host", host}, {"bytes", bytes}});
@@ -97,13 +97,13 @@ Json describe(const Leaders& leaders, const Report& report) {
 }
 
 // 0 for a step in which the rank was not among the fullest.
-Json describe(const PoolHistory& history, const Leaders& collectors, const Report& report) {
+Json describe(const PoolHistory& history, const TopRanks& collectors, const Report& report) {
   Json series = Json::array();
-  for (const Leaders::Entry& collector : collectors.entries()) {
+  for (const TopRanks::Entry& collector : collectors.entries()) {
     std::vector<std::uint64_t> peaks;
-    for (const Leaders& step : history.steps()) {
+    for (const TopRanks& step : history.steps()) {
       const auto fullest = step.entries();
-      const auto entry = std::ranges::find(fullest, collector.rank, &Leaders::Entry::rank);
+      const auto entry = std::ranges::find(fullest, collector.rank, &TopRanks::Entry::rank);
       peaks.push_back(entry == fullest.end() ? 0 : entry->amount);
     }
     series.push_back({{"rank", report.world_rank(collector.rank)}, {"peak_bytes", peaks}});
@@ -206,7 +206,7 @@ Json report_fields(const Report& report) {
                {"tree_radix", report.job.tree_radix},
                {"elapsed_ms", milliseconds(report.elapsed)},
                {"exit_code", report.exit_code},
-               {"fatal_error", report.verdict ? Json(report.verdict->cause) : Json(nullptr)}};
+               {"fatal_error", report.failure ? Json(report.failure->cause) : Json(nullptr)}};
   if (!report.measurements) return json;
   const Measurements& measured = *report.measurements;
   if (measured.recoveries) json.update(describe(measured.recoveries->figures, report));

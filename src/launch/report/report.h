@@ -6,10 +6,10 @@
 #include <string>
 #include <vector>
 
-#include "protocol/control/job_totals.h"
-#include "protocol/control/verdict.h"
-#include "protocol/recovery/recovery_log.h"
-#include "protocol/status/pool_history.h"
+#include "protocol/agent/base/job_totals.h"
+#include "protocol/agent/recovery/recovery_log.h"
+#include "protocol/agent/status/pool_history.h"
+#include "protocol/common/job_failure.h"
 
 namespace sluice::launch {
 
@@ -29,7 +29,7 @@ struct Report {
   std::vector<RankId> world_ranks;      // by RankId; empty if they are the same
   Duration elapsed{};
   int exit_code = 0;
-  std::optional<Verdict> verdict;
+  std::optional<JobFailure> failure;
   std::optional<Measurements> measurements;  // none if machine 0's agent died with them
 
   int world_rank(std::int64_t id) const {

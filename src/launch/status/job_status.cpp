@@ -5,24 +5,24 @@
 #include "base/function_ref.h"
 #include "launch/option_values.h"
 #include "launch/status/rank_groups.h"
-#include "protocol/channel/packet.h"
+#include "protocol/common/packet.h"
 
 namespace sluice::launch {
 namespace {
 
-Json ranks_where(const JobPicture& picture, const Report& report,
+Json ranks_where(const JobSnapshot& snapshot, const Report& report,
                  FunctionRef<bool(const EndpointStatus&)> holds) {
   Json list = Json::array();
-  for (RankId rank = 0; rank < std::ssize(picture.ranks); ++rank) {
-    if (holds(picture.ranks[rank].endpoint)) list.push_back(report.world_rank(rank));
+  for (RankId rank = 0; rank < std::ssize(snapshot.ranks); ++rank) {
+    if (holds(snapshot.ranks[rank].endpoint)) list.push_back(report.world_rank(rank));
   }
   std::sort(list.begin(), list.end());
   return list;
 }
 
-const char* name_of_stage(const JobPicture& picture) {
+const char* name_of_stage(const JobSnapshot& snapshot) {
   Stage latest = Stage::kStart;
-  for (const std::optional<MachineStatus>& machine : picture.machines) {
+  for (const std::optional<MachineStatus>& machine : snapshot.machines) {
     if (machine) latest = std::max(latest, machine->stage);
   }
   if (latest <= Stage::kWatch) return "starting";
@@ -31,32 +31,32 @@ const char* name_of_stage(const JobPicture& picture) {
 
 }  // namespace
 
-Json job_status(const Report& so_far, const JobPicture& picture) {
+Json job_status(const Report& so_far, const JobSnapshot& snapshot) {
   Json status = report_fields(so_far);
   status["exit_code"] = nullptr;
-  status["state"] = name_of_stage(picture);
+  status["state"] = name_of_stage(snapshot);
   status["full_pools"] =
-      ranks_where(picture, so_far, [](const EndpointStatus& rank) { return rank.pool_is_full; });
-  status["senders_at_limit"] = ranks_where(picture, so_far, [](const EndpointStatus& rank) {
+      ranks_where(snapshot, so_far, [](const EndpointStatus& rank) { return rank.pool_is_full; });
+  status["senders_at_limit"] = ranks_where(snapshot, so_far, [](const EndpointStatus& rank) {
     return rank.obstacle == SendObstacle::kAtLimit;
   });
-  status["silent_machines"] = describe_machines(picture.silent_machines(), so_far);
+  status["silent_machines"] = describe_machines(snapshot.silent_machines(), so_far);
   status["recovery_under_way"] = nullptr;
-  if (const std::optional<Duration> age = picture.recovery_age()) {
+  if (const std::optional<Duration> age = snapshot.recovery_age()) {
     status["recovery_under_way"] = {
         {"for_ms", milliseconds(*age)},
-        {"waits_for", describe_machines(picture.recovery_waits_for(), so_far)}};
+        {"waits_for", describe_machines(snapshot.recovery_waits_for(), so_far)}};
   }
   status["deadlock"] =
-      picture.proves_deadlock() ? Json(deadlock_advice(so_far.job, picture)) : Json();
-  status["groups"] = group_ranks(picture, so_far);
+      snapshot.proves_deadlock() ? Json(deadlock_advice(so_far.job, snapshot)) : Json();
+  status["groups"] = group_ranks(snapshot, so_far);
   return status;
 }
 
-std::string deadlock_advice(const JobSettings& job, const JobPicture& picture) {
+std::string deadlock_advice(const JobSettings& job, const JobSnapshot& snapshot) {
   const std::string limit = format_size(job.send_limit_bytes);
   const std::string pool = format_size(job.pool_bytes);
-  switch (picture.worst_obstacle()) {
+  switch (snapshot.worst_obstacle()) {
     case SendObstacle::kAtLimit:
       return fmt::format(
           "the program needs more buffering than it has: a larger --send-limit (now {}) or --pool "

@@ -28,7 +28,7 @@ std::string metrics_text(const Report& so_far) {
   add("pool_bytes", so_far.job.pool_bytes, "Each rank's pool");
   add("send_limit_bytes", so_far.job.send_limit_bytes, "Each rank's send limit");
   add("elapsed_seconds", in_seconds(so_far.elapsed), "Time since the job was launched");
-  add("failed", int{so_far.verdict.has_value()}, "1 after a job-fatal error");
+  add("failed", int{so_far.failure.has_value()}, "1 after a job-fatal error");
   add("recoveries_total", log.count, "Recoveries that have ended");
   add("slow_recoveries_total", log.time.over_budget, "Recoveries that took over 100 ms");
   add("recovery_p50_seconds", in_seconds(log.time.p50), "Median time of a recovery");

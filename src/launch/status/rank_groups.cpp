@@ -129,15 +129,15 @@ std::string describe_member(const Json& member, const std::string& state) {
 
 }  // namespace
 
-Json group_ranks(const JobPicture& picture, const Report& job) {
+Json group_ranks(const JobSnapshot& snapshot, const Report& job) {
   const JobShape& shape = job.job.shape;
-  std::vector<RankId> ids(picture.ranks.size());  // by world rank, which is what people know
+  std::vector<RankId> ids(snapshot.ranks.size());  // by world rank, which is what people know
   for (RankId id = 0; id < std::ssize(ids); ++id) ids.at(job.world_rank(id)) = id;
-  const auto status_of = [&](int rank) { return with_world_ranks(picture.ranks[ids[rank]], job); };
+  const auto status_of = [&](int rank) { return with_world_ranks(snapshot.ranks[ids[rank]], job); };
   const State unknown{"on a silent machine"};
   Groups by_peers;
-  for (RankId rank = 0; rank < std::ssize(picture.ranks); ++rank) {
-    const bool is_known = picture.machines[shape.node_of(ids[rank])].has_value();
+  for (RankId rank = 0; rank < std::ssize(snapshot.ranks); ++rank) {
+    const bool is_known = snapshot.machines[shape.node_of(ids[rank])].has_value();
     by_peers[is_known ? state_of(status_of(rank)) : unknown].push_back(rank);
   }
   std::vector<Json> groups;

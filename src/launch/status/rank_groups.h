@@ -2,12 +2,12 @@
 #pragma once
 
 #include "launch/report/report.h"
-#include "protocol/status/job_picture.h"
+#include "protocol/agent/status/job_snapshot.h"
 
 namespace sluice::launch {
 
 // The largest group first. docs/operating.md lists the fields.
-Json group_ranks(const JobPicture& picture, const Report& job);
+Json group_ranks(const JobSnapshot& snapshot, const Report& job);
 
 // A line for each group, and for each rank that it names.
 std::string describe_groups(const Json& groups);

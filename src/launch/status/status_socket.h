@@ -8,7 +8,7 @@
 
 #include "launch/net/keys.h"
 #include "os/file_descriptor.h"
-#include "protocol/job_settings.h"
+#include "protocol/common/job_settings.h"
 
 namespace sluice::launch {
 
@@ -18,7 +18,7 @@ inline constexpr const char* kStatusKey = "status";  // its value is a StatusDet
 inline constexpr const char* kStatusTextKey = "json";
 
 enum class StatusDetail : std::uint8_t {
-  kIdentity,  // which job this is, with no survey
+  kIdentity,  // which job this is, with no status poll
   kBrief,     // without the report's long lists
   kFull,
 };

@@ -89,7 +89,7 @@ class PmiService : public NodeService {
     }
   }
 
-  const std::optional<Verdict>& verdict() override { return verdict_; }
+  const std::optional<JobFailure>& failure() override { return failure_; }
   std::optional<int> exit_code() override {
     return star_.is_alone() || os::now() >= leave_at_ ? exit_code_ : std::nullopt;
   }
@@ -132,9 +132,9 @@ class PmiService : public NodeService {
     if (exit_code_) return;
     if (message.contains(kFailed)) {
       const Message& failure = message.at(kFailed);
-      verdict_ = Verdict{failure.at(0), failure.at(1), failure.at(2)};
+      failure_ = JobFailure{failure.at(0), failure.at(1), failure.at(2)};
     }
-    exit_code_ = verdict_ ? verdict_->exit_code : 0;
+    exit_code_ = failure_ ? failure_->exit_code : 0;
     leave_at_ = os::now() + kFarewellLimit;
   }
 
@@ -151,7 +151,7 @@ class PmiService : public NodeService {
   std::optional<RankId> absent_;
   std::string suspect_;
   Time blame_at_ = kNever;
-  std::optional<Verdict> verdict_;
+  std::optional<JobFailure> failure_;
   std::optional<int> exit_code_;
   Time leave_at_ = kNever;
 

@@ -2,7 +2,7 @@
 
 #include "launch/net/sockets.h"
 #include "os/clock.h"
-#include "protocol/liveness.h"
+#include "protocol/common/liveness.h"
 
 namespace sluice::launch {
 namespace {

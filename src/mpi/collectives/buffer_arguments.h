@@ -2,7 +2,7 @@
 #pragma once
 
 #include "mpi/objects/datatype/datatype.h"
-#include "protocol/collective/memory/blocks.h"
+#include "protocol/rank/collective/memory/blocks.h"
 
 namespace sluice::mpi {
 

@@ -6,8 +6,8 @@
 #include "mpi/entry.h"
 #include "mpi/objects/communicator/communicator.h"
 #include "mpi/objects/info.h"
-#include "protocol/collective/collectives.h"
-#include "protocol/collective/inter.h"
+#include "protocol/rank/collective/collectives.h"
+#include "protocol/rank/collective/inter.h"
 
 // Defines all six forms of a collective: `name`, `nonblocking_name` and name_init, each with its
 // large-count form. `parameters` are those that come before the communicator, written with the

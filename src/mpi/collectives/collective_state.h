@@ -5,7 +5,7 @@
 
 #include "base/intrusive_list.h"
 #include "mpi/collectives/scratch_queue.h"
-#include "protocol/collective/team.h"
+#include "protocol/rank/collective/team.h"
 #include "rank/tasks.h"
 
 namespace sluice::mpi {

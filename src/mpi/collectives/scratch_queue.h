@@ -6,7 +6,7 @@
 
 #include <map>
 
-#include "protocol/collective/collectives.h"
+#include "protocol/rank/collective/collectives.h"
 #include "rank/tasks.h"
 
 namespace sluice::mpi {

@@ -57,8 +57,8 @@ class Call {
     check_job();
     return false;
   }
-  bool until(Patience patience, FunctionRef<bool()> done) {
-    if (patience == Patience::kTest) return test(done);
+  bool until(WaitMode wait_mode, FunctionRef<bool()> done) {
+    if (wait_mode == WaitMode::kTest) return test(done);
     wait(done);
     return true;
   }

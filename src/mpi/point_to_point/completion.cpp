@@ -21,11 +21,11 @@ struct Blame {
 // The requests that one call was given, under the runtime's lock.
 class RequestList {
  public:
-  RequestList(const char* name, std::span<MPI_Request> handles, Patience patience, Blame& blame)
+  RequestList(const char* name, std::span<MPI_Request> handles, WaitMode wait_mode, Blame& blame)
       : name_(name),
         call_(std::in_place, name, Call::CheckLater()),
         handles_(handles),
-        patience_(patience),
+        wait_mode_(wait_mode),
         blame_(blame) {
     for (int index = size() - 1; index >= 0; --index) {
       Request* request = active(index);
@@ -61,7 +61,7 @@ class RequestList {
       }
       return true;
     };
-    if (patience_ == Patience::kTest || has_polled_) return until(all_done);
+    if (wait_mode_ == WaitMode::kTest || has_polled_) return until(all_done);
     if (!all_done()) call_->wait(all_done, [&] { return pending_receives_from(index); });
     return true;
   }
@@ -120,7 +120,7 @@ class RequestList {
  private:
   template <class Done>
   bool until(const Done& done) {
-    return done() || (has_polled_ ? poll_until(done) : call_->until(patience_, done));
+    return done() || (has_polled_ ? poll_until(done) : call_->until(wait_mode_, done));
   }
 
   // Nothing announces that a polled request could go on, so a wait has to keep asking. It sleeps
@@ -132,7 +132,7 @@ class RequestList {
     while (true) {
       for (int index = 0; index < size(); ++index) poll(index);
       if (call_->test(done)) return true;
-      if (patience_ == Patience::kTest) return false;
+      if (wait_mode_ == WaitMode::kTest) return false;
       const Duration pause = std::min((os::now() - began) / 8, kLongestSleep);
       without_lock([&] {
         if (pause >= kShortestSleep) std::this_thread::sleep_for(pause);
@@ -186,7 +186,7 @@ class RequestList {
   const char* name_;
   std::optional<Call> call_;  // empty while a callback runs
   std::span<MPI_Request> handles_;
-  Patience patience_;
+  WaitMode wait_mode_;
   Blame& blame_;
   std::optional<int> first_active_;
   bool has_polled_ = false;
@@ -194,19 +194,19 @@ class RequestList {
 };
 
 template <class Body>
-int with_requests(const char* function, Patience patience, int count, MPI_Request* handles,
+int with_requests(const char* function, WaitMode wait_mode, int count, MPI_Request* handles,
                   const Body& body) {
   Blame blame;
   return enter(function, blame.comm, [&](const char* name) {
     check_count(count);
-    RequestList requests(name, required_array(handles, count, "request"), patience, blame);
+    RequestList requests(name, required_array(handles, count, "request"), wait_mode, blame);
     body(requests);
   });
 }
 
-int complete_any(const char* function, Patience patience, int count, MPI_Request* handles,
+int complete_any(const char* function, WaitMode wait_mode, int count, MPI_Request* handles,
                  int* index, int* flag, MPI_Status* status) {
-  return with_requests(function, patience, count, handles, [&](RequestList& requests) {
+  return with_requests(function, wait_mode, count, handles, [&](RequestList& requests) {
     required(index, "index") = MPI_UNDEFINED;
     required(flag, "flag") = !requests.has_active();
     if (*flag) return fill_empty(status);
@@ -218,9 +218,9 @@ int complete_any(const char* function, Patience patience, int count, MPI_Request
   });
 }
 
-int complete_all(const char* function, Patience patience, int count, MPI_Request* handles,
+int complete_all(const char* function, WaitMode wait_mode, int count, MPI_Request* handles,
                  int* flag, MPI_Status* statuses) {
-  return with_requests(function, patience, count, handles, [&](RequestList& requests) {
+  return with_requests(function, wait_mode, count, handles, [&](RequestList& requests) {
     required(flag, "flag") = 0;
     if (!requests.until_all_done()) return;
     *flag = 1;
@@ -229,9 +229,9 @@ int complete_all(const char* function, Patience patience, int count, MPI_Request
   });
 }
 
-int complete_some(const char* function, Patience patience, int count, MPI_Request* handles,
+int complete_some(const char* function, WaitMode wait_mode, int count, MPI_Request* handles,
                   int* completed, int* indices, MPI_Status* statuses) {
-  return with_requests(function, patience, count, handles, [&](RequestList& requests) {
+  return with_requests(function, wait_mode, count, handles, [&](RequestList& requests) {
     required(completed, "count") = requests.has_active() ? 0 : MPI_UNDEFINED;
     if (!requests.has_active()) return;
     required(indices, "indices");
@@ -249,44 +249,44 @@ int complete_some(const char* function, Patience patience, int count, MPI_Reques
 SLUICE_MPI(Wait)(MPI_Request* handle, MPI_Status* status) {
   int index = 0;
   int flag = 0;
-  return complete_any(__func__, Patience::kWait, 1, handle, &index, &flag, status);
+  return complete_any(__func__, WaitMode::kWait, 1, handle, &index, &flag, status);
 }
 
 SLUICE_MPI(Test)(MPI_Request* handle, int* flag, MPI_Status* status) {
   int index = 0;
-  return complete_any(__func__, Patience::kTest, 1, handle, &index, flag, status);
+  return complete_any(__func__, WaitMode::kTest, 1, handle, &index, flag, status);
 }
 
 SLUICE_MPI(Waitany)(int count, MPI_Request handles[], int* index, MPI_Status* status) {
   int flag = 0;
-  return complete_any(__func__, Patience::kWait, count, handles, index, &flag, status);
+  return complete_any(__func__, WaitMode::kWait, count, handles, index, &flag, status);
 }
 
 SLUICE_MPI(Testany)(int count, MPI_Request handles[], int* index, int* flag, MPI_Status* status) {
-  return complete_any(__func__, Patience::kTest, count, handles, index, flag, status);
+  return complete_any(__func__, WaitMode::kTest, count, handles, index, flag, status);
 }
 
 SLUICE_MPI(Waitall)(int count, MPI_Request handles[], MPI_Status statuses[]) {
   int flag = 0;
-  return complete_all(__func__, Patience::kWait, count, handles, &flag, statuses);
+  return complete_all(__func__, WaitMode::kWait, count, handles, &flag, statuses);
 }
 
 SLUICE_MPI(Testall)(int count, MPI_Request handles[], int* flag, MPI_Status statuses[]) {
-  return complete_all(__func__, Patience::kTest, count, handles, flag, statuses);
+  return complete_all(__func__, WaitMode::kTest, count, handles, flag, statuses);
 }
 
 SLUICE_MPI(Waitsome)
 (int count, MPI_Request handles[], int* completed, int indices[], MPI_Status statuses[]) {
-  return complete_some(__func__, Patience::kWait, count, handles, completed, indices, statuses);
+  return complete_some(__func__, WaitMode::kWait, count, handles, completed, indices, statuses);
 }
 
 SLUICE_MPI(Testsome)
 (int count, MPI_Request handles[], int* completed, int indices[], MPI_Status statuses[]) {
-  return complete_some(__func__, Patience::kTest, count, handles, completed, indices, statuses);
+  return complete_some(__func__, WaitMode::kTest, count, handles, completed, indices, statuses);
 }
 
 SLUICE_MPI(Request_get_status)(MPI_Request handle, int* flag, MPI_Status* status) {
-  return with_requests(__func__, Patience::kTest, 1, &handle, [&](RequestList& requests) {
+  return with_requests(__func__, WaitMode::kTest, 1, &handle, [&](RequestList& requests) {
     required(flag, "flag") = requests.until_all_done();
     if (!requests.has_active()) return fill_empty(status);
     if (*flag) requests.peek(*requests.active(0), status);

@@ -18,7 +18,7 @@ void describe(const Communicator& comm, const Envelope& envelope, MPI_Status* st
   fill(status, source_of(comm, envelope), envelope.tag, envelope.bytes);
 }
 
-int probe(const char* function, Patience patience, int source, int tag, MPI_Comm comm, int* flag,
+int probe(const char* function, WaitMode wait_mode, int source, int tag, MPI_Comm comm, int* flag,
           MPI_Status* status) {
   return enter(function, comm, [&](const char* name) {
     const Ref<Communicator> communicator = Communicator::from(comm);
@@ -27,15 +27,15 @@ int probe(const char* function, Patience patience, int source, int tag, MPI_Comm
     Call call(name);
     std::optional<Envelope> envelope;
     if (source == MPI_PROC_NULL) envelope = kFromNobody;
-    *flag = call.until(patience, [&] {
-      if (!envelope) envelope = call.endpoint().probe(pattern, patience);
+    *flag = call.until(wait_mode, [&] {
+      if (!envelope) envelope = call.endpoint().probe(pattern, wait_mode);
       return envelope.has_value();
     });
     if (*flag) describe(*communicator, *envelope, status);
   });
 }
 
-int claim(const char* function, Patience patience, int source, int tag, MPI_Comm comm, int* flag,
+int claim(const char* function, WaitMode wait_mode, int source, int tag, MPI_Comm comm, int* flag,
           MPI_Message* handle, MPI_Status* status) {
   return enter(function, comm, [&](const char* name) {
     const Ref<Communicator> communicator = Communicator::from(comm);
@@ -49,8 +49,8 @@ int claim(const char* function, Patience patience, int source, int tag, MPI_Comm
       return describe(*communicator, kFromNobody, status);
     }
     std::optional<ClaimedMessage> claimed;
-    *flag = call.until(patience, [&] {
-      if (!claimed) claimed = call.endpoint().claim(pattern, patience);
+    *flag = call.until(wait_mode, [&] {
+      if (!claimed) claimed = call.endpoint().claim(pattern, wait_mode);
       return claimed.has_value();
     });
     if (!*flag) return;
@@ -126,21 +126,21 @@ int start_matched_receive(const char* function, void* address, MPI_Count count,
 
 SLUICE_MPI(Probe)(int source, int tag, MPI_Comm comm, MPI_Status* status) {
   int flag = 0;
-  return probe(__func__, Patience::kWait, source, tag, comm, &flag, status);
+  return probe(__func__, WaitMode::kWait, source, tag, comm, &flag, status);
 }
 
 SLUICE_MPI(Iprobe)(int source, int tag, MPI_Comm comm, int* flag, MPI_Status* status) {
-  return probe(__func__, Patience::kTest, source, tag, comm, flag, status);
+  return probe(__func__, WaitMode::kTest, source, tag, comm, flag, status);
 }
 
 SLUICE_MPI(Mprobe)(int source, int tag, MPI_Comm comm, MPI_Message* message, MPI_Status* status) {
   int flag = 0;
-  return claim(__func__, Patience::kWait, source, tag, comm, &flag, message, status);
+  return claim(__func__, WaitMode::kWait, source, tag, comm, &flag, message, status);
 }
 
 SLUICE_MPI(Improbe)
 (int source, int tag, MPI_Comm comm, int* flag, MPI_Message* message, MPI_Status* status) {
-  return claim(__func__, Patience::kTest, source, tag, comm, flag, message, status);
+  return claim(__func__, WaitMode::kTest, source, tag, comm, flag, message, status);
 }
 
 SLUICE_MPI_AND_C(Mrecv,

@@ -6,8 +6,8 @@
 #include "mpi/objects/datatype/datatype.h"
 #include "mpi/reductions/kernels.h"
 #include "mpi/reductions/user_operator.h"
-#include "protocol/collective/memory/block_pool.h"
-#include "protocol/collective/reducing/reduction.h"
+#include "protocol/rank/collective/memory/block_pool.h"
+#include "protocol/rank/collective/reducing/reduction.h"
 
 namespace sluice::mpi {
 

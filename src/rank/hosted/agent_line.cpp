@@ -23,11 +23,11 @@ void AgentLine::kill_agent() const {
   if (agent_ > 0 && descriptor() >= 0 && state() == State::kOpen) kill(agent_, SIGKILL);
 }
 
-AgentLine::State AgentLine::take_leave(Duration patience) const {
-  if (state() == State::kBroken) std::this_thread::sleep_for(patience);
+AgentLine::State AgentLine::take_leave(Duration timeout) const {
+  if (state() == State::kBroken) std::this_thread::sleep_for(timeout);
   shutdown(socket_.get(), SHUT_WR);
   pollfd hang_up{.fd = socket_.get()};
-  poll(&hang_up, 1, static_cast<int>(patience / std::chrono::milliseconds(1)));
+  poll(&hang_up, 1, static_cast<int>(timeout / std::chrono::milliseconds(1)));
   return state();
 }
 

@@ -18,7 +18,7 @@ class AgentLine {
   // Nobody else would end an agent that has stopped.
   void kill_agent() const;
   // Tells the agent that this rank is done, and waits a while for the agent to end too.
-  State take_leave(Duration patience) const;
+  State take_leave(Duration timeout) const;
 
  private:
   os::KeptDescriptor socket_;

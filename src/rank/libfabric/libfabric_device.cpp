@@ -8,7 +8,7 @@
 #include <sys/timerfd.h>
 
 #include "base/quantity.h"
-#include "protocol/link/framing/one_time_tags.h"
+#include "protocol/common/crypto/one_time_tags.h"
 #include "rank/libfabric/tcp_provider.h"
 
 namespace sluice::libfabric {

@@ -9,7 +9,7 @@
 #include <unordered_map>
 
 #include "os/mapping.h"
-#include "protocol/bulk/rdma/config.h"
+#include "protocol/rank/bulk/rdma/config.h"
 #include "rank/libfabric/rdm_endpoint.h"
 #include "rank/socket_watcher.h"
 
@@ -36,7 +36,7 @@ class LibfabricDevice final : public rdma::Device {
   // Before a thread waits, or goes back to the program. True if it is to call watch() before it
   // sleeps or returns.
   bool prepare_to_wait();
-  // These two need no mutex. After watch(), news rings the rank's bell.
+  // These two need no mutex. After watch(), news rings the rank's doorbell.
   bool has_news() const;
   void watch() { watcher_->switch_on(); }
 

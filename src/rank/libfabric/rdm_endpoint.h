@@ -8,7 +8,7 @@
 #include <optional>
 #include <vector>
 
-#include "protocol/bulk/rdma/device.h"
+#include "protocol/rank/bulk/rdma/device.h"
 #include "rank/libfabric/library.h"
 
 namespace sluice::libfabric {

@@ -16,7 +16,7 @@ using namespace sluice_test;
 
 namespace {
 
-// For all threads: the library's background thread reads messages too.
+// For all threads: the library's progress thread reads messages too.
 void ForbidReadingOtherProcesses(int error) {
   sock_filter steps[] = {
       BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, nr)),

@@ -54,7 +54,7 @@ class MatchingCheck {
   const Envelope& envelope(MessageId id) const { return plan_.messages[id].envelope; }
   const SendEntry& sent(MessageId id) const { return ledger_.sends[id]; }
 
-  // When a job fails, a message may be on its way into an unfinished receive, or being withdrawn.
+  // When a job fails, a message may be on its way into an unfinished receive, or being cancelled.
   bool is_in_doubt(MessageId id, Tick before) const {
     if (sent(id).cancel_called && sent(id).done == kNotYet) return true;
     return std::ranges::any_of(receives_, [&](const ReceiveEntry& receive) {

@@ -2,15 +2,15 @@
 
 #include "base/mark.h"
 #include "engine/violation.h"
-#include "protocol/liveness.h"
+#include "protocol/common/liveness.h"
 #include "world/world.h"
 
 namespace sluice::sim {
 namespace {
 
 // Shorter than a heartbeat, so that a timer cannot cover for a wake-up that is missing.
-constexpr Duration kLongestStandstill = 200ms;
-static_assert(kLongestStandstill < kHeartbeatInterval);
+constexpr Duration kLongestQuiet = 200ms;
+static_assert(kLongestQuiet < kHeartbeatInterval);
 constexpr Duration kTimeToReconnect = 12s;
 constexpr std::uint64_t kMostEventsPerStep = 1'000'000;
 constexpr Duration kFailureLimit = 30s;
@@ -34,21 +34,21 @@ void OutcomeCheck::watch() {
   const Instant now = world_.timeline.now();
   for (RankId rank = 0; fatal_at_ && rank < std::ssize(rank_due_); ++rank) {
     SIM_EXPECT(now <= rank_due_[rank] || world_.ranks[rank].state() >= Rank::State::kFailed,
-               "P6: rank {} has not failed 30 s after the fault{}", rank, standstill());
+               "P6: rank {} has not failed 30 s after the fault{}", rank, describe_hang());
   }
   for (NodeId node = 0; fatal_at_ && node < std::ssize(agent_due_); ++node) {
-    SIM_EXPECT(now <= agent_due_[node], "P6: machine {} never ends{}", node, standstill());
+    SIM_EXPECT(now <= agent_due_[node], "P6: machine {} never ends{}", node, describe_hang());
   }
   if (!fatal_at_) {
     const Instant last = std::max({last_activity_, last_step_, excused_until_});
-    SIM_EXPECT(now - last <= kLongestStandstill, "P2: the job hangs{}", standstill());
+    SIM_EXPECT(now - last <= kLongestQuiet, "P2: the job hangs{}", describe_hang());
     SIM_EXPECT(now - std::max(last_step_, excused_until_) <= 30s,
-               "P2: packets move, but no program does{}", standstill());
+               "P2: packets move, but no program does{}", describe_hang());
   }
   begin_watching();
 }
 
-std::string OutcomeCheck::standstill() const {
+std::string OutcomeCheck::describe_hang() const {
   std::string text;
   if (!world_.timeline.is_tracing()) return text;
   for (const Rank& rank : world_.ranks) text += "\n  " + rank.describe();
@@ -133,18 +133,18 @@ void OutcomeCheck::on_job_started() {
   }
 }
 
-void OutcomeCheck::on_verdict(const Verdict& verdict) {
-  SIM_EXPECT(fatal_at_, "P6: the job failed without a fatal fault: {}", verdict.cause);
-  SIM_EXPECT(verdict.exit_code != 0 && !verdict.cause.empty(), "P6: the verdict says nothing");
-  // A second fault that silences a link may keep the verdict from a machine, which then reaches one
-  // of its own.
+void OutcomeCheck::on_failure(const JobFailure& failure) {
+  SIM_EXPECT(fatal_at_, "P6: the job failed without a fatal fault: {}", failure.cause);
+  SIM_EXPECT(failure.exit_code != 0 && !failure.cause.empty(), "P6: the failure says nothing");
+  // A second fault that silences a link may keep the failure from a machine, which then declares
+  // one of its own.
   const auto silences = [](const Fault& fault) {
     return fault.is_fatal() || fault.is_outage() || fault.kind == Fault::Kind::kStall;
   };
   SIM_EXPECT(!lost_rank_ || !must_fail_ ||
                  std::ranges::count_if(world_.scenario.faults, silences) > 1 ||
-                 verdict.cause.find(fmt::format("rank {} ", *lost_rank_)) != std::string::npos,
-             "P6: rank {} was lost, but the verdict is: {}", *lost_rank_, verdict.cause);
+                 failure.cause.find(fmt::format("rank {} ", *lost_rank_)) != std::string::npos,
+             "P6: rank {} was lost, but the cause given is: {}", *lost_rank_, failure.cause);
 }
 
 void OutcomeCheck::on_finalizing(RankId rank) {
@@ -175,7 +175,7 @@ void OutcomeCheck::on_agent_exit(NodeId node, std::int32_t exit_code) {
 
 bool OutcomeCheck::is_over() const {
   SIM_EXPECT(world_.timeline.events_run() - events_at_last_step_ < kMostEventsPerStep,
-             "P2: the job is busy, but gets nowhere{}", standstill());
+             "P2: the job is busy, but gets nowhere{}", describe_hang());
   return agents_left_ == 0;
 }
 

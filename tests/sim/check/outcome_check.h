@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "engine/timeline.h"
-#include "protocol/control/verdict.h"
+#include "protocol/common/job_failure.h"
 
 namespace sluice::sim {
 
@@ -21,7 +21,7 @@ class OutcomeCheck {
   // A program has got further.
   void on_step();
 
-  // Excuses a standstill of this length, and the time that links need to come back.
+  // Excuses a pause of this length, and the time that links need to come back.
   void on_delay(Duration length);
   void on_fatal_cut(const std::vector<bool>& side, bool both_ways);
   // The job may do without a link, and then need not fail.
@@ -31,7 +31,7 @@ class OutcomeCheck {
   void on_rank_lost(RankId rank, Duration length);
 
   void on_job_started();
-  void on_verdict(const Verdict& verdict);
+  void on_failure(const JobFailure& failure);
   void on_finalizing(RankId rank);
   void on_finalized(RankId rank);
   void on_failed(RankId rank);
@@ -47,7 +47,7 @@ class OutcomeCheck {
   void on_fatal(bool must_fail);
   void silence(NodeId speaker, NodeId listener);
   bool is_under_way() const;
-  std::string standstill() const;
+  std::string describe_hang() const;
 
   World& world_;
   Instant last_activity_{};

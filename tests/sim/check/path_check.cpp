@@ -2,7 +2,7 @@
 
 #include "base/mark.h"
 #include "engine/violation.h"
-#include "protocol/fabric/flow.h"
+#include "protocol/agent/flow/flow.h"
 #include "world/world.h"
 
 namespace sluice::sim {
@@ -30,9 +30,10 @@ std::uint64_t fabric_limit(const Scenario& scenario) {
 
 std::string describe_packet(const Packet& packet) {
   constexpr std::array kKinds = {
-      "message", "grant-end", "demand",    "offer",      "none",   "news",    "chunk",
-      "nudge",   "withdraw",  "ack",       "reject",     "grant",  "ask",     "take",
-      "pull",    "recall",    "withdrawn", "invitation", "expose", "exposed", "conceal"};
+      "message", "grant-end",   "backlog-size",  "offer",  "no-match",   "new-send",
+      "chunk",   "ack-request", "cancel",        "ack",    "reject",     "grant",
+      "query",   "take",        "clear-to-send", "recall", "cancel-ack", "shortcut-setup",
+      "expose",  "exposed",     "conceal"};
   const PacketHeader& header = packet.header;
   const auto kind = static_cast<std::size_t>(header.kind);
   return fmt::format(

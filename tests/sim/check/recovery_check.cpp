@@ -2,7 +2,7 @@
 
 #include "base/mark.h"
 #include "engine/violation.h"
-#include "protocol/fabric/grid.h"
+#include "protocol/agent/flow/grid.h"
 #include "world/world.h"
 
 namespace sluice::sim {

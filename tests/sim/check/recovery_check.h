@@ -8,7 +8,7 @@
 #include <vector>
 
 #include "engine/timeline.h"
-#include "protocol/recovery/recovery_log.h"
+#include "protocol/agent/recovery/recovery_log.h"
 
 namespace sluice::sim {
 

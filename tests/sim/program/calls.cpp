@@ -81,16 +81,16 @@ Calls::Receive& Calls::receive(const Claim& claim, std::uint64_t capacity) {
   return receive;
 }
 
-std::optional<Envelope> Calls::probe(const Pattern& pattern, Patience patience) {
-  const std::optional<Envelope> found = rank_.endpoint().probe(pattern, patience);
+std::optional<Envelope> Calls::probe(const Pattern& pattern, WaitMode wait_mode) {
+  const std::optional<Envelope> found = rank_.endpoint().probe(pattern, wait_mode);
   SIM_TRACE(world_.timeline, "rank {} probes {}: {}", self_, describe(pattern),
             found ? describe(*found) : "nothing");
   if (found) world_.ledger.probes[self_].push_back({pattern, world_.ledger.tick(), *found});
   return found;
 }
 
-std::optional<Calls::Claim> Calls::claim(const Pattern& pattern, Patience patience) {
-  const std::optional<ClaimedMessage> found = rank_.endpoint().claim(pattern, patience);
+std::optional<Calls::Claim> Calls::claim(const Pattern& pattern, WaitMode wait_mode) {
+  const std::optional<ClaimedMessage> found = rank_.endpoint().claim(pattern, wait_mode);
   SIM_TRACE(world_.timeline, "rank {} claims {}: {}", self_, describe(pattern),
             found ? describe(found->envelope) : "nothing");
   if (!found) return std::nullopt;

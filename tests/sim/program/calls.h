@@ -36,8 +36,8 @@ class Calls {
   Send& send(MessageId id);
   Receive& receive(const Pattern& pattern, std::uint64_t capacity);
   Receive& receive(const Claim& claim, std::uint64_t capacity);
-  std::optional<Envelope> probe(const Pattern& pattern, Patience patience);
-  std::optional<Claim> claim(const Pattern& pattern, Patience patience);
+  std::optional<Envelope> probe(const Pattern& pattern, WaitMode wait_mode);
+  std::optional<Claim> claim(const Pattern& pattern, WaitMode wait_mode);
   void cancel(Send& send);
   void cancel(Receive& receive);
 

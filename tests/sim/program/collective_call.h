@@ -2,7 +2,7 @@
 #pragma once
 
 #include "check/collective_result.h"
-#include "protocol/collective/collectives.h"
+#include "protocol/rank/collective/collectives.h"
 
 namespace sluice::sim {
 

@@ -3,7 +3,7 @@
 
 #include <map>
 
-#include "protocol/channel/envelope.h"
+#include "protocol/common/envelope.h"
 
 namespace sluice::sim {
 

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <numeric>
 
-#include "protocol/channel/packet.h"
+#include "protocol/common/packet.h"
 
 namespace sluice::sim {
 namespace {
@@ -57,7 +57,7 @@ class Planner {
     tuning.piece_bytes = bytes();
     tuning.crossing_bytes = bytes();
     tuning.fan_out_bytes = bytes();
-    tuning.lane_bytes = bytes();
+    tuning.stripe_bytes = bytes();
     tuning.rendezvous_bytes = bytes();
     tuning.bundled_gather_bytes = bytes();
     tuning.bundled_allgather_bytes = bytes();
@@ -88,7 +88,7 @@ class Planner {
   }
 
   // A few slow senders at a collector that waits for their last messages first, so that its
-  // receives have been swept by the time that their messages are sent.
+  // receives have been queried for by the time that their messages are sent.
   void add_trickle() {
     Round& round = begin_round();
     round.pace = random_.spread(5us, 2ms);

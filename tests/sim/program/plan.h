@@ -9,8 +9,8 @@
 #include <optional>
 #include <vector>
 
-#include "protocol/channel/requests.h"
-#include "protocol/collective/tuning.h"
+#include "protocol/rank/base/requests.h"
+#include "protocol/rank/collective/tuning.h"
 #include "scenario.h"
 
 namespace sluice::sim {

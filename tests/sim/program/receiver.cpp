@@ -125,14 +125,14 @@ Routine Receiver::probe_and_receive(Pattern sure) {
 // Waits for one pattern, or polls several in turn.
 Routine Receiver::find(std::vector<Pattern> patterns, bool claiming,
                        std::optional<Envelope>& found) {
-  const Patience patience = patterns.size() == 1 ? Patience::kWait : Patience::kTest;
+  const WaitMode wait_mode = patterns.size() == 1 ? WaitMode::kWait : WaitMode::kTest;
   const auto look = [&](const Pattern& pattern) {
-    if (!claiming) return (found = calls_.probe(pattern, patience)).has_value();
-    const std::optional<Calls::Claim> claim = calls_.claim(pattern, patience);
+    if (!claiming) return (found = calls_.probe(pattern, wait_mode)).has_value();
+    const std::optional<Calls::Claim> claim = calls_.claim(pattern, wait_mode);
     if (claim) claims_.push_back(*claim);
     return claim.has_value();
   };
-  if (patience == Patience::kWait) {
+  if (wait_mode == WaitMode::kWait) {
     co_await rank_.wait([&] { return look(patterns[0]); });
     co_return;
   }

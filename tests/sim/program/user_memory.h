@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "engine/random.h"
-#include "protocol/channel/buffer.h"
+#include "protocol/rank/base/buffer.h"
 
 namespace sluice::sim {
 

@@ -17,7 +17,7 @@ bool RankSide::listen() { return is_listening_ = true; }
 bool RankSide::dial(RankId peer) {
   listen();
   Host& host = host_of(world_, self_);
-  host.tell([&host, peer, this](Machine&, Time now) { host.switchboard().dial(self_, peer, now); });
+  host.tell([&host, peer, this](Machine&, Time now) { host.broker().dial(self_, peer, now); });
   return true;
 }
 
@@ -64,7 +64,7 @@ void RankSide::close(ConnectionId id) {
   Host& host = host_of(world_, self_);
   host.tell([&host, id, this](Machine&, Time) {
     world_.network.reset_as_rank(id);
-    host.switchboard().on_released(id);
+    host.broker().on_released(id);
   });
 }
 
@@ -96,6 +96,6 @@ void AgentSide::report_failed_dial(RankId rank, RankId peer) {
   world_.ranks[rank].connections().on_news({.peer = peer, .is_dialer = true});
 }
 
-Backlog AgentSide::backlog(ConnectionId id) { return world_.network.backlog(id); }
+SocketQueue AgentSide::socket_queue(ConnectionId id) { return world_.network.socket_queue(id); }
 
 }  // namespace sluice::sim

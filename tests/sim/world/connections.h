@@ -1,5 +1,5 @@
 // Models of the two processes' parts in a connection between ranks: the rank's sockets, and the
-// agent's copies of them. The switchboard between the two is the shipped one.
+// agent's copies of them. The connection broker between the two is the shipped one.
 #pragma once
 
 #include <deque>
@@ -7,7 +7,7 @@
 #include <set>
 
 #include "engine/random.h"
-#include "protocol/connection/switchboard.h"
+#include "protocol/agent/connection/connection_broker.h"
 
 namespace sluice::sim {
 
@@ -51,7 +51,7 @@ class AgentSide final : public RankSockets {
   bool can_connect(RankId rank) const override;
   bool hand_over(RankId rank, const RankConnection& connection) override;
   void report_failed_dial(RankId rank, RankId peer) override;
-  Backlog backlog(ConnectionId id) override;
+  SocketQueue socket_queue(ConnectionId id) override;
 
  private:
   World& world_;

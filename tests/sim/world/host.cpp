@@ -15,7 +15,7 @@ Host::Host(World& world, NodeId self)
       delay_{world.scenario.agent.typical * random_.one_of({1, 1, 1, 4})},
       machine_(machine_config(), world.network.wire(self), *this, boot_),
       sockets_(world, random_.fork()),
-      switchboard_(machine_.open_switchboard(sockets_)) {
+      broker_(machine_.open_broker(sockets_)) {
   wake();
 }
 
@@ -182,10 +182,10 @@ void Host::on_job_finalized() {
   announce(finalized_);
 }
 
-void Host::on_job_failed(const Verdict& verdict) {
-  SIM_TRACE(world_.timeline, "machine {} has the verdict: {}", self_, verdict.cause);
-  SIM_EXPECT(!failed_, "P6: machine {} announced a second verdict", self_);
-  world_.outcome.on_verdict(verdict);
+void Host::on_job_failed(const JobFailure& failure) {
+  SIM_TRACE(world_.timeline, "machine {} knows of the failure: {}", self_, failure.cause);
+  SIM_EXPECT(!failed_, "P6: machine {} announced a second failure", self_);
+  world_.outcome.on_failure(failure);
   announce(failed_);
 }
 

@@ -4,7 +4,7 @@
 #include <functional>
 #include <ranges>
 
-#include "protocol/machine.h"
+#include "protocol/agent/machine.h"
 #include "scenario.h"
 #include "world/connections.h"
 
@@ -21,7 +21,7 @@ class Host final : private LocalRanks {
   auto ranks() const { return std::views::iota(first_rank_, end_rank_); }
   const Machine& machine() const { return machine_; }
 
-  Switchboard& switchboard() { return switchboard_; }
+  ConnectionBroker& broker() { return broker_; }
 
   // What its ranks see in shared memory.
   bool is_stopped() const { return stopped_; }
@@ -51,7 +51,7 @@ class Host final : private LocalRanks {
   Time read_clock() const override;
   void on_job_started() override;
   void on_job_finalized() override;
-  void on_job_failed(const Verdict& verdict) override;
+  void on_job_failed(const JobFailure& failure) override;
   Time last_heartbeat(RankId rank) const override;
   JobTotals totals() const override;
 
@@ -86,7 +86,7 @@ class Host final : private LocalRanks {
   bool gone_ = false;
   Machine machine_;
   AgentSide sockets_;
-  Switchboard& switchboard_;
+  ConnectionBroker& broker_;
 };
 
 }  // namespace sluice::sim

@@ -27,7 +27,9 @@ class Network::Interface final : public Wire {
   std::size_t write(ConnectionId connection, std::span<const ConstBytes> pieces) override {
     return network_.write(connection, pieces);
   }
-  Headway headway(ConnectionId connection) override { return network_.headway(connection); }
+  SendProgress send_progress(ConnectionId connection) override {
+    return network_.send_progress(connection);
+  }
   void close(ConnectionId connection) override { network_.close(connection); }
   void fill_random(Bytes out) override { network_.random_.fill(out); }
 
@@ -150,7 +152,7 @@ void Network::transmit(ConnectionId to, ByteString bytes) {
   socket.arriving.push_back({due, std::move(bytes)});
 }
 
-Headway Network::headway(ConnectionId id) {
+SendProgress Network::send_progress(ConnectionId id) {
   SIM_EXPECT(sockets_[id].open, "a question about connection {}, which is closed", id);
   const Socket& peer = sockets_[sockets_[id].peer];
   const bool is_late =
@@ -290,7 +292,7 @@ void Network::reset_as_rank(ConnectionId id) {
   close(id);
 }
 
-Backlog Network::backlog(ConnectionId id) {
+SocketQueue Network::socket_queue(ConnectionId id) {
   constexpr Duration kKernelGivesUpAfter = 1500ms;
   Socket& peer = sockets_[sockets_[id].peer];
   if (!peer.arriving.empty() && timeline_.now() > peer.arriving.front().due + kKernelGivesUpAfter) {
@@ -299,9 +301,10 @@ Backlog Network::backlog(ConnectionId id) {
     reset_as_rank(id);
   }
   if (!sockets_[id].open) return {};
-  Backlog backlog{.bytes_unsent = peer.writer_waits};  // a real kernel would hold some back
-  for (const Segment& segment : peer.arriving) backlog.bytes_in_flight += segment.bytes.size();
-  return backlog;
+  SocketQueue socket_queue{.bytes_unsent =
+                               peer.writer_waits};  // a real kernel would hold some back
+  for (const Segment& segment : peer.arriving) socket_queue.bytes_in_flight += segment.bytes.size();
+  return socket_queue;
 }
 
 std::vector<std::pair<NodeId, NodeId>> Network::paths_with_rank_bytes(std::uint64_t stop) const {

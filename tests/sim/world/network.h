@@ -6,8 +6,8 @@
 #include <vector>
 
 #include "program/user_memory.h"
-#include "protocol/connection/switchboard.h"
-#include "protocol/link/link_set.h"
+#include "protocol/agent/connection/connection_broker.h"
+#include "protocol/agent/link/link_set.h"
 #include "scenario.h"
 
 namespace sluice::sim {
@@ -30,7 +30,7 @@ class Network {
   std::optional<std::size_t> read_as_rank(ConnectionId id, std::span<const Bytes> pieces);
   std::optional<std::size_t> write_as_rank(ConnectionId id, std::span<const ConstBytes> pieces);
   void reset_as_rank(ConnectionId id);
-  Backlog backlog(ConnectionId id);
+  SocketQueue socket_queue(ConnectionId id);
   // The pairs of machines, from and to, between which data is in flight that a rank wrote before
   // its machine's stop of this number.
   std::vector<std::pair<NodeId, NodeId>> paths_with_rank_bytes(std::uint64_t stop) const;
@@ -81,7 +81,7 @@ class Network {
   ConnectionId dial(NodeId from, NodeId to);
   void send_syn(ConnectionId id, Duration retry_after);
   std::size_t write(ConnectionId id, std::span<const ConstBytes> pieces);
-  Headway headway(ConnectionId id);
+  SendProgress send_progress(ConnectionId id);
   void close(ConnectionId id);
 
   ConnectionId add_socket(NodeId node, NodeId peer_node);

@@ -3,9 +3,9 @@
 #include "base/mark.h"
 #include "engine/violation.h"
 #include "program/program.h"
-#include "protocol/bulk/tcp_path.h"
-#include "protocol/channel/receiving/delivery.h"
-#include "protocol/liveness.h"
+#include "protocol/common/liveness.h"
+#include "protocol/rank/bulk/tcp_path.h"
+#include "protocol/rank/channel/receiving/delivery.h"
 #include "world/world.h"
 
 namespace sluice::sim {
@@ -93,7 +93,7 @@ void Rank::follow_job() {
 
 void Rank::leave() { exit(1, "exited with 1"); }
 
-// A thread that waits in a call, and else the background thread.
+// A thread that waits in a call, and else the progress thread.
 void Rank::serve() {
   if (state_ == State::kFailed || state_ == State::kGone) return;
   while (awaited_) {
@@ -300,11 +300,11 @@ void Rank::commit(const PacketHeader& header) {
              "rank {} committed a packet that it had not reserved", self_);
   Packet packet{header, std::move(reserved_->payload)};
   reserved_.reset();
-  if (header.kind == PacketKind::kMessage && header.flags == kEnvelopeOnly) {
+  if (header.kind == PacketKind::kMessage && header.flags == kRendezvous) {
     packet.header.urgency = Urgency::kNormal;
     unhurried_.push_back(header.destination);
   }
-  SIM_EXPECT(is_local(header.destination) || !header.has(kEnvelopeOnly) || packet.payload.empty() ||
+  SIM_EXPECT(is_local(header.destination) || !header.has(kRendezvous) || packet.payload.empty() ||
                  word_in(packet.payload) <= TcpPath::kKey,
              "P7: rank {} sent the address of a buffer to another machine", self_);
   SIM_TRACE(world_.timeline, "rank {} sends {}", self_, describe_packet(packet));

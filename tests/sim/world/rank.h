@@ -8,7 +8,7 @@
 
 #include "base/function_ref.h"
 #include "engine/routine.h"
-#include "protocol/channel/endpoint.h"
+#include "protocol/rank/endpoint.h"
 #include "scenario.h"
 #include "world/connections.h"
 #include "world/rdma_card.h"

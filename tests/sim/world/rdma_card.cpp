@@ -17,9 +17,9 @@ bool RdmaCard::has_mishap() { return random_.percent(world_.scenario.rdma.mishap
 
 Duration RdmaCard::draw_delay() {
   if (!has_mishap()) return world_.scenario.network.draw(random_);
-  const Duration patience = world_.scenario.bulk.patience;
-  world_.outcome.on_delay(3 * patience);
-  return random_.up_to(3 * patience);
+  const Duration timeout = world_.scenario.bulk.timeout;
+  world_.outcome.on_delay(3 * timeout);
+  return random_.up_to(3 * timeout);
 }
 
 std::optional<rdma::Region> RdmaCard::expose(std::size_t place, ConstBytes piece) {
@@ -75,7 +75,7 @@ void RdmaCard::begin(Read read) {
     sender.being_read_.push_back(*place);
     read.data.emplace(place->piece.begin(), place->piece.end());
   }
-  if (has_mishap()) return world_.outcome.on_delay(world_.scenario.bulk.patience);  // never ends
+  if (has_mishap()) return world_.outcome.on_delay(world_.scenario.bulk.timeout);  // never ends
   world_.timeline.after(draw_delay(), [this, read] { end(read); });
 }
 

@@ -6,7 +6,7 @@
 
 #include "engine/random.h"
 #include "program/user_memory.h"
-#include "protocol/bulk/rdma/device.h"
+#include "protocol/rank/bulk/rdma/device.h"
 
 namespace sluice::sim {
 

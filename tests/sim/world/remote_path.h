@@ -1,7 +1,7 @@
 // A rank's ways to other machines: the shipped Shortcuts, over its outbox and a model of UDP.
 #pragma once
 
-#include "protocol/shortcut/shortcuts.h"
+#include "protocol/rank/shortcut/shortcuts.h"
 #include "scenario.h"
 #include "world/ring.h"
 

@@ -4,7 +4,7 @@
 #include <deque>
 
 #include "program/user_memory.h"
-#include "protocol/channel/packet.h"
+#include "protocol/common/packet.h"
 
 namespace sluice::sim {
 

@@ -25,7 +25,7 @@ TEST(Report, ASlowRecoveryIsShownWholeWithItsStallBesideIt) {
 }
 
 TEST(Report, ACauseCutWithinACharacterStillGivesValidJson) {
-  const Json json = Json::parse(report_json({.verdict = Verdict{.cause = "caf\xc3"}}));
+  const Json json = Json::parse(report_json({.failure = JobFailure{.cause = "caf\xc3"}}));
   EXPECT_TRUE(json["fatal_error"].get<std::string>().starts_with("caf"));
 }
 

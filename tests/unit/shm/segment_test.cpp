@@ -8,11 +8,11 @@ namespace {
 
 class SharedSegment : public testing::Test {
  protected:
-  // Whether the action wakes a background thread that was asleep.
-  bool wakes_background(const std::function<void()>& action) {
-    board.background_bell.arm();
+  // Whether the action wakes a progress thread that was asleep.
+  bool wakes_progress_thread(const std::function<void()>& action) {
+    board.progress_bell.arm();
     action();
-    return !board.background_bell.ring();
+    return !board.progress_bell.ring();
   }
 
   const Segment segment{Segment::create({.job = {.shape = {.ranks = 2}}}).get()};
@@ -37,24 +37,24 @@ TEST_F(SharedSegment, AWriterThatDiesWhileGivingTheCauseStopsNobodyElse) {
   EXPECT_EQ(segment.failure_cause(), "rank 1 was killed");
 }
 
-// A thread that arms the bell, finds news and returns to the program leaves it so.
+// A thread that arms the doorbell, finds news and returns to the program leaves it so.
 TEST_F(SharedSegment, AProgramBellLeftArmedDoesNotSwallowAWakeUp) {
   board.program_bell.arm();
-  EXPECT_TRUE(wakes_background([&] { board.notify(Urgency::kUrgent); }));
+  EXPECT_TRUE(wakes_progress_thread([&] { board.notify(Urgency::kUrgent); }));
   board.program_bell.arm();
   board.has_tasks.store(true);
-  EXPECT_TRUE(wakes_background([&] { board.notify(Urgency::kNormal); }));
+  EXPECT_TRUE(wakes_progress_thread([&] { board.notify(Urgency::kNormal); }));
 }
 
-TEST_F(SharedSegment, TheBackgroundSleepsOnUnlessItIsNeeded) {
-  EXPECT_FALSE(wakes_background([&] { board.notify(Urgency::kQuiet); }));
-  EXPECT_FALSE(wakes_background([&] { board.notify(Urgency::kNormal); }));
+TEST_F(SharedSegment, TheProgressThreadSleepsOnUnlessItIsNeeded) {
+  EXPECT_FALSE(wakes_progress_thread([&] { board.notify(Urgency::kQuiet); }));
+  EXPECT_FALSE(wakes_progress_thread([&] { board.notify(Urgency::kNormal); }));
   board.is_in_call.store(true);
-  EXPECT_FALSE(wakes_background([&] { board.notify(Urgency::kUrgent); }));
+  EXPECT_FALSE(wakes_progress_thread([&] { board.notify(Urgency::kUrgent); }));
 }
 
 TEST_F(SharedSegment, AWriterThatFindsTheInboxFullIsNotedAndWakesTheOwner) {
-  EXPECT_TRUE(wakes_background([&] {
+  EXPECT_TRUE(wakes_progress_thread([&] {
     while (segment.reserve_in_inbox(0, 1, kMaxPayload)) {
     }
   }));
@@ -69,7 +69,7 @@ TEST_F(SharedSegment, AnInboxTakesLittleWhileItsOwnerNearsOverflow) {
     return packets;
   };
   board.nears_overflow.store(true);
-  EXPECT_TRUE(wakes_background([&] { EXPECT_EQ(fill(), 4); }));
+  EXPECT_TRUE(wakes_progress_thread([&] { EXPECT_EQ(fill(), 4); }));
   board.nears_overflow.store(false);
   EXPECT_EQ(fill(), PacketRing::kDataBytes / kMaxPayload - 4);
 }

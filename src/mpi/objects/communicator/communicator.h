@@ -9,7 +9,7 @@
 #include "mpi/objects/communicator/topology.h"
 #include "mpi/objects/error/error_handler.h"
 #include "mpi/objects/guarded.h"
-#include "protocol/channel/envelope.h"
+#include "protocol/common/envelope.h"
 
 namespace sluice::mpi {
 

@@ -4,7 +4,7 @@
 #include <variant>
 #include <vector>
 
-#include "protocol/collective/moving/neighbourhood.h"
+#include "protocol/rank/collective/moving/neighbourhood.h"
 
 namespace sluice::mpi {
 

@@ -4,7 +4,7 @@
 #include "mpi/objects/attributes.h"
 #include "mpi/objects/datatype/type_map.h"
 #include "mpi/objects/guarded.h"
-#include "protocol/channel/buffer.h"
+#include "protocol/rank/base/buffer.h"
 
 namespace sluice::mpi {
 

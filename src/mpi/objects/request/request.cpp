@@ -32,7 +32,7 @@ class RequestPool {
     free_.push_back(&request);
   }
 
-  // Sweeping only when the list has doubled keeps the cost for each request constant.
+  // QueryCost only when the list has doubled keeps the cost for each request constant.
   void put_back_once_done(Request& request) {
     request.communicator = {};  // it will report no error, and MPI_Comm_free must not wait for it
     abandoned_.push_back(&request);

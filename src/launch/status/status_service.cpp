@@ -1,0 +1,140 @@
+#include "launch/status/status_service.h"
+
+#include <fmt/format.h>
+
+#include "launch/status/job_status.h"
+#include "launch/status/rank_groups.h"
+#include "launch/status/status_socket.h"
+#include "os/clock.h"
+#include "protocol/agent/status/deadlock_evidence.h"
+
+namespace sluice::launch {
+
+StatusService::StatusService(const RunOptions& options, Speaker say, Machine& machine,
+                             os::EventLoop& loop)
+    : options_(options),
+      say_(std::move(say)),
+      machine_(machine),
+      self_(machine.config().self),
+      job_id_(job_id_of(machine.config().key)),
+      began_(os::now()) {
+  // Another user can take the name first, which must not stop the job.
+  if (os::FileDescriptor listener = listen_for_status(job_id_, self_)) {
+    const auto on_message = [this](Door::Caller caller, const Message& request) {
+      on_request(*local_door_, caller, request);
+    };
+    local_door_.emplace(loop, std::move(listener), kLocalKey, 0,
+                        Door::Handlers{on_message, [](Door::Caller) {}});
+  }
+  if (self_ == 0 && options.metrics) {
+    metrics_.emplace(loop, listen_for_metrics(*options.metrics), [this] {
+      Report report = report_so_far();
+      report.measurements = {machine_.totals(), RecoveryAccount{machine_.recoveries().figures()}};
+      return metrics_text(report);
+    });
+  }
+}
+
+void StatusService::on_request(Door& door, Door::Caller caller, const Message& request) {
+  const Request asked{&door, caller, request.at(kStatusKey).get<StatusDetail>()};
+  if (asked.detail == StatusDetail::kIdentity) return answer(asked, report_fields(report_so_far()));
+  waiting_.push_back(asked);
+  machine_.poll_status(os::now());
+}
+
+void StatusService::turn() {
+  if (self_ == 0 && start_notice_.take_turn(os::now())) announce_awaited_links();
+  if (on_figures_ && os::now() >= figures_due_) {
+    on_figures_(machine_.totals(), machine_.recoveries().figures());
+    figures_due_ = os::now() + std::chrono::seconds(1);
+  }
+  if (const std::unique_ptr<JobSnapshot> snapshot = machine_.take_snapshot()) {
+    for (const Request& request : std::exchange(waiting_, {})) {
+      answer(request, status_from(*snapshot, request.detail));
+    }
+    if (self_ == 0 && snapshot->proves_deadlock()) announce_deadlock(*snapshot);
+  } else if (!waiting_.empty() && machine_.has_ended()) {
+    for (const Request& request : std::exchange(waiting_, {})) {
+      answer(request, status_without_poll());
+    }
+  }
+}
+
+Measurements StatusService::measurements() const {
+  return {machine_.totals(), machine_.recoveries().account(), machine_.pool_history()};
+}
+
+Report StatusService::report_so_far() const {
+  return {.job = options_.job,
+          .host_names = machine_.config().host_names,
+          .world_ranks = machine_.config().world_ranks,
+          .elapsed = os::now() - began_,
+          .failure = machine_.failure()};
+}
+
+Json StatusService::status_from(const JobSnapshot& snapshot, StatusDetail detail) const {
+  Report report = report_so_far();
+  Measurements& measured =
+      report.measurements.emplace(Measurements{snapshot.totals(), snapshot.recoveries});
+  // Machine 0 still has what the silent ones last told it.
+  if (self_ == 0 && !snapshot.silent_machines().empty()) measured.totals = machine_.totals();
+  if (detail == StatusDetail::kFull) {
+    measured.pool_history = machine_.pool_history();
+  } else if (measured.recoveries) {
+    measured.recoveries = RecoveryAccount{measured.recoveries->figures};
+  }
+  return job_status(report, snapshot);
+}
+
+Json StatusService::status_without_poll() const {
+  Report report = report_so_far();
+  if (self_ == 0) report.measurements = measurements();
+  Json status = job_status(report, {});
+  status["state"] = machine_.failure() ? "failed" : "ending";
+  return status;
+}
+
+void StatusService::answer(const Request& request, Json status) const {
+  if (!request.door->is_inside(request.caller)) return;
+  status["job"] = job_id_;
+  status["program"] = options_.applications.front().command.front();
+  SecureConnection& connection = request.door->connection(request.caller);
+  connection.send({{kStatusTextKey, status.dump(-1, ' ', false, Json::error_handler_t::replace)}});
+  connection.hang_up();
+}
+
+void StatusService::announce_awaited_links() {
+  constexpr std::size_t kMostNamed = 4;
+  const StartProgress progress = machine_.start_progress(os::now());
+  const std::vector<std::string>& hosts = machine_.config().host_names;
+  const auto name = [&](NodeId node) {
+    const bool is_known = static_cast<std::size_t>(node) < hosts.size();
+    return fmt::format("machine {} ({})", node, is_known ? hosts[node] : "?");
+  };
+  std::vector<std::string> waits;
+  for (const TopRanks::Entry& entry : progress.longest_waits.entries()) {
+    if (waits.size() == kMostNamed) break;
+    const StartProgress::Wait wait = StartProgress::wait_in(entry);
+    waits.push_back(fmt::format("{} waits for {}", name(wait.machine), name(wait.peer)));
+  }
+  if (waits.empty() || machine_.has_ended()) return;
+  say_(start_notice_.line(fmt::format("{} of {} machines have all their links; {}",
+                                      progress.machines_linked, options_.job.shape.nodes,
+                                      fmt::join(waits, ", "))));
+}
+
+void StatusService::announce_deadlock(const JobSnapshot& snapshot) {
+  if (std::exchange(has_announced_deadlock_, true)) return;
+  const JobSettings& job = options_.job;
+  const bool aborts = options_.on_deadlock == OnDeadlock::kAbort;
+  const std::string advice = deadlock_advice(job, snapshot);
+  say_(fmt::format(
+      "deadlock: every rank has been blocked for {} s with nothing in flight; {}\n{}{:8}{}",
+      kDeadlockAfter / std::chrono::seconds(1), advice,
+      describe_groups(group_ranks(snapshot, report_so_far())), "",
+      aborts ? "Ending the job, as --on-deadlock abort asks."
+             : "The job is left as it is; --on-deadlock abort would end it."));
+  if (aborts) machine_.fail("deadlock: " + advice, kExitFailure, os::now());
+}
+
+}  // namespace sluice::launch

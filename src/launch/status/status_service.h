@@ -1,0 +1,64 @@
+// All that lets people see into a running job from one of its machines: the answers to `sluice
+// status`, and at machine 0 the metrics and the notices of a slow start and of a deadlock.
+#pragma once
+
+#include "agent/agent.h"
+#include "launch/net/door.h"
+#include "launch/start_notice.h"
+#include "launch/status/metrics.h"
+#include "launch/status/status_socket.h"
+
+namespace sluice::launch {
+
+// The supervisor makes one after its agent, and calls turn() after each turn of the agent, on the
+// same thread. The options, the machine and the loop must outlive it, and the Speaker must not
+// block.
+//
+// It opens this machine's own socket for `sluice status`. Most requests cannot be answered at once,
+// because the other machines have to be asked. They wait here, and a later turn() answers them all.
+class StatusService {
+ public:
+  using Speaker = std::function<void(const std::string& line)>;
+
+  StatusService(const RunOptions& options, Speaker say, Machine& machine, os::EventLoop& loop);
+
+  // For a request at any door, such as the join's. The door must exist for as long as turn() is
+  // called.
+  void on_request(Door& door, Door::Caller caller, const Message& request);
+  void turn();
+
+  Report report_so_far() const;  // without measurements
+  Measurements measurements() const;
+  // From now on, turn() calls the handler once a second.
+  using FiguresHandler = std::function<void(const JobTotals&, const RecoveryFigures&)>;
+  void pass_figures_to(FiguresHandler handler) { on_figures_ = std::move(handler); }
+
+ private:
+  struct Request {
+    Door* door;
+    Door::Caller caller;
+    StatusDetail detail;
+  };
+
+  Json status_from(const JobSnapshot& snapshot, StatusDetail detail) const;
+  Json status_without_poll() const;
+  void answer(const Request& request, Json status) const;
+  void announce_awaited_links();
+  void announce_deadlock(const JobSnapshot& snapshot);
+
+  const RunOptions& options_;
+  const Speaker say_;
+  Machine& machine_;
+  const NodeId self_;
+  const std::string job_id_;
+  const Time began_;
+  StartNotice start_notice_{options_};
+  std::optional<Door> local_door_;
+  std::optional<MetricsServer> metrics_;
+  std::vector<Request> waiting_;
+  bool has_announced_deadlock_ = false;
+  FiguresHandler on_figures_;
+  Time figures_due_{};
+};
+
+}  // namespace sluice::launch

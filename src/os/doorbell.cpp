@@ -1,0 +1,20 @@
+#include "os/doorbell.h"
+
+#include <linux/futex.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <climits>
+
+namespace sluice::os {
+
+void Doorbell::sleep(Ticket ticket) { syscall(SYS_futex, &state_, FUTEX_WAIT, ticket, nullptr); }
+
+void Doorbell::sleep(Ticket ticket, Duration at_most) {
+  const timespec timeout{at_most.count() / 1'000'000'000, at_most.count() % 1'000'000'000};
+  syscall(SYS_futex, &state_, FUTEX_WAIT, ticket, &timeout);
+}
+
+void Doorbell::wake_all() { syscall(SYS_futex, &state_, FUTEX_WAKE, INT_MAX); }
+
+}  // namespace sluice::os

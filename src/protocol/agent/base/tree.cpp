@@ -1,0 +1,50 @@
+#include "protocol/agent/base/tree.h"
+
+#include <algorithm>
+
+namespace sluice {
+namespace {
+
+// Positions number a tree level by level, from 0 at the root. The first tree gives each parent a
+// run of consecutive positions. The second deals a level out to its parents like cards.
+std::int64_t parent_position(std::int64_t position, const JobSettings& job, Tree::Which which) {
+  const std::int64_t radix = job.tree_radix;
+  if (which == Tree::Which::kFirst) return (position - 1) / radix;
+  std::int64_t level_above = 0;
+  std::int64_t level = 1;
+  while (position >= level * radix + 1) level_above = std::exchange(level, level * radix + 1);
+  const std::int64_t width = std::min<std::int64_t>(level * radix + 1, job.shape.nodes) - level;
+  const std::int64_t parents = (width + radix - 1) / radix;
+  return level_above + (position - level) % parents;
+}
+
+}  // namespace
+
+// At most half of the positions have children, and those come first. So a second tree whose
+// positions start in the middle of the machines shares none of them with the first.
+Tree::Tree(const JobSettings& job, NodeId self, Which which)
+    : root_(which == Which::kFirst ? 0 : (job.shape.nodes + 1) / 2 % job.shape.nodes) {
+  const NodeId nodes = job.shape.nodes;
+  const auto parent_of = [&](NodeId node) {
+    const std::int64_t position = (node + nodes - root_) % nodes;
+    return static_cast<NodeId>((parent_position(position, job, which) + root_) % nodes);
+  };
+  if (self != root_) parent_ = parent_of(self);
+  for (NodeId node = 0; node < nodes; ++node) {
+    if (node != root_ && parent_of(node) == self) children_.push_back(node);
+  }
+  for (NodeId node = 0; node < nodes && !children_.empty(); ++node) {
+    int levels = 0;
+    NodeId above = node;
+    for (; above != self && above != root_; ++levels) above = parent_of(above);
+    if (above == self) height_ = std::max(height_, levels);
+  }
+}
+
+std::size_t Tree::index_of_child(NodeId sender) const {
+  const auto child = std::ranges::lower_bound(children_, sender);
+  require_of_peer(child != children_.end() && *child == sender, "record from no child");
+  return static_cast<std::size_t>(child - children_.begin());
+}
+
+}  // namespace sluice

@@ -1,0 +1,56 @@
+// How many bytes may be on their way to one machine. They decide how long a drain takes.
+#pragma once
+
+#include <algorithm>
+
+#include "base/types.h"
+#include "protocol/common/pool_pressure.h"
+
+namespace sluice {
+
+struct CreditLimits {
+  // Split evenly among all other machines, each of which may use its part without asking.
+  std::uint64_t standing_total = 2 * kMiB;
+  // What a heavy pair may use without asking, and how many such pairs a machine accepts.
+  std::uint64_t standing_heavy = 256 * kKiB;
+  std::uint32_t heavy_pairs = 24;
+  // See heavy_pairs.h. A round is this much traffic each way, and rounds that follow each other
+  // sooner than the spacing count as one. A pair that has displaced another is safe for the tenure,
+  // which bounds how many links are waiting to close.
+  std::uint64_t heavy_after = 64 * kKiB;
+  Duration heavy_spacing = std::chrono::milliseconds(20);
+  Duration heavy_tenure = std::chrono::seconds(1);
+  Duration heavy_linger = std::chrono::milliseconds(300);  // before an unused link closes
+  // Lent on request: in all, over any one link, and in one loan unless a packet needs more.
+  std::uint64_t lent_total = 4 * kMiB;
+  std::uint64_t lent_per_link = 1 * kMiB;
+  std::uint64_t largest_loan = 256 * kKiB;
+  // Loans that a frozen machine holds stop counting against those two, up to this much.
+  std::uint64_t overdue_total = 8 * kMiB;
+  std::uint64_t overdue_per_link = 1 * kMiB;
+  // Packets that have arrived for busy ranks, and no longer hold their credit. It is more than all
+  // the standing and lent credit together, so one busy rank never needs more.
+  std::uint64_t set_aside_total = 16 * kMiB;
+  // What a machine queues for its ranks while it waits for credit, split evenly among them.
+  // With packets that are withheld from busy ranks it can come to twice this; see queue_quota.h.
+  std::uint64_t queued_total = 8 * kMiB;
+
+  std::uint64_t lent_total_under(PoolPressure pressure) const {
+    if (pressure == PoolPressure::kLow) return lent_total;
+    return lent_total / (pressure == PoolPressure::kHigh ? 2 : 8);
+  }
+
+  // What is on its way when a pool overflows is sent in vain, so a small pool gets less.
+  static CreditLimits for_pool(std::uint64_t pool_bytes) {
+    CreditLimits limits;
+    const std::uint64_t share = std::max<std::uint64_t>(pool_bytes / 32, 128 * kKiB);
+    limits.standing_total = std::min(limits.standing_total, share);
+    limits.standing_heavy = std::min(limits.standing_heavy, share / 2);
+    limits.lent_total = std::min(limits.lent_total, 2 * share);
+    limits.lent_per_link = std::min(limits.lent_per_link, share);
+    limits.largest_loan = std::min(limits.largest_loan, share / 2);
+    return limits;
+  }
+};
+
+}  // namespace sluice

@@ -1,0 +1,73 @@
+// A flow is the ordered stream of packets from one machine to another. Positions in it count the
+// bytes of credit spent so far.
+#pragma once
+
+#include <memory>
+
+#include "protocol/agent/base/record.h"
+#include "protocol/agent/flow/credit_limits.h"
+#include "protocol/common/packet.h"
+
+namespace sluice {
+
+// What both ends of a machine's flows are told. The references outlive them.
+struct FlowConfig {
+  const JobSettings& job;
+  NodeId self;
+  const CreditLimits& credit;
+  std::uint64_t counter_origin;
+};
+
+struct DataBody {
+  std::uint64_t position = 0;      // where this packet starts
+  std::uint64_t epochs_ended = 0;  // how many recoveries its machine had been through
+  PacketHeader packet;
+};
+
+// Asks for credit up to `target`, replacing any earlier request.
+struct CreditRequestBody {
+  std::uint64_t position = 0;  // ahead of the data, if unused credit is being given back
+  std::uint64_t target = 0;
+  std::uint32_t spare = 0;      // a loan should go this far beyond the target
+  std::uint32_t switching = 0;  // 1: the route is about to change, so say that this has arrived
+};
+
+struct CreditBody {  // followed by a RankNotice
+  std::uint64_t limit = 0;
+  std::uint64_t standing = 0;      // how much may stay unused
+  std::uint64_t closed_ranks = 0;  // how many
+  std::uint32_t serial = 0;        // credits can pass each other when the route changes
+  std::uint16_t heavy = 0;
+  std::uint16_t may_switch = 0;
+};
+
+inline std::uint64_t credit_for(std::size_t payload_bytes) {
+  return sizeof(RecordHeader) + sizeof(DataBody) + payload_bytes;
+}
+
+// What each flow may have on its way without asking.
+inline std::uint64_t standing_share(std::uint64_t standing_total, const JobShape& shape) {
+  return standing_total / std::max(shape.nodes - 1, 1);
+}
+
+// A packet that has to wait in the agent: for credit, or for room in an inbox.
+class QueuedPacket {
+ public:
+  QueuedPacket(const PacketHeader& header, ConstBytes payload)
+      : header_(header), bytes_(payload.size()) {
+    if (payload.empty()) return;
+    payload_ = std::make_unique_for_overwrite<std::byte[]>(bytes_);
+    std::memcpy(payload_.get(), payload.data(), bytes_);
+  }
+
+  const PacketHeader& header() const { return header_; }
+  ConstBytes payload() const { return {payload_.get(), bytes_}; }
+  std::uint64_t credit() const { return credit_for(bytes_); }
+
+ private:
+  PacketHeader header_;
+  std::size_t bytes_;
+  std::unique_ptr<std::byte[]> payload_;
+};
+
+}  // namespace sluice

@@ -1,0 +1,27 @@
+// Machines stand in a grid, and have links along their row and column. A route turns once at most,
+// so a collector hears a whole job over about sqrt(N) links, in large frames.
+#pragma once
+
+#include <vector>
+
+#include "protocol/common/job_settings.h"
+
+namespace sluice {
+
+class Grid {
+ public:
+  explicit Grid(const JobSettings& job);
+
+  bool adjacent(NodeId a, NodeId b) const { return row(a) == row(b) || column(a) == column(b); }
+  NodeId first_hop(NodeId from, NodeId to) const;
+  std::vector<NodeId> neighbours(NodeId node) const;
+
+ private:
+  std::int32_t row(NodeId node) const { return node / width_; }
+  std::int32_t column(NodeId node) const { return node % width_; }
+
+  std::int32_t nodes_;
+  std::int32_t width_ = 1;
+};
+
+}  // namespace sluice

@@ -1,0 +1,252 @@
+#include "protocol/agent/flow/inflows.h"
+
+#include "base/mark.h"
+
+namespace sluice {
+
+Inflows::Inflows(const FlowConfig& config, LinkSet& links, LocalRanks& ranks,
+                 HeavyPairs& heavy_pairs)
+    : config_(config),
+      writer_(links, config.self),
+      ranks_(ranks),
+      heavy_pairs_(heavy_pairs),
+      standing_(standing_share(config.credit.standing_total, config.job.shape)),
+      inboxes_(ranks, config.credit.set_aside_total),
+      flows_(config.job.shape.nodes) {}
+
+Inflows::Flow& Inflows::flow_from(NodeId origin, NodeId via) {
+  std::unique_ptr<Flow>& flow = flows_[origin];
+  if (!flow) [[unlikely]] {
+    flow = std::make_unique<Flow>();
+    flow->origin = origin;
+    flow->limit = flow->standing = standing_;
+    flow->serial = static_cast<std::uint32_t>(config_.counter_origin);
+  }
+  if (!flow->ingress || flow->ingress->neighbour != via) [[unlikely]] {
+    Ingress& ingress = ingresses_[via];
+    ingress.neighbour = via;
+    ingress.lent.replace({}, flow->lent);
+    if (Ingress* old = std::exchange(flow->ingress, &ingress)) {
+      old->lent.replace(flow->lent, {});
+      if (flow->waiting.linked) {
+        old->waiting.erase(*flow);
+        ingress.waiting.push_back(*flow);
+        line_.include(ingress);
+      }
+    }
+  }
+  if (flow->told_notice != notice_number_) credit_due_.include(*flow);
+  return *flow;
+}
+
+void Inflows::on_data(NodeId origin, NodeId via, const DataBody& body, ConstBytes payload) {
+  const JobShape& shape = config_.job.shape;
+  const auto runs_on = [&](RankId rank, NodeId node) {
+    return rank >= 0 && rank < shape.ranks && shape.node_of(rank) == node;
+  };
+  Flow& flow = flow_from(origin, via);
+  const std::uint64_t credit = credit_for(payload.size());
+  require_of_peer(body.position == flow.arrived, "packet out of order");
+  require_of_peer(credit <= flow.limit - flow.arrived, "packet without credit");
+  require_of_peer(runs_on(body.packet.source, origin) &&
+                      runs_on(body.packet.destination, config_.self) &&
+                      payload.size() <= kMaxPayload,
+                  "misrouted packet");
+  flow.arrived += credit;
+  ++flow.packets;
+  heavy_pairs_.on_received(origin, body.packet, payload.size());
+
+  if (inboxes_.deliver(body.packet, payload)) return on_delivered(flow, credit);
+  account_loan(flow);
+}
+
+void Inflows::on_credit_request(NodeId origin, NodeId via, const CreditRequestBody& request) {
+  Flow& flow = flow_from(origin, via);
+  const std::uint64_t largest_loan = config_.credit.largest_loan + credit_for(kMaxPayload);
+  require_of_peer(request.position >= flow.arrived && request.position <= flow.limit &&
+                      request.target <= flow.limit + largest_loan && request.spare <= largest_loan,
+                  "impossible request for credit");
+  flow.wanted = request.target;
+  flow.spare = request.spare;
+  on_delivered(flow, request.position - std::exchange(flow.arrived, request.position));
+  if (request.switching) {
+    flow.switching = true;
+    credit_due_.include(flow);
+  }
+  if (flow.wanted <= flow.limit) return flow.ingress->waiting.exclude(flow);
+  if (flow.loan_end > flow.arrived && flow.limit - flow.arrived > flow.standing) {
+    // Its sender will keep that loan until it has the rest, so the rest cannot wait for the budget.
+    SLUICE_MARK("flow: a request crossed a loan");
+    return grant_request(flow);
+  }
+  flow.ingress->waiting.include(flow);
+  line_.include(*flow.ingress);
+}
+
+void Inflows::on_delivered(Flow& flow, std::uint64_t credit) {
+  flow.delivered += credit;
+  account_loan(flow);
+  const std::uint64_t standing_limit = flow.delivered + flow.standing;
+  // A flow that has asked for more gets its standing credit along with the answer.
+  const bool is_due = flow.wanted > flow.limit ? flow.wanted <= standing_limit
+                                               : standing_limit > flow.limit + flow.standing / 2;
+  if (is_due) credit_due_.include(flow);
+}
+
+void Inflows::account_loan(Flow& flow) {
+  const auto beyond_standing = [&](std::uint64_t position) {
+    return flow.limit - std::min(flow.limit, position + flow.standing);
+  };
+  const std::uint64_t unused = beyond_standing(flow.arrived);
+  if (unused > 0 && !flow.lent_at) {
+    flow.lent_at = timer_.reading();
+    timed_.push_back(flow);
+  } else if (unused == 0 && flow.lent_at) {
+    timer_.on_repaid(*std::exchange(flow.lent_at, std::nullopt));
+    timed_.exclude(flow);
+  }
+  const Loans lent{beyond_standing(flow.delivered), flow.timed.linked ? 0 : unused};
+  lent_.replace(flow.lent, lent);
+  flow.ingress->lent.replace(flow.lent, lent);
+  flow.lent = lent;
+}
+
+// A loan cannot be taken back, since its packets may be on their way. But while it is overdue the
+// others may borrow as if it had been repaid.
+void Inflows::find_overdue_loans() {
+  while (!timed_.empty() && timer_.is_overdue(*timed_.front()->lent_at)) {
+    SLUICE_MARK("flow: a loan was overdue");
+    account_loan(timed_.pop_front());
+  }
+}
+
+void Inflows::advance(Time now) {
+  deadline_ = kNever;  // unless credit is given too
+  inboxes_.advance(now, [&](const QueuedPacket& packet) {
+    on_delivered(*flows_[config_.job.shape.node_of(packet.header().source)], packet.credit());
+  });
+}
+
+void Inflows::give_credit(Time now) {
+  timer_.advance(now);
+  find_overdue_loans();
+  update_notice();
+  do {
+    lend();
+  } while (send_due_credit());
+  if (!line_.empty() && !timed_.empty()) deadline_ = now + LoanTimer::kTick;
+}
+
+// True if loans have thereby become standing credit, so that more can be lent.
+bool Inflows::send_due_credit() {
+  const std::uint64_t lent_before = lent_.bytes;
+  while (!credit_due_.empty()) send_credit(credit_due_.pop_front());
+  return lent_.bytes < lent_before;
+}
+
+// A flow hears of a change with its next credit, or when it next sends. But those that await or
+// hold extra credit hear at once that a rank has closed, and all who heard of a rank's trouble hear
+// at once that it is over.
+void Inflows::update_notice() {
+  RankNotice notice{ranks_.closed_ranks(), inboxes_.busy_ranks()};
+  if (notice == notice_) return;
+  const RankNotice before = std::exchange(notice_, std::move(notice));
+  notice_number_ = notice_.empty() ? 0 : ++notices_made_;
+  if (!std::ranges::includes(notice_.closed, before.closed) ||
+      !std::ranges::includes(notice_.busy, before.busy)) {
+    for (Flow* flow = with_notice_.front(); flow; flow = flow->has_notice.next) {
+      credit_due_.include(*flow);
+    }
+  }
+  if (std::ranges::includes(before.closed, notice_.closed)) return;
+  for (const std::unique_ptr<Flow>& flow : flows_) {
+    if (flow && (flow->waiting.linked || flow->limit - flow->delivered > standing_))
+      credit_due_.include(*flow);
+  }
+}
+
+std::uint64_t Inflows::loan_needed(const Flow& flow) const {
+  const std::uint64_t without_loan = std::max(flow.limit, flow.delivered + flow.standing);
+  return flow.wanted > without_loan ? flow.wanted + flow.spare - without_loan : 0;
+}
+
+// What the first flows in line need, up to `most`, or else what the very first one needs.
+std::uint64_t Inflows::batch_for(const Ingress& ingress, std::uint64_t most) const {
+  std::uint64_t batch = 0;
+  for (const Flow* flow = ingress.waiting.front(); flow; flow = flow->waiting.next) {
+    const std::uint64_t loan = loan_needed(*flow);
+    if (batch > 0 && batch + loan > most) break;
+    batch += loan;
+  }
+  return batch;
+}
+
+// A slow machine pays for each frame that it sends or receives, however small. So the links take
+// turns, and each waits until a whole batch can be lent: its credits then leave in one frame, and
+// its relay gets the data at about the same time and can merge that too.
+void Inflows::lend() {
+  if (line_.empty()) return;
+  const CreditLimits& limits = config_.credit;
+  const std::uint64_t total = limits.lent_total_under(ranks_.pool_pressure());
+  const auto link_has_room = [&](const Ingress& ingress, std::uint64_t more) {
+    return ingress.lent.has_room(more, limits.lent_per_link, limits.overdue_per_link);
+  };
+  const auto machine_has_room = [&](std::uint64_t more) {
+    return lent_.has_room(more, total, limits.overdue_total);
+  };
+  for (std::size_t turns = line_.size(); turns > 0; --turns) {
+    Ingress& ingress = *line_.front();
+    const std::uint64_t batch = batch_for(ingress, std::min(limits.lent_per_link, total / 4));
+    if (link_has_room(ingress, batch)) {
+      if (!machine_has_room(batch)) {
+        SLUICE_MARK("flow: the destination's budget is spent");
+        return;
+      }
+      while (Flow* flow = ingress.waiting.front()) {
+        const std::uint64_t loan = loan_needed(*flow);
+        if (!link_has_room(ingress, loan) || !machine_has_room(loan)) break;
+        grant_request(*flow);
+      }
+    }
+    line_.erase(ingress);
+    if (!ingress.waiting.empty()) line_.push_back(ingress);
+  }
+}
+
+void Inflows::grant_request(Flow& flow) {
+  flow.ingress->waiting.exclude(flow);
+  flow.lent_at.reset();  // a new loan is timed afresh
+  timed_.exclude(flow);
+  const std::uint64_t spare = loan_needed(flow) > 0 ? flow.spare : 0;
+  flow.loan_end = flow.limit = std::max(flow.limit, flow.wanted + spare);
+  account_loan(flow);
+  credit_due_.include(flow);
+}
+
+void Inflows::send_credit(Flow& flow) {
+  std::uint64_t standing = standing_;
+  // A displaced pair's credit counts as a loan until it is given back, and is not given twice.
+  const CreditLimits& limits = config_.credit;
+  const bool is_heavy = heavy_pairs_.contains(flow.origin);
+  if (is_heavy && (flow.standing >= limits.standing_heavy ||
+                   lent_.counted(limits.overdue_total) <= limits.lent_total)) {
+    standing = std::max(standing, limits.standing_heavy);
+  }
+  if (std::exchange(flow.standing, standing) > standing) SLUICE_MARK("flow: standing credit cut");
+  flow.limit = std::max(flow.limit, flow.delivered + flow.standing);
+  account_loan(flow);
+  if (flow.wanted <= flow.limit) flow.ingress->waiting.exclude(flow);
+  flow.told_notice = notice_number_;
+  if (notice_.empty()) {
+    with_notice_.exclude(flow);
+  } else {
+    with_notice_.include(flow);
+  }
+  const std::vector<RankId> tail = notice_.to_tail();
+  writer_.send_via(flow.ingress->neighbour, flow.origin, RecordKind::kCredit,
+                   CreditBody{flow.limit, flow.standing, notice_.closed.size(), ++flow.serial,
+                              is_heavy, std::exchange(flow.switching, false)},
+                   std::as_bytes(std::span(tail)));
+}
+
+}  // namespace sluice

@@ -1,0 +1,116 @@
+// The receiving ends of a machine's flows: delivery to the ranks' inboxes, and the credit that
+// bounds what is on its way here.
+#pragma once
+
+#include <unordered_map>
+#include <vector>
+
+#include "base/intrusive_list.h"
+#include "protocol/agent/flow/heavy_pairs.h"
+#include "protocol/agent/flow/inbox_queues.h"
+#include "protocol/agent/flow/loan_timer.h"
+#include "protocol/agent/flow/rank_notice.h"
+
+namespace sluice {
+
+class Inflows {
+ public:
+  Inflows(const FlowConfig& config, LinkSet& links, LocalRanks& ranks, HeavyPairs& heavy_pairs);
+
+  void on_data(NodeId origin, NodeId via, const DataBody& body, ConstBytes payload);
+  void on_credit_request(NodeId origin, NodeId via, const CreditRequestBody& request);
+  void on_heavy_pair_changed(NodeId peer) { credit_due_.include(*flows_[peer]); }
+  void advance(Time now);
+  void give_credit(Time now);
+  Time deadline() const { return std::min(deadline_, inboxes_.deadline()); }
+
+  std::uint64_t packets_received_from(NodeId node) const {
+    return flows_[node] ? flows_[node]->packets : 0;
+  }
+
+ private:
+  struct Ingress;
+
+  // Credit outstanding beyond the standing amount: of one flow, one link or the whole machine.
+  struct Loans {
+    std::uint64_t bytes = 0;
+    std::uint64_t overdue_bytes = 0;
+
+    void replace(const Loans& part, const Loans& changed) {
+      bytes += changed.bytes - part.bytes;
+      overdue_bytes += changed.overdue_bytes - part.overdue_bytes;
+    }
+    std::uint64_t counted(std::uint64_t most_overdue) const {
+      return bytes - std::min(overdue_bytes, most_overdue);
+    }
+    // A loan that is larger than the budget is made when it would be the only one.
+    bool has_room(std::uint64_t more, std::uint64_t budget, std::uint64_t most_overdue) const {
+      const std::uint64_t out = counted(most_overdue);
+      return out == 0 || more == 0 || out + more <= budget;
+    }
+  };
+
+  struct Flow {
+    NodeId origin = 0;
+    Ingress* ingress = nullptr;
+    std::uint64_t packets = 0;
+    std::uint64_t arrived = 0;
+    std::uint64_t delivered = 0;  // a count of bytes: a full inbox holds back only its own
+    std::uint64_t limit = 0;
+    std::uint64_t wanted = 0;
+    std::uint64_t spare = 0;  // see CreditRequestBody
+    Loans lent;
+    std::optional<Duration> lent_at;  // on the loan timer, until the loan has been used
+    std::uint64_t loan_end = 0;
+    std::uint64_t standing = 0;
+    std::uint64_t told_notice = 0;  // its number
+    std::uint32_t serial = 0;
+    bool switching = false;
+    ListHook<Flow> waiting;
+    ListHook<Flow> timed;
+    ListHook<Flow> credit_due;
+    ListHook<Flow> has_notice;
+  };
+
+  // A link by which flows come in. Its budget also bounds what the relay at its far end holds.
+  struct Ingress {
+    NodeId neighbour = 0;
+    Loans lent;
+    IntrusiveList<Flow, &Flow::waiting> waiting;
+    ListHook<Ingress> in_line;
+  };
+
+  Flow& flow_from(NodeId origin, NodeId via);
+  void on_delivered(Flow& flow, std::uint64_t credit);
+  void account_loan(Flow& flow);
+  std::uint64_t loan_needed(const Flow& flow) const;
+  void find_overdue_loans();
+  std::uint64_t batch_for(const Ingress& ingress, std::uint64_t most) const;
+  void lend();
+  void grant_request(Flow& flow);
+  void update_notice();
+  bool send_due_credit();
+  void send_credit(Flow& flow);
+
+  const FlowConfig config_;
+  RecordWriter writer_;
+  LocalRanks& ranks_;
+  HeavyPairs& heavy_pairs_;
+  const std::uint64_t standing_;  // of a flow that is not heavy
+  InboxQueues inboxes_;
+  std::vector<std::unique_ptr<Flow>> flows_;
+  std::unordered_map<NodeId, Ingress> ingresses_;
+  IntrusiveList<Ingress, &Ingress::in_line> line_;
+  IntrusiveList<Flow, &Flow::credit_due> credit_due_;
+  IntrusiveList<Flow, &Flow::has_notice> with_notice_;  // were last told one that is not empty
+
+  IntrusiveList<Flow, &Flow::timed> timed_;  // unused loans that are not overdue, oldest first
+  LoanTimer timer_;
+  Time deadline_ = kNever;
+  Loans lent_;
+  RankNotice notice_;
+  std::uint64_t notice_number_ = 0;  // 0 while it is empty
+  std::uint64_t notices_made_ = 0;
+};
+
+}  // namespace sluice

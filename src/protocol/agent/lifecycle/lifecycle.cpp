@@ -1,0 +1,192 @@
+#include "protocol/agent/lifecycle/lifecycle.h"
+
+#include <fmt/format.h>
+
+#include "base/mark.h"
+#include "protocol/common/liveness.h"
+
+namespace sluice {
+namespace {
+
+// A neighbour that misses the failure declares one itself when this machine falls silent.
+constexpr Duration kFailureLinger = std::chrono::seconds(1);
+
+}  // namespace
+
+Lifecycle::Lifecycle(const LifecycleConfig& config, const Tree& tree, LinkSet& links,
+                     LocalRanks& ranks, Time now)
+    : config_(config),
+      tree_(tree),
+      links_(links),
+      ranks_(ranks),
+      roster_(config.job.shape, config.self),
+      stages_(tree, config.self, links),
+      started_at_(now),
+      last_awake_(now),
+      next_watch_(now) {
+  links_.begin_start(now + config.start_timeout);
+}
+
+void Lifecycle::require_link(NodeId peer, LinkWatch watch) {
+  links_awaited_.insert(peer);
+  links_.open(peer, watch);
+}
+
+void Lifecycle::on_link_up(NodeId peer) {
+  links_awaited_.erase(peer);
+  links_up_.insert(peer);
+  if (failure_) send_failure(peer);
+}
+
+void Lifecycle::on_link_lost(NodeId peer, std::string_view what_happened, bool recovery_is_idle,
+                             Time now) {
+  const bool had_failure = failure_.has_value();
+  // Once all ranks have finalized, machines leave, and only the tree still has work to do. But
+  // none leaves while a recovery is unfinished here, and that may be waiting for any link.
+  const bool in_tree = peer == tree_.parent() || std::ranges::count(tree_.children(), peer) > 0;
+  if (stages_.current() <= Stage::kFinalize || in_tree || !recovery_is_idle) {
+    fail(fmt::format("{} {}", name_of(peer), what_happened), 1, now);
+  }
+  // The peer has been told of the failure too, since it may still hear us. We do not stay for its
+  // answer, unless the job had failed before: then the link was lost to our own pause.
+  if (!had_failure) links_up_.erase(peer);
+}
+
+void Lifecycle::on_rank_exited(RankId rank, std::int32_t exit_code, std::string_view how,
+                               Time now) {
+  if (roster_.on_exited(rank, exit_code, stages_.current())) return;
+  const bool was_early = stages_.current() <= Stage::kFinalize && exit_code == 0;
+  fail(fmt::format("rank {} {}{}", world_rank_of(config_.world_ranks, rank), how,
+                   was_early ? " before MPI_Finalize" : ""),
+       exit_code, now);
+}
+
+void Lifecycle::on_record(NodeId from, RecordKind kind, ConstBytes body, Time now) {
+  if (kind == RecordKind::kTermination) return begin_termination(from);
+  if (kind != RecordKind::kJobFailure) {
+    if (const auto job = stages_.on_record(from, kind, body)) on_stage_passed(*job, now);
+    return;
+  }
+  const auto heard = take_value<FailureBody>(body);
+  require_of_peer(heard.exit_code % 256 != 0 && body.size() <= kMaxCauseBytes,
+                  "malformed job failure");
+  const JobFailure failure{heard.declared_by,
+                           heard.exit_code,
+                           {reinterpret_cast<const char*>(body.data()), body.size()}};
+  if (from == 1) deputys_failure_ = failure;
+  adopt(failure, now);
+}
+
+void Lifecycle::begin_termination(NodeId from) {
+  if (std::exchange(is_terminating_, true)) return;
+  // Ranks need each other only between MPI_Init and MPI_Finalize.
+  if (has_ended() || stages_.current() != Stage::kFinalize) return;
+  RecordWriter writer(links_, config_.self);
+  const auto tell = [&](NodeId peer) {
+    if (peer != from) writer.send(peer, RecordKind::kTermination, std::int32_t{0});
+  };
+  if (!tree_.is_root()) tell(tree_.parent());
+  for (const NodeId child : tree_.children()) tell(child);
+}
+
+std::string Lifecycle::name_of(NodeId node) const {
+  if (config_.host_names.empty()) return fmt::format("machine {}", node);
+  return fmt::format("machine {} ({})", node, config_.host_names.at(node));
+}
+
+void Lifecycle::fail(std::string_view what, std::int32_t exit_code, Time now) {
+  std::string cause = fmt::format("{}; seen by {} at {:.1f} s into the job", what,
+                                  name_of(config_.self), in_seconds(now - started_at_));
+  cause.resize(std::min(cause.size(), kMaxCauseBytes));
+  adopt({config_.self, exit_code % 256 == 0 ? 1 : exit_code, std::move(cause)}, now);
+}
+
+void Lifecycle::adopt(JobFailure failure, Time now) {
+  if (has_ended()) return;
+  failure_ = std::move(failure);
+  exit_code_ = failure_->exit_code;
+  ranks_.on_job_failed(*failure_);
+  for (const NodeId peer : links_up_) {
+    if (links_.is_ready(peer)) send_failure(peer);
+  }
+  links_.begin_closing();
+  leave_by_ = now + kFailureLinger;
+}
+
+void Lifecycle::send_failure(NodeId peer) {
+  RecordWriter(links_, config_.self)
+      .send(peer, RecordKind::kJobFailure, FailureBody{failure_->declared_by, failure_->exit_code},
+            std::as_bytes(std::span(failure_->cause)));
+}
+
+void Lifecycle::watch_self(Time now) {
+  const Duration pause = now - std::exchange(last_awake_, now);
+  if (has_ended() && pause > 2 * kHeartbeatInterval) leave_by_ += pause;  // it could not speak
+  if (pause <= config_.job.silence_limit.with_slack()) return;
+  SLUICE_MARK("failure: a machine found that it had been stopped");
+  fail(fmt::format("{} was stopped for {:.1f} s, which is longer than --silence-limit",
+                   name_of(config_.self), in_seconds(pause)),
+       1, now);
+}
+
+void Lifecycle::watch_ranks(Time now) {
+  next_watch_ = now + kHeartbeatInterval;
+  if (stages_.current() > Stage::kFinalize) return;
+  const SilenceLimit& limit = config_.job.silence_limit;
+  if (const std::optional<RankId> rank = roster_.find_silent(ranks_, limit.with_slack(), now)) {
+    fail(fmt::format("rank {} has been stopped for more than {}",
+                     world_rank_of(config_.world_ranks, *rank), limit.text()),
+         1, now);
+  }
+}
+
+void Lifecycle::advance(bool recovery_is_idle, Time now) {
+  if (now >= next_watch_) watch_ranks(now);
+  while (!failure_ && links_awaited_.empty() && stages_.awaits_only_this_machine() &&
+         roster_.has_reached(stages_.current()) &&
+         (stages_.current() != Stage::kExit || recovery_is_idle)) {
+    StageSummary own = roster_.summary();
+    own.totals = machine_totals(ranks_, links_);
+    if (const auto job = stages_.reach(own)) on_stage_passed(*job, now);
+  }
+}
+
+void Lifecycle::consider_leaving(Time now) {
+  if (has_ended()) has_left_ |= now >= leave_by_ || last_word_is_delivered();
+}
+
+void Lifecycle::on_stage_passed(const StageSummary& job, Time now) {
+  if (job.a_joined_rank >= 0 && job.an_absent_rank >= 0) {
+    return fail(fmt::format("rank {} exited without calling MPI_Init",
+                            world_rank_of(config_.world_ranks, job.an_absent_rank)),
+                1, now);
+  }
+  // No rank runs while any machine is still as patient as a start needs it to be. Cut off at that
+  // moment, such a machine would take minutes to fail.
+  if (job.stage == Stage::kStart) return links_.end_start(now);
+  if (job.stage == Stage::kWatch) return ranks_.on_job_started();
+  if (job.stage == Stage::kFinalize) return ranks_.on_job_finalized();
+  exit_code_ = job.exit_code;
+  links_.begin_closing();
+  leave_by_ = now + kDefaultSilenceLimit;
+}
+
+bool Lifecycle::last_word_is_delivered() const {
+  const auto is_delivered = [&](NodeId peer) { return links_.is_delivered(peer); };
+  if (failure_) return links_awaited_.empty() && std::ranges::all_of(links_up_, is_delivered);
+  // The parent stays until it has this machine's acknowledgement.
+  return std::ranges::all_of(tree_.children(), is_delivered) &&
+         (tree_.is_root() || links_.is_written(tree_.parent()));
+}
+
+std::optional<std::int32_t> Lifecycle::exit_code() const {
+  return has_left_ ? std::optional(exit_code_) : std::nullopt;
+}
+
+JobTotals Lifecycle::totals() const {
+  JobTotals totals = machine_totals(ranks_, links_);
+  totals.merge(stages_.totals_below());
+  return totals;
+}
+
+}  // namespace sluice

@@ -1,0 +1,57 @@
+// The four points that a job passes as a whole. Each is a fan-in and a fan-out on the tree.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "protocol/agent/base/job_totals.h"
+#include "protocol/agent/base/tree.h"
+
+namespace sluice {
+
+enum class Stage : std::int32_t {
+  kStart,     // all links are up, and every rank has called MPI_Init, or none ever will
+  kWatch,     // every machine knows that, and so holds its links to the silence limit
+  kFinalize,  // every rank has called MPI_Finalize
+  kExit,      // every rank has exited
+  kOver,
+};
+
+// What a subtree knows on reaching a stage.
+struct StageSummary {
+  Stage stage = Stage::kStart;
+  std::int32_t exit_code = 0;
+  RankId a_joined_rank = -1;
+  RankId an_absent_rank = -1;  // exited without ever joining
+  JobTotals totals;
+
+  void merge(const StageSummary& other);
+};
+
+class Stages {
+ public:
+  Stages(const Tree& tree, NodeId self, LinkSet& links)
+      : tree_(tree), writer_(links, self), children_(tree.child_count()) {}
+
+  Stage current() const { return current_; }
+  bool awaits_only_this_machine() const { return !reported_ && reached_ == children_.size(); }
+
+  // These return the whole job's summary if the current stage has thereby been passed.
+  std::optional<StageSummary> reach(StageSummary own);
+  std::optional<StageSummary> on_record(NodeId from, RecordKind kind, ConstBytes body);
+
+  // As of the last stage that each child reached.
+  JobTotals totals_below() const;
+
+ private:
+  StageSummary pass(const StageSummary& job);
+
+  const Tree& tree_;
+  RecordWriter writer_;
+  Stage current_ = Stage::kStart;
+  std::vector<std::optional<StageSummary>> children_;
+  std::size_t reached_ = 0;
+  bool reported_ = false;
+};
+
+}  // namespace sluice

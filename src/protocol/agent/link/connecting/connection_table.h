@@ -1,0 +1,46 @@
+// Owns a machine's connections, and bounds the number and age of those not yet authenticated.
+#pragma once
+
+#include <unordered_map>
+
+#include "protocol/agent/link/connecting/connection.h"
+
+namespace sluice::link {
+
+inline constexpr std::size_t kLobbySize = 256;
+inline constexpr Duration kHandshakeLimit = std::chrono::seconds(10);
+
+// An accepted connection waits in the lobby, where newcomers push out the oldest. A hello that
+// only a real peer can have made takes it out of there, beyond the reach of any flood.
+class ConnectionTable {
+ public:
+  explicit ConnectionTable(Wire& wire) : wire_(wire) {}
+
+  Connection& dial(NodeId peer, Time now);
+  void admit_to_lobby(ConnectionId id, Time now);
+  void leave_lobby(Connection& connection, Time now);
+  void establish(Connection& connection);
+  void close(Connection& connection);
+  void forget(Connection& connection);  // the wire has closed it already
+  // The next message of a peer's handshake may have been waiting all that time.
+  void on_own_pause(Duration length);
+
+  Connection* find(ConnectionId id);
+  Connection* oldest_in_lobby() const { return lobby_.front(); }
+  bool lobby_is_full() const { return lobby_.size() >= kLobbySize; }
+  Connection* next_to_expire() const;
+
+ private:
+  using Queue = IntrusiveList<Connection, &Connection::unfinished>;
+
+  Connection& add(ConnectionId id, Connection::Stage stage);
+  void enqueue(Connection& connection, bool in_lobby, Time now);
+  void dequeue(Connection& connection);
+
+  Wire& wire_;
+  std::unordered_map<ConnectionId, Connection> connections_;
+  Queue lobby_;
+  Queue with_peers_;  // the other unfinished handshakes
+};
+
+}  // namespace sluice::link

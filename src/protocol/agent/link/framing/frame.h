@@ -1,0 +1,52 @@
+// A frame on the wire: a header, whole records, and a tag over both. See docs/links.md.
+#pragma once
+
+#include <bit>
+#include <cstring>
+
+#include "base/types.h"
+#include "protocol/common/crypto/one_time_tags.h"
+
+namespace sluice::link {
+
+static_assert(std::endian::native == std::endian::little, "the wire format is little-endian");
+
+inline constexpr std::uint64_t kWantsHeartbeats = 1;
+
+struct FrameHeader {
+  std::uint32_t record_bytes = 0;  // 0 in a frame that only acknowledges; those have no number
+  std::uint32_t length_check = 0;  // ~record_bytes, so that nobody waits for a corrupted length
+  std::uint64_t number = 0;
+  std::uint64_t acknowledged = 0;  // the next number that the sender of this frame expects
+  std::uint64_t flags = 0;
+};
+static_assert(sizeof(FrameHeader) == 32);
+
+inline constexpr std::size_t kFrameOverhead = sizeof(FrameHeader) + kTagBytes;
+inline constexpr std::size_t kMaxFrameBytes = 264 * kKiB;  // four of the largest records fit
+
+inline FrameHeader header_for(std::size_t record_bytes, std::uint64_t number) {
+  const auto length = static_cast<std::uint32_t>(record_bytes);
+  return {.record_bytes = length, .length_check = ~length, .number = number};
+}
+
+inline std::size_t frame_bytes(const FrameHeader& header) {
+  return kFrameOverhead + header.record_bytes;
+}
+
+inline bool has_sound_length(const FrameHeader& header) {
+  return header.length_check == ~header.record_bytes && frame_bytes(header) <= kMaxFrameBytes;
+}
+
+// Frames start at any alignment.
+inline FrameHeader load_header(const std::byte* frame) {
+  FrameHeader header;
+  std::memcpy(&header, frame, sizeof header);
+  return header;
+}
+
+inline void store_header(std::byte* frame, const FrameHeader& header) {
+  std::memcpy(frame, &header, sizeof header);
+}
+
+}  // namespace sluice::link

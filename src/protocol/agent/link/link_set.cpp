@@ -1,0 +1,209 @@
+#include "protocol/agent/link/link_set.h"
+
+#include "base/mark.h"
+#include "protocol/agent/link/connecting/handshaker.h"
+#include "protocol/agent/link/first_dials.h"
+
+namespace sluice {
+namespace {
+
+using link::Connection;
+
+static_assert(kMaxRecordBytes + link::kFrameOverhead <= link::kMaxFrameBytes);
+
+// Waking this long after a deadline means that the machine was stopped, not merely busy.
+constexpr Duration kOwnPauseAfter = std::chrono::milliseconds(400);
+
+bool is_established(const Connection& connection) {
+  return connection.stage == Connection::Stage::kEstablished;
+}
+
+}  // namespace
+
+struct LinkSet::Parts {
+  Parts(const LinkConfig& config, Wire& wire, LinkListener& listener, Time now)
+      : context{config, wire, listener}, last_seen(now) {}
+
+  Time deadline() const {
+    if (links.has_touched()) return last_seen;
+    return std::min(
+        {links.next_timer(), handshaker.deadline(), std::max(first_dials.deadline(), last_seen)});
+  }
+
+  void observe(Time now) {
+    const Duration gap = now - last_seen;
+    const bool was_paused = gap > kOwnPauseAfter && now - kOwnPauseAfter > deadline();
+    last_seen = now;
+    if (!was_paused) [[likely]]
+      return;
+    SLUICE_MARK("link: woke from a pause");
+    context.connections.on_own_pause(gap);
+    links.touch_all([&](link::Link& link) { link.on_own_pause(gap, now); });
+  }
+
+  void open(NodeId peer, LinkWatch watch, link::Need need) {
+    SLUICE_CHECK(peer >= 0 && peer < context.config.nodes && peer != context.config.self);
+    link::Link& link = links.touch(peer);
+    link.open(watch);
+    link.set_need(need, last_seen);
+    link.await_first_contact(last_seen);
+    if (!link.has_found_path()) first_dials.enqueue(peer, watch);
+  }
+
+  // Null for a connection that was closed here while its event was on the way.
+  Connection* on_event(ConnectionId id, Time now) {
+    observe(now);
+    return context.connections.find(id);
+  }
+
+  link::Context context;
+  link::LinkTable links{context};
+  link::Handshaker handshaker{context, links};
+  link::FirstDials first_dials{context.config, links};
+  Time last_seen;
+};
+
+LinkSet::LinkSet(const LinkConfig& config, Wire& wire, LinkListener& listener, Time now)
+    : parts_(std::make_unique<Parts>(config, wire, listener, now)) {
+  if (config.nodes > 1) link::prepare_cryptography();
+}
+
+LinkSet::~LinkSet() = default;
+
+void LinkSet::begin_start(Time deadline) {
+  parts_->context.start_deadline = deadline;
+  parts_->links.touch_all([](link::Link&) {});
+}
+
+void LinkSet::end_start(Time now) {
+  parts_->context.start_deadline.reset();
+  parts_->links.touch_all([&](link::Link& link) { link.on_job_started(now); });
+}
+
+bool LinkSet::is_starting() const { return parts_->context.start_deadline.has_value(); }
+
+std::vector<AwaitedLink> LinkSet::awaited(Time now) const {
+  std::vector<AwaitedLink> awaited;
+  parts_->links.for_each([&](const link::Link& link) {
+    if (const auto waited = link.time_awaited(now)) awaited.push_back({link.peer(), *waited});
+  });
+  return awaited;
+}
+
+void LinkSet::open(NodeId peer, LinkWatch watch) {
+  parts_->open(peer, watch, link::Need::kForGood);
+}
+
+void LinkSet::open_for_now(NodeId peer) {
+  parts_->open(peer, LinkWatch::kWhileInUse, link::Need::kForNow);
+}
+
+void LinkSet::release(NodeId peer) {
+  parts_->links.touch(peer).set_need(link::Need::kOver, parts_->last_seen);
+}
+
+bool LinkSet::is_ready(NodeId peer) const {
+  return is_up(peer) && !parts_->links.find(peer)->is_resting();
+}
+
+bool LinkSet::is_up(NodeId peer) const {
+  const link::Link* link = parts_->links.find(peer);
+  return link && link->is_up();
+}
+
+Bytes LinkSet::append(NodeId peer, std::size_t record_bytes) {
+  link::Link& link = parts_->links.touch(peer);
+  SLUICE_CHECK(link.is_open() && record_bytes > 0 && record_bytes <= kMaxRecordBytes);
+  return link.append(record_bytes);
+}
+
+bool LinkSet::is_delivered(NodeId peer) const {
+  const link::Link* link = parts_->links.find(peer);
+  return !link || link->is_delivered();
+}
+
+bool LinkSet::is_written(NodeId peer) const {
+  const link::Link* link = parts_->links.find(peer);
+  return !link || link->is_written();
+}
+
+void LinkSet::begin_closing() {
+  if (!std::exchange(parts_->context.closing, true)) parts_->links.touch_all([](link::Link&) {});
+}
+
+void LinkSet::share_port_with(LinkGuests& guests) { parts_->context.guests = &guests; }
+
+void LinkSet::on_accepted(ConnectionId id, Time now) {
+  parts_->observe(now);
+  parts_->handshaker.on_accepted(id, now);
+}
+
+void LinkSet::on_connected(ConnectionId id, Time now) {
+  if (Connection* connection = parts_->on_event(id, now)) {
+    parts_->handshaker.on_connected(*connection);
+  } else if (LinkGuests* guests = parts_->context.guests) {
+    guests->on_connected(id);
+  }
+}
+
+void LinkSet::on_bytes(ConnectionId id, ConstBytes bytes, Time now) {
+  Connection* connection = parts_->on_event(id, now);
+  if (!connection && parts_->context.guests) parts_->context.guests->on_bytes(id, bytes);
+  if (!connection) return;
+  if (!is_established(*connection) && !parts_->handshaker.on_bytes(*connection, bytes, now)) return;
+  if (!bytes.empty()) parts_->links.touch(connection->link->peer()).on_bytes(bytes, now);
+}
+
+void LinkSet::on_writable(ConnectionId id, Time now) {
+  Connection* connection = parts_->on_event(id, now);
+  if (!connection && parts_->context.guests) parts_->context.guests->on_writable(id);
+  if (!connection) return;
+  if (!is_established(*connection)) return parts_->handshaker.on_writable(*connection);
+  connection->blocked = false;
+  parts_->links.touch(connection->link->peer());
+}
+
+void LinkSet::on_closed(ConnectionId id, Time now) {
+  if (Connection* connection = parts_->on_event(id, now)) {
+    parts_->handshaker.on_closed(*connection, now);
+  } else if (LinkGuests* guests = parts_->context.guests) {
+    guests->on_closed(id);
+  }
+}
+
+void LinkSet::on_refused(ConnectionId id, Time now) {
+  const Connection* connection = parts_->on_event(id, now);
+  if (connection && connection->link) connection->link->on_dial_refused(now);
+  on_closed(id, now);
+}
+
+Bytes LinkSet::place_for_next_bytes(ConnectionId id) {
+  Connection* connection = parts_->context.connections.find(id);
+  return connection && connection->session ? connection->session->reader.missing_part() : Bytes();
+}
+
+std::optional<std::size_t> LinkSet::most_bytes_to_read(ConnectionId id) const {
+  return parts_->context.guests ? parts_->context.guests->most_bytes_to_read(id) : std::nullopt;
+}
+
+bool LinkSet::drop_a_stranger(Time now) {
+  parts_->observe(now);
+  return parts_->handshaker.drop_oldest_stranger(now);
+}
+
+void LinkSet::advance(Time now) {
+  parts_->observe(now);
+  parts_->handshaker.expire(now);
+  parts_->first_dials.advance(now);
+  parts_->links.advance(now);
+}
+
+Time LinkSet::deadline() const { return parts_->deadline(); }
+
+LinkCounters LinkSet::counters() const {
+  LinkCounters counters = parts_->context.counters;
+  counters.buffer_bytes = parts_->context.buffers.bytes_in_use();
+  return counters;
+}
+
+}  // namespace sluice

@@ -1,0 +1,104 @@
+// One machine's links: authenticated, exactly-once, ordered record streams that survive resets.
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "protocol/agent/link/wire.h"
+#include "protocol/common/job_settings.h"
+
+namespace sluice {
+
+inline constexpr std::size_t kMaxRecordBytes = 65 * kKiB;
+
+struct LinkConfig {
+  NodeId self = 0;
+  std::int32_t nodes = 1;
+  JobKey key{};
+  std::uint64_t counter_origin = 0;  // tests start the counters near their wrap-around
+  SilenceLimit silence_limit{};
+  Duration rest_after{};  // for a released link: time for the peer to stop using it too
+};
+
+enum class LinkWatch : std::uint8_t {
+  kWhileInUse,  // silence counts only while something is unacknowledged
+  kAlways,      // heartbeats both ways; the links of the tree
+};
+
+struct LinkCounters {
+  std::uint64_t links = 0;  // the most at any time, not counting those at rest
+  std::uint64_t reconnects = 0;
+  std::uint64_t corrupt_frames = 0;
+  std::uint64_t strangers_dropped = 0;
+  std::uint64_t buffer_bytes = 0;  // held now, for replay and for unfinished frames
+};
+
+struct AwaitedLink {
+  NodeId peer = 0;
+  Duration waited{};  // zero while its turn to dial has not come
+};
+
+class LinkSet {
+ public:
+  LinkSet(const LinkConfig& config, Wire& wire, LinkListener& listener, Time now);
+  ~LinkSet();
+
+  // While a job starts, its network may be far slower than later. Between these calls no link is
+  // lost for its silence before the deadline, and one that has not come up by then is lost. At any
+  // other time a link may take as long as it likes to come up.
+  void begin_start(Time deadline);
+  void end_start(Time now);
+  bool is_starting() const;
+  // Those that are not up, or have long been silent.
+  std::vector<AwaitedLink> awaited(Time now) const;
+
+  // From above. A link that the peer opened needs no open() here. Calling it again is harmless.
+  void open(NodeId peer, LinkWatch watch);
+  bool is_up(NodeId peer) const;
+  // Opens a link that may be released later. Unless open() has been called for it too, a released
+  // link rests once it has been idle for a moment: it closes its connection. A record that is
+  // appended to it at either end still arrives, after a new handshake.
+  void open_for_now(NodeId peer);
+  void release(NodeId peer);
+  // Up, and not resting. If it is not, the listener hears when it is.
+  bool is_ready(NodeId peer) const;
+  // Room for one record on an open link, up or not, to be filled before the next call. It never
+  // refuses: the layer above bounds what it has in flight.
+  Bytes append(NodeId peer, std::size_t record_bytes);
+  // Whether the peer has acknowledged all that was appended.
+  bool is_delivered(NodeId peer) const;
+  // Whether the connection, if there is one, has taken all that was to be written.
+  bool is_written(NodeId peer) const;
+  // The job is ending: from now on, acknowledge at once.
+  void begin_closing();
+
+  // The events of connections that are not the links' own go to them.
+  void share_port_with(LinkGuests& guests);
+
+  // From below. Those that take the time may call the listener.
+  void on_accepted(ConnectionId connection, Time now);
+  void on_connected(ConnectionId connection, Time now);
+  void on_bytes(ConnectionId connection, ConstBytes bytes, Time now);
+  void on_writable(ConnectionId connection, Time now);
+  void on_closed(ConnectionId connection, Time now);
+  // In place of on_closed(), for a dial that found nothing listening at the peer's port.
+  void on_refused(ConnectionId connection, Time now);
+  // Optional, and often empty. Bytes that are read to here before on_bytes() need not be copied.
+  Bytes place_for_next_bytes(ConnectionId connection);
+  // Mostly there is no limit. If there is, further bytes must stay in the connection.
+  std::optional<std::size_t> most_bytes_to_read(ConnectionId connection) const;
+  // For a wire that is out of descriptors: closes the oldest unidentified connection, if any.
+  bool drop_a_stranger(Time now);
+
+  // Seals and writes what was appended, and runs the timers. Cheap when there is nothing to do.
+  void advance(Time now);
+  Time deadline() const;
+
+  LinkCounters counters() const;
+
+ private:
+  struct Parts;
+  std::unique_ptr<Parts> parts_;
+};
+
+}  // namespace sluice

@@ -1,0 +1,61 @@
+// The two sides of the link layer: byte streams below it, and whole records above it.
+#pragma once
+
+#include <optional>
+#include <string_view>
+
+#include "base/types.h"
+
+namespace sluice {
+
+// What the transport knows of the bytes written to a connection. A peer that is only short of
+// processor time causes no resending, since its kernel answers for it.
+struct SendProgress {
+  std::uint64_t bytes_across = 0;
+  bool is_resending = false;  // the next ones have gone unanswered, and it waits ever longer
+};
+
+// Byte streams that may be reset, stall, be corrupted or come from strangers.
+// No call here calls back into the links.
+class Wire {
+ public:
+  virtual ~Wire() = default;
+  // Answered later by LinkSet::on_connected, on_refused or on_closed, or never.
+  virtual ConnectionId dial(NodeId peer) = 0;
+  // Returns how much was taken. After a short write, LinkSet::on_writable follows.
+  virtual std::size_t write(ConnectionId connection, std::span<const ConstBytes> pieces) = 0;
+  virtual SendProgress send_progress(ConnectionId connection) = 0;
+  // Frames that are not across yet may be dropped.
+  virtual void close(ConnectionId connection) = 0;
+  virtual void fill_random(Bytes out) = 0;
+};
+
+// Connections that share the links' wire and port, but belong to no link. A call about a connection
+// that is not one of theirs does nothing.
+class LinkGuests {
+ public:
+  virtual ~LinkGuests() = default;
+  // A caller has said hello. False if that is not an authentic hello of a guest.
+  virtual bool adopt(ConnectionId connection, ConstBytes hello, Time now) = 0;
+  virtual void on_connected(ConnectionId connection) = 0;
+  virtual void on_bytes(ConnectionId connection, ConstBytes bytes) = 0;
+  virtual void on_writable(ConnectionId connection) = 0;
+  virtual void on_closed(ConnectionId connection) = 0;
+  virtual std::optional<std::size_t> most_bytes_to_read(ConnectionId connection) const = 0;
+};
+
+// These may call LinkSet::open and append.
+class LinkListener {
+ public:
+  virtual ~LinkListener() = default;
+  // One or more whole records, back to back, exactly once and in the order of their appending.
+  // They lie at any alignment, and only until this returns.
+  virtual void on_records(NodeId peer, ConstBytes records, Time now) = 0;
+  // The first time that the link is authenticated, and again after each rest.
+  virtual void on_link_up(NodeId peer) = 0;
+  // The peer has been silent past the limit. Reported once. The text follows the peer's name, as
+  // in "was silent for 10.9 s".
+  virtual void on_link_lost(NodeId peer, std::string_view what_happened, Time now) = 0;
+};
+
+}  // namespace sluice

@@ -1,0 +1,287 @@
+#include "protocol/agent/machine.h"
+
+#include <fmt/format.h>
+
+#include "base/mark.h"
+#include "protocol/agent/flow/inflows.h"
+#include "protocol/agent/flow/outflows.h"
+#include "protocol/agent/lifecycle/lifecycle.h"
+#include "protocol/agent/recovery/recovery.h"
+#include "protocol/agent/status/status_digests.h"
+#include "protocol/agent/status/status_poll.h"
+
+namespace sluice {
+namespace {
+
+FlowConfig flow_config(const MachineConfig& config) {
+  return {config.job, config.self, config.credit, config.counter_origin};
+}
+
+}  // namespace
+
+struct Machine::Parts final : LinkListener, Recovery::Traffic, StatusPoll::Subject {
+  Parts(const MachineConfig& machine_config, Wire& machine_wire, LocalRanks& local_ranks, Time now)
+      : config(machine_config),
+        wire(machine_wire),
+        ranks(local_ranks),
+        grid(config.job),
+        tree(config.job, config.self),
+        links({config.self, config.job.shape.nodes, config.key, config.counter_origin,
+               config.job.silence_limit, config.credit.heavy_linger},
+              wire, *this, now),
+        recovery(config.job, config.recovery, config.self, links, *this, now),
+        heavy_pairs(config.credit, config.job.shape.nodes),
+        outflows(flow_config(config), grid, heavy_pairs, links, recovery),
+        inflows(flow_config(config), links, ranks, heavy_pairs),
+        lifecycle(
+            {config.job, config.self, config.host_names, config.world_ranks, config.start_timeout},
+            tree, links, ranks, now),
+        digests(config.job.shape, config.self, tree, links, ranks, now),
+        status_poll(config.job.shape, config.self, grid, links, *this) {
+    if (!tree.is_root()) lifecycle.require_link(tree.parent(), LinkWatch::kAlways);
+    for (const NodeId child : tree.children()) lifecycle.require_link(child, LinkWatch::kAlways);
+    for (const NodeId neighbour : recovery.neighbours()) {
+      lifecycle.require_link(neighbour, LinkWatch::kWhileInUse);
+    }
+    for (const NodeId neighbour : grid.neighbours(config.self)) {
+      lifecycle.require_link(neighbour, LinkWatch::kWhileInUse);
+    }
+  }
+
+  void on_records(NodeId peer, ConstBytes records, Time now) override {
+    lifecycle.watch_self(now);
+    try {
+      while (!records.empty()) on_record(peer, records, now);
+    } catch (const ProtocolViolation& violation) {
+      lifecycle.fail(
+          fmt::format("{} broke the protocol: {}", lifecycle.name_of(peer), violation.what()), 1,
+          now);
+    }
+  }
+
+  void on_record(NodeId peer, ConstBytes& records, Time now) {
+    const ConstBytes whole = records;
+    const auto header = take_value<RecordHeader>(records);
+    const auto is_machine = [&](NodeId node) { return node >= 0 && node < config.job.shape.nodes; };
+    require_of_peer(
+        header.body_bytes <= std::min(records.size(), kMaxRecordBytes - sizeof header) &&
+            is_machine(header.origin) && header.origin != config.self &&
+            is_machine(header.destination),
+        "malformed record");
+    const ConstBytes body = records.first(header.body_bytes);
+    records = records.subspan(header.body_bytes);
+    if (lifecycle.has_ended() && header.kind != RecordKind::kJobFailure) return;
+    if (header.destination == config.self) return dispatch(peer, header, body, now);
+
+    // A relay never has to refuse a record: the destination's credit has already bounded what it
+    // can be given.
+    require_of_peer(header.kind <= RecordKind::kCredit && header.origin == peer &&
+                        grid.adjacent(config.self, header.destination),
+                    "record that cannot be relayed");
+    const Bytes room = links.append(header.destination, sizeof header + header.body_bytes);
+    std::memcpy(room.data(), whole.data(), room.size());
+    if (header.kind == RecordKind::kData) recovery.drain().on_relayed(peer, header.destination);
+  }
+
+  void dispatch(NodeId peer, const RecordHeader& header, ConstBytes body, Time now) {
+    switch (header.kind) {
+      case RecordKind::kData: {
+        auto data = take_value<DataBody>(body);
+        if (data.epochs_ended < recovery.epochs_ended()) {
+          SLUICE_MARK("recovery: a fenced packet arrived after the resume");
+          data.packet.flags |= kLate;
+        }
+        recovery.on_data(peer, now);
+        return inflows.on_data(header.origin, peer, data, body);
+      }
+      case RecordKind::kCreditRequest: {
+        const auto request = take_value<CreditRequestBody>(body);
+        // A direct link that is given up will close, and no drain should have to open it again.
+        if (request.switching && peer == header.origin &&
+            config.job.recovery != RecoveryScope::kLocal) {
+          recovery.drain().acknowledge(peer);
+        }
+        return inflows.on_credit_request(header.origin, peer, request);
+      }
+      case RecordKind::kCredit: {
+        const auto credit = take_value<CreditBody>(body);
+        return outflows.on_credit(header.origin, credit, body);
+      }
+      case RecordKind::kStop:
+      case RecordKind::kDrainReport:
+      case RecordKind::kResume:
+      case RecordKind::kDrainAck:
+      case RecordKind::kTimingRequest:
+      case RecordKind::kTimingReply:
+        return recovery.on_record(peer, header.kind, body, now);
+      case RecordKind::kStageReached:
+      case RecordKind::kStagePassed:
+      case RecordKind::kJobFailure:
+      case RecordKind::kTermination:
+        return lifecycle.on_record(peer, header.kind, body, now);
+      case RecordKind::kStatusDigest:
+        return digests.on_record(peer, body);
+      case RecordKind::kStatusRequest:
+      case RecordKind::kStatusReply:
+        return status_poll.on_record(header.kind, body, now);
+    }
+    throw ProtocolViolation("record of an unknown kind");
+  }
+
+  void on_link_up(NodeId peer) override {
+    lifecycle.on_link_up(peer);
+    if (!lifecycle.has_ended()) outflows.on_link_up(peer);
+  }
+  void on_link_lost(NodeId peer, std::string_view what_happened, Time now) override {
+    lifecycle.watch_self(now);
+    lifecycle.on_link_lost(peer, what_happened, recovery.is_idle(), now);
+  }
+
+  void on_stop() override {
+    ranks.set_stopped(true);
+    if (broker) broker->begin_drain(ranks.read_clock());
+  }
+  void on_resume() override {
+    if (broker) broker->end_drain();
+    ranks.set_stopped(false);
+  }
+  std::vector<NodeId> undrained_machines() const override {
+    return broker ? broker->undrained_machines() : std::vector<NodeId>();
+  }
+  void write_links(Time now) override { links.advance(now); }
+  Time read_clock() const override { return ranks.read_clock(); }
+  void on_recovered(RankId rank) override { ranks.on_recovered(rank); }
+
+  MachineStatus machine_status(Time now) const override {
+    return {machine_totals(ranks, links), recovery.progress(now), lifecycle.stage()};
+  }
+  RankStatus rank_status(RankId rank, Time now) const override {
+    return ranks.status_of(rank, now);
+  }
+  const RecoveryLog& recovery_log() const override { return recovery.log(); }
+
+  void observe(Time now) {
+    if (lifecycle.stage() <= Stage::kFinalize) {
+      const std::optional<DeadlockEvidence> job = digests.advance(now);
+      if (job && job->looks_like_deadlock() && !deadlock_is_proved) status_poll.begin(now);
+    }
+    if (std::unique_ptr<JobSnapshot> fresh = status_poll.advance(now)) {
+      deadlock_is_proved |= fresh->proves_deadlock();
+      snapshot = std::move(fresh);
+    }
+  }
+
+  const MachineConfig config;
+  Wire& wire;
+  LocalRanks& ranks;
+  Grid grid;
+  Tree tree;
+  LinkSet links;
+  Recovery recovery;
+  HeavyPairs heavy_pairs;
+  Outflows outflows;
+  Inflows inflows;
+  Lifecycle lifecycle;
+  StatusDigests digests;
+  StatusPoll status_poll;
+  std::optional<ConnectionBroker> broker;
+  std::unique_ptr<JobSnapshot> snapshot;
+  bool deadlock_is_proved = false;
+};
+
+Machine::Machine(const MachineConfig& config, Wire& wire, LocalRanks& ranks, Time now)
+    : parts_(std::make_unique<Parts>(config, wire, ranks, now)) {}
+
+Machine::~Machine() = default;
+
+const MachineConfig& Machine::config() const { return parts_->config; }
+LinkSet& Machine::links() { return parts_->links; }
+
+ConnectionBroker& Machine::open_broker(RankSockets& sockets) {
+  const MachineConfig& config = parts_->config;
+  ConnectionBroker& broker =
+      parts_->broker.emplace(config.job.shape, config.self, config.key, parts_->wire, sockets);
+  parts_->links.share_port_with(broker);
+  return broker;
+}
+
+bool Machine::accepts_from(RankId rank) const {
+  return parts_->outflows.accepts_from(rank) && !parts_->lifecycle.has_ended();
+}
+void Machine::submit(const PacketHeader& header, ConstBytes payload) {
+  parts_->outflows.submit(header, payload);
+}
+
+void Machine::on_overflow(RankId rank, Time rejected_at) {
+  parts_->recovery.on_overflow(rank, rejected_at);
+}
+void Machine::on_rank_joined(RankId rank) { parts_->lifecycle.roster().on_joined(rank); }
+void Machine::on_rank_finalizing(RankId rank) { parts_->lifecycle.roster().on_finalizing(rank); }
+void Machine::on_rank_exited(RankId rank, std::int32_t exit_code, std::string_view how, Time now) {
+  parts_->lifecycle.on_rank_exited(rank, exit_code, how, now);
+}
+void Machine::fail(std::string_view what, std::int32_t exit_code, Time now) {
+  parts_->lifecycle.fail(what, exit_code, now);
+}
+
+void Machine::begin_termination() { parts_->lifecycle.begin_termination(parts_->config.self); }
+bool Machine::is_terminating() const { return parts_->lifecycle.is_terminating(); }
+
+void Machine::advance(Time now) {
+  Parts& parts = *parts_;
+  parts.lifecycle.watch_self(now);
+  if (parts.broker) parts.broker->advance(now);
+  // Resuming writes to the links, which may find one of them lost.
+  if (!parts.lifecycle.has_ended()) parts.recovery.advance(now);
+  if (!parts.lifecycle.has_ended()) {
+    parts.heavy_pairs.advance(now, [&](NodeId peer) {
+      parts.inflows.on_heavy_pair_changed(peer);
+      parts.outflows.on_heavy_pair_changed(peer);
+    });
+    parts.inflows.advance(now);
+    // Credit given now would be spent ahead of the stop, or ahead of the resume, and delay them.
+    if (!parts.recovery.is_stopped()) parts.inflows.give_credit(now);
+    parts.outflows.advance();
+    parts.observe(now);
+  }
+  parts.lifecycle.advance(parts.recovery.is_idle(), now);
+  parts.links.advance(now);
+  parts.lifecycle.consider_leaving(now);
+}
+
+Time Machine::deadline() const {
+  return std::min({parts_->links.deadline(), parts_->lifecycle.deadline(),
+                   parts_->broker ? parts_->broker->deadline() : kNever,
+                   parts_->lifecycle.has_ended()
+                       ? kNever
+                       : std::min({parts_->recovery.deadline(), parts_->inflows.deadline(),
+                                   parts_->status_poll.deadline()})});
+}
+
+const std::optional<JobFailure>& Machine::failure() const { return parts_->lifecycle.failure(); }
+const std::optional<JobFailure>& Machine::deputys_failure() const {
+  return parts_->lifecycle.deputys_failure();
+}
+std::optional<std::int32_t> Machine::exit_code() const { return parts_->lifecycle.exit_code(); }
+FlowCounts Machine::traffic_with(NodeId peer) const {
+  return {parts_->outflows.packets_sent_to(peer), parts_->inflows.packets_received_from(peer),
+          parts_->outflows.next_hop_to(peer)};
+}
+const Fence& Machine::last_fence() const { return parts_->recovery.fence(); }
+JobTotals Machine::totals() const {
+  return parts_->lifecycle.stage() > Stage::kFinalize ? parts_->lifecycle.totals()
+                                                      : parts_->digests.subtree_totals();
+}
+const RecoveryLog& Machine::recoveries() const { return parts_->recovery.log(); }
+const PoolHistory& Machine::pool_history() const { return parts_->digests.history(); }
+StartProgress Machine::start_progress(Time now) const {
+  return parts_->digests.start_progress(now);
+}
+
+void Machine::poll_status(Time now) {
+  if (!has_ended()) parts_->status_poll.begin(now);
+}
+std::unique_ptr<JobSnapshot> Machine::take_snapshot() { return std::move(parts_->snapshot); }
+bool Machine::has_ended() const { return parts_->lifecycle.has_ended(); }
+
+}  // namespace sluice

@@ -1,0 +1,288 @@
+#include "protocol/agent/recovery/recovery.h"
+
+#include <utility>
+
+#include "base/mark.h"
+
+namespace sluice {
+namespace {
+
+std::array<FanIn, 2> make_fan_ins(const JobSettings& job, const RecoveryLimits& limits, NodeId self,
+                                  LinkSet& links) {
+  using enum Tree::Which;
+  return {FanIn(job, limits, self, kFirst, Tree(job, self, kSecond).root(), links),
+          FanIn(job, limits, self, kSecond, 0, links)};
+}
+
+}  // namespace
+
+Recovery::Recovery(const JobSettings& job, const RecoveryLimits& limits, NodeId self,
+                   LinkSet& links, Traffic& traffic, Time now)
+    : job_(job),
+      limits_(limits),
+      self_(self),
+      writer_(links, self),
+      traffic_(traffic),
+      drain_(job.shape.nodes, self, links),
+      fan_ins_(make_fan_ins(job, limits, self, links)),
+      freeze_watch_(now),
+      timing_(fan_ins_[0].tree(), self, links, log_, now),
+      now_(now) {
+  const FanIn* root = as_root();
+  if (root && root->superior() != self) followers_.push_back(root->superior());
+  for (const FanIn& fan_in : fan_ins_) {
+    for (const NodeId child : fan_in.tree().children()) {
+      if (!root || child != root->superior()) followers_.push_back(child);
+    }
+  }
+}
+
+const FanIn* Recovery::as_root() const {
+  const auto is_root = [](const FanIn& fan_in) { return fan_in.tree().is_root(); };
+  const auto root = std::ranges::find_if(fan_ins_, is_root);
+  return root == fan_ins_.end() ? nullptr : &*root;
+}
+
+std::vector<NodeId> Recovery::neighbours() const {
+  if (job_.recovery == RecoveryScope::kLocal) return {};
+  std::vector<NodeId> neighbours = followers_;
+  for (const FanIn& fan_in : fan_ins_) {
+    if (!fan_in.tree().is_root()) neighbours.push_back(fan_in.superior());
+  }
+  return neighbours;
+}
+
+// The owner's readings of the clock may come slightly out of order.
+Time Recovery::observe(Time now) {
+  now_ = std::max(now_, now);
+  // A machine that is alone sets no timer: nobody else could be waiting for it.
+  if (job_.shape.nodes > 1) own_stall_ = std::max(own_stall_, freeze_watch_.observe(now_));
+  return now_;
+}
+
+void Recovery::on_overflow(RankId rank, Time rejected_at) {
+  if (is_stopped()) SLUICE_MARK("recovery: an overflow joined the running recovery");
+  overflows_.push_back({rank, rejected_at});
+}
+
+void Recovery::on_data(NodeId via, Time now) {
+  drain_.on_received(via);
+  if (is_stopped()) events_.stall.keep_weightier({Stall::Kind::kDrain, via, now - stopped_at_});
+}
+
+void Recovery::on_record(NodeId from, RecordKind kind, ConstBytes body, Time now) {
+  require_of_peer(job_.recovery != RecoveryScope::kLocal, "recovery in a job that has none");
+  now = observe(now);
+  switch (kind) {
+    case RecordKind::kStop:
+      if (from == fan_ins_[0].tree().parent()) timing_.on_stop_from_parent(now);
+      return hear_of_stop(take_value<EpochBody>(body).epoch, from, now);
+    case RecordKind::kDrainAck: {
+      const auto acknowledgement = take_value<Drain::AcknowledgementBody>(body);
+      drain_.on_acknowledgement(from, acknowledgement, body);
+      return hear_of_stop(acknowledgement.epoch, from, now);
+    }
+    case RecordKind::kDrainReport:
+      return on_report(from, body, now);
+    case RecordKind::kResume:
+      return on_resume_record(from, body, now);
+    default:
+      return timing_.on_record(from, kind, body, now);
+  }
+}
+
+void Recovery::hear_of_stop(std::uint64_t epoch, NodeId from, Time now) {
+  newest_epoch_ = std::max(newest_epoch_, epoch);
+  for (FanIn& fan_in : fan_ins_) {
+    if (fan_in.superior() == from) fan_in.on_superior_stopped(epoch);
+  }
+  if (must_stop()) stop(now);
+}
+
+void Recovery::on_report(NodeId from, ConstBytes body, Time now) {
+  const auto head = take_value<DrainReport::Body>(body);
+  require_of_peer(head.tree < fan_ins_.size(), "report on no tree");
+  DrainReport report{head, Evidence::take(body, job_.shape.nodes)};
+  FanIn& fan_in = fan_ins_[head.tree];
+  if (from == fan_in.tree().root()) {
+    require_of_peer(as_root() != nullptr, "report from a root to no root");
+    other_root_report_ = std::move(report);
+  } else {
+    if (fan_in.on_report(from, std::move(report)) && is_stopped() && head.epoch == epoch_) {
+      const Duration allowed = limits_.timeout_at_height(fan_in.tree().height() - 1);
+      events_.stall.keep_weightier({Stall::Kind::kLink, from, now - stopped_at_ - allowed});
+    }
+    if (head.tree == 0) timing_.on_report_from(from, now);
+  }
+  hear_of_stop(head.epoch, from, now);
+}
+
+// Each superior sends every resume, in order. The first copy counts.
+void Recovery::on_resume_record(NodeId from, ConstBytes body, Time now) {
+  const std::uint64_t epoch = take_value<EpochBody>(body).epoch;
+  Fence fence = Fence::take(body, job_.shape.nodes);
+  const std::uint64_t expected = epochs_ended_ + resumes_.size() + 1;
+  require_of_peer((from == fan_ins_[0].superior() || from == fan_ins_[1].superior()) &&
+                      epoch <= expected && fence.size() <= limits_.largest_fence(job_),
+                  "resume out of turn");
+  // The two roots may have decided at once, with different fences. The log names both.
+  if (self_ == 0 && from == fan_ins_[0].superior()) {
+    other_root_epochs_ended_ = epoch;
+    log_.add_fence(epoch, fence);
+  }
+  if (epoch == expected) resumes_.push_back(std::move(fence));
+  hear_of_stop(epoch, from, now);
+}
+
+void Recovery::advance(Time now) {
+  now = observe(now);
+  while (true) {
+    if (must_stop()) stop(now);
+    if (!is_stopped()) break;
+    if (resumes_.empty()) gather_and_decide(now);
+    if (resumes_.empty()) break;
+    resume(now);
+    now = now_;
+  }
+  timing_.advance(job_.shape.nodes == 1 ? epochs_ended_ : other_root_epochs_ended_, now);
+}
+
+void Recovery::stop(Time now) {
+  newest_epoch_ = std::max(newest_epoch_, ++epoch_);
+  traffic_.on_stop();
+  stopped_at_ = now;
+  freeze_watch_.set_stopped(true);
+  own_stall_ = freeze_watch_.freeze_just_ended();
+  events_ = {.root_stopped = as_root() ? now : kNever};
+  drain_.begin(epoch_);
+  for (FanIn& fan_in : fan_ins_) fan_in.begin(epoch_, now);
+  for (const NodeId follower : followers_) {
+    writer_.send(follower, RecordKind::kStop, EpochBody{epoch_});
+  }
+  timing_.on_stop_sent(now);
+}
+
+std::vector<LinkName> Recovery::undrained_links() const {
+  std::vector<LinkName> undrained = drain_.undrained_links();
+  for (const NodeId peer : traffic_.undrained_machines()) {
+    if (std::ranges::count(undrained, LinkName{self_, peer}) == 0)
+      undrained.push_back({self_, peer});
+  }
+  return undrained;
+}
+
+Evidence Recovery::own_evidence(Time now) {
+  Evidence own(job_.shape.nodes);
+  if (!overflows_.empty()) own.overflowed.add(self_);
+  const std::vector<LinkName> undrained = undrained_links();
+  if (!drain_.has_reported()) {
+    if (!undrained.empty() && now < stopped_at_ + limits_.drain_timeout) return own;
+    drain_.commit_to_report();
+  }
+  own.confirmed.add(self_);
+  for (const LinkName& link : undrained) own.undrained_links.push_back({self_, link});
+  return own;
+}
+
+void Recovery::gather_and_decide(Time now) {
+  if (newest_epoch_ > epoch_) {
+    // This recovery is over and its resume is on the way. Acknowledgements from a later one could
+    // not be trusted to describe it.
+    SLUICE_MARK("recovery: the next stop overtook a resume");
+    return;
+  }
+  const Evidence own = own_evidence(now);
+  if (fan_ins_[0].advance(own, now)) timing_.on_report_sent(now);
+  fan_ins_[1].advance(own, now);
+  // An overflowed machine may owe dozens of acknowledgements, and its alert must not wait for them.
+  if (now == stopped_at_ && !overflows_.empty()) traffic_.write_links(now);
+  drain_.send_acknowledgements();
+
+  const FanIn* root = as_root();
+  if (!root) return;
+  Evidence evidence = root->subtree();
+  if (other_root_report_ && other_root_report_->body.epoch == epoch_) {
+    evidence.merge(other_root_report_->evidence);
+  }
+  const std::size_t most =
+      now >= stopped_at_ + limits_.fence_timeout ? limits_.largest_fence(job_) : 0;
+  if (std::optional<Fence> fence = find_fence(evidence, job_.shape.nodes, self_, most)) {
+    if (!fence->machines.empty()) SLUICE_MARK("recovery: a machine was fenced");
+    if (!fence->links.empty()) SLUICE_MARK("recovery: a link was fenced");
+    events_.decided = now;
+    resumes_.push_back(std::move(*fence));
+  }
+}
+
+void Recovery::resume(Time now) {
+  fence_ = std::move(resumes_.front());
+  resumes_.pop_front();
+  if (self_ == 0) log_.add_fence(epoch_, fence_);
+  RecordBytes tail;
+  fence_.put(tail);
+  for (const NodeId follower : followers_) {
+    writer_.send(follower, RecordKind::kResume, EpochBody{epoch_}, tail);
+  }
+  // The ranks that are about to wake would compete with the agent for the core.
+  if (!followers_.empty()) traffic_.write_links(now);
+
+  observe(traffic_.read_clock());
+  const bool has_just_woken = freeze_watch_.freeze_just_ended() > Duration{};
+  ++epochs_ended_;
+  drain_.end();
+  freeze_watch_.set_stopped(false);
+  traffic_.on_resume();
+  serve_overflows();
+  now = observe(traffic_.read_clock());
+
+  const bool has_overflowed = events_.first_rank >= 0;
+  const bool is_excused = has_just_woken && !has_overflowed;
+  if (is_excused) SLUICE_MARK("recovery: a frozen machine was excused");
+  events_.strictly_resumed = now;
+  events_.resumed = is_excused ? kNever : now;
+  events_.machines_excused = is_excused ? 1 : 0;
+  events_.last_machine = self_;
+  events_.last_machine_stall = own_stall_;
+  events_.stall.keep_weightier({Stall::Kind::kTimer, self_, own_stall_});
+  timing_.add(events_, now);
+}
+
+void Recovery::serve_overflows() {
+  if (fence_.has_machine(self_)) {
+    // The job did not wait for this machine, so its overflows still need a recovery.
+    if (!overflows_.empty()) SLUICE_MARK("recovery: a fenced machine had overflowed");
+    return;
+  }
+  events_.began = stopped_at_;
+  if (overflows_.empty()) return;
+  const Overflow first = std::ranges::min(overflows_, {}, &Overflow::rejected_at);
+  events_.began = std::min(stopped_at_, first.rejected_at);
+  events_.first_rank = first.rank;
+  for (const Overflow& overflow : std::exchange(overflows_, {})) {
+    traffic_.on_recovered(overflow.rank);
+  }
+}
+
+Time Recovery::deadline() const {
+  if (job_.recovery == RecoveryScope::kLocal || job_.shape.nodes == 1) return kNever;
+  Time deadline = std::min(freeze_watch_.deadline(), timing_.deadline());
+  if (!is_stopped()) return deadline;
+  for (const Time moment :
+       {stopped_at_ + limits_.drain_timeout, fan_ins_[0].deadline(), fan_ins_[1].deadline(),
+        as_root() ? stopped_at_ + limits_.fence_timeout : kNever}) {
+    if (moment > now_) deadline = std::min(deadline, moment);
+  }
+  return deadline;
+}
+
+RecoveryProgress Recovery::progress(Time now) const {
+  if (!is_stopped()) return {};
+  Time since = stopped_at_;
+  for (const Overflow& overflow : overflows_) since = std::min(since, overflow.rejected_at);
+  const std::vector<LinkName> undrained = undrained_links();
+  return {.is_under_way = 1,
+          .awaited = undrained.empty() ? -1 : undrained.front().to,
+          .age = now - since};
+}
+
+}  // namespace sluice

@@ -1,0 +1,120 @@
+// One machine's part in the global recovery. docs/protocol.md has the whole story.
+//
+// Recoveries are numbered, and the number is called the epoch. In each, every machine stops once
+// and resumes once, in that order, however late it hears of them:
+//
+//   stop     A machine stops when one of its ranks overflows, or when any record shows that another
+//            machine has stopped. It tells its children, and acknowledges what it has received.
+//   drain    Evidence that machines have stopped and links are empty climbs both trees (fan_in.h).
+//   resume   Either root resumes when its evidence is complete; or, after a timeout, when a
+//            small fence covers the rest (fence.h). The news goes down both trees.
+//
+// The owner passes in every record of a recovery, and calls advance() after any event and at the
+// deadline. Only advance() resumes the machine.
+#pragma once
+
+#include <array>
+#include <deque>
+
+#include "protocol/agent/recovery/drain.h"
+#include "protocol/agent/recovery/fan_in.h"
+#include "protocol/agent/recovery/freeze_watch.h"
+#include "protocol/agent/recovery/timing.h"
+
+namespace sluice {
+
+class Recovery {
+ public:
+  // The machine that is being stopped and resumed.
+  class Traffic {
+   public:
+    virtual ~Traffic() = default;
+    virtual void on_stop() = 0;
+    virtual void on_resume() = 0;
+    // The machines to which its ranks' own connections still have bytes in flight. During a stop
+    // the list only shrinks.
+    virtual std::vector<NodeId> undrained_machines() const { return {}; }
+    // This rank may now ask for what it rejected.
+    virtual void on_recovered(RankId rank) = 0;
+    // Writes the records that have been appended, ahead of whatever else the machine has to do.
+    virtual void write_links(Time now) = 0;
+    // A machine can freeze at any moment, so its resume is timed by readings on both sides of it.
+    virtual Time read_clock() const = 0;
+  };
+
+  Recovery(const JobSettings& job, const RecoveryLimits& limits, NodeId self, LinkSet& links,
+           Traffic& traffic, Time now);
+
+  // The machines to which it may send records, other than those from which data has come.
+  std::vector<NodeId> neighbours() const;
+
+  Drain& drain() { return drain_; }
+  void on_overflow(RankId rank, Time rejected_at);
+  void on_record(NodeId from, RecordKind kind, ConstBytes body, Time now);
+  // A packet for this machine has arrived.
+  void on_data(NodeId via, Time now);
+
+  void advance(Time now);
+  Time deadline() const;
+
+  bool is_stopped() const { return epoch_ > epochs_ended_; }
+  // How often this machine has resumed.
+  std::uint64_t epochs_ended() const { return epochs_ended_; }
+  bool is_idle() const { return !is_stopped() && !must_stop() && timing_.is_settled(); }
+  // With which it last resumed.
+  const Fence& fence() const { return fence_; }
+  const RecoveryLog& log() const { return log_; }  // kept by machine 0 alone
+  RecoveryProgress progress(Time now) const;
+
+ private:
+  struct EpochBody {
+    std::uint64_t epoch = 0;
+  };
+  struct Overflow {
+    RankId rank = 0;
+    Time rejected_at{};
+  };
+
+  Time observe(Time now);
+  void hear_of_stop(std::uint64_t epoch, NodeId from, Time now);
+  void on_report(NodeId from, ConstBytes body, Time now);
+  void on_resume_record(NodeId from, ConstBytes body, Time now);
+  bool must_stop() const {
+    return !is_stopped() && (newest_epoch_ > epoch_ || !overflows_.empty());
+  }
+  void stop(Time now);
+  std::vector<LinkName> undrained_links() const;
+  Evidence own_evidence(Time now);
+  void gather_and_decide(Time now);
+  void resume(Time now);
+  void serve_overflows();
+  const FanIn* as_root() const;
+
+  const JobSettings& job_;
+  const RecoveryLimits& limits_;
+  NodeId self_;
+  RecordWriter writer_;
+  Traffic& traffic_;
+  Drain drain_;
+  std::array<FanIn, 2> fan_ins_;
+  std::vector<NodeId> followers_;  // its children, and for a root the other root
+  FreezeWatch freeze_watch_;
+  RecoveryLog log_;
+  RecoveryTiming timing_;
+  Time now_;
+
+  std::uint64_t epoch_ = 0;          // the latest in which this machine has stopped
+  std::uint64_t epochs_ended_ = 0;   // the same, or one less while it is stopped
+  std::uint64_t newest_epoch_ = 0;   // in which any machine is known to have stopped
+  std::deque<Fence> resumes_;        // that it has heard of, for the epochs after epochs_ended_
+  std::vector<Overflow> overflows_;  // of its own ranks, not yet recovered
+  std::optional<DrainReport> other_root_report_;
+  std::uint64_t other_root_epochs_ended_ = 0;
+
+  Time stopped_at_{};
+  Duration own_stall_{};  // the latest that its timer has been since the stop
+  RecoveryEvents events_;
+  Fence fence_;
+};
+
+}  // namespace sluice

@@ -1,0 +1,33 @@
+// How long each step of a recovery waits before it goes on with what it has, and how much it may
+// fence. The times decide only how soon a fence is possible: none of them ever resumes a job
+// without the evidence for it. Only tests choose other values.
+#pragma once
+
+#include <algorithm>
+
+#include "protocol/common/job_settings.h"
+
+namespace sluice {
+
+struct RecoveryLimits {
+  // From its stop until a machine reports although some of its links are still undrained.
+  Duration drain_timeout = std::chrono::milliseconds(8);
+  // A parent waits this much longer than its children before it reports on an incomplete subtree.
+  Duration timeout_per_level = std::chrono::milliseconds(4);
+  // After that, the least time between two updates.
+  Duration update_interval = std::chrono::milliseconds(2);
+  // From its stop until a root may fence.
+  Duration fence_timeout = std::chrono::milliseconds(25);
+  // Machines and links together, as a share of the job's machines. One is always allowed.
+  std::int32_t fenced_percent = 2;
+
+  Duration timeout_at_height(int height) const {
+    return drain_timeout + height * timeout_per_level;
+  }
+  std::size_t largest_fence(const JobSettings& job) const {
+    if (job.recovery == RecoveryScope::kStrict) return 0;
+    return static_cast<std::size_t>(std::max(job.shape.nodes * fenced_percent / 100, 1));
+  }
+};
+
+}  // namespace sluice

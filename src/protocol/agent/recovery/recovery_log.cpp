@@ -1,0 +1,100 @@
+#include "protocol/agent/recovery/recovery_log.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace sluice {
+namespace {
+
+// Bucket i holds times up to kGrowth^i microseconds; the last, anything longer than half an hour.
+constexpr double kGrowth = 1.01;
+constexpr std::size_t kBuckets = 2150;
+
+std::size_t bucket_of(Duration time) {
+  const double microseconds = std::max(static_cast<double>(time.count()) / 1e3, 1.0);
+  return std::min(static_cast<std::size_t>(std::ceil(std::log(microseconds) / std::log(kGrowth))),
+                  kBuckets - 1);
+}
+
+// A machine that stalls also delays its link and its data, so the more direct evidence counts more.
+Duration weight(const Stall& stall) {
+  if (stall.kind == Stall::Kind::kTimer) return stall.length * 4;
+  return stall.length * (stall.kind == Stall::Kind::kLink ? 3 : 2);
+}
+
+}  // namespace
+
+void Stall::keep_weightier(const Stall& other) {
+  if (weight(other) > weight(*this)) *this = other;
+}
+
+void TimeHistogram::add(Duration time) {
+  ++count_;
+  if (time > kRecoveryBudget) ++over_budget_;
+  longest_ = std::max(longest_, time);
+  buckets_.resize(kBuckets);
+  ++buckets_[bucket_of(time)];
+}
+
+Duration TimeHistogram::percentile(double fraction) const {
+  const double wanted = std::max(fraction * static_cast<double>(count_), 1.0);
+  std::uint64_t seen = 0;
+  for (std::size_t bucket = 0; bucket + 1 < buckets_.size(); ++bucket) {
+    seen += buckets_[bucket];
+    if (static_cast<double>(seen) >= wanted) {
+      const double nanoseconds = std::ceil(1e3 * std::pow(kGrowth, static_cast<double>(bucket)));
+      return std::min(longest_, Duration(static_cast<Duration::rep>(nanoseconds)));
+    }
+  }
+  return longest_;
+}
+
+void RecoveryLog::add_fence(std::uint64_t epoch, const Fence& fence) {
+  require_of_peer(epoch > count_, "resume repeated");
+  unconfirmed_.resize(std::max<std::size_t>(unconfirmed_.size(), epoch - count_));
+  std::vector<Fence>& decisions = unconfirmed_[epoch - count_ - 1];
+  if (std::ranges::count(decisions, fence) > 0) return;
+  const Fence known = union_of(decisions);
+  decisions.push_back(fence);
+  for (const NodeId node : fence.machines) {
+    if (!known.has_machine(node)) ++times_fenced_[node];
+  }
+  links_fenced_ += union_of(decisions).links.size() - known.links.size();
+  largest_fence_ = std::max<std::uint64_t>(largest_fence_, fence.size());
+}
+
+void RecoveryLog::add(RecoveryRecord record) {
+  ++count_;
+  if (!unconfirmed_.empty()) {
+    record.decisions = std::move(unconfirmed_.front());
+    unconfirmed_.pop_front();
+  }
+  times_.add(record.total());
+  strict_times_.add(record.strict_total());
+  quiesced_ += record.drain + record.resume;
+
+  if (latest_.size() == kKept) latest_.pop_front();
+  latest_.push_back(record);
+
+  if (record.total() <= kRecoveryBudget) return;
+  slow_.push_back(std::move(record));
+  if (slow_.size() > kKept)
+    slow_.erase(std::ranges::min_element(slow_, {}, &RecoveryRecord::total));
+}
+
+RecoveryFigures RecoveryLog::figures() const {
+  RecoveryFigures figures{.count = count_,
+                          .time = times_.figures(),
+                          .strict_time = strict_times_.figures(),
+                          .quiesced = quiesced_,
+                          .unconfirmed = unconfirmed_.size(),
+                          .links_fenced = links_fenced_,
+                          .largest_fence = largest_fence_};
+  for (const auto& [node, times] : times_fenced_) {
+    figures.machines_fenced += times;
+    figures.most_fenced.add({node, times});
+  }
+  return figures;
+}
+
+}  // namespace sluice

@@ -1,0 +1,56 @@
+// Once a second a digest of each subtree climbs the tree, so the root always knows the whole job as
+// of a moment ago. It feeds the history, the metrics, a failed job's report and the deadlock watch.
+#pragma once
+
+#include <optional>
+
+#include "protocol/agent/base/local_ranks.h"
+#include "protocol/agent/base/tree.h"
+#include "protocol/agent/status/deadlock_evidence.h"
+#include "protocol/agent/status/pool_history.h"
+#include "protocol/agent/status/start_progress.h"
+
+namespace sluice {
+
+class StatusDigests {
+ public:
+  struct Digest {
+    JobTotals totals;
+    TopRanks fullest_pools;  // in the last second
+    DeadlockEvidence evidence;
+    StartProgress start;
+  };
+
+  StatusDigests(const JobShape& shape, NodeId self, const Tree& tree, LinkSet& links,
+                const LocalRanks& ranks, Time now);
+
+  void on_record(NodeId child, ConstBytes body);
+  // It has no deadline, since a machine wakes at every heartbeat anyway. At the root, returns the
+  // job's deadlock evidence whenever that has been summed afresh.
+  std::optional<DeadlockEvidence> advance(Time now);
+
+  JobTotals subtree_totals() const;
+  StartProgress start_progress(Time now) const;            // of the subtree
+  const PoolHistory& history() const { return history_; }  // at the root
+
+ private:
+  struct Child {
+    Digest digest{.evidence = {.shortest = {}}};
+    bool is_fresh = false;
+  };
+
+  Digest gather(Time now) const;
+
+  JobShape shape_;
+  NodeId self_;
+  const Tree& tree_;
+  LinkSet& links_;
+  const LocalRanks& ranks_;
+  std::vector<Child> children_;
+  std::size_t fresh_children_ = 0;
+  Time started_at_;
+  Time last_beat_;
+  PoolHistory history_;
+};
+
+}  // namespace sluice

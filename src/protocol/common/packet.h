@@ -1,0 +1,89 @@
+// The packets that ranks exchange. docs/protocol.md explains each exchange.
+#pragma once
+
+#include "base/types.h"
+#include "protocol/common/envelope.h"
+
+namespace sluice {
+
+// The eager limit: a message up to this size travels with its envelope, and a larger one by
+// rendezvous. No packet carries more.
+inline constexpr std::size_t kMaxPayload = 64 * kKiB;
+
+enum class PacketKind : std::uint8_t {
+  // From a channel's sender.
+  kMessage,      // an eager message, or with kRendezvous a request-to-send
+  kGrantEnd,     // ends the reply to a grant: slots still needed (amount), and by the oldest (id)
+  kBacklogSize,  // the same two figures, when a take or a cancel has changed the oldest
+  kOffer,        // answers a query with the earliest held message that fits
+  kNoMatch,      // answers a query: nothing fits
+  kNewSend,      // sends were added since a kNoMatch: just one (context, tag) if kOneSend
+  kChunk,  // the next piece of the oldest unfinished rendezvous; with kRendezvous, it ends here
+  kAckRequest,  // copies are running short: acknowledge now
+  kCancel,      // the program has cancelled message `id`, or if that is 0, transmission `amount`
+  // From a channel's receiver.
+  kAck,
+  kReject,       // transmission `ack` and all behind it were refused; the channel is held
+  kGrant,        // `amount` slots are reserved for the oldest held messages, or one envelope
+  kQuery,        // which is the earliest held message that fits (context, tag)?
+  kTake,         // message `id` is matched and leaves the backlog
+  kClearToSend,  // send message `id` up to byte `amount`, from the offset in the payload, if any
+  kRecall,       // a path for large messages has opened: break off the chunks that were pulled
+  kCancelAck,    // message `id` is forgotten here; `amount` is 1 if it was in the pool
+  // Between shortcuts; no endpoint sees it.
+  kShortcutSetup,  // send datagrams to port `id`, and leave at most `amount` bytes unread there
+  // For a piece of a large message that is read by RDMA. Its receiver numbers it, in `amount`.
+  kExpose,   // from the receiver: register and tag the part of message `id` that the payload names
+  kExposed,  // from the sender: where to read it, and its tag; or with no payload, a refusal
+  kConceal,  // from the receiver: no read of it is under way, or ever will be
+};
+
+enum PacketFlag : std::uint8_t {
+  kCollectiveLane = 1 << 0,
+  kRendezvous = 1 << 1,  // the data stays with the sender; the payload may be its address
+  kGranted = 1 << 2,     // has reserved slots, and cannot be rejected
+  kTrimmed = 1 << 3,     // the payload was dropped on the way to a closed receiver
+  kWantsAck = 1 << 4,    // the sender's program is waiting; if granted or offered, no ack is needed
+  kWithData = 1 << 5,    // query: include an eager message's data; offer, take: it was included
+  kOneSend = 1 << 6,     // new-send notice: of this send only, and the next will be reported too
+  kLate = 1 << 7,  // it was fenced, and has arrived after the recovery that should have drained it
+};
+
+// Whom a packet's arrival must wake.
+enum class Urgency : std::uint8_t {
+  kQuiet,   // nobody
+  kNormal,  // a rank that is waiting in a call
+  kUrgent,  // also one that is computing, since the peer is waiting for it
+};
+
+struct PacketHeader {
+  PacketKind kind = PacketKind::kAck;
+  std::uint8_t flags = 0;
+  Urgency urgency = Urgency::kNormal;
+  std::uint8_t repeat = 0;  // not 0 if it may also have come as a datagram; see arrivals.h
+  RankId source = 0;
+  RankId destination = 0;
+  ContextId context = 0;
+  Tag tag = 0;
+  std::uint32_t sequence = 0;  // numbers the transmissions of messages on this channel
+  std::uint32_t ack = 0;       // the next transmission expected on the opposite channel
+  std::uint32_t id = 0;        // names a message that its sender still keeps; never 0 if it does
+  std::uint64_t amount = 0;    // a message's size, unless the kind says otherwise
+
+  bool has(PacketFlag flag) const { return (flags & flag) != 0; }
+};
+static_assert(sizeof(PacketHeader) == 40);
+
+// Both ends count transmissions in 64 bits. A header's `sequence` and `ack` carry the lower half.
+inline std::uint32_t on_wire(std::uint64_t sequence) {
+  return static_cast<std::uint32_t>(sequence);
+}
+
+// A closed receiver would reject this packet, so its payload need not travel.
+inline bool is_worth_trimming(const PacketHeader& header, std::size_t payload_bytes) {
+  constexpr std::size_t kSmallestWorthTrimming = 256;
+  return header.kind == PacketKind::kMessage && payload_bytes >= kSmallestWorthTrimming &&
+         (header.flags & (kGranted | kCollectiveLane)) == 0;
+}
+
+}  // namespace sluice

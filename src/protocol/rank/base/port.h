@@ -1,0 +1,41 @@
+// What an endpoint needs of the world around it.
+#pragma once
+
+#include <optional>
+
+#include "base/types.h"
+#include "protocol/common/packet.h"
+
+namespace sluice {
+
+// Packets from one rank to another arrive exactly once and in order. On the way one may
+// only be trimmed, or be marked as late (see packet.h).
+class Port {
+ public:
+  virtual ~Port() = default;
+
+  // Room for a packet's payload, which the caller fills and commits at once. Nothing if the path is
+  // full or the job is stopped; the endpoint is then pumped again when that has changed.
+  virtual std::optional<Bytes> reserve(RankId destination, std::size_t payload_bytes) = 0;
+  virtual void commit(const PacketHeader& header) = 0;
+
+  virtual bool is_local(RankId rank) const = 0;  // on this machine
+  // Whether a message to another machine would now go straight there, and not through the agents.
+  virtual bool has_shortcut_for(RankId /*destination*/, std::size_t /*bytes*/) const {
+    return false;
+  }
+  // Whether a rank on this machine is closed. False for others: their packets are trimmed later.
+  virtual bool is_closed(RankId destination) const = 0;
+  // Tells senders that unsolicited messages to this rank are being rejected.
+  virtual void set_closed(bool closed) = 0;
+
+  // Starts a recovery, which is answered by Endpoint::on_recovered.
+  virtual void raise_alert(Time rejected_at) = 0;
+
+  // Copies straight from another rank's memory. False if it is out of reach, or better pulled.
+  virtual bool read_memory(RankId owner, std::uint64_t address, Bytes out) = 0;
+
+  virtual Time now() const = 0;
+};
+
+}  // namespace sluice

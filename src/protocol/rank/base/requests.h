@@ -1,0 +1,149 @@
+// The operations that a program has pending. The caller owns each one, fills in its first fields,
+// and keeps it in place until it is done. To use one again, assign a fresh value to it.
+#pragma once
+
+#include "base/intrusive_list.h"
+#include "protocol/common/envelope.h"
+#include "protocol/rank/base/buffer.h"
+#include "protocol/rank/base/slot_arena.h"
+#include "protocol/rank/base/tagged_list.h"
+
+namespace sluice {
+
+class BulkPath;
+struct SendRequest;
+struct ReceiveRequest;
+
+// Told when a request becomes done. It is called in the middle of the endpoint's work, so it may
+// only take note.
+class CompletionListener {
+ public:
+  virtual ~CompletionListener() = default;
+  virtual void on_completion() = 0;
+};
+
+// Which of its channel's transmissions a message was. A rejection hands numbers out again, so one
+// is sure to name this message only while the channel stays in the same generation.
+struct Transmission {
+  std::uint64_t sequence = 0;
+  std::uint64_t generation = 0;  // 0: never transmitted
+};
+
+// A message that its sender still keeps: inside its request, or at the head of its copy.
+struct OutgoingMessage {
+  enum class Place : std::uint8_t {
+    kUnsent,
+    kInFlight,
+    kAwaitingClearToSend,
+    kStreaming,
+    kHandedOver,  // accepted as an eager message, and now being cancelled
+  };
+
+  ListHook<OutgoingMessage> hook;
+  SendRequest* request = nullptr;  // null once copied
+  SlotIndex copy = kNoSlot;
+  ContextId context = 0;
+  Tag tag = 0;
+  std::uint32_t id = 0;
+  std::uint64_t bytes = 0;
+  std::uint64_t pulled_bytes = 0;
+  std::uint64_t copy_number = 0;  // the same in a copy and in the request that it came from
+  Transmission transmission;
+  Place place = Place::kUnsent;
+  bool rendezvous = false;
+  bool accepted = false;  // the receiver has its envelope, or has taken it
+  bool recalled = false;  // its receiver would rather fetch the rest than have it in chunks
+
+  TagKey tag_key() const { return {context, tag}; }
+};
+
+// An entry of the unexpected queue: an eager message or a request-to-send. It lies at the head of
+// its slots in the pool.
+struct UnexpectedMessage {
+  ListHook<UnexpectedMessage> in_channel;
+  ListHook<UnexpectedMessage> in_lane;
+  Envelope envelope;
+  std::uint64_t address = 0;  // of the data in its sender's memory, if it can be read there
+  std::uint64_t sequence = 0;
+  std::uint32_t id = 0;  // not 0: the data is still with its sender
+  SlotIndex slots = kNoSlot;
+
+  TagKey tag_key() const { return {envelope.context, envelope.tag}; }
+};
+
+// An entry of the posted queue: a receive, or the pattern of a pending probe.
+struct PostedEntry {
+  ListHook<PostedEntry> hook;
+  Pattern pattern;
+  std::uint64_t number = 0;           // posting order
+  ReceiveRequest* receive = nullptr;  // null for a probe
+
+  TagKey tag_key() const { return {pattern.context, pattern.tag}; }
+};
+
+// Whether a call waits until it succeeds, or only looks.
+enum class WaitMode : std::uint8_t { kWait, kTest };
+
+// A message that a matched probe has set aside.
+struct ClaimedMessage {
+  Envelope envelope;
+
+  // The endpoint's own.
+  UnexpectedMessage* unexpected = nullptr;
+  std::uint32_t id = 0;
+};
+
+enum class SendMode : std::uint8_t {
+  kBlocking,     // done as soon as its copy fits under the send limit, if it is eager
+  kNonblocking,  // copied only while that leaves room for blocking sends
+  kSynchronous,  // done only once matched
+};
+
+struct SendRequest {
+  RankId destination = 0;
+  ContextId context = 0;
+  Tag tag = 0;
+  Buffer data;
+  SendMode mode = SendMode::kNonblocking;
+  CompletionListener* listener = nullptr;
+
+  bool done = false;
+  bool cancelled = false;
+
+  // The endpoint's own.
+  bool cancelling = false;
+  OutgoingMessage message;
+  ListHook<SendRequest> waiting_for_copy;
+  ListHook<SendRequest> in_cancel_requests;
+  // Of a rendezvous.
+  BulkPath* exposed_on = nullptr;
+  std::uint64_t bulk_key = 0;
+  std::uint64_t streamed_bytes = 0;
+  ListHook<SendRequest> serving;  // the path's own
+};
+
+struct ReceiveRequest {
+  Pattern pattern;
+  Buffer buffer;
+  CompletionListener* listener = nullptr;
+
+  bool done = false;
+  bool cancelled = false;
+  Envelope matched;  // if it has more bytes than the buffer, the message was truncated
+
+  // The endpoint's own.
+  PostedEntry entry;
+  ListHook<ReceiveRequest> pulling;  // a path's own, while that has the request
+  std::uint32_t id = 0;
+  std::uint64_t pulled_bytes = 0;
+  std::uint64_t arrived_bytes = 0;
+  bool sender_was_told = false;  // by the path, that all has arrived; that news may yet be lost
+};
+
+// The endpoint must complete every request through this, or a nonblocking collective would hang.
+void mark_done(auto& request) {
+  request.done = true;
+  if (request.listener) request.listener->on_completion();
+}
+
+}  // namespace sluice

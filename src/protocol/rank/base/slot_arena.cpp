@@ -1,0 +1,84 @@
+#include "protocol/rank/base/slot_arena.h"
+
+#include <bit>
+
+#include "base/check.h"
+
+namespace sluice {
+namespace {
+
+constexpr SlotIndex kWordBits = 64;
+constexpr std::uint64_t kAllBits = ~std::uint64_t{0};
+
+std::uint64_t bits(SlotIndex first, SlotIndex count) {
+  return kAllBits >> (kWordBits - count) << first;
+}
+
+}  // namespace
+
+SlotArena::SlotArena(Bytes memory)
+    : capacity_(static_cast<SlotIndex>(std::min<std::size_t>(memory.size() / kFootprint, kNoSlot))),
+      slots_(memory.data()),
+      table_(reinterpret_cast<SlotIndex*>(slots_ + std::size_t{capacity_} * kSlotBytes)) {}
+
+// The lowest free slots are always taken. That keeps the memory in use small and warm, and freed
+// neighbours merge by themselves, so runs stay long however long the job is.
+SlotIndex SlotArena::allocate(std::uint64_t payload_bytes) {
+  std::uint64_t missing = slots_for(payload_bytes);
+  SLUICE_CHECK(missing <= free());
+  used_ += static_cast<SlotIndex>(missing);
+  peak_ = std::max(peak_, used_);
+  SlotIndex chain = kNoSlot;
+  SlotIndex* link = &chain;
+  while (missing > 0) {
+    const SlotIndex first = lowest_free();
+    const SlotIndex slots = take_run(first, missing);
+    SLUICE_CHECK(first + slots <= capacity_);
+    *link = first;
+    table_[first] = kIsLength + slots;
+    link = &table_[first + slots - 1];
+    missing -= slots;
+  }
+  *link = kNoSlot;
+  return chain;
+}
+
+SlotIndex SlotArena::lowest_free() {
+  while (first_open_word_ < taken_.size() && taken_[first_open_word_] == kAllBits) {
+    ++first_open_word_;
+  }
+  const int bit = first_open_word_ < taken_.size() ? std::countr_one(taken_[first_open_word_]) : 0;
+  return static_cast<SlotIndex>(first_open_word_ * kWordBits + bit);
+}
+
+SlotIndex SlotArena::take_run(SlotIndex first, std::uint64_t at_most) {
+  SlotIndex end = first;
+  do {
+    if (end / kWordBits == taken_.size()) taken_.push_back(0);
+    std::uint64_t& word = taken_[end / kWordBits];
+    const SlotIndex bit = end % kWordBits;
+    const auto count = static_cast<SlotIndex>(
+        std::min<std::uint64_t>({static_cast<std::uint64_t>(std::countr_zero(word >> bit)),
+                                 kWordBits - bit, at_most - (end - first)}));
+    if (count == 0) break;
+    word |= bits(bit, count);
+    end += count;
+  } while (end % kWordBits == 0 && end - first < at_most);
+  return end - first;
+}
+
+void SlotArena::release(SlotIndex chain) {
+  first_open_word_ = std::min<std::size_t>(first_open_word_, chain / kWordBits);
+  while (chain != kNoSlot) {
+    const Run run = run_at(chain);
+    for (SlotIndex slot = chain, end = chain + run.slots; slot < end;) {
+      const SlotIndex count = std::min(kWordBits - slot % kWordBits, end - slot);
+      taken_[slot / kWordBits] &= ~bits(slot % kWordBits, count);
+      slot += count;
+    }
+    used_ -= run.slots;
+    chain = run.next;
+  }
+}
+
+}  // namespace sluice

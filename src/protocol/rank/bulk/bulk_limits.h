@@ -1,0 +1,28 @@
+// The numbers behind large messages on connections. Only tests depart from the defaults.
+#pragma once
+
+#include "protocol/common/rank_connections.h"
+
+namespace sluice {
+
+struct BulkLimits {
+  // Only a synchronous send can be this small and still wait for its receive.
+  std::size_t least_bytes = 32 * kKiB;
+  // A frame is tagged and then copied, so it should stay in the core's own cache between the two.
+  std::size_t frame_bytes = 256 * kKiB;
+  // A peer must have sent this much in large messages to be worth a dial.
+  std::uint64_t bytes_worth_a_dial = kMiB;
+  std::size_t most_connections = kMostConnectionsEachWay;
+  // A receive waits this long for each frame before it falls back on chunks.
+  Duration timeout = std::chrono::seconds(1);
+  // How long a release may wait if the sender has been told on the connection. It is the delay that
+  // a send suffers if the connection falls silent at just that moment.
+  Duration release_delay = std::chrono::milliseconds(100);
+  // A rank with no room for another connection closes those that have been idle for this long.
+  Duration idle_lifetime = std::chrono::seconds(2);
+  // A peer that could not be reached is left alone for a time, which doubles with each failure.
+  Duration first_retry = std::chrono::seconds(1);
+  Duration longest_retry = std::chrono::seconds(64);
+};
+
+}  // namespace sluice

@@ -1,0 +1,79 @@
+#include "protocol/rank/bulk/frames.h"
+
+#include <cstring>
+
+#include "base/check.h"
+#include "base/mark.h"
+
+namespace sluice::bulk {
+
+void FrameWriter::add(const FrameHeader& header, ConstBytes payload) {
+  SLUICE_CHECK(has_room());
+  const Bytes sealed = Bytes(headers_).subspan(header_bytes_, kSealedHeaderBytes);
+  std::memcpy(sealed.data(), &header, sizeof header);
+  mac_.seal(sealed);
+  header_bytes_ += sealed.size();
+  payload_ = payload;
+  if (!payload.empty()) payload_tag_ = mac_.tag(payload);
+}
+
+std::optional<std::size_t> FrameWriter::write() {
+  if (is_idle()) return 0;
+  std::array pieces{ConstBytes(headers_).first(header_bytes_), payload_,
+                    payload_.empty() ? ConstBytes() : ConstBytes(payload_tag_)};
+  std::size_t skipped = written_bytes_;
+  for (ConstBytes& piece : pieces) {
+    const std::size_t bytes = std::min(skipped, piece.size());
+    piece = piece.subspan(bytes);
+    skipped -= bytes;
+  }
+  const std::optional<std::size_t> taken = connections_.write(id_, pieces);
+  written_bytes_ += taken.value_or(0);
+  if (written_bytes_ == total_bytes()) {
+    written_bytes_ = header_bytes_ = 0;
+    payload_ = {};
+  }
+  return taken;
+}
+
+void FrameReader::expect_payload(Bytes place) {
+  SLUICE_CHECK(payload_.empty() && !place.empty() && filled_ == link::kTagBytes);
+  payload_ = place;
+  payload_bytes_read_ = filled_ = 0;
+}
+
+FrameReader::Event FrameReader::next() {
+  while (true) {
+    if (!payload_.empty() && filled_ >= link::kTagBytes) return check_payload();
+    if (filled_ == tag_and_header_.size()) return check_header();
+    const std::array pieces{payload_.subspan(payload_bytes_read_),
+                            Bytes(tag_and_header_).subspan(filled_)};
+    const std::optional<std::size_t> bytes = connections_.read(id_, pieces);
+    if (!bytes) return Event::kLost;
+    if (*bytes == 0) return Event::kNone;
+    const std::size_t of_payload = std::min(*bytes, pieces[0].size());
+    payload_bytes_read_ += of_payload;
+    filled_ += *bytes - of_payload;
+  }
+}
+
+FrameReader::Event FrameReader::check_payload() {
+  payload_bytes_read_ = 0;
+  const ConstBytes tag = ConstBytes(tag_and_header_).first(link::kTagBytes);
+  if (mac_.verify(std::exchange(payload_, {}), tag)) return Event::kPayload;
+  SLUICE_MARK("bulk: a payload was damaged");
+  return Event::kLost;
+}
+
+FrameReader::Event FrameReader::check_header() {
+  filled_ = link::kTagBytes;
+  const ConstBytes sealed = ConstBytes(tag_and_header_).last(kSealedHeaderBytes);
+  if (!mac_.verify(sealed)) {
+    SLUICE_MARK("bulk: a header was damaged");
+    return Event::kLost;
+  }
+  std::memcpy(&header_, sealed.data(), sizeof header_);
+  return Event::kHeader;
+}
+
+}  // namespace sluice::bulk

@@ -1,0 +1,91 @@
+// The frames on a connection that carries large messages. docs/large-messages.md has the format.
+//
+// A payload goes from the send's buffer to the socket, and from the socket into the receive's
+// buffer, with no copy in between. So a header has a tag of its own, which is checked before the
+// header may decide where any byte lands. The payload's tag follows the payload. Every tag uses the
+// next key of its direction's stream, so a part that is repeated, moved or follows a missing one
+// fails its check.
+#pragma once
+
+#include "protocol/common/crypto/frame_mac.h"
+#include "protocol/common/rank_connections.h"
+
+namespace sluice::bulk {
+
+struct FrameHeader {
+  enum class Kind : std::uint32_t {
+    kClearToSend = 1,  // receiver to sender: send `bytes` of the message, from `offset` on
+    kData,     // sender to receiver: followed by `bytes` of it, from `offset` on, and their tag
+    kFetched,  // receiver to sender: all of it has arrived
+  };
+
+  Kind kind = Kind::kClearToSend;
+  std::uint32_t id = 0;  // from the message's envelope
+  std::uint64_t offset = 0;
+  std::uint64_t bytes = 0;
+};
+static_assert(sizeof(FrameHeader) == 24);
+
+inline constexpr std::size_t kSealedHeaderBytes = sizeof(FrameHeader) + link::kTagBytes;
+
+class FrameWriter {
+ public:
+  FrameWriter(RankConnections& connections, const RankConnection& connection)
+      : connections_(connections), id_(connection.id), mac_(connection.sending_key, 0) {}
+
+  bool is_idle() const { return total_bytes() == 0; }
+  bool has_room() const { return payload_.empty() && header_bytes_ < headers_.size(); }
+  // The payload must stay in place until the writer is idle, or is never used again.
+  void add(const FrameHeader& header, ConstBytes payload = {});
+  // How many bytes the connection took, or nothing if it is lost.
+  std::optional<std::size_t> write();
+
+ private:
+  std::size_t total_bytes() const {
+    return header_bytes_ + (payload_.empty() ? 0 : payload_.size() + payload_tag_.size());
+  }
+
+  RankConnections& connections_;
+  ConnectionId id_;
+  link::FrameMac mac_;
+  std::array<std::byte, 16 * kSealedHeaderBytes> headers_{};
+  std::size_t header_bytes_ = 0;
+  ConstBytes payload_;
+  link::FrameTag payload_tag_{};
+  std::size_t written_bytes_ = 0;
+};
+
+class FrameReader {
+ public:
+  enum class Event : std::uint8_t {
+    kNone,     // all that has come so far has been read
+    kHeader,   // header() is new, and authentic
+    kPayload,  // the expected payload is in its place, and authentic
+    kLost,     // the connection has ended, or has carried something that is not authentic
+  };
+
+  FrameReader(RankConnections& connections, const RankConnection& connection)
+      : connections_(connections), id_(connection.id), mac_(connection.receiving_key, 0) {}
+
+  // Reads up to the next event. After kLost it must not be called again.
+  Event next();
+  const FrameHeader& header() const { return header_; }
+  // For a header that has a payload. Until kPayload, the place may hold anything.
+  void expect_payload(Bytes place);
+
+ private:
+  Event check_payload();
+  Event check_header();
+
+  RankConnections& connections_;
+  ConnectionId id_;
+  link::FrameMac mac_;
+  FrameHeader header_;
+  Bytes payload_;
+  std::size_t payload_bytes_read_ = 0;
+  // What lies between two payloads, so that one read can take it along with the first.
+  std::array<std::byte, link::kTagBytes + kSealedHeaderBytes> tag_and_header_{};
+  std::size_t filled_ = link::kTagBytes;
+};
+
+}  // namespace sluice::bulk

@@ -1,0 +1,228 @@
+#include "protocol/rank/bulk/tcp_receiver.h"
+
+#include "base/mark.h"
+
+namespace sluice::bulk {
+namespace {
+
+using Kind = FrameHeader::Kind;
+
+// No frame can come during a stop, so the wait for one begins again each time that it is looked at.
+// This keeps those looks apart, however short the wait is and however long the stop.
+constexpr Duration kAllowanceForStop = std::chrono::milliseconds(10);
+
+constexpr int kRetriesSkippedAfterSilence = 32;
+
+// A page fault inside a read would hold the socket's lock, and the kernel acknowledges nothing
+// while that is held, so a recovery would wait for it. Nor could the program's handler see such a
+// fault.
+void touch_pages(Bytes place) {
+  constexpr std::size_t kSmallestPage = 4 * kKiB;
+  volatile std::byte* const bytes = place.data();
+  for (std::size_t at = 0; at < place.size(); at += kSmallestPage) bytes[at] = std::byte{};
+  bytes[place.size() - 1] = std::byte{};
+}
+
+}  // namespace
+
+// A firewall may leave a dial unanswered, so no message waits for one. It sets out in chunks, and
+// is offered again if the connection is made before it has all arrived.
+bool TcpReceiver::fetch(ReceiveRequest& receive, Time now) {
+  const RankId peer = receive.matched.source;
+  const auto source = std::ranges::find(sources_, peer, &Source::peer);
+  if (source == sources_.end()) {
+    note_unconnected(peer, receive.pulled_bytes, now);
+    return false;
+  }
+  if (!source->is_busy()) source->last_progress = now;
+  source->unpulled.push_back(receive);
+  return true;
+}
+
+void TcpReceiver::note_unconnected(RankId peer, std::uint64_t bytes, Time now) {
+  if (std::ranges::find(dialled_, peer) != dialled_.end()) {
+    SLUICE_MARK("bulk: a message did not wait for a dial");
+    return;
+  }
+  Record& record = records_[peer];
+  record.bytes_unconnected += bytes;
+  if (record.bytes_unconnected < limits_.bytes_worth_a_dial || now < record.retry_at) return;
+  if (is_full()) {
+    SLUICE_MARK("bulk: no room for another connection");
+    return;
+  }
+  record.bytes_unconnected = 0;
+  dial(peer);
+}
+
+void TcpReceiver::dial(RankId peer) {
+  if (connections_.dial(peer)) dialled_.push_back(peer);
+}
+
+void TcpReceiver::on_dial_ended(const RankConnection& connection, Time now) {
+  const std::size_t dials = std::erase(dialled_, connection.peer);
+  SLUICE_CHECK(dials == 1);
+  if (connection.id == 0) {
+    SLUICE_MARK("bulk: a dial failed");
+    return back_off(connection.peer, limits_.first_retry, now);
+  }
+  sources_.emplace_back(connections_, connection, now);
+  owner_.on_path_opened(connection.peer);
+}
+
+bool TcpReceiver::advance(Time now, RankConnections::Outlook& outlook) {
+  bool progressed = false;
+  for (auto next = sources_.begin(); next != sources_.end();) {
+    Source& source = *next;
+    const Turn turn = take_turn(source, now);
+    if (source.is_busy() && connections_.job_is_stopped()) {
+      source.last_progress = now + kAllowanceForStop;
+    }
+    const bool is_overdue = now >= deadline_of(source);
+    progressed |= turn != Turn::kNothing || is_overdue;
+    if (turn == Turn::kLost || is_overdue) {
+      turn == Turn::kLost ? on_lost(source, now) : on_deadline(source, now);
+      next = sources_.erase(next);
+      continue;
+    }
+    outlook.can_go_on |= turn == Turn::kCanGoOn;
+    outlook.is_waiting |= source.is_busy() || !source.writer.is_idle();
+    ++next;
+  }
+  return progressed;
+}
+
+TcpReceiver::Turn TcpReceiver::take_turn(Source& source, Time now) {
+  const Turn before = write_pulls(source);
+  if (before == Turn::kLost) return before;
+  Turn reading = read_frame(source, now);
+  if (reading != Turn::kCanGoOn) return std::max(before, reading);
+  if (write_pulls(source) == Turn::kLost) return Turn::kLost;
+  // With nothing left to pull, this finds the socket empty, and nobody has to come back for it.
+  if (!source.is_busy()) reading = std::max(Turn::kMoved, read_frame(source, now));
+  return reading;
+}
+
+TcpReceiver::Turn TcpReceiver::write_pulls(Source& source) {
+  FrameWriter& writer = source.writer;
+  Turn turn = Turn::kNothing;
+  while (true) {
+    while (!source.unpulled.empty() && writer.has_room()) {
+      ReceiveRequest& receive = source.unpulled.pop_front();
+      writer.add({Kind::kClearToSend, receive.id, receive.arrived_bytes,
+                  receive.pulled_bytes - receive.arrived_bytes});
+      source.pulled.push_back(receive);
+    }
+    const std::optional<std::size_t> written = writer.write();
+    if (!written) return Turn::kLost;
+    if (*written == 0) return turn;
+    turn = Turn::kMoved;
+  }
+}
+
+TcpReceiver::Turn TcpReceiver::read_frame(Source& source, Time now) {
+  while (true) {
+    switch (source.reader.next()) {
+      case FrameReader::Event::kNone:
+        return Turn::kNothing;
+      case FrameReader::Event::kLost:
+        return Turn::kLost;
+      case FrameReader::Event::kHeader:
+        on_header(source);
+        break;
+      case FrameReader::Event::kPayload:
+        on_payload(source, now);
+        return Turn::kCanGoOn;
+    }
+  }
+}
+
+void TcpReceiver::on_header(Source& source) {
+  const FrameHeader& header = source.reader.header();
+  const ReceiveRequest* receive = source.pulled.front();
+  require_of_peer(
+      header.kind == Kind::kData && receive && header.id == receive->id &&
+          header.offset == receive->arrived_bytes && header.bytes > 0 &&
+          header.bytes <=
+              std::min<std::uint64_t>(limits_.frame_bytes, receive->pulled_bytes - header.offset),
+      "frame that was not pulled");
+  if (receive->buffer.layout) source.scratch.resize(limits_.frame_bytes);
+  const Bytes place{
+      receive->buffer.layout ? source.scratch.data() : receive->buffer.base + header.offset,
+      header.bytes};
+  touch_pages(place);
+  source.reader.expect_payload(place);
+}
+
+void TcpReceiver::on_payload(Source& source, Time now) {
+  const std::uint64_t bytes = source.reader.header().bytes;
+  ReceiveRequest& receive = *source.pulled.front();
+  if (receive.buffer.layout) {
+    receive.buffer.write(receive.arrived_bytes, ConstBytes(source.scratch).first(bytes));
+  }
+  receive.arrived_bytes += bytes;
+  counters_.bulk_bytes_by_tcp += bytes;
+  source.last_progress = now;
+  if (!std::exchange(source.has_delivered, true)) records_[source.peer] = {};
+  if (receive.arrived_bytes < receive.pulled_bytes) return;
+  // This completes the send without the agents. But while the sender has more to send, a write for
+  // each short message would slow the stream down, and a release has time to arrive.
+  const bool is_worth_a_write =
+      source.pulled.size() == 1 || receive.pulled_bytes >= limits_.frame_bytes;
+  if (is_worth_a_write && source.writer.has_room()) {
+    source.writer.add({Kind::kFetched, receive.id});
+    receive.sender_was_told = true;
+  }
+  owner_.on_fetch_ended(source.pulled.pop_front());
+}
+
+// A connection that had been working is dialled again at once. Each such try brings at least one
+// frame, so this cannot go on for ever.
+void TcpReceiver::on_lost(Source& source, Time now) {
+  const bool was_busy = source.is_busy();
+  disconnect(source);
+  if (!was_busy) return;
+  if (!source.has_delivered) return back_off(source.peer, limits_.first_retry, now);
+  SLUICE_MARK("bulk: dialled again after a reset");
+  dial(source.peer);
+}
+
+Time TcpReceiver::deadline() const {
+  Time earliest = kNever;
+  for (const Source& source : sources_) earliest = std::min(earliest, deadline_of(source));
+  return earliest;
+}
+
+Time TcpReceiver::deadline_of(const Source& source) const {
+  if (source.is_busy()) return source.last_progress + limits_.timeout;
+  return is_full() ? source.last_progress + limits_.idle_lifetime : kNever;
+}
+
+void TcpReceiver::on_deadline(Source& source, Time now) {
+  if (source.is_busy()) {
+    SLUICE_MARK("bulk: a connection fell silent");
+    // Unlike a failed dial, silence has held the program up. If a firewall causes it, every retry
+    // will.
+    back_off(source.peer, kRetriesSkippedAfterSilence * limits_.first_retry, now);
+  } else {
+    SLUICE_MARK("bulk: an idle connection made room");
+  }
+  disconnect(source);
+}
+
+// Chunks bring the rest of each message, from the end of its last authentic frame.
+void TcpReceiver::disconnect(Source& source) {
+  if (source.is_busy()) ++counters_.bulk_connections_lost;
+  connections_.close(source.id);
+  owner_.on_path_closed();
+  while (!source.pulled.empty()) owner_.on_fetch_ended(source.pulled.pop_front());
+  while (!source.unpulled.empty()) owner_.on_fetch_ended(source.unpulled.pop_front());
+}
+
+void TcpReceiver::back_off(RankId peer, Duration least, Time now) {
+  Record& record = records_[peer];
+  record.retry_after = std::min(std::max(2 * record.retry_after, least), limits_.longest_retry);
+  record.retry_at = now + record.retry_after;
+}
+
+}  // namespace sluice::bulk

@@ -1,0 +1,135 @@
+#include "protocol/rank/channel/receiving/delivery.h"
+
+#include "base/mark.h"
+
+namespace sluice {
+namespace {
+
+constexpr std::size_t kMostDeferredReleases = 64;
+
+}  // namespace
+
+std::uint64_t word_in(ConstBytes payload) {
+  std::uint64_t word = 0;
+  require_of_peer(payload.size() == sizeof word, "packet of the wrong size");
+  std::memcpy(&word, payload.data(), sizeof word);
+  return word;
+}
+
+void Delivery::from_packet(ReceiveRequest& receive, const Envelope& envelope, ConstBytes data) {
+  receive.buffer.write(0, data.first(std::min<std::uint64_t>(data.size(), receive.buffer.bytes)));
+  complete(receive, envelope);
+}
+
+void Delivery::from_sender(ReceiveRequest& receive, const Envelope& envelope, std::uint32_t id,
+                           std::uint64_t address) {
+  receive.matched = envelope;
+  receive.id = id;
+  receive.pulled_bytes = std::min(envelope.bytes, receive.buffer.bytes);
+  fetch(receive, address);
+}
+
+void Delivery::fetch(ReceiveRequest& receive, std::uint64_t key) {
+  ++fetches_running_;
+  ++channels_.get(receive.matched.source, lane_of(receive.matched.context)).in.fetches_running;
+  if (!paths_.fetch(receive, key)) on_fetch_ended(receive);
+}
+
+// The rest of the message is pulled in chunks. If there is no rest, the clear-to-send only releases
+// the sender.
+void Delivery::on_fetch_ended(ReceiveRequest& receive) {
+  Channel& channel = channels_.get(receive.matched.source, lane_of(receive.matched.context));
+  --fetches_running_;
+  --channel.in.fetches_running;
+  // The sender of a held channel ignores the news if it has not read the take yet.
+  if (receive.sender_was_told && !channel.in.held &&
+      channel.in.releases_due.size() < kMostDeferredReleases) {
+    defer_release(channel, receive.id);
+    return complete(receive, receive.matched);
+  }
+  channel.in.pulls_due.push_back(receive);
+  channels_.note_output(channel);
+}
+
+void Delivery::defer_release(Channel& channel, std::uint32_t id) {
+  SLUICE_MARK("delivery: a release was deferred");
+  if (deferred_.empty()) deferred_until_ = port_.now() + release_delay_;
+  deferred_.push_back({&channel, id});
+  if (deferred_.size() == kMostDeferredReleases) send_deferred_releases();
+}
+
+void Delivery::send_deferred_releases() {
+  for (const Release& release : deferred_) {
+    release.channel->in.releases_due.push_back(release.id);
+    channels_.note_output(*release.channel);
+  }
+  deferred_.clear();
+}
+
+void Delivery::recall_chunks(RankId peer) {
+  for (const Lane lane : {Lane::kProgram, Lane::kCollective}) {
+    Channel& channel = channels_.get(peer, lane);
+    if (channel.in.pulls_due.empty() && channel.in.pulls_running.empty()) continue;
+    channel.in.recall_due = true;
+    channels_.note_output(channel);
+  }
+}
+
+void Delivery::complete(ReceiveRequest& receive, const Envelope& envelope) {
+  ++counters_.messages_delivered;
+  counters_.bytes_delivered += std::min(envelope.bytes, receive.buffer.bytes);
+  receive.matched = envelope;
+  mark_done(receive);
+}
+
+bool Delivery::send_pulls(Channel& channel) {
+  for (auto& ids = channel.in.releases_due; !ids.empty(); ids.pop_back()) {
+    const PacketHeader release{.kind = PacketKind::kClearToSend, .id = ids.back()};
+    if (!channels_.send(channel, release)) return false;
+  }
+  while (ReceiveRequest* receive = channel.in.pulls_due.front()) {
+    const std::uint64_t offset = receive->arrived_bytes;
+    const bool needs_data = offset < receive->pulled_bytes;
+    const bool resumes = needs_data && offset > 0;
+    const PacketHeader header{.kind = PacketKind::kClearToSend,
+                              .urgency = needs_data ? Urgency::kUrgent : Urgency::kNormal,
+                              .id = receive->id,
+                              .amount = needs_data ? receive->pulled_bytes : 0};
+    const auto fill = [&](Bytes payload) {
+      if (resumes) std::memcpy(payload.data(), &offset, sizeof offset);
+    };
+    if (!channels_.send(channel, header, resumes ? sizeof offset : 0, fill)) return false;
+    if (resumes) SLUICE_MARK("delivery: chunks took over in the middle of a message");
+    channel.in.pulls_due.erase(*receive);
+    if (needs_data) {
+      channel.in.pulls_running.push_back(*receive);
+    } else {
+      complete(*receive, receive->matched);
+    }
+  }
+  return channels_.send_if_due(channel, channel.in.recall_due,
+                               {.kind = PacketKind::kRecall, .urgency = Urgency::kUrgent});
+}
+
+void Delivery::on_chunk(Channel& channel, const PacketHeader& header, ConstBytes data) {
+  ReceiveRequest* receive = channel.in.pulls_running.front();
+  require_of_peer(receive && header.id == receive->id && header.amount == receive->arrived_bytes,
+                  "chunk out of order");
+  if (header.has(kRendezvous)) {
+    SLUICE_MARK("delivery: chunks were broken off for a path");
+    const std::uint64_t key = word_in(data);
+    return fetch(channel.in.pulls_running.pop_front(), key);
+  }
+  require_of_peer(data.size() <= receive->pulled_bytes - receive->arrived_bytes,
+                  "chunk beyond what was cleared to send");
+  receive->buffer.write(receive->arrived_bytes, data);
+  receive->arrived_bytes += data.size();
+  if (receive->matched.bytes >= least_bulk_bytes_ && !port_.is_local(channel.peer)) {
+    counters_.bulk_bytes_by_agent += data.size();
+  }
+  if (receive->arrived_bytes == receive->pulled_bytes) {
+    complete(channel.in.pulls_running.pop_front(), receive->matched);
+  }
+}
+
+}  // namespace sluice

@@ -1,0 +1,66 @@
+// Getting a matched message's bytes into its receive, wherever they are. None of it uses the pool.
+#pragma once
+
+#include "protocol/common/rank_counters.h"
+#include "protocol/rank/bulk/bulk_paths.h"
+#include "protocol/rank/channel/channels.h"
+
+namespace sluice {
+
+class Delivery {
+ public:
+  Delivery(const EndpointConfig& config, Port& port, Channels& channels, const BulkPaths& paths,
+           RankCounters& counters)
+      : least_bulk_bytes_(config.bulk.least_bytes),
+        release_delay_(config.bulk.release_delay),
+        port_(port),
+        channels_(channels),
+        paths_(paths),
+        counters_(counters) {}
+
+  void from_packet(ReceiveRequest& receive, const Envelope& envelope, ConstBytes data);
+  // The data is still with the sender. One of the paths fetches it, or else it is pulled in chunks.
+  void from_sender(ReceiveRequest& receive, const Envelope& envelope, std::uint32_t id,
+                   std::uint64_t address);
+  void on_fetch_ended(ReceiveRequest& receive);
+  // Asks the peer to break off the chunks that it still owes, so that a path can fetch the rest.
+  void recall_chunks(RankId peer);
+  bool is_fetching() const { return fetches_running_ > 0; }
+  void complete(ReceiveRequest& receive, const Envelope& envelope);
+
+  // A release costs both agents a wake-up, and with a rank on every core that interrupts a rank.
+  // If a path has told the sender already, the release matters only in case that news was lost. So
+  // such releases are deferred, and sent together.
+  void send_deferred_releases();
+  void advance() {
+    if (!deferred_.empty() && port_.now() >= deferred_until_) send_deferred_releases();
+  }
+  Time deadline() const { return deferred_.empty() ? kNever : deferred_until_; }
+
+  void on_chunk(Channel& channel, const PacketHeader& header, ConstBytes data);
+  bool send_pulls(Channel& channel);
+
+ private:
+  struct Release {
+    Channel* channel;
+    std::uint32_t id;
+  };
+
+  void defer_release(Channel& channel, std::uint32_t id);
+  void fetch(ReceiveRequest& receive, std::uint64_t key);
+
+  std::size_t least_bulk_bytes_;
+  Duration release_delay_;
+  Port& port_;
+  Channels& channels_;
+  const BulkPaths& paths_;
+  RankCounters& counters_;
+  std::uint64_t fetches_running_ = 0;
+  std::vector<Release> deferred_;
+  Time deferred_until_{};
+};
+
+// The payload of a packet with kRendezvous, or of a clear-to-send that has an offset.
+std::uint64_t word_in(ConstBytes payload);
+
+}  // namespace sluice

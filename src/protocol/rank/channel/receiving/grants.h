@@ -1,0 +1,76 @@
+// Metering the resends: who gets the pool's free slots. A recovery frees none, so letting every
+// held sender resend at once would only overflow the pool again.
+#pragma once
+
+#include <map>
+
+#include "base/function_ref.h"
+#include "protocol/common/pool_pressure.h"
+#include "protocol/rank/channel/channels.h"
+
+namespace sluice {
+
+class Grants {
+ public:
+  Grants(const SlotArena& pool, Channels& channels);
+
+  // Whether a message that nobody asked for may have these slots.
+  bool admits(Lane lane, std::uint64_t slots, bool in_episode) const;
+  // Whether such messages are likely to be rejected for now.
+  bool is_scarce() const;
+  // The network could fill the pool before the machine's lending has shrunk.
+  PoolPressure pressure(bool program_is_away) const;
+
+  // The held channel's backlog has changed, or its grant has ended.
+  void enqueue(Channel& channel);
+  // Signs of what the program will receive next. A matched probe counts as a receive.
+  void on_receive_started(const Pattern& pattern);
+  void on_probe_succeeded(const Pattern& pattern);
+  void issue(Time now);
+  // When the outstanding grants become overdue, unless something is heard of one of them.
+  Time deadline() const { return outstanding_ > 0 ? last_active_ + kReplyTimeout : kNever; }
+
+  void on_granted_message(Channel& channel, std::uint64_t slots);
+  void on_grant_end(Channel& channel);
+
+  // Not counting the overdue ones, on which nothing may wait.
+  std::size_t outstanding() const { return outstanding_; }
+  std::uint64_t completed() const { return completed_; }
+
+ private:
+  using Turn = std::pair<Lane, RankId>;
+  using Waiting = std::map<Turn, Channel*>;
+
+  std::uint64_t unreserved(std::uint64_t kept_back) const;
+  void serve_waiting();
+  bool follows_program() const;
+  bool goes_by_turn() const { return turn_is_owed_ || !follows_program(); }
+  Waiting::iterator next_in_line();
+  void grant(Channel& channel, const Grant& granted);
+
+  const SlotArena& pool_;
+  Channels& channels_;
+  // Slots that unsolicited messages cannot fill. They keep collectives moving past a full pool, and
+  // let a program that receives in rank order fetch ahead.
+  const std::uint64_t headroom_;
+  std::uint64_t reserved_ = 0;
+  std::size_t outstanding_ = 0;
+  std::size_t overdue_ = 0;
+  // When all outstanding grants have been silent for too long, they become overdue together and a
+  // new round begins. Their slots stay reserved, because a granted message cannot be refused.
+  std::uint32_t round_ = 0;
+  bool was_active_ = false;  // since the last issue()
+  Time last_active_{};
+  std::uint64_t completed_ = 0;
+  Waiting waiting_;
+  Turn last_turn_{};
+  // The program would have taken any sender's message, so the next grant goes by turn. Without
+  // this, following a program that names the sender it has just found would starve all the others.
+  bool turn_is_owed_ = false;
+
+  RankId last_source_ = 0;
+  bool ascending_ = true;
+  std::uint64_t named_in_a_row_;
+};
+
+}  // namespace sluice

@@ -1,0 +1,118 @@
+#include "protocol/rank/channel/receiving/matcher.h"
+
+#include "base/mark.h"
+
+namespace sluice {
+namespace {
+
+bool is_earlier(const PostedEntry& a, const PostedEntry& b) { return a.number < b.number; }
+
+const PostedEntry* earliest_receive_in(PostedQueue& posted, const Envelope& envelope) {
+  const auto fits = [&](const PostedEntry& entry) {
+    return entry.receive && entry.pattern.admits(envelope.context, envelope.tag);
+  };
+  return posted.find({envelope.context, envelope.tag}, {envelope.context, kAnyTag}, fits,
+                     is_earlier);
+}
+
+}  // namespace
+
+static_assert(sizeof(UnexpectedMessage) <= SlotArena::kHeadBytes);
+
+PostedQueue& Matcher::queue_of(RankId source, Lane lane) {
+  return source == kAnySource ? wildcards_[index(lane)] : channels_.get(source, lane).in.posted;
+}
+
+PostedQueue& Matcher::queue_for(const Pattern& pattern) {
+  return queue_of(pattern.source, lane_of(pattern.context));
+}
+
+void Matcher::post(PostedEntry& entry) {
+  entry.number = next_number_++;
+  queue_for(entry.pattern).push_back(entry);
+}
+
+ReceiveRequest* Matcher::earliest_receive(Channel& from, const Envelope& envelope) {
+  const PostedEntry* named = earliest_receive_in(from.in.posted, envelope);
+  const PostedEntry* wildcard = earliest_receive_in(wildcards_[index(from.lane)], envelope);
+  const auto is_later = [&](const PostedEntry& entry) {
+    return named && entry.number > named->number;
+  };
+  if (wildcard && !is_later(*wildcard)) return wildcard->receive;
+  return named ? named->receive : nullptr;
+}
+
+PostedEntry* Matcher::earliest_entry(const Pattern& pattern) {
+  const auto covers = [&](const PostedEntry& entry) { return entry.pattern.covers(pattern); };
+  return queue_for(pattern).find({pattern.context, pattern.tag}, {pattern.context, kAnyTag}, covers,
+                                 is_earlier);
+}
+
+// The entries after that number are usually all of them or the last few.
+PostedEntry* Matcher::first_after(RankId source, Lane lane, std::uint64_t number) {
+  constexpr std::size_t kEntriesPerLandmark = 32;
+  const PostedQueue& posted = queue_of(source, lane);
+  if (posted.empty() || posted.front()->number > number) return posted.front();
+  const auto landmark = landmarks_.upper_bound({source, lane, number});
+  const bool has_landmark = landmark != landmarks_.upper_bound({source, lane, next_number_});
+  PostedEntry* entry = has_landmark ? landmark->second : posted.back();
+  PostedEntry* first = nullptr;
+  for (std::size_t passed = 1; entry->number > number; entry = entry->hook.previous, ++passed) {
+    first = entry;
+    if (passed % kEntriesPerLandmark == 0) {
+      SLUICE_MARK("search: left a landmark in a long posted queue");
+      landmarks_.emplace(std::tuple(source, lane, entry->number), entry);
+    }
+  }
+  return first;
+}
+
+void Matcher::drop_landmark(const PostedEntry& entry) {
+  landmarks_.erase({entry.pattern.source, lane_of(entry.pattern.context), entry.number});
+}
+
+UnexpectedMessage& Matcher::store(Channel& from, const Envelope& envelope, ConstBytes data) {
+  const SlotIndex chain = pool_.allocate(data.size());
+  pool_.for_each_piece(chain, data.size(), [&](std::uint64_t offset, Bytes piece) {
+    std::memcpy(piece.data(), data.data() + offset, piece.size());
+  });
+  auto* message = new (pool_.head(chain)) UnexpectedMessage{.envelope = envelope, .slots = chain};
+  from.in.unexpected.push_back(*message);
+  unexpected_[index(from.lane)].push_back(*message);
+  return *message;
+}
+
+UnexpectedMessage* Matcher::earliest_unexpected(const Pattern& pattern) {
+  if (pattern.source == kAnySource) return earliest_from_any_source(pattern);
+  return channels_.get(pattern.source, lane_of(pattern.context))
+      .in.unexpected.earliest_for(pattern);
+}
+
+UnexpectedMessage* Matcher::earliest_from_any_source(const Pattern& pattern) {
+  const std::size_t lane = index(lane_of(pattern.context));
+  Bookmark& bookmark = bookmarks_[lane];
+  if (bookmark.pattern.context != pattern.context || bookmark.pattern.tag != pattern.tag) {
+    bookmark = {pattern};
+  }
+  UnexpectedMessage* message = bookmark.last_misfit ? UnexpectedQueue::next(*bookmark.last_misfit)
+                                                    : unexpected_[lane].front();
+  for (; message && !pattern.fits(message->envelope); message = UnexpectedQueue::next(*message)) {
+    bookmark.last_misfit = message;
+  }
+  return message;
+}
+
+void Matcher::unlink(UnexpectedMessage& message) {
+  const Lane lane = lane_of(message.envelope.context);
+  channels_.get(message.envelope.source, lane).in.unexpected.erase(message);
+  UnexpectedMessage*& last_misfit = bookmarks_[index(lane)].last_misfit;
+  if (last_misfit == &message) last_misfit = message.in_lane.previous;
+  unexpected_[index(lane)].erase(message);
+}
+
+void Matcher::copy_out(const UnexpectedMessage& message, const Buffer& buffer) const {
+  pool_.for_each_piece(message.slots, std::min(message.envelope.bytes, buffer.bytes),
+                       [&](std::uint64_t offset, Bytes piece) { buffer.write(offset, piece); });
+}
+
+}  // namespace sluice

@@ -1,0 +1,67 @@
+// MPI's two queues. The posted queue has the receives that await a message, and the unexpected
+// queue has the messages in the pool that await a receive. No posted receive ever fits an
+// unexpected message.
+#pragma once
+
+#include "protocol/rank/channel/channels.h"
+
+namespace sluice {
+
+class Matcher {
+ public:
+  Matcher(Bytes pool, Channels& channels) : channels_(channels), pool_(pool) {}
+
+  void post(PostedEntry& entry);
+  void unpost(PostedEntry& entry) {
+    if (!landmarks_.empty()) [[unlikely]] {
+      drop_landmark(entry);
+    }
+    queue_for(entry.pattern).erase(entry);
+  }
+  ReceiveRequest* earliest_receive(Channel& from, const Envelope& envelope);
+  // The earliest receive or probe that covers the pattern, of those with just the same source.
+  PostedEntry* earliest_entry(const Pattern& pattern);
+  // The next entry in posting order, of those with just this source.
+  PostedEntry* first_after(RankId source, Lane lane, std::uint64_t number);
+  const PostedQueue& wildcard_queue(Lane lane) const { return wildcards_[index(lane)]; }
+  // Every entry posted from now on has at least this number.
+  std::uint64_t next_number() const { return next_number_; }
+
+  // The caller has made sure of the room.
+  UnexpectedMessage& store(Channel& from, const Envelope& envelope, ConstBytes data);
+  UnexpectedMessage* earliest_unexpected(const Pattern& pattern);
+  // Out of the queue, but still in its slots.
+  void unlink(UnexpectedMessage& message);
+  void copy_out(const UnexpectedMessage& message, const Buffer& buffer) const;
+  void release(UnexpectedMessage& message) { pool_.release(message.slots); }
+
+  const SlotArena& pool() const { return pool_; }
+  std::uint64_t take_recent_peak_bytes() { return pool_.take_recent_peak_bytes(); }
+
+ private:
+  using UnexpectedQueue = IntrusiveList<UnexpectedMessage, &UnexpectedMessage::in_lane>;
+
+  // How far the last search for any source got without a match. A collector repeats one pattern,
+  // and would else walk past all the messages that it wants later, every time.
+  struct Bookmark {
+    Pattern pattern;
+    UnexpectedMessage* last_misfit = nullptr;
+  };
+
+  static std::size_t index(Lane lane) { return static_cast<std::size_t>(lane); }
+  PostedQueue& queue_of(RankId source, Lane lane);
+  PostedQueue& queue_for(const Pattern& pattern);
+  void drop_landmark(const PostedEntry& entry);
+  UnexpectedMessage* earliest_from_any_source(const Pattern& pattern);
+
+  Channels& channels_;
+  SlotArena pool_;
+  std::array<PostedQueue, 2> wildcards_;
+  std::array<UnexpectedQueue, 2> unexpected_;
+  std::array<Bookmark, 2> bookmarks_;
+  // Left by long walks through a posted queue, so that a QueryCursor finds its place again quickly.
+  std::map<std::tuple<RankId, Lane, std::uint64_t>, PostedEntry*> landmarks_;
+  std::uint64_t next_number_ = 1;
+};
+
+}  // namespace sluice

@@ -1,0 +1,332 @@
+#include "protocol/rank/channel/receiving/receiver.h"
+
+#include "base/mark.h"
+
+namespace sluice {
+namespace {
+
+// Acknowledgements only free the sender's copies, so they wait for a lift or for this much.
+constexpr std::uint64_t kSlotsPerAck = 128 * kKiB / SlotArena::kSlotBytes;
+
+std::uint64_t pool_slots(const PacketHeader& header) {
+  return SlotArena::slots_for(header.has(kRendezvous) ? 0 : header.amount);
+}
+
+Envelope envelope_of(const PacketHeader& header) {
+  return {header.source, header.context, header.tag, header.amount};
+}
+
+// Only an eager message, or a noncontiguous one, comes without the address of its data.
+bool is_stand_in(const UnexpectedMessage& message) {
+  return message.id != 0 && message.address == 0 && message.envelope.bytes <= kMaxPayload;
+}
+
+}  // namespace
+
+Receiver::Receiver(const EndpointConfig& config, Port& port, Channels& channels,
+                   const BulkPaths& paths)
+    : port_(port),
+      channels_(channels),
+      matcher_(config.pool, channels),
+      delivery_(config, port, channels, paths, counters_),
+      episode_(config.recovery, port, counters_),
+      demand_(port),
+      grants_(matcher_.pool(), channels),
+      search_(config, channels, matcher_, delivery_, episode_, demand_, counters_) {}
+
+void Receiver::start(ReceiveRequest& receive) {
+  grants_.on_receive_started(receive.pattern);
+  if (UnexpectedMessage* message = matcher_.earliest_unexpected(receive.pattern)) {
+    matcher_.unlink(*message);
+    return consume(*message, receive);
+  }
+  receive.entry.pattern = receive.pattern;
+  receive.entry.receive = &receive;
+  matcher_.post(receive.entry);
+  search_.on_posted(receive.pattern);
+}
+
+void Receiver::start(ReceiveRequest& receive, const ClaimedMessage& message) {
+  if (message.unexpected) return consume(*message.unexpected, receive);
+  delivery_.from_sender(receive, message.envelope, message.id, 0);
+}
+
+void Receiver::consume(UnexpectedMessage& message, ReceiveRequest& receive) {
+  if (message.id != 0) {
+    delivery_.from_sender(receive, message.envelope, message.id, message.address);
+  } else {
+    matcher_.copy_out(message, receive.buffer);
+    delivery_.complete(receive, message.envelope);
+  }
+  release(message);
+}
+
+void Receiver::release(UnexpectedMessage& message) {
+  if (is_stand_in(message)) --stand_ins_;
+  matcher_.release(message);
+  check_shortage();
+}
+
+void Receiver::check_shortage() {
+  if (demand_.is_short() && episode_.held().empty() && stand_ins_ == 0) demand_.end_shortage();
+}
+
+void Receiver::cancel(ReceiveRequest& receive) {
+  if (!PostedQueue::is_linked(receive.entry)) return;
+  matcher_.unpost(receive.entry);
+  receive.cancelled = true;
+  mark_done(receive);
+}
+
+std::optional<Envelope> Receiver::probe(const Pattern& pattern, WaitMode wait_mode) {
+  if (const UnexpectedMessage* message = matcher_.earliest_unexpected(pattern)) {
+    search_.stop_probing(pattern);
+    grants_.on_probe_succeeded(pattern);
+    return message->envelope;
+  }
+  const std::optional<Offer> offer = search_.probe(pattern, wait_mode);
+  if (!offer) return std::nullopt;
+  grants_.on_probe_succeeded(pattern);
+  return offer->envelope;
+}
+
+std::optional<ClaimedMessage> Receiver::claim(const Pattern& pattern, WaitMode wait_mode) {
+  if (UnexpectedMessage* message = matcher_.earliest_unexpected(pattern)) {
+    search_.stop_probing(pattern);
+    grants_.on_receive_started(pattern);
+    matcher_.unlink(*message);
+    return ClaimedMessage{.envelope = message->envelope, .unexpected = message};
+  }
+  const std::optional<Offer> offer = search_.claim(pattern, wait_mode);
+  if (!offer) return std::nullopt;
+  grants_.on_receive_started(pattern);
+  return ClaimedMessage{.envelope = offer->envelope, .id = offer->id};
+}
+
+void Receiver::on_packet(Channel& channel, const PacketHeader& header, ConstBytes payload) {
+  switch (header.kind) {
+    case PacketKind::kMessage:
+      return on_message(channel, header, payload);
+    case PacketKind::kGrantEnd:
+    case PacketKind::kBacklogSize:
+      return on_backlog_report(channel, header);
+    case PacketKind::kOffer:
+      if (header.has(kWantsAck)) demand_.on_sender_waiting();
+      return search_.on_offer(channel, header, payload);
+    case PacketKind::kNoMatch:
+      return search_.on_no_match(channel);
+    case PacketKind::kNewSend:
+      return search_.on_notice(channel, header);
+    case PacketKind::kChunk:
+      return delivery_.on_chunk(channel, header, payload);
+    case PacketKind::kAckRequest:
+      return owe_ack(channel, Urgency::kUrgent);
+    case PacketKind::kCancel:
+      return on_cancel_request(channel, header.id, header.amount);
+    default:
+      throw ProtocolViolation("packet of an unknown kind");
+  }
+}
+
+void Receiver::on_message(Channel& channel, const PacketHeader& header, ConstBytes payload) {
+  Inbound& in = channel.in;
+  require_of_peer(lane_of(header.context) == channel.lane &&
+                      (header.has(kRendezvous) ? header.id != 0 : header.amount <= kMaxPayload),
+                  "malformed message");
+  if (header.has(kWantsAck)) demand_.on_sender_waiting();
+
+  if (header.has(kGranted)) {
+    require_of_peer(in.request == Inbound::Request::kGrant && !in.request_due, "no such grant");
+    grants_.on_granted_message(channel, pool_slots(header));
+    demand_.on_arrival(in.grants_envelope ? eager_slots(header.amount) : pool_slots(header));
+    if (header.id != 0) search_.on_left_backlog(channel, header.id);
+    return accept(channel, header, payload,
+                  matcher_.earliest_receive(channel, envelope_of(header)));
+  }
+  if (header.has(kWantsAck)) owe_ack(channel, Urgency::kUrgent);
+  // Behind a rejected message everything is rejected, so that nothing overtakes its resend.
+  if (in.held || header.has(kTrimmed)) return reject(channel, header, payload);
+
+  ReceiveRequest* receive = matcher_.earliest_receive(channel, envelope_of(header));
+  if (!receive && !grants_.admits(channel.lane, pool_slots(header), episode_.is_running())) {
+    return reject(channel, header, payload);
+  }
+  demand_.on_arrival(pool_slots(header));
+  accept(channel, header, payload, receive);
+  in.unacknowledged_slots += pool_slots(header);
+  if (in.unacknowledged_slots >= kSlotsPerAck) owe_ack(channel, Urgency::kQuiet);
+}
+
+void Receiver::accept(Channel& channel, const PacketHeader& header, ConstBytes payload,
+                      ReceiveRequest* receive) {
+  require_of_peer(header.sequence == on_wire(channel.in.next_sequence), "message out of order");
+  const Envelope envelope = envelope_of(header);
+  const bool has_data = !header.has(kRendezvous);
+  require_of_peer(!has_data || payload.size() == envelope.bytes, "message of the wrong size");
+  const std::uint64_t address = has_data ? 0 : word_in(payload);
+  const std::uint64_t sequence = channel.in.next_sequence++;
+
+  if (!receive) {
+    UnexpectedMessage& message =
+        matcher_.store(channel, envelope, has_data ? payload : ConstBytes{});
+    message.id = has_data ? 0 : header.id;
+    message.address = address;
+    message.sequence = sequence;
+    if (is_stand_in(message)) ++stand_ins_;
+    return;
+  }
+  matcher_.unpost(receive->entry);
+  if (has_data) return delivery_.from_packet(*receive, envelope, payload);
+  delivery_.from_sender(*receive, envelope, header.id, address);
+}
+
+void Receiver::reject(Channel& channel, const PacketHeader& header, ConstBytes payload) {
+  Inbound& in = channel.in;
+  ++counters_.messages_rejected;
+  if (!header.has(kRendezvous)) counters_.bytes_resent += payload.size();
+  if (in.held) {
+    SLUICE_MARK("receive: rejected behind a rejected message");
+    in.backlog_slots += pool_slots(header);
+    return;
+  }
+  in.held = in.reject_due = true;
+  in.backlog_slots = in.oldest_slots = pool_slots(header);
+  channels_.note_output(channel);
+  demand_.begin_shortage(matcher_.pool().used());
+  episode_.on_held(channel, !header.has(kTrimmed) && !header.has(kLate));
+  grants_.enqueue(channel);
+  search_.on_held(channel);
+  publish_closed();
+}
+
+void Receiver::on_backlog_report(Channel& channel, const PacketHeader& header) {
+  Inbound& in = channel.in;
+  require_of_peer(in.held && !in.reject_due, "backlog report from an open channel");
+  in.backlog_slots = header.amount;
+  in.oldest_slots = header.id;
+  if (header.kind == PacketKind::kBacklogSize) {
+    if (in.request != Inbound::Request::kGrant) grants_.enqueue(channel);
+    return;
+  }
+  require_of_peer(in.request == Inbound::Request::kGrant && !in.request_due, "no such grant");
+  grants_.on_grant_end(channel);
+  search_.on_grant_end(channel);
+  if (in.oldest_slots > 0) {
+    grants_.enqueue(channel);
+    return search_.on_idle(channel);
+  }
+  in.held = false;
+  episode_.on_reopened(channel);
+  search_.on_reopened(channel);
+  check_shortage();
+}
+
+void Receiver::on_cancel_request(Channel& channel, std::uint32_t id, std::uint64_t sequence) {
+  require_of_peer(!channel.in.cancel_ack_due, "cancel request out of turn");
+  UnexpectedMessage* message = channel.in.unexpected.find([&](const UnexpectedMessage& unexpected) {
+    return unexpected.id == id && (id != 0 || unexpected.sequence == sequence);
+  });
+  if (message) {
+    if (id == 0) SLUICE_MARK("cancel: an eager message left the pool");
+    matcher_.unlink(*message);
+    release(*message);
+  }
+  if (id != 0) search_.on_left_backlog(channel, id);
+  channel.in.cancel_ack_due = {id, message != nullptr};
+  channels_.note_output(channel);
+}
+
+void Receiver::owe_ack(Channel& channel, Urgency urgency) {
+  channel.in.ack_due = std::max(channel.in.ack_due.value_or(urgency), urgency);
+  channels_.note_output(channel);
+}
+
+bool Receiver::serve_held_channels() {
+  bool answered_probe = false;
+  if (!episode_.awaits_recovery()) {
+    const Time now = port_.now();
+    grants_.issue(now);
+    answered_probe = search_.advance(grants_, now);
+  }
+  publish_closed();
+  return answered_probe;
+}
+
+Time Receiver::deadline() const {
+  if (episode_.awaits_recovery()) return delivery_.deadline();
+  return std::min({grants_.deadline(), search_.deadline(), delivery_.deadline()});
+}
+
+void Receiver::publish_closed() {
+  const bool closed = episode_.is_running() && grants_.is_scarce();
+  if (std::exchange(closed_, closed) != closed) port_.set_closed(closed);
+}
+
+// The order matters: a clear-to-send follows its take, and so do the next request and the
+// acknowledgement of a cancel.
+bool Receiver::emit(Channel& channel) {
+  Inbound& in = channel.in;
+  const Inbound::Take take = in.take_due.value_or(Inbound::Take{});
+  const Inbound::CancelAck cancel_ack = in.cancel_ack_due.value_or(Inbound::CancelAck{});
+  // An ack that the sender is waiting for must not wake it before the rejection is there to read.
+  return channels_.send_if_due(channel, in.reject_due,
+                               {.kind = PacketKind::kReject, .urgency = Urgency::kQuiet}) &&
+         channels_.send_if_due(channel, in.take_due,
+                               {.kind = PacketKind::kTake,
+                                .flags = take.had_data ? kWithData : PacketFlag{},
+                                .urgency = Urgency::kUrgent,
+                                .id = take.id}) &&
+         delivery_.send_pulls(channel) && send_request(channel) &&
+         channels_.send_if_due(channel, in.cancel_ack_due,
+                               {.kind = PacketKind::kCancelAck,
+                                .urgency = Urgency::kUrgent,
+                                .id = cancel_ack.id,
+                                .amount = cancel_ack.was_in_pool}) &&
+         channels_.send_if_due(
+             channel, in.ack_due,
+             {.kind = PacketKind::kAck, .urgency = in.ack_due.value_or(Urgency::kQuiet)});
+}
+
+bool Receiver::send_request(Channel& channel) {
+  Inbound& in = channel.in;
+  const PacketHeader grant{.kind = PacketKind::kGrant,
+                           .flags = in.grants_envelope ? kRendezvous : PacketFlag{},
+                           .urgency = Urgency::kUrgent,
+                           .amount = in.reserved_slots};
+  const PacketHeader query{.kind = PacketKind::kQuery,
+                           .flags = in.query.with_data ? kWithData : PacketFlag{},
+                           .urgency = Urgency::kUrgent,
+                           .context = in.query.pattern.context,
+                           .tag = in.query.pattern.tag};
+  return channels_.send_if_due(channel, in.request_due,
+                               in.request == Inbound::Request::kGrant ? grant : query);
+}
+
+void Receiver::describe(EndpointStatus& status, bool with_peers) const {
+  status.pool_used_bytes = matcher_.pool().used() * SlotArena::kFootprint;
+  status.held_channels = static_cast<std::int32_t>(episode_.held_count());
+  status.pool_is_full = episode_.is_running();
+  status.has_work |= episode_.awaits_recovery() || delivery_.is_fetching();
+  if (!with_peers) return;
+  for (const Channel* channel : channels_.in_use()) {
+    const Inbound& in = channel->in;
+    if (!in.posted.empty() || !in.pulls_running.empty() || in.fetches_running > 0)
+      status.receives.add(channel->peer);
+  }
+  for (const Lane lane : {Lane::kProgram, Lane::kCollective}) {
+    if (!matcher_.wildcard_queue(lane).empty()) status.receives = {kAnySource, 1};
+  }
+}
+
+RankCounters Receiver::counters() const {
+  RankCounters counters = counters_;
+  counters.held_ns += episode_.held_so_far().count();
+  counters.pool_peak_bytes = matcher_.pool().peak_bytes();
+  if (counters.overflow_episodes > 0) {
+    counters.pool_wanted_bytes =
+        demand_.peak_slots(episode_.backlog_slots()) * SlotArena::kFootprint;
+  }
+  return counters;
+}
+
+}  // namespace sluice

@@ -1,0 +1,70 @@
+// The receiving half of every channel: admission to the pool, rejection, and the program's
+// receives.
+#pragma once
+
+#include "protocol/common/endpoint_status.h"
+#include "protocol/rank/channel/receiving/search.h"
+
+namespace sluice {
+
+class Receiver {
+ public:
+  Receiver(const EndpointConfig& config, Port& port, Channels& channels, const BulkPaths& paths);
+
+  void start(ReceiveRequest& receive);
+  void start(ReceiveRequest& receive, const ClaimedMessage& message);
+  void cancel(ReceiveRequest& receive);
+  std::optional<Envelope> probe(const Pattern& pattern, WaitMode wait_mode);
+  std::optional<ClaimedMessage> claim(const Pattern& pattern, WaitMode wait_mode);
+
+  void on_packet(Channel& channel, const PacketHeader& header, ConstBytes payload);
+  void on_fetch_ended(ReceiveRequest& receive) { delivery_.on_fetch_ended(receive); }
+  void on_path_opened(RankId peer) { delivery_.recall_chunks(peer); }
+  void on_path_closed() { delivery_.send_deferred_releases(); }
+  void on_recovered() { episode_.on_recovered(); }
+  void on_collective() { demand_.on_collective(); }
+
+  // Decides what to grant and query, now that receives have freed slots and replies have come. True
+  // if that answered a probe.
+  bool plan() {
+    delivery_.advance();
+    return (!episode_.held().empty() || closed_) && serve_held_channels();
+  }
+  Time deadline() const;
+  // Sends the replies and requests that the channel has due. False if the path filled first.
+  bool emit(Channel& channel);
+
+  PoolPressure pressure(bool program_is_away) const { return grants_.pressure(program_is_away); }
+  RankCounters counters() const;
+  void describe(EndpointStatus& status, bool with_peers) const;
+  std::uint64_t take_recent_pool_peak() { return matcher_.take_recent_peak_bytes(); }
+
+ private:
+  void on_message(Channel& channel, const PacketHeader& header, ConstBytes payload);
+  void accept(Channel& channel, const PacketHeader& header, ConstBytes payload,
+              ReceiveRequest* receive);
+  void reject(Channel& channel, const PacketHeader& header, ConstBytes payload);
+  void on_backlog_report(Channel& channel, const PacketHeader& header);
+  void on_cancel_request(Channel& channel, std::uint32_t id, std::uint64_t sequence);
+  void owe_ack(Channel& channel, Urgency urgency);
+  void consume(UnexpectedMessage& message, ReceiveRequest& receive);
+  void release(UnexpectedMessage& message);
+  void check_shortage();
+  bool serve_held_channels();
+  void publish_closed();
+  bool send_request(Channel& channel);
+
+  Port& port_;
+  Channels& channels_;
+  RankCounters counters_;
+  Matcher matcher_;
+  Delivery delivery_;
+  Episode episode_;
+  PoolDemand demand_;
+  std::uint64_t stand_ins_ = 0;  // envelopes in the pool for eager messages that it had no room for
+  Grants grants_;
+  Search search_;
+  bool closed_ = false;
+};
+
+}  // namespace sluice

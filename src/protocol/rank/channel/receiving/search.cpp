@@ -1,0 +1,345 @@
+#include "protocol/rank/channel/receiving/search.h"
+
+#include "base/mark.h"
+
+namespace sluice {
+namespace {
+
+constexpr std::uint64_t kGrantsUntilEligible = 256;
+
+// Either may be null.
+PostedEntry* earlier(PostedEntry* one, PostedEntry* other) {
+  return other && (!one || other->number < one->number) ? other : one;
+}
+
+bool nothing_fits(const QueryCursor& cursor, const Pattern& pattern) {
+  return std::ranges::any_of(cursor.nothing_fits, [&](const std::optional<Pattern>& answered) {
+    return answered && answered->covers(pattern);
+  });
+}
+
+// Whether the offered message is also the sender's earliest message for this pattern.
+bool settles(const Offer& offer, const Pattern& pattern) {
+  return offer.queried.covers(pattern) && pattern.fits(offer.envelope);
+}
+
+}  // namespace
+
+Search::Search(const EndpointConfig& config, Channels& channels, Matcher& matcher,
+               Delivery& delivery, Episode& episode, PoolDemand& demand, RankCounters& counters)
+    : channels_(channels),
+      matcher_(matcher),
+      delivery_(delivery),
+      episode_(episode),
+      demand_(demand),
+      counters_(counters),
+      probes_(matcher, config.search, config.ranks),
+      hints_(config.search.tag_hints),
+      max_payload_(config.max_payload) {}
+
+void Search::on_posted(const Pattern& pattern) {
+  if (episode_.held().empty() || pattern.source == kAnySource)
+    return;  // a wildcard must wait its turn
+  Channel& channel = channels_.get(pattern.source, lane_of(pattern.context));
+  if (channel.in.held) to_examine_.include(channel);
+}
+
+void Search::on_held(Channel& channel) {
+  channel.in.cursor = {};
+  channel.in.offer.reset();
+  to_examine_.include(channel);
+}
+
+void Search::on_reopened(Channel& channel) {
+  to_examine_.exclude(channel);
+  hints_.drop_all(channel);
+  if (episode_.held().empty()) probes_.clear();
+}
+
+void Search::on_left_backlog(Channel& channel, std::uint32_t id) {
+  if (channel.in.offer && channel.in.offer->id == id) channel.in.offer.reset();
+  probes_.forget(channel.peer, id);
+}
+
+// False for the reply to a query that a grant has overridden, or a take has crossed.
+bool Search::accept_reply(Channel& channel) {
+  Inbound& in = channel.in;
+  data_queries_.on_ended(channel);
+  if (in.request == Inbound::Request::kGrant) {
+    SLUICE_MARK("search: a grant overtook the answer");
+    return false;
+  }
+  require_of_peer(in.request == Inbound::Request::kQuery && !in.request_due, "answer to no query");
+  in.request = Inbound::Request::kNone;
+  in.cursor.hint_was_in_vain = false;
+  to_examine_.include(channel);
+  if (in.query_is_void) SLUICE_MARK("search: a claim crossed the answer");
+  return !in.query_is_void;
+}
+
+void Search::on_offer(Channel& channel, const PacketHeader& header, ConstBytes payload) {
+  const bool has_data = !header.has(kRendezvous);
+  if (accept_reply(channel)) {
+    Inbound& in = channel.in;
+    const Envelope envelope{channel.peer, header.context, header.tag, header.amount};
+    require_of_peer(header.id != 0 && in.query.pattern.fits(envelope) &&
+                        (!has_data || payload.size() == envelope.bytes),
+                    "offer that does not answer the query");
+    in.offer = Offer{
+        .queried = in.query.pattern,
+        .envelope = envelope,
+        .id = header.id,
+        .data_can_be_queried = has_data || (!in.query.with_data && envelope.bytes <= max_payload_),
+        .address = has_data ? 0 : word_in(payload)};
+    if (in.query_is_for_probe) answer_probe(in.query.pattern, *in.offer);
+    if (has_data && use_offer(channel, payload)) return;
+  }
+  if (has_data) counters_.bytes_resent += payload.size();
+}
+
+void Search::on_no_match(Channel& channel) {
+  if (!accept_reply(channel)) return;
+  auto& answered = channel.in.cursor.nothing_fits;
+  std::shift_right(answered.begin(), answered.end(), 1);
+  answered.front() = channel.in.query.pattern;
+  channel.in.cursor.hint_was_in_vain = hints_.drop(channel, channel.in.query.pattern);
+  next_unanswered(channel);  // moves the cursor on, before a notice can wipe this answer out
+}
+
+void Search::on_notice(Channel& channel, const PacketHeader& header) {
+  require_of_peer(channel.in.held, "new-send notice from an open channel");
+  QueryCursor& cursor = channel.in.cursor;
+  cursor.nothing_fits = {};
+  to_examine_.include(channel);
+  if (header.has(kOneSend)) {
+    require_of_peer(lane_of(header.context) == channel.lane, "new-send notice from the wrong lane");
+    if (hints_.add(channel, {header.context, header.tag})) return;
+    SLUICE_MARK("search: no room for a tag hint");
+  }
+  // Starting again at once could keep the later entries from ever being queried for.
+  if (!cursor.restart_at) cursor.restart_at = matcher_.next_number();
+}
+
+bool Search::advance(const Grants& grants, Time now) {
+  now_ = now;
+  data_queries_.advance(now);
+  make_wildcards_eligible(grants);
+  continue_round();
+  while (!to_examine_.empty()) {
+    if (!examine(to_examine_.pop_front())) begin_round(0);
+  }
+  return std::exchange(answered_probe_, false);
+}
+
+// Querying thousands of senders is expensive, and needless for a wildcard that the next granted
+// message will satisfy. So a wildcard waits until the grants have stopped, or many have passed it
+// by.
+void Search::make_wildcards_eligible(const Grants& grants) {
+  if (grants.outstanding() == 0) {
+    next_eligible_below_ = matcher_.next_number();
+  } else if (grants.completed() - grants_at_last_promotion_ < kGrantsUntilEligible) {
+    return;
+  }
+  grants_at_last_promotion_ = grants.completed();
+  const std::uint64_t first_eligible = eligible_below_;
+  eligible_below_ = std::exchange(next_eligible_below_, matcher_.next_number());
+  if (has_eligible_wildcard(first_eligible))
+    begin_round(std::max<std::uint64_t>(first_eligible, 1));
+}
+
+bool Search::has_eligible_wildcard(std::uint64_t first_number) const {
+  return std::ranges::any_of(std::array{Lane::kProgram, Lane::kCollective}, [&](Lane lane) {
+    const PostedEntry* newest = matcher_.wildcard_queue(lane).back();
+    while (newest && newest->number >= eligible_below_) newest = newest->hook.previous;
+    return newest && newest->number >= first_number;
+  });
+}
+
+void Search::begin_round(std::uint64_t first_number) {
+  round_is_for_ = left_in_round_ > 0 ? std::min(round_is_for_, first_number) : first_number;
+  left_in_round_ = episode_.held_count();
+}
+
+// Each examined channel goes to the back, so that the same sender does not always win. The round
+// pauses at one that must wait its turn for a data query, which comes by the deadline of those that
+// are running.
+void Search::continue_round() {
+  Episode::HeldChannels& held = episode_.held();
+  for (; left_in_round_ > 0; --left_in_round_) {
+    if (held.empty() || (round_is_for_ > 0 && !has_eligible_wildcard(round_is_for_))) break;
+    if (!examine(*held.front())) return;
+    held.push_back(held.pop_front());
+  }
+  left_in_round_ = 0;
+}
+
+bool Search::awaits_turn_for_data(Channel& channel) {
+  const std::optional<Offer>& offer = channel.in.offer;
+  if (!offer || !offer->data_can_be_queried) return false;
+  const ReceiveRequest* receive = matcher_.earliest_receive(channel, offer->envelope);
+  return receive && receive->pattern.source == kAnySource &&
+         !data_queries_.has_room_for(receive->entry);
+}
+
+// False if the channel must be examined again when a data query has ended.
+bool Search::examine(Channel& channel) {
+  Inbound& in = channel.in;
+  if (in.request != Inbound::Request::kNone) return true;
+  if (awaits_turn_for_data(channel)) return false;
+  if (in.offer) use_offer(channel, std::nullopt);
+  while (in.request == Inbound::Request::kNone) {
+    PostedEntry* entry = next_entry(channel);
+    if (!entry) break;
+    if (!entry->receive && in.offer && settles(*in.offer, entry->pattern)) {
+      answer_probe(entry->pattern, *in.offer);
+    } else {
+      query(channel, *entry);
+    }
+  }
+  return true;
+}
+
+// The offered message belongs to the earliest receive that it fits, but only if it is that
+// receive's earliest message too. True if it was taken.
+bool Search::use_offer(Channel& channel, std::optional<ConstBytes> data) {
+  const Offer offer = *channel.in.offer;
+  ReceiveRequest* receive = matcher_.earliest_receive(channel, offer.envelope);
+  if (!receive) return false;
+  // After a claim the take is still due, and there is room for one only: another query waits for
+  // it.
+  if (!settles(offer, receive->pattern) || channel.in.take_due) {
+    SLUICE_MARK("search: the offer fits an earlier, wider receive");
+    query(channel, receive->entry);
+    return false;
+  }
+  if (!data && offer.data_can_be_queried && receive->pattern.source == kAnySource) {
+    SLUICE_MARK("search: an offered message was queried again for its data");
+    query(channel, receive->entry);
+    return false;
+  }
+  matcher_.unpost(receive->entry);
+  take(channel, offer, data.has_value());
+  if (data) {
+    delivery_.from_packet(*receive, offer.envelope, *data);
+  } else {
+    delivery_.from_sender(*receive, offer.envelope, offer.id, offer.address);
+  }
+  return true;
+}
+
+// Tag hints go first. Each one that brings an offer uses up an entry that the cursor has passed, so
+// only those that are in vain could hold the cursor up for ever.
+PostedEntry* Search::next_entry(Channel& channel) {
+  PostedEntry* unanswered = next_unanswered(channel);
+  if (unanswered && channel.in.cursor.hint_was_in_vain) return unanswered;
+  PostedEntry* hinted = follow_hint(channel);
+  return hinted ? hinted : unanswered;
+}
+
+// An entry that the cursor has passed, but that a hint fits. The hint stays until there is no such
+// entry, or the sender has answered "no match", since it may stand for several messages.
+PostedEntry* Search::follow_hint(Channel& channel) {
+  QueryCursor& cursor = channel.in.cursor;
+  while (const std::optional<TagKey> hint = hints_.next_after(channel, cursor.last_hint)) {
+    cursor.last_hint = *hint;
+    const auto passed = [&](RankId source, std::uint64_t done) {
+      PostedEntry* entry = matcher_.earliest_entry({source, hint->first, hint->second});
+      return entry && entry->number <= done ? entry : nullptr;
+    };
+    PostedEntry* entry =
+        earlier(passed(channel.peer, cursor.named_done), passed(kAnySource, cursor.wildcard_done));
+    if (entry) {
+      SLUICE_MARK("search: followed a tag hint");
+      return entry;
+    }
+    hints_.drop(channel, {channel.peer, hint->first, hint->second});
+  }
+  return nullptr;
+}
+
+// The earliest entry for which this sender is not known to have nothing.
+PostedEntry* Search::next_unanswered(Channel& channel) {
+  QueryCursor& cursor = channel.in.cursor;
+  const auto skip_answered = [&](RankId source, std::uint64_t& done) {
+    PostedEntry* entry = matcher_.first_after(source, channel.lane, done);
+    for (; entry && nothing_fits(cursor, entry->pattern); entry = PostedQueue::next(*entry)) {
+      done = entry->number;
+    }
+    return entry;
+  };
+  PostedEntry* named = skip_answered(channel.peer, cursor.named_done);
+  PostedEntry* wildcard = skip_answered(kAnySource, cursor.wildcard_done);
+  if (wildcard && wildcard->number >= eligible_below_) wildcard = nullptr;
+  PostedEntry* next = earlier(named, wildcard);
+
+  if (!cursor.restart_at || (next && next->number < *cursor.restart_at)) return next;
+  SLUICE_MARK("search: started over after a notice");
+  cursor.named_done = cursor.wildcard_done = 0;
+  cursor.restart_at.reset();
+  return next_unanswered(channel);
+}
+
+void Search::answer_probe(const Pattern& pattern, const Offer& offer) {
+  probes_.resolve(pattern, offer);
+  answered_probe_ = true;
+}
+
+void Search::query(Channel& channel, const PostedEntry& entry) {
+  Inbound& in = channel.in;
+  in.request = Inbound::Request::kQuery;
+  in.request_due = true;
+  in.query_is_void = false;
+  in.query_is_for_probe = !entry.receive;
+  // A receive that names its sender will almost surely take the offer, so the data comes with it.
+  const bool is_data_query =
+      entry.receive && entry.pattern.source == kAnySource && data_queries_.has_room_for(entry);
+  in.query = {entry.pattern,
+              is_data_query || (entry.receive && entry.pattern.source != kAnySource)};
+  if (is_data_query) data_queries_.on_started(channel, now_);
+  channels_.note_output(channel);
+}
+
+void Search::take(Channel& channel, const Offer& offer, bool had_data) {
+  SLUICE_CHECK(channel.in.request != Inbound::Request::kGrant && !channel.in.take_due);
+  channel.in.query_is_void = true;
+  channel.in.take_due = {offer.id, had_data};
+  channels_.note_output(channel);
+  demand_.on_arrival(eager_slots(offer.envelope.bytes));
+  on_left_backlog(channel, offer.id);
+}
+
+bool Search::may_be_held(const Pattern& pattern) {
+  return !episode_.held().empty() &&
+         (pattern.source == kAnySource ||
+          channels_.get(pattern.source, lane_of(pattern.context)).in.held);
+}
+
+std::optional<Offer> Search::probe(const Pattern& pattern, WaitMode wait_mode) {
+  if (!may_be_held(pattern)) return std::nullopt;
+  const Offer* offer = probes_.offer_for(pattern);
+  if (!offer) {
+    if (probes_.add(pattern, wait_mode)) on_posted(pattern);
+    return std::nullopt;
+  }
+  Channel& channel = channels_.get(offer->envelope.source, lane_of(pattern.context));
+  if (matcher_.earliest_receive(channel, offer->envelope)) {
+    SLUICE_MARK("probe: the held message may go to a posted receive");
+    return std::nullopt;
+  }
+  SLUICE_MARK("probe: saw a held message");
+  return *offer;
+}
+
+std::optional<Offer> Search::claim(const Pattern& pattern, WaitMode wait_mode) {
+  const std::optional<Offer> offer = probe(pattern, wait_mode);
+  if (!offer) return std::nullopt;
+  Channel& channel = channels_.get(offer->envelope.source, lane_of(pattern.context));
+  // A take must not cross a grant, whose reply could hold the same message. It cannot wait for
+  // queries too: a program that polls other patterns may always have one outstanding.
+  if (channel.in.request == Inbound::Request::kGrant || channel.in.take_due) return std::nullopt;
+  SLUICE_MARK("probe: claimed a held message");
+  take(channel, *offer, false);
+  return offer;
+}
+
+}  // namespace sluice

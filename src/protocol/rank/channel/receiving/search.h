@@ -1,0 +1,83 @@
+// The way past a full pool. The pool may be full of messages that the program wants last, so the
+// receiver queries held senders for their earliest message that fits a pattern, and then takes it.
+#pragma once
+
+#include "protocol/rank/channel/receiving/data_queries.h"
+#include "protocol/rank/channel/receiving/delivery.h"
+#include "protocol/rank/channel/receiving/episode.h"
+#include "protocol/rank/channel/receiving/grants.h"
+#include "protocol/rank/channel/receiving/pending_probes.h"
+#include "protocol/rank/channel/receiving/pool_demand.h"
+#include "protocol/rank/channel/receiving/tag_hints.h"
+
+namespace sluice {
+
+class Search {
+ public:
+  Search(const EndpointConfig& config, Channels& channels, Matcher& matcher, Delivery& delivery,
+         Episode& episode, PoolDemand& demand, RankCounters& counters);
+
+  void on_posted(const Pattern& pattern);
+  void on_held(Channel& channel);
+  void on_reopened(Channel& channel);
+  void on_grant_end(const Channel& channel) { data_queries_.on_ended(channel); }
+  // The channel has no request outstanding any more.
+  void on_idle(Channel& channel) { to_examine_.include(channel); }
+  void on_left_backlog(Channel& channel, std::uint32_t id);
+
+  void on_offer(Channel& channel, const PacketHeader& header, ConstBytes payload);
+  void on_no_match(Channel& channel);
+  void on_notice(Channel& channel, const PacketHeader& header);
+
+  // Puts the next question to each channel that needs one. True if a probe got its answer.
+  bool advance(const Grants& grants, Time now);
+  Time deadline() const { return data_queries_.deadline(); }
+
+  // These look at held messages only; the pool has been searched.
+  std::optional<Offer> probe(const Pattern& pattern, WaitMode wait_mode);
+  std::optional<Offer> claim(const Pattern& pattern, WaitMode wait_mode);
+  void stop_probing(const Pattern& pattern) { probes_.remove(pattern); }
+
+ private:
+  void make_wildcards_eligible(const Grants& grants);
+  bool has_eligible_wildcard(std::uint64_t first_number) const;
+  void begin_round(std::uint64_t first_number);
+  void continue_round();
+  bool examine(Channel& channel);
+  bool awaits_turn_for_data(Channel& channel);
+  bool use_offer(Channel& channel, std::optional<ConstBytes> data);
+  PostedEntry* next_entry(Channel& channel);
+  PostedEntry* follow_hint(Channel& channel);
+  PostedEntry* next_unanswered(Channel& channel);
+  void answer_probe(const Pattern& pattern, const Offer& offer);
+  void query(Channel& channel, const PostedEntry& entry);
+  bool may_be_held(const Pattern& pattern);
+  bool accept_reply(Channel& channel);
+  void take(Channel& channel, const Offer& offer, bool had_data);
+
+  Channels& channels_;
+  Matcher& matcher_;
+  Delivery& delivery_;
+  Episode& episode_;
+  PoolDemand& demand_;
+  RankCounters& counters_;
+  PendingProbes probes_;
+  TagHints hints_;
+  DataQueries data_queries_;
+  const std::size_t max_payload_;
+  Time now_{};  // of the last advance()
+  bool answered_probe_ = false;
+  IntrusiveList<Channel, &Channel::to_examine> to_examine_;
+
+  // Senders are queried for the wildcard entries numbered below eligible_below_. Those below
+  // next_eligible_below_ will follow.
+  std::uint64_t eligible_below_ = 0;
+  std::uint64_t next_eligible_below_ = 0;
+  std::uint64_t grants_at_last_promotion_ = 0;
+  // A round examines the held channels in turn. It ends early once the eligible wildcards from the
+  // given number on have been matched, unless that number is 0.
+  std::size_t left_in_round_ = 0;
+  std::uint64_t round_is_for_ = 0;
+};
+
+}  // namespace sluice

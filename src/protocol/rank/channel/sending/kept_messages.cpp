@@ -1,0 +1,139 @@
+#include "protocol/rank/channel/sending/kept_messages.h"
+
+#include <set>
+
+#include "base/mark.h"
+
+namespace sluice {
+
+static_assert(sizeof(OutgoingMessage) <= SlotArena::kHeadBytes);
+
+KeptMessages::KeptMessages(const EndpointConfig& config, Channels& channels)
+    : channels_(channels), arena_(config.send_area), last_id_(config.counter_origin) {}
+
+bool KeptMessages::copy_fits(const SendRequest& send) const {
+  // A nonblocking send is copied only to spare it a round trip, so it takes no more than a little.
+  const std::uint64_t limit =
+      send.mode == SendMode::kBlocking ? arena_.capacity() : arena_.capacity() / 4;
+  return arena_.used() + SlotArena::slots_for(send.data.bytes) <= limit;
+}
+
+void KeptMessages::copy(SendRequest& send) {
+  const SlotIndex chain = arena_.allocate(send.data.bytes);
+  arena_.for_each_piece(chain, send.data.bytes,
+                        [&](std::uint64_t offset, Bytes piece) { send.data.read(offset, piece); });
+  send.message.copy_number = ++copies_made_;
+  auto* copy = new (arena_.head(chain)) OutgoingMessage(send.message);
+  copy->hook = {};
+  copy->request = nullptr;
+  copy->copy = chain;
+
+  if (copy->place == OutgoingMessage::Place::kAwaitingClearToSend) {
+    SLUICE_MARK("send: copied after a matched probe had taken it");
+  } else {
+    Outbound& out = channels_.get(send.destination, lane_of(send.context)).out;
+    if (copy->place == OutgoingMessage::Place::kUnsent) {
+      out.unsent.replace(send.message, *copy);
+    } else {
+      out.in_flight.replace(send.message, *copy);
+    }
+  }
+  if (copy->id != 0) by_id_.at(copy->id).message = copy;
+  mark_done(send);
+}
+
+bool KeptMessages::take_back_copy(SendRequest& send) {
+  const std::uint64_t number = std::exchange(send.message.copy_number, 0);
+  if (number == 0) return false;
+  Outbound& out = channels_.get(send.destination, lane_of(send.context)).out;
+  const auto take_back_from = [&](auto& list) {
+    OutgoingMessage* kept = list.find([&](const auto& each) { return each.copy_number == number; });
+    if (!kept) return false;
+    SLUICE_MARK("cancel: of a send that had been copied");
+    send.message.id = kept->id;
+    send.message.place = kept->place;
+    send.message.transmission = kept->transmission;
+    list.replace(*kept, send.message);
+    if (kept->id != 0) by_id_.at(kept->id).message = &send.message;
+    arena_.release(kept->copy);
+    send.done = false;
+    return true;
+  };
+  return take_back_from(out.in_flight) || take_back_from(out.unsent);
+}
+
+bool KeptMessages::copy_waiting() {
+  const std::size_t before = waiting_.size();
+  while (SendRequest* send = waiting_.find([&](auto& waiter) { return copy_fits(waiter); })) {
+    SLUICE_MARK("send: copied after waiting at the limit");
+    waiting_.erase(*send);
+    copy(*send);
+  }
+  return waiting_.size() != before;
+}
+
+void KeptMessages::read(const OutgoingMessage& message, std::uint64_t offset, Bytes out) const {
+  if (message.request) return message.request->data.read(offset, out);
+  SLUICE_CHECK(offset == 0);  // a copy always fits in one packet
+  arena_.for_each_piece(message.copy, out.size(), [&](std::uint64_t at, Bytes piece) {
+    std::memcpy(out.data() + at, piece.data(), piece.size());
+  });
+}
+
+std::uint32_t KeptMessages::give_id(Channel& channel, OutgoingMessage& message) {
+  while (message.id == 0) {
+    if (++last_id_ != 0 && by_id_.try_emplace(last_id_, Named{&channel, &message}).second) {
+      message.id = last_id_;
+    }
+  }
+  return message.id;
+}
+
+OutgoingMessage* KeptMessages::find(const Channel& channel, std::uint32_t id) const {
+  const auto found = by_id_.find(id);
+  return found != by_id_.end() && found->second.channel == &channel ? found->second.message
+                                                                    : nullptr;
+}
+
+SendRequest* KeptMessages::find_exposed(RankId peer, std::uint32_t id) const {
+  const auto found = by_id_.find(id);
+  SendRequest* send = found == by_id_.end() ? nullptr : found->second.message->request;
+  return send && send->destination == peer && send->exposed_on ? send : nullptr;
+}
+
+void KeptMessages::finish(Channel& channel, OutgoingMessage& message) {
+  SLUICE_CHECK(!MessageList::is_linked(message));
+  if (message.id != 0) by_id_.erase(message.id);
+  if (!message.request) return arena_.release(message.copy);
+  BulkPaths::conceal(*message.request);
+  waiting_.exclude(*message.request);
+  channel.out.cancel_requests.exclude(*message.request);
+  mark_done(*message.request);
+}
+
+void KeptMessages::describe(EndpointStatus& status, bool with_peers) const {
+  for (const SendRequest* send = waiting_.front(); send; send = decltype(waiting_)::next(*send)) {
+    status.add_send(send->destination, SendObstacle::kAtLimit);
+  }
+  if (!with_peers) return;
+  for (const Channel* channel : channels_.in_use()) {
+    const OutgoingMessage* newest = channel->out.unsent.back();
+    if (!channel->out.held || !newest || !newest->request) continue;
+    if (decltype(waiting_)::is_linked(*newest->request)) continue;
+    status.add_send(channel->peer,
+                    newest->rendezvous ? SendObstacle::kUnmatched : SendObstacle::kPoolFull);
+  }
+  if (status.obstacle > SendObstacle::kUnmatched) return;
+  constexpr int kMostLookedAt = 4096;
+  std::set<RankId> peers;
+  auto named = by_id_.begin();
+  for (int looked = 0; named != by_id_.end() && looked < kMostLookedAt; ++named, ++looked) {
+    const auto [channel, message] = named->second;
+    if (message->request && message->place != OutgoingMessage::Place::kUnsent) {
+      peers.insert(channel->peer);
+    }
+  }
+  for (const RankId peer : peers) status.add_send(peer, SendObstacle::kUnmatched);
+}
+
+}  // namespace sluice

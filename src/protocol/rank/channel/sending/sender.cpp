@@ -1,0 +1,224 @@
+#include "protocol/rank/channel/sending/sender.h"
+
+#include "base/mark.h"
+
+namespace sluice {
+
+Sender::Sender(const EndpointConfig& config, Port& port, Channels& channels, const BulkPaths& paths)
+    : port_(port),
+      channels_(channels),
+      paths_(paths),
+      max_payload_(config.max_payload),
+      kept_(config, channels) {}
+
+void Sender::start(SendRequest& send) {
+  Channel& channel = channels_.get(send.destination, lane_of(send.context));
+  Outbound& out = channel.out;
+  OutgoingMessage& message = send.message;
+  message.request = &send;
+  message.context = send.context;
+  message.tag = send.tag;
+  message.bytes = send.data.bytes;
+  message.rendezvous = send.mode == SendMode::kSynchronous || message.bytes > max_payload_;
+  // Only a message that is never copied stays in its buffer.
+  if (message.rendezvous) paths_.expose(send);
+  out.unsent.push_back(message);
+  out.unsent_slots += pool_slots(message);
+  if (out.notices_left > 0) prepare_notice(out, message);
+
+  // The packet leaves first, so that making the copy adds nothing to its latency.
+  const bool copies = !message.rendezvous && kept_.copy_fits(send);
+  about_to_be_copied_ = copies ? &message : nullptr;
+  if (!Channels::OutputQueue::is_linked(channel) && !emit(channel)) channels_.note_output(channel);
+  about_to_be_copied_ = nullptr;
+
+  if (send.done || message.rendezvous) return;
+  if (copies) return kept_.copy(send);
+  if (send.mode == SendMode::kBlocking) kept_.wait_for_room(send);
+  request_acks();
+}
+
+// Receivers acknowledge lazily, so copies of messages long since accepted may be taking up room.
+void Sender::request_acks() {
+  while (!unacknowledged_.empty()) {
+    Channel& channel = unacknowledged_.pop_front();
+    if (channel.out.in_flight.empty()) continue;
+    channel.out.ack_request_due = true;
+    channels_.note_output(channel);
+  }
+}
+
+bool Sender::emit(Channel& channel) {
+  Outbound& out = channel.out;
+  if (out.held && !serve_backlog(channel)) return false;
+  if (!out.held && !transmit_unsent(channel)) return false;
+  return channels_.send_if_due(channel, out.ack_request_due,
+                               {.kind = PacketKind::kAckRequest, .urgency = Urgency::kUrgent}) &&
+         send_cancel_request(channel) && stream_chunks(channel);
+}
+
+bool Sender::transmit_unsent(Channel& channel) {
+  Outbound& out = channel.out;
+  while (OutgoingMessage* message = out.unsent.front()) {
+    const bool program_waits = message->request && message != about_to_be_copied_;
+    const bool wants_ack = !message->rendezvous && (program_waits || kept_.has_waiting());
+    PacketHeader header{.kind = PacketKind::kMessage, .sequence = on_wire(out.next_sequence)};
+    if (wants_ack) header.flags |= kWantsAck;
+    if (wants_ack || message->rendezvous) header.urgency = Urgency::kUrgent;
+    if (!send_message(channel, *message, header, !message->rendezvous)) return false;
+
+    message->transmission = {out.next_sequence++, out.generation};
+    out.unsent.erase(*message);
+    out.unsent_slots -= pool_slots(*message);
+    message->place = Place::kInFlight;
+    out.in_flight.push_back(*message);
+    if (wants_ack) {
+      unacknowledged_.exclude(channel);
+    } else {
+      unacknowledged_.include(channel);
+    }
+  }
+  return true;
+}
+
+// The receiver needs to know this to tell how much more a larger pool would have been sent.
+bool Sender::keeps_program_waiting(const Outbound& out) const {
+  const OutgoingMessage& newest = *out.unsent.back();
+  return kept_.has_waiting() || (newest.request && !newest.rendezvous);
+}
+
+bool Sender::send_message(Channel& channel, OutgoingMessage& message, PacketHeader header,
+                          bool with_data) {
+  header.context = message.context;
+  header.tag = message.tag;
+  header.amount = message.bytes;
+  header.id = message.id;
+  if (channel.out.held && keeps_program_waiting(channel.out)) header.flags |= kWantsAck;
+  if (with_data) {
+    if (is_worth_trimming(header, message.bytes) && channel.lane == Lane::kProgram &&
+        port_.is_closed(channel.peer)) {
+      SLUICE_MARK("send: trimmed for a closed rank on this machine");
+      header.flags |= kTrimmed;
+      return channels_.send(channel, header);
+    }
+    return channels_.send(channel, header, message.bytes,
+                          [&](Bytes payload) { kept_.read(message, 0, payload); });
+  }
+  header.flags |= kRendezvous;
+  header.id = kept_.give_id(channel, message);
+  const std::uint64_t key = message.request ? message.request->bulk_key : 0;
+  return channels_.send(channel, header, sizeof key,
+                        [&](Bytes payload) { std::memcpy(payload.data(), &key, sizeof key); });
+}
+
+void Sender::on_ack(Channel& channel, std::uint32_t next_expected) {
+  Outbound& out = channel.out;
+  const std::uint32_t still_in_flight = on_wire(out.next_sequence) - next_expected;
+  require_of_peer(static_cast<std::int32_t>(still_in_flight) >= 0, "ack for nothing sent");
+  while (out.in_flight.size() > still_in_flight) on_accepted(channel, out.in_flight.pop_front());
+}
+
+void Sender::on_accepted(Channel& channel, OutgoingMessage& message) {
+  SendRequest* send = message.request;
+  if (message.rendezvous) {
+    message.place = Place::kAwaitingClearToSend;
+    message.accepted = true;
+  } else {
+    kept_.finish(channel, message);
+  }
+  if (send && std::exchange(send->cancelling, false)) cancel(*send);
+}
+
+void Sender::on_clear_to_send(Channel& channel, std::uint32_t id, std::uint64_t offset,
+                              std::uint64_t end) {
+  OutgoingMessage* message = kept_.find(channel, id);
+  if (!message && end == 0 && channel.out.releases_to_come > 0) {
+    --channel.out.releases_to_come;
+    return;
+  }
+  require_of_peer(message && message->place == Place::kAwaitingClearToSend && message->accepted &&
+                      end <= message->bytes,
+                  "clear-to-send for a message that is not awaiting one");
+  if (end == 0) return kept_.finish(channel, *message);
+  require_of_peer(offset == 0 || (offset < end && message->rendezvous),
+                  "clear-to-send with an impossible offset");
+  if (SendRequest* send = message->request) {
+    kept_.stop_waiting(*send);
+    BulkPaths::conceal(*send);
+    send->streamed_bytes = offset;
+  }
+  message->place = Place::kStreaming;
+  message->pulled_bytes = end;
+  channel.out.streaming.push_back(*message);
+  channels_.note_output(channel);
+}
+
+void Sender::on_recall(Channel& channel) {
+  for (OutgoingMessage* each = channel.out.streaming.front(); each;
+       each = MessageList::next(*each)) {
+    each->recalled = each->rendezvous;
+  }
+}
+
+// Word of this has come another way than the channel's packets, and may have overtaken some of
+// them.
+void Sender::on_fetched(SendRequest& send) {
+  Channel& channel = channels_.get(send.destination, lane_of(send.context));
+  OutgoingMessage& message = send.message;
+  // Its receiver has evidently accepted it, and so everything before it.
+  if (message.place == Place::kInFlight)
+    on_ack(channel, on_wire(message.transmission.sequence + 1));
+  if (message.place == Place::kAwaitingClearToSend && message.accepted) {
+    ++channel.out.releases_to_come;
+    return kept_.finish(channel, message);
+  }
+  SLUICE_MARK("bulk: a message was fetched before its sender had read the take");
+}
+
+bool Sender::stream_chunks(Channel& channel) {
+  Outbound& out = channel.out;
+  while (OutgoingMessage* message = out.streaming.front()) {
+    SendRequest* send = message->request;
+    if (send && message->recalled) {
+      if (!break_off_chunks(channel, *send)) return false;
+      continue;
+    }
+    const std::uint64_t offset = send ? send->streamed_bytes : 0;  // a copy fits in one chunk
+    const std::size_t bytes = std::min<std::uint64_t>(message->pulled_bytes - offset, max_payload_);
+    const PacketHeader header{.kind = PacketKind::kChunk, .id = message->id, .amount = offset};
+    const auto fill = [&](Bytes payload) { kept_.read(*message, offset, payload); };
+    if (!channels_.send(channel, header, bytes, fill)) return false;
+    if (offset + bytes == message->pulled_bytes) {
+      kept_.finish(channel, out.streaming.pop_front());
+    } else {
+      send->streamed_bytes += bytes;
+    }
+  }
+  return true;
+}
+
+// The send goes back to awaiting a clear-to-send, and a last chunk tells the receiver its new key.
+// If no path will have the send, its chunks simply go on.
+bool Sender::break_off_chunks(Channel& channel, SendRequest& send) {
+  OutgoingMessage& message = send.message;
+  paths_.expose(send);
+  if (send.exposed_on) {
+    const PacketHeader header{.kind = PacketKind::kChunk,
+                              .flags = kRendezvous,
+                              .urgency = Urgency::kUrgent,
+                              .id = message.id,
+                              .amount = send.streamed_bytes};
+    const std::uint64_t key = send.bulk_key;
+    if (!channels_.send(channel, header, sizeof key,
+                        [&](Bytes payload) { std::memcpy(payload.data(), &key, sizeof key); })) {
+      BulkPaths::conceal(send);
+      return false;
+    }
+    channel.out.streaming.erase(message);
+    message.place = Place::kAwaitingClearToSend;
+  }
+  message.recalled = false;
+  return true;
+}
+
+}  // namespace sluice

@@ -1,0 +1,64 @@
+// The sending half of every channel. sender.cpp has the open channel, sender_backlog.cpp the held
+// one, and sender_cancel.cpp the cancelling of a send.
+#pragma once
+
+#include "protocol/rank/channel/sending/kept_messages.h"
+
+namespace sluice {
+
+class Sender {
+ public:
+  Sender(const EndpointConfig& config, Port& port, Channels& channels, const BulkPaths& paths);
+
+  void start(SendRequest& send);
+  void cancel(SendRequest& send);
+  static bool is_cancelling(const Outbound& out);
+
+  void on_ack(Channel& channel, std::uint32_t next_expected);
+  void on_reject(Channel& channel);
+  void on_grant(Channel& channel, const Grant& grant);
+  void on_query(Channel& channel, const Query& query);
+  void on_take(Channel& channel, std::uint32_t id, bool had_data);
+  void on_clear_to_send(Channel& channel, std::uint32_t id, std::uint64_t offset,
+                        std::uint64_t end);
+  void on_recall(Channel& channel);
+  void on_fetched(SendRequest& send);
+  void on_cancel_ack(Channel& channel, std::uint32_t id, bool was_in_pool);
+
+  // Sends all that the channel has due. False if the path filled first, as with each step below.
+  bool emit(Channel& channel);
+
+  KeptMessages& kept() { return kept_; }
+
+ private:
+  using Place = OutgoingMessage::Place;
+
+  bool transmit_unsent(Channel& channel);
+  bool serve_backlog(Channel& channel);
+  bool send_notice(Channel& channel);
+  bool serve_grant(Channel& channel);
+  bool send_granted_envelope(Channel& channel);
+  bool serve_query(Channel& channel);
+  bool stream_chunks(Channel& channel);
+  bool break_off_chunks(Channel& channel, SendRequest& send);
+  bool send_cancel_request(Channel& channel);
+  bool keeps_program_waiting(const Outbound& out) const;
+  bool send_message(Channel& channel, OutgoingMessage& message, PacketHeader header,
+                    bool with_data);
+
+  void on_accepted(Channel& channel, OutgoingMessage& message);
+  bool reopen_handed_over(SendRequest& send);
+  void remove_from_backlog(Channel& channel, OutgoingMessage& message);
+  static void prepare_notice(Outbound& out, const OutgoingMessage& added);
+  void request_acks();
+
+  Port& port_;
+  Channels& channels_;
+  const BulkPaths& paths_;
+  std::size_t max_payload_;
+  KeptMessages kept_;
+  IntrusiveList<Channel, &Channel::unacknowledged> unacknowledged_;
+  const OutgoingMessage* about_to_be_copied_ = nullptr;
+};
+
+}  // namespace sluice

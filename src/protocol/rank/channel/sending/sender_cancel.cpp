@@ -1,0 +1,98 @@
+// Cancelling a send. Only the receiver decides matches, so once it may know of a message, it has to
+// be asked to forget it.
+#include "base/mark.h"
+#include "protocol/rank/channel/sending/sender.h"
+
+namespace sluice {
+
+void Sender::cancel(SendRequest& send) {
+  if (send.cancelling) return;
+  if (send.done && !kept_.take_back_copy(send) && !reopen_handed_over(send)) return;
+  send.cancelling = true;
+  Channel& channel = channels_.get(send.destination, lane_of(send.context));
+  OutgoingMessage& message = send.message;
+  kept_.stop_waiting(send);
+  switch (message.place) {
+    case Place::kStreaming:
+      return;
+    case Place::kInFlight:  // tried again once it has been accepted or rejected
+      SLUICE_MARK("cancel: of a message in flight");
+      channel.out.ack_request_due = true;
+      break;
+    case Place::kUnsent:
+      remove_from_backlog(channel, message);
+      if (message.id == 0) {
+        SLUICE_MARK("cancel: of a message unknown to its receiver");
+        send.cancelled = true;
+        return kept_.finish(channel, message);
+      }
+      [[fallthrough]];
+    case Place::kAwaitingClearToSend:
+    case Place::kHandedOver:
+      channel.out.cancel_requests.push_back(send);
+  }
+  channels_.note_output(channel);
+}
+
+bool Sender::is_cancelling(const Outbound& out) {
+  return !out.cancel_requests.empty() || out.cancelling_id != 0 || out.cancelling_eager ||
+         out.in_flight.find([](const OutgoingMessage& message) {
+           return message.request && message.request->cancelling;
+         });
+}
+
+// Nothing is kept of a message that was accepted eagerly, but its number names it in the pool.
+bool Sender::reopen_handed_over(SendRequest& send) {
+  OutgoingMessage& message = send.message;
+  if (message.rendezvous || message.transmission.generation == 0) return false;
+  const Outbound& out = channels_.get(send.destination, lane_of(send.context)).out;
+  if (message.transmission.generation != out.generation) {
+    SLUICE_MARK("cancel: a rejection has put the message's number in doubt");
+    return false;
+  }
+  message.place = Place::kHandedOver;
+  send.done = false;
+  return true;
+}
+
+bool Sender::send_cancel_request(Channel& channel) {
+  Outbound& out = channel.out;
+  if (out.cancel_requests.empty() || out.cancelling_id != 0 || out.cancelling_eager) return true;
+  SendRequest& send = *out.cancel_requests.front();
+  const bool is_whole = send.message.place == Place::kHandedOver;
+  const PacketHeader header{.kind = PacketKind::kCancel,
+                            .urgency = Urgency::kUrgent,
+                            .id = is_whole ? 0 : send.message.id,
+                            .amount = is_whole ? send.message.transmission.sequence : 0};
+  if (!channels_.send(channel, header)) return false;
+  out.cancel_requests.pop_front();
+  out.cancelling_id = header.id;
+  if (is_whole) out.cancelling_eager = &send;
+  return true;
+}
+
+void Sender::on_cancel_ack(Channel& channel, std::uint32_t id, bool was_in_pool) {
+  Outbound& out = channel.out;
+  require_of_peer(id == out.cancelling_id && (id != 0 || out.cancelling_eager),
+                  "answer to no cancel request");
+  out.cancelling_id = 0;
+  channels_.note_output(channel);
+  if (SendRequest* send = std::exchange(out.cancelling_eager, nullptr)) {
+    if (!was_in_pool) SLUICE_MARK("cancel: too late for an eager message");
+    send->cancelled = was_in_pool;
+    mark_done(*send);
+    return;
+  }
+  OutgoingMessage* message = kept_.find(channel, id);
+  if (!message || (message->accepted && !was_in_pool)) {
+    SLUICE_MARK("cancel: too late");
+    return;
+  }
+  require_of_peer(message->place == Place::kAwaitingClearToSend,
+                  "cancel of a message that was cleared to send");
+  SLUICE_MARK("cancel: removed from the receiver");
+  message->request->cancelled = true;
+  kept_.finish(channel, *message);
+}
+
+}  // namespace sluice

@@ -1,0 +1,101 @@
+#include "protocol/rank/collective/collectives.h"
+#include "protocol/rank/collective/run_ahead.h"
+#include "protocol/rank/collective/transfers.h"
+
+namespace sluice::collective {
+namespace {
+
+bool is_worth_bundling(const Operation& op, const Blocks& blocks) {
+  const std::uint64_t block_bytes = blocks.block(0).bytes();
+  return blocks.is_uniform() && op.size() > op.tuning().window / 2 &&
+         block_bytes <= op.tuning().bundled_alltoall_bytes &&
+         block_bytes * op.size() <= op.tuning().segment_bytes;
+}
+
+// Bruck's algorithm, with log n messages a rank in place of n: a block that has d ranks to go
+// makes a hop for each bit of d.
+Step alltoall_bundled(Operation& op, const Blocks& input, const Blocks& output) {
+  const int size = op.size();
+  const std::size_t bytes = output.block(0).bytes();
+  const Scratch held(op.pool(), size * bytes);
+  const Scratch leaving(op.pool(), size / 2 * bytes);
+  const Scratch arriving(op.pool(), size / 2 * bytes);
+  const auto held_for = [&](int distance) { return View(held.data() + distance * bytes, bytes); };
+  for (int distance = 0; distance < size; ++distance) {
+    op.copy_own(input.block((op.self() + distance) % size), held_for(distance));
+  }
+  Transfers transfers(op, 2);
+  for (int hop = 1; hop < size; hop *= 2) {
+    std::size_t bundle = 0;
+    for (int distance = hop; distance < size; distance = (distance + 1) | hop, bundle += bytes) {
+      held_for(distance).read(leaving.data() + bundle);
+    }
+    transfers.receive((op.self() + size - hop) % size, {arriving.data(), bundle});
+    transfers.send((op.self() + hop) % size, {leaving.data(), bundle});
+    co_await transfers.finish();
+    bundle = 0;
+    for (int distance = hop; distance < size; distance = (distance + 1) | hop, bundle += bytes) {
+      held_for(distance).write(arriving.data() + bundle);
+    }
+  }
+  for (int distance = 0; distance < size; ++distance) {
+    copy(held_for(distance), output.block((op.self() + size - distance) % size));
+  }
+}
+
+// At each shift every rank has a different target, so nobody is swamped. Empty blocks are not sent.
+Step alltoall_direct(Operation& op, const Blocks& input, const Blocks& output) {
+  const bool may_be_short = !output.is_uniform();
+  Transfers transfers(op, 2 * op.tuning().window);
+  for (int shift = 1; shift < op.size(); ++shift) {
+    const int source = (op.self() + op.size() - shift) % op.size();
+    const int target = (op.self() + shift) % op.size();
+    co_await transfers.room_for(2);
+    if (output.block(source).bytes() > 0) {
+      transfers.receive(source, output.block(source), may_be_short);
+    }
+    if (input.block(target).bytes() > 0) transfers.send(target, input.block(target));
+  }
+  op.copy_own(input.block(op.self()), output.block(op.self()), may_be_short);
+  co_await transfers.finish();
+}
+
+// Pairs swap their blocks, each sending from a copy of the part that is being overwritten. The
+// copies take turns in a few slots.
+Step alltoall_in_place(Operation& op, const Blocks& blocks) {
+  constexpr int kSlots = 8;
+  const std::size_t piece = op.tuning().piece_bytes;
+  const Scratch copies(op.pool(), kSlots * piece);
+  Transfers transfers(op, 2 * kSlots);
+  int slot = 0;
+  for (int sum = 0; sum < op.size(); ++sum) {
+    const int peer = (sum + op.size() - op.self()) % op.size();
+    if (peer == op.self()) continue;
+    const View block = blocks.block(peer);
+    for (std::uint64_t offset = 0; offset < block.bytes(); offset += piece) {
+      co_await transfers.room_for(2);
+      const View part = block.part_up_to(offset, piece);
+      const View saved(copies.data() + slot * piece, part.bytes());
+      slot = (slot + 1) % kSlots;
+      copy(part, saved);
+      transfers.receive(peer, part);
+      transfers.send(peer, saved);
+    }
+  }
+  co_await transfers.finish();
+}
+
+}  // namespace
+
+Step alltoall(Operation& op, const Blocks& input, const Blocks& output) {
+  co_await limit_run_ahead(op);
+  if (is_worth_bundling(op, output)) {
+    co_await alltoall_bundled(op, input, output);
+  } else if (&input == &output) {
+    co_await alltoall_in_place(op, output);
+  } else {
+    co_await alltoall_direct(op, input, output);
+  }
+}
+
+}  // namespace sluice::collective

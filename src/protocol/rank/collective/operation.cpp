@@ -1,0 +1,58 @@
+#include "protocol/rank/collective/operation.h"
+
+#include "protocol/rank/collective/transfers.h"
+
+namespace sluice::collective {
+
+// A frame is followed by the address of its pool.
+void* Step::allocate_frame(std::size_t bytes, Operation& owner) {
+  BlockPool* const pool = &owner.pool();
+  std::byte* const frame = pool->take(bytes + sizeof(BlockPool*));
+  std::memcpy(frame + bytes, &pool, sizeof(BlockPool*));
+  return frame;
+}
+
+void Step::promise_type::operator delete(void* frame, std::size_t bytes) {
+  BlockPool* pool = nullptr;
+  std::memcpy(&pool, static_cast<std::byte*>(frame) + bytes, sizeof(BlockPool*));
+  pool->give_back(static_cast<std::byte*>(frame), bytes + sizeof(BlockPool*));
+}
+
+void Operation::start(Step algorithm) {
+  SLUICE_CHECK(done());
+  algorithm_ = std::move(algorithm);
+  running_ = algorithm_.handle_;
+}
+
+bool Operation::is_ready() { return running_ && (!awaited_ || awaited_->wait_is_over()); }
+
+int Operation::receives_missing() const { return awaited_ ? awaited_->receives_missing() : 0; }
+
+bool Operation::advance() {
+  if (!is_ready()) return false;
+  do {
+    awaited_ = nullptr;
+    const Step::Handle step = running_;
+    step.resume();
+    if (step.done()) running_ = step.promise().caller;
+  } while (is_ready());
+  if (done()) algorithm_ = Step();
+  return true;
+}
+
+void Operation::copy_own(const View& from, const View& to, bool may_be_short) {
+  check_length(from.bytes(), to.bytes(), may_be_short);
+  const std::uint64_t bytes = std::min(from.bytes(), to.bytes());
+  copy(from.part(0, bytes), to.part(0, bytes));
+}
+
+void Operation::check_length(std::uint64_t bytes, std::uint64_t expected, bool may_be_short) {
+  if (bytes == expected || mismatch_ != Mismatch::kNone) return;
+  if (bytes > expected) {
+    mismatch_ = Mismatch::kTooLong;
+  } else if (!may_be_short) {
+    mismatch_ = Mismatch::kTooShort;
+  }
+}
+
+}  // namespace sluice::collective

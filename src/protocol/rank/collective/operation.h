@@ -1,0 +1,134 @@
+// Runs one collective call on one rank. The algorithms are coroutines, which stop wherever they
+// wait for messages; whoever owns the operation resumes it as the endpoint makes progress.
+#pragma once
+
+#include <coroutine>
+#include <exception>
+#include <utility>
+
+#include "protocol/rank/collective/memory/block_pool.h"
+#include "protocol/rank/collective/memory/view.h"
+#include "protocol/rank/collective/team.h"
+#include "protocol/rank/endpoint.h"
+
+namespace sluice::collective {
+
+class Operation;
+class Transfers;
+
+// An algorithm or a part of one: a coroutine whose first parameter is its Operation. It does
+// nothing until it is awaited, or given to Operation::start.
+class [[nodiscard]] Step {
+ public:
+  struct promise_type;
+  using Handle = std::coroutine_handle<promise_type>;
+
+  struct promise_type {
+    promise_type(Operation& owner, const auto&...) : operation(owner) {}
+    [[gnu::always_inline]] static void* operator new(std::size_t bytes, Operation& owner,
+                                                     const auto&...) {
+      return allocate_frame(bytes, owner);
+    }
+    static void operator delete(void* frame, std::size_t bytes);
+
+    Step get_return_object() { return Step(Handle::from_promise(*this)); }
+    std::suspend_always initial_suspend() noexcept { return {}; }
+    std::suspend_always final_suspend() noexcept { return {}; }
+    void return_void() {}
+    // Unwinding would free requests that the endpoint still holds.
+    void unhandled_exception() { std::terminate(); }
+
+    Operation& operation;
+    Handle caller;
+  };
+
+  Step() = default;
+  Step(Step&& other) noexcept : handle_(std::exchange(other.handle_, {})) {}
+  Step& operator=(Step&& other) noexcept {
+    std::swap(handle_, other.handle_);
+    return *this;
+  }
+  ~Step() {
+    if (handle_) handle_.destroy();
+  }
+
+  // A default-constructed step has nothing to do.
+  bool await_ready() const { return !handle_; }
+  void await_suspend(Handle caller) const;
+  void await_resume() const {}
+
+ private:
+  friend class Operation;
+  explicit Step(Handle handle) : handle_(handle) {}
+  static void* allocate_frame(std::size_t bytes, Operation& owner);
+
+  Handle handle_;
+};
+
+// What the ranks' arguments disagreed about. The operation still runs to its end.
+enum class Mismatch : std::uint8_t {
+  kNone,
+  kTooLong,   // more data came than this rank has room for
+  kTooShort,  // less came than it expected, or a rank that forwards data met a mismatch
+};
+
+// Every member makes its operations on a team in the same order. One that has been advanced may be
+// destroyed only when it is done, or when its endpoint will never be used again.
+class Operation {
+ public:
+  // The listener hears of each send and receive that completes. Nothing else makes it ready.
+  Operation(Team& team, Endpoint& endpoint, BlockPool& pool, CompletionListener* listener = nullptr)
+      : Operation(team, team.next_operation(), endpoint, pool, listener) {}
+  Operation(Team& team, Serial serial, Endpoint& endpoint, BlockPool& pool,
+            CompletionListener* listener)
+      : team_(&team), endpoint_(endpoint), pool_(pool), listener_(listener), serial_(serial) {}
+  Operation(const Operation&) = delete;
+  Operation& operator=(const Operation&) = delete;
+
+  // Takes one of the algorithms in collectives.h. Nothing is sent before advance().
+  void start(Step algorithm);
+  // Whether advance() would get anywhere.
+  bool is_ready();
+  // How many pending receives must complete before it is.
+  int receives_missing() const;
+  // Goes on until it has to wait. True if it got anywhere; the endpoint then needs a pump.
+  bool advance();
+  bool done() const { return !running_; }
+  Mismatch mismatch() const { return mismatch_; }
+
+  // For the algorithms.
+  const Team& team() const { return *team_; }
+  const Tuning& tuning() const { return team_->tuning(); }
+  int self() const { return team_->self(); }
+  int size() const { return team_->size(); }
+  std::uint32_t number() const { return serial_.number; }
+  BlockPool& pool() const { return pool_; }
+  // Goes on among some of the members, under the same tag.
+  void use_team(const Team& team) { team_ = &team; }
+  // A rank's message to itself.
+  void copy_own(const View& from, const View& to, bool may_be_short = false);
+
+ private:
+  friend class Step;
+  friend class Transfers;
+
+  Tag tag() const { return serial_.tag; }
+  void check_length(std::uint64_t bytes, std::uint64_t expected, bool may_be_short);
+
+  const Team* team_;
+  Endpoint& endpoint_;
+  BlockPool& pool_;
+  CompletionListener* listener_;
+  Serial serial_;
+  Mismatch mismatch_ = Mismatch::kNone;
+  Step algorithm_;
+  Step::Handle running_;          // the innermost step
+  Transfers* awaited_ = nullptr;  // what it waits for
+};
+
+inline void Step::await_suspend(Handle caller) const {
+  handle_.promise().caller = caller;
+  handle_.promise().operation.running_ = handle_;
+}
+
+}  // namespace sluice::collective

@@ -1,0 +1,139 @@
+// Barrier and the reductions over a whole team: which algorithm, and long vectors in segments.
+#include "protocol/rank/collective/collectives.h"
+#include "protocol/rank/collective/reducing/halving.h"
+#include "protocol/rank/collective/reducing/short_reductions.h"
+#include "protocol/rank/collective/run_ahead.h"
+#include "protocol/rank/collective/transfers.h"
+
+namespace sluice::collective {
+namespace {
+
+class NothingToCombine final : public Reduction {
+ public:
+  NothingToCombine() : Reduction(1) {}
+  void combine(const std::byte*, const std::byte*, std::byte*, std::size_t) override {}
+};
+NothingToCombine nothing_to_combine;
+
+bool is_short(const Operation& op, const View& input) {
+  return input.bytes() <= op.tuning().short_bytes;
+}
+
+std::size_t segment_size(const Operation& op, const View& input, const Reduction& reduction) {
+  return std::min<std::size_t>(input.bytes(), reduction.whole_elements(op.tuning().segment_bytes));
+}
+
+Step reduce_alone(Operation& op, View input, View output) {
+  op.copy_own(input, output);
+  co_return;
+}
+
+Step allreduce_long(Operation& op, View input, View output, Reduction& reduction) {
+  const std::size_t segment = segment_size(op, input, reduction);
+  const Scratch spare(op.pool(), output.is_contiguous() ? 0 : segment);
+  for (std::uint64_t offset = 0; offset < input.bytes(); offset += segment) {
+    const View result = output.part_up_to(offset, segment);
+    std::byte* const work = result.is_contiguous() ? result.data() : spare.data();
+    const Slicing slicing(op, result.bytes(), reduction);
+    co_await reduce_to_owners(op, slicing, input.part_up_to(offset, segment), work, reduction);
+    co_await spread_from_owners(op, slicing, work);
+    if (!result.is_contiguous()) result.write(work);
+  }
+}
+
+// Who gets which part of a result: `shares` deals it out to the ranks from `first_rank` on.
+struct Recipients {
+  const Partition& shares;
+  int first_rank;
+  View own_share;
+  std::uint64_t own_offset;
+};
+
+// Moves the slices of the segment at `offset` from their owners to the ranks that want them.
+Step deliver(Operation& op, const Slicing& slicing, const std::byte* work, std::uint64_t offset,
+             const Recipients& to) {
+  const int owners = slicing.owners(op.size());
+  Transfers receives(op, owners);
+  for (int owner = 0; owner < owners; ++owner) {
+    const Slice slice = slicing.slice(owner, owners);
+    const std::uint64_t first = std::max(offset + slice.offset, to.own_offset);
+    const std::uint64_t end =
+        std::min(offset + slice.offset + slice.bytes, to.own_offset + to.own_share.bytes());
+    if (first >= end) continue;
+    const View place = to.own_share.part(first - to.own_offset, end - first);
+    if (owner == op.self()) {
+      place.write(work + (first - offset));
+    } else {
+      receives.receive(owner, place);
+    }
+  }
+  Transfers sends(op, op.tuning().window);
+  const Slice own = op.self() < owners ? slicing.slice(op.self(), owners) : Slice{0, 0};
+  const std::uint64_t own_end = offset + own.offset + own.bytes;
+  for (std::uint64_t first = offset + own.offset; first < own_end;) {
+    const int share = to.shares.rank_at(first);
+    const std::uint64_t end = std::min(own_end, to.shares.offset(share + 1));
+    co_await sends.room_for(1);
+    if (to.first_rank + share != op.self()) {
+      sends.send(to.first_rank + share, {work + (first - offset), end - first});
+    }
+    first = end;
+  }
+  co_await sends.finish();
+  co_await receives.finish();
+}
+
+Step reduce_long(Operation& op, View input, const Recipients& to, Reduction& reduction) {
+  const std::size_t segment = segment_size(op, input, reduction);
+  const Scratch work(op.pool(), segment);
+  for (std::uint64_t offset = 0; offset < input.bytes(); offset += segment) {
+    const View part = input.part_up_to(offset, segment);
+    const Slicing slicing(op, part.bytes(), reduction);
+    co_await reduce_to_owners(op, slicing, part, work.data(), reduction);
+    co_await deliver(op, slicing, work.data(), offset, to);
+  }
+}
+
+}  // namespace
+
+Step barrier(Operation& op) { return allreduce_short(op, {}, {}, nothing_to_combine); }
+
+Step allreduce(Operation& op, View input, View output, Reduction& reduction) {
+  SLUICE_CHECK(input.bytes() == output.bytes());
+  if (op.size() == 1) return reduce_alone(op, input, output);
+  if (is_short(op, input)) return allreduce_short(op, input, output, reduction);
+  return allreduce_long(op, input, output, reduction);
+}
+
+Step reduce(Operation& op, View input, View output, Reduction& reduction, int root) {
+  SLUICE_CHECK(op.self() != root || input.bytes() == output.bytes());
+  co_await limit_run_ahead(op);
+  if (op.size() == 1) {
+    op.copy_own(input, output);
+  } else if (is_short(op, input)) {
+    co_await reduce_short(op, input, output, reduction, root);
+  } else {
+    const Partition one_share(input.bytes());
+    const Recipients to{one_share, root, op.self() == root ? output : View(), 0};
+    co_await reduce_long(op, input, to, reduction);
+  }
+}
+
+Step reduce_scatter(Operation& op, View input, View output, const Partition& shares,
+                    Reduction& reduction) {
+  SLUICE_CHECK(input.bytes() == shares.offset(op.size()));
+  SLUICE_CHECK(output.bytes() == shares.bytes(op.self()));
+  if (op.size() == 1) {
+    op.copy_own(input, output);
+  } else if (is_short(op, input)) {
+    const Scratch result(op.pool(), input.bytes());
+    co_await allreduce_short(op, input, View(result.data(), input.bytes()), reduction);
+    output.write(result.data() + shares.offset(op.self()));
+  } else {
+    co_await limit_run_ahead(op);
+    const Recipients to{shares, 0, output, shares.offset(op.self())};
+    co_await reduce_long(op, input, to, reduction);
+  }
+}
+
+}  // namespace sluice::collective

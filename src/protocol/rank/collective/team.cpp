@@ -1,0 +1,46 @@
+#include "protocol/rank/collective/team.h"
+
+namespace sluice::collective {
+
+Team::Team(const JobShape& shape, std::span<const RankId> members, int self, ContextId context,
+           const Tuning& tuning)
+    : Team(
+          shape, members.empty() ? shape.ranks : static_cast<int>(members.size()),
+          [members](int rank) { return members.empty() ? rank : members[rank]; }, self, context,
+          tuning) {}
+
+Team::Team(const JobShape& shape, int size, std::function<RankId(int)> job_rank, int self,
+           ContextId context, const Tuning& tuning)
+    : job_rank_(std::move(job_rank)), self_(self), context_(context), tuning_(tuning) {
+  SLUICE_CHECK(context % 2 == 1 && 0 <= self && self < size);
+  NodeId previous = -1;
+  for (int rank = 0; rank < size; ++rank) {
+    const NodeId node = shape.node_of(job_rank_(rank));
+    if (node != previous) site_starts_.push_back(rank);
+    previous = node;
+  }
+  site_starts_.push_back(size);
+  own_site_ = site_of(self);
+}
+
+bool Team::has_equal_sites() const {
+  for (int index = 1; index < sites(); ++index) {
+    if (site(index).size() != site(0).size()) return false;
+  }
+  return true;
+}
+
+void Team::divide(const JobShape& shape, int boundary) {
+  SLUICE_CHECK(0 < boundary && boundary < size());
+  boundary_ = boundary;
+  const RankRange own = own_side();
+  side_ = std::make_unique<const Team>(
+      shape, own.size(), [whole = job_rank_, own](int rank) { return whole(own.first + rank); },
+      self_ - own.first, context_, tuning_);
+}
+
+int Team::site_of(int rank) const {
+  return static_cast<int>(std::ranges::upper_bound(site_starts_, rank) - site_starts_.begin()) - 1;
+}
+
+}  // namespace sluice::collective

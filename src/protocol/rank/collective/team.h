@@ -1,0 +1,94 @@
+// The group of a communicator as its collectives see it: who is in it, and where they run.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "protocol/common/envelope.h"
+#include "protocol/common/job_shape.h"
+#include "protocol/rank/collective/tuning.h"
+
+namespace sluice::collective {
+
+// Consecutive ranks of a team.
+struct RankRange {
+  int first;
+  int end;
+
+  int size() const { return end - first; }
+  bool contains(int rank) const { return first <= rank && rank < end; }
+};
+
+// Which operation of a team this is. All members agree on it.
+struct Serial {
+  Tag tag = 0;               // of its messages
+  std::uint32_t number = 0;  // how many came before it, in the team or in its own series
+};
+
+// In this folder a plain `int` rank counts within the team; a RankId counts within the job.
+class Team {
+ public:
+  // `context` is odd.
+  Team(const JobShape& shape, int size, std::function<RankId(int)> job_rank, int self,
+       ContextId context, const Tuning& tuning = {});
+  // `members` is borrowed; if it is empty, the team is the whole job.
+  Team(const JobShape& shape, std::span<const RankId> members, int self, ContextId context,
+       const Tuning& tuning = {});
+
+  int size() const { return site_starts_.back(); }
+  int self() const { return self_; }
+  RankId job_rank(int rank) const { return job_rank_(rank); }
+  ContextId context() const { return context_; }
+  const Tuning& tuning() const { return tuning_; }
+
+  // A site is a run of consecutive ranks on one machine. Usually a machine has just one.
+  int sites() const { return static_cast<int>(site_starts_.size()) - 1; }
+  RankRange site(int index) const { return {site_starts_[index], site_starts_[index + 1]}; }
+  int site_of(int rank) const;
+  bool has_equal_sites() const;
+  int own_site() const { return own_site_; }
+
+  // Makes this the team of an intercommunicator, whose two sides are the ranks below `boundary` and
+  // the rest.
+  void divide(const JobShape& shape, int boundary);
+  bool is_divided() const { return side_ != nullptr; }
+  RankRange own_side() const { return side_range(self_ < boundary_); }
+  RankRange other_side() const { return side_range(self_ >= boundary_); }
+  // This rank's side, as a team of its own.
+  const Team& side() const { return *side_; }
+
+  // Members start their operations in the same order, so they agree on these numbers.
+  Serial next_operation() {
+    const std::uint32_t number = operations_++;
+    return {static_cast<Tag>(number % kTagsOfEachKind), number};
+  }
+  // For a persistent collective: the first of a series of operations that run one after another.
+  // They share a tag that nothing else will ever have, so they need no order relative to the team's
+  // other operations. Members reserve their series in the same order. Nothing if no tag is left.
+  std::optional<Serial> reserve_series() {
+    if (series_ == kTagsOfEachKind) return std::nullopt;
+    return Serial{static_cast<Tag>(kTagsOfEachKind + series_++), 0};
+  }
+
+ private:
+  static constexpr std::uint32_t kTagsOfEachKind = 1U << 30;
+
+  RankRange side_range(bool lower) const {
+    return lower ? RankRange{0, boundary_} : RankRange{boundary_, size()};
+  }
+
+  std::function<RankId(int)> job_rank_;
+  int self_;
+  ContextId context_;
+  Tuning tuning_;
+  std::vector<int> site_starts_;  // and the team's size
+  int own_site_;
+  int boundary_ = 0;
+  std::unique_ptr<const Team> side_;
+  std::uint32_t operations_ = 0;
+  std::uint32_t series_ = 0;
+};
+
+}  // namespace sluice::collective

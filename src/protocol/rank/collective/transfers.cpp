@@ -1,0 +1,74 @@
+#include "protocol/rank/collective/transfers.h"
+
+namespace sluice::collective {
+
+void Transfers::send(int peer, const View& data) {
+  send(peer, data, operation_.tuning().send_mode);
+}
+
+void Transfers::send_slice(int peer, const View& data) {
+  const Team& team = operation_.team();
+  const RankRange site = team.site(team.own_site());
+  const bool spares_the_agent =
+      data.bytes() >= team.tuning().rendezvous_bytes && site.size() > 1 && !site.contains(peer) &&
+      !operation_.endpoint_.has_shortcut_for(team.job_rank(peer), data.bytes());
+  send(peer, data, spares_the_agent ? SendMode::kSynchronous : team.tuning().send_mode);
+}
+
+void Transfers::send(int peer, const View& data, SendMode mode) {
+  // After a mismatch our data may be wrong. Sending none of it passes the error on.
+  const View sent = operation_.mismatch() == Mismatch::kNone ? data : View();
+  Slot& slot = *new (next_slot()) Slot(sent, std::in_place_type<SendRequest>);
+  auto& send = std::get<SendRequest>(slot.request);
+  send.destination = operation_.team().job_rank(peer);
+  send.context = operation_.team().context();
+  send.tag = operation_.tag();
+  send.data = slot.data.buffer();
+  send.mode = mode;
+  send.listener = operation_.listener_;
+  operation_.endpoint_.start(send);
+}
+
+void Transfers::receive(int peer, const View& buffer, bool may_be_short) {
+  Slot& slot = *new (next_slot()) Slot(buffer, std::in_place_type<ReceiveRequest>);
+  slot.may_be_short = may_be_short;
+  auto& receive = std::get<ReceiveRequest>(slot.request);
+  receive.pattern = {operation_.team().job_rank(peer), operation_.team().context(),
+                     operation_.tag()};
+  receive.buffer = slot.data.buffer();
+  receive.listener = operation_.listener_;
+  operation_.endpoint_.start(receive);
+}
+
+bool Transfers::wait_is_over() {
+  while (pending_ > tolerated_ && retire(*slot(oldest_))) {
+    if (++oldest_ == capacity_) oldest_ = 0;
+    --pending_;
+  }
+  return pending_ <= tolerated_;
+}
+
+int Transfers::receives_missing() const {
+  int count = 0;
+  for (int age = 0; age < pending_ - tolerated_; ++age) {
+    const auto* receive = std::get_if<ReceiveRequest>(&slot((oldest_ + age) % capacity_)->request);
+    count += receive && !receive->done;
+  }
+  return count;
+}
+
+void* Transfers::next_slot() {
+  SLUICE_CHECK(pending_ < capacity_);
+  const int index = oldest_ + pending_++;
+  return slot(index < capacity_ ? index : index - capacity_);
+}
+
+bool Transfers::retire(const Slot& slot) {
+  const auto* receive = std::get_if<ReceiveRequest>(&slot.request);
+  if (!receive) return std::get<SendRequest>(slot.request).done;
+  if (!receive->done) return false;
+  operation_.check_length(receive->matched.bytes, receive->buffer.bytes, slot.may_be_short);
+  return true;
+}
+
+}  // namespace sluice::collective

@@ -1,0 +1,70 @@
+// The sends and receives that an algorithm has pending: a bounded queue, retired oldest first.
+#pragma once
+
+#include <variant>
+
+#include "protocol/rank/collective/operation.h"
+
+namespace sluice::collective {
+
+// All messages of an operation share a tag, so a rank must post its receives from a peer in the
+// order in which that peer sends. Await finish() before the end of the scope.
+class Transfers {
+ public:
+  struct [[nodiscard]] Wait {
+    Transfers& transfers;
+
+    bool await_ready() const { return transfers.wait_is_over(); }
+    void await_suspend(std::coroutine_handle<>) const {
+      transfers.operation_.awaited_ = &transfers;
+    }
+    void await_resume() const {}
+  };
+
+  Transfers(Operation& operation, int capacity)
+      : operation_(operation),
+        capacity_(capacity),
+        storage_(operation.pool(), capacity * sizeof(Slot)) {}
+
+  // There must be room for these.
+  void send(int peer, const View& data);
+  // For when every rank of the site sends at once, and the receives are posted or about to be.
+  void send_slice(int peer, const View& data);
+  void receive(int peer, const View& buffer, bool may_be_short = false);
+
+  // Until all but the newest `pending` are done.
+  Wait all_but(int pending) {
+    tolerated_ = pending;
+    return {*this};
+  }
+  Wait room_for(int more) { return all_but(capacity_ - more); }
+  Wait finish() { return all_but(0); }
+
+  bool wait_is_over();
+  int receives_missing() const;
+
+ private:
+  // Owns nothing, so it is never destroyed.
+  struct Slot {
+    template <class Request>
+    Slot(const View& view, std::in_place_type_t<Request> type) : data(view), request(type) {}
+
+    ViewAsBuffer data;
+    std::variant<SendRequest, ReceiveRequest> request;
+    bool may_be_short = false;
+  };
+
+  Slot* slot(int index) const { return reinterpret_cast<Slot*>(storage_.data()) + index; }
+  void send(int peer, const View& data, SendMode mode);
+  void* next_slot();
+  bool retire(const Slot& slot);
+
+  Operation& operation_;
+  int capacity_;
+  Scratch storage_;
+  int oldest_ = 0;
+  int pending_ = 0;
+  int tolerated_ = 0;
+};
+
+}  // namespace sluice::collective

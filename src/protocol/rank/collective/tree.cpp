@@ -1,0 +1,89 @@
+#include "protocol/rank/collective/tree.h"
+
+namespace sluice::collective {
+namespace {
+
+// One tier of a tree joins units: first the ranks of a site, then the sites.
+struct Tier {
+  int units;
+  int own_unit;
+  int radix;
+};
+
+int leader_of(RankRange ranks, int root) { return ranks.contains(root) ? root : ranks.first; }
+
+// Joins ever larger groups of units, for as long as this rank leads its group. `ranks_of` gives the
+// ranks in a span of units. `peers` is null unless the tier's top level may do without a root.
+template <class RanksOf>
+void climb(const Tier& tier, int self, int root, RanksOf ranks_of, int& parent, Branches& children,
+           Branches* peers) {
+  for (int width = 1; width < tier.units; width *= tier.radix) {
+    const int group = width * tier.radix;
+    const int first = tier.own_unit / group * group;
+    const int end = std::min(first + group, tier.units);
+    const bool among_peers = peers && group >= tier.units && tier.units <= width * kMostPeers;
+    const int leader = leader_of(ranks_of(first, end), root);
+    if (!among_peers && leader != self) {
+      parent = leader;
+      return;
+    }
+    for (int unit = first; unit < end; unit += width) {
+      const RankRange ranks = ranks_of(unit, std::min(unit + width, end));
+      if (ranks.contains(self)) continue;
+      (among_peers ? *peers : children).push_back({leader_of(ranks, root), ranks});
+    }
+  }
+}
+
+void join_site(const Team& team, int root, int radix, int& parent, Branches& children,
+               Branches* peers) {
+  const RankRange site = team.site(team.own_site());
+  const auto ranks_of = [&](int first, int end) {
+    return RankRange{site.first + first, site.first + end};
+  };
+  climb({site.size(), team.self() - site.first, radix}, team.self(), root, ranks_of, parent,
+        children, peers);
+}
+
+void build(Tree& tree, const Team& team, int root, Branches* peers) {
+  const Tuning& tuning = team.tuning();
+  const int radix = tuning.ranks_spin ? tuning.spinning_radix : tuning.local_radix;
+  join_site(team, root, radix, tree.parent, tree.children, team.sites() == 1 ? peers : nullptr);
+  if (tree.parent == kNobody) {
+    const auto ranks_of = [&](int first, int end) {
+      return RankRange{team.site(first).first, team.site(end - 1).end};
+    };
+    climb({team.sites(), team.own_site(), team.tuning().machine_radix}, team.self(), root, ranks_of,
+          tree.parent, tree.children, peers);
+  }
+  tree.ranks = {team.self(), team.self() + 1};
+  for (const Branch& child : tree.children) {
+    tree.ranks.first = std::min(tree.ranks.first, child.ranks.first);
+    tree.ranks.end = std::max(tree.ranks.end, child.ranks.end);
+  }
+}
+
+}  // namespace
+
+Tree::Tree(const Team& team, int root) { build(*this, team, root, nullptr); }
+
+Tree::Tree(const Team& team) { build(*this, team, 0, &peers); }
+
+Pipeline::Pipeline(const Team& team, int root, int fan_out) {
+  join_site(team, root, team.tuning().local_radix, parent, children, nullptr);
+  if (parent != kNobody || fan_out == 0) return;
+  // The sites form a heap, counted from the root's.
+  const int sites = team.sites();
+  const int root_site = team.site_of(root);
+  const auto leader_at = [&](int place) {
+    return leader_of(team.site((root_site + place) % sites), root);
+  };
+  const int place = (team.own_site() - root_site + sites) % sites;
+  if (place > 0) parent = leader_at((place - 1) / fan_out);
+  for (int next = std::min((place + 1) * fan_out, sites - 1); next > place * fan_out; --next) {
+    next_sites.push_back({leader_at(next), {}});
+  }
+  joins_sites = sites > 1;
+}
+
+}  // namespace sluice::collective

@@ -1,0 +1,63 @@
+// Spanning trees over a team that enter each site once. Each rank works out only its own part.
+#pragma once
+
+#include <array>
+
+#include "protocol/rank/collective/team.h"
+
+namespace sluice::collective {
+
+inline constexpr int kNobody = -1;
+// Peers send w(w-1) messages where a root and its children would send 2(w-1).
+inline constexpr int kMostPeers = 4;
+
+// A neighbour in a tree, and the ranks for which it speaks.
+struct Branch {
+  int rank;
+  RankRange ranks;
+};
+
+class Branches {
+ public:
+  Branches() {}  // leaves the array uninitialised
+
+  void push_back(const Branch& branch) {
+    SLUICE_CHECK(size_ < static_cast<int>(items_.size()));
+    items_[size_++] = branch;
+  }
+  int size() const { return size_; }
+  Branch* begin() { return items_.data(); }
+  Branch* end() { return items_.data() + size_; }
+  const Branch* begin() const { return items_.data(); }
+  const Branch* end() const { return items_.data() + size_; }
+
+ private:
+  std::array<Branch, 80> items_;  // enough for millions of ranks
+  int size_ = 0;
+};
+
+// Wide and shallow, for short messages. Every subtree is a range of consecutive ranks.
+struct Tree {
+  Tree(const Team& team, int root);
+  // For results that all ranks need. If the top level is narrow, it has no root: its ranks are
+  // peers that all tell one another, which saves the hop back down.
+  explicit Tree(const Team& team);
+
+  int parent = kNobody;
+  RankRange ranks;    // this rank's subtree
+  Branches children;  // the smallest subtrees first
+  Branches peers;
+};
+
+// For long messages that flow through in pieces: a site feeds at most `fan_out` others, and with 0
+// each site is a tree of its own. Only the ranks of its branches have a meaning.
+struct Pipeline {
+  Pipeline(const Team& team, int root, int fan_out);
+
+  int parent = kNobody;
+  Branches children;  // in this site
+  Branches next_sites;
+  bool joins_sites = false;  // this rank has its parent, or some child, in another site
+};
+
+}  // namespace sluice::collective

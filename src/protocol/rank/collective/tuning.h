@@ -1,0 +1,52 @@
+// The sizes at which collectives change algorithm. None of them affects a result.
+#pragma once
+
+#include "protocol/rank/base/requests.h"
+
+namespace sluice::collective {
+
+// Every member of a team must have the same. Only tests depart from the defaults, to reach every
+// algorithm with little data.
+struct Tuning {
+  // Up to here a broadcast or a reduction is bound by latency, and goes whole along a wide tree.
+  std::size_t short_bytes = 8 * kKiB;
+  int local_radix = 8;
+  int machine_radix = 4;
+  // Among ranks that spin a level of that tree costs less than a child does, so it is narrower.
+  // This alone may differ between machines, since it shapes the tree only within a site.
+  bool ranks_spin = false;
+  int spinning_radix = 4;
+  // Short allreduces use recursive doubling in teams up to this size on one machine.
+  int doubling_ranks = 16;
+
+  // Long reductions work through this much at a time, split among ranks no finer than a slice.
+  std::size_t segment_bytes = 1 * kMiB;
+  std::size_t slice_bytes = 8 * kKiB;
+  // This much is worth a step of its own in a chain or a ring.
+  std::size_t piece_bytes = 128 * kKiB;
+  // A long broadcast crosses between machines in pieces that need no rendezvous, and fans out
+  // within one in pieces that are worth waking every rank for.
+  std::size_t crossing_bytes = 64 * kKiB;
+  std::size_t fan_out_bytes = 256 * kKiB;
+  // With enough data for every rank of a site, each rank carries pieces of this size.
+  std::size_t stripe_bytes = 128 * kKiB;
+  // Between machines, the slices of a long reduction go by rendezvous from this size on. They can
+  // then travel from rank to rank, where eager ones would all pass through one agent. One that
+  // fits a datagram passes the agents by in any case, and stays eager.
+  std::size_t rendezvous_bytes = 32 * kKiB;
+
+  // Blocks up to these sizes are bundled and forwarded, as long as a bundle fits in a segment.
+  std::size_t bundled_gather_bytes = 2 * kKiB;
+  std::size_t bundled_allgather_bytes = 8 * kKiB;
+  std::size_t bundled_alltoall_bytes = 256;
+
+  // How many peers a rank deals with at once when it has to deal with all.
+  int window = 32;
+  // No rank gets further ahead of another than this many operations.
+  std::uint32_t run_ahead = 128;
+
+  // kSynchronous shows that no algorithm relies on buffering.
+  SendMode send_mode = SendMode::kBlocking;
+};
+
+}  // namespace sluice::collective

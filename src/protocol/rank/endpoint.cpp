@@ -1,0 +1,189 @@
+#include "protocol/rank/endpoint.h"
+
+#include "protocol/rank/bulk/memory_path.h"
+#include "protocol/rank/bulk/rdma/rdma_path.h"
+#include "protocol/rank/bulk/tcp_path.h"
+#include "protocol/rank/channel/receiving/receiver.h"
+#include "protocol/rank/channel/sending/sender.h"
+
+namespace sluice {
+
+struct Endpoint::Parts final : BulkPath::Owner {
+  Parts(const EndpointConfig& config, Port& port)
+      : ranks(config.ranks),
+        channels(config, port),
+        sender(config, port, channels, paths),
+        receiver(config, port, channels, paths) {
+    paths.add(std::make_unique<MemoryPath>(port, *this));
+    if (!config.connections) return;
+    auto tcp = std::make_unique<TcpPath>(config.bulk, config.max_payload, port, *config.connections,
+                                         *this, path_counters);
+    if (!config.rdma.device) {
+      paths.add(std::move(tcp));
+      return;
+    }
+    auto rdma = std::make_unique<RdmaPath>(config.self, config.rdma, config.bulk, port,
+                                           std::move(tcp), *this, path_counters);
+    rdma_path = rdma.get();
+    paths.add(std::move(rdma));
+  }
+
+  void on_fetch_ended(ReceiveRequest& receive) override { receiver.on_fetch_ended(receive); }
+  void on_path_opened(RankId peer) override { receiver.on_path_opened(peer); }
+  void on_path_closed() override { receiver.on_path_closed(); }
+  SendRequest* find_exposed(RankId peer, std::uint32_t id) override {
+    return sender.kept().find_exposed(peer, id);
+  }
+  void on_fetched(SendRequest& send) override { sender.on_fetched(send); }
+  bool send_packet(const PacketHeader& header, ConstBytes payload) override {
+    return channels.send(channels.get(header.destination, lane_of(header.context)), header,
+                         payload.size(),
+                         [&](Bytes room) { std::ranges::copy(payload, room.begin()); });
+  }
+
+  std::int32_t ranks;
+  Channels channels;
+  RankCounters path_counters;
+  BulkPaths paths;
+  RdmaPath* rdma_path = nullptr;  // one of the paths, and the only one that has packets of its own
+  Sender sender;
+  Receiver receiver;
+  std::uint64_t bytes_sent = 0;
+  std::uint64_t packets_received = 0;
+  RankId last_probed = kNobody;
+};
+
+Endpoint::Endpoint(const EndpointConfig& config, Port& port)
+    : parts_(std::make_unique<Parts>(config, port)) {
+  SLUICE_CHECK(config.max_payload > 0 && config.max_payload <= kMaxPayload);
+}
+
+Endpoint::~Endpoint() = default;
+
+void Endpoint::start(SendRequest& send) {
+  parts_->bytes_sent += send.data.bytes;
+  if (lane_of(send.context) == Lane::kCollective) parts_->receiver.on_collective();
+  parts_->sender.start(send);
+}
+void Endpoint::start(ReceiveRequest& receive) { parts_->receiver.start(receive); }
+void Endpoint::start(ReceiveRequest& receive, const ClaimedMessage& message) {
+  parts_->receiver.start(receive, message);
+}
+void Endpoint::cancel(SendRequest& send) { parts_->sender.cancel(send); }
+void Endpoint::cancel(ReceiveRequest& receive) { parts_->receiver.cancel(receive); }
+bool Endpoint::is_cancelling_to(RankId destination) {
+  return Sender::is_cancelling(parts_->channels.get(destination, Lane::kProgram).out);
+}
+
+bool Endpoint::has_shortcut_for(RankId destination, std::size_t bytes) const {
+  return parts_->channels.port().has_shortcut_for(destination, bytes);
+}
+
+std::optional<Envelope> Endpoint::probe(const Pattern& pattern, WaitMode wait_mode) {
+  parts_->last_probed = pattern.source;
+  return parts_->receiver.probe(pattern, wait_mode);
+}
+std::optional<ClaimedMessage> Endpoint::claim(const Pattern& pattern, WaitMode wait_mode) {
+  parts_->last_probed = pattern.source;
+  return parts_->receiver.claim(pattern, wait_mode);
+}
+
+void Endpoint::on_packet(const PacketHeader& header, ConstBytes payload) {
+  require_of_peer(header.source >= 0 && header.source < parts_->ranks, "packet from no rank");
+  Channel& channel = parts_->channels.get(
+      header.source, header.has(kCollectiveLane) ? Lane::kCollective : Lane::kProgram);
+  ++parts_->packets_received;
+  Sender& sender = parts_->sender;
+  sender.on_ack(channel, header.ack);
+  switch (header.kind) {
+    case PacketKind::kAck:
+      break;
+    case PacketKind::kReject:
+      sender.on_reject(channel);
+      break;
+    case PacketKind::kGrant:
+      sender.on_grant(channel, {header.amount, header.has(kRendezvous)});
+      break;
+    case PacketKind::kQuery:
+      sender.on_query(channel,
+                      {{.context = header.context, .tag = header.tag}, header.has(kWithData)});
+      break;
+    case PacketKind::kTake:
+      sender.on_take(channel, header.id, header.has(kWithData));
+      break;
+    case PacketKind::kClearToSend:
+      sender.on_clear_to_send(channel, header.id, payload.empty() ? 0 : word_in(payload),
+                              header.amount);
+      break;
+    case PacketKind::kRecall:
+      sender.on_recall(channel);
+      break;
+    case PacketKind::kCancelAck:
+      sender.on_cancel_ack(channel, header.id, header.amount != 0);
+      break;
+    case PacketKind::kExpose:
+    case PacketKind::kExposed:
+    case PacketKind::kConceal:
+      require_of_peer(parts_->rdma_path, "packet for RDMA in a job that has none");
+      parts_->rdma_path->on_packet(header, payload);
+      break;
+    default:
+      parts_->receiver.on_packet(channel, header, payload);
+  }
+}
+
+void Endpoint::on_recovered() { parts_->receiver.on_recovered(); }
+
+bool Endpoint::pump() {
+  // Thousands of channels may share one full path. Those that fail go to the back of the queue.
+  constexpr std::size_t kFailuresPerPump = 8;
+  Parts& parts = *parts_;
+  const std::uint64_t sent_before = parts.channels.packets_sent();
+  bool progressed = parts.receiver.plan();
+  progressed |= parts.paths.advance();
+  Channels::OutputQueue& queue = parts.channels.with_output();
+  std::size_t failures = 0;
+  while (queue.size() > failures && failures < kFailuresPerPump) {
+    Channel& channel = *queue.front();
+    const bool finished = parts.receiver.emit(channel) && parts.sender.emit(channel);
+    queue.erase(channel);
+    if (!finished) {
+      queue.push_back(channel);
+      ++failures;
+    }
+  }
+  progressed |= parts.sender.kept().copy_waiting();
+  return progressed || parts.channels.packets_sent() != sent_before;
+}
+
+bool Endpoint::has_output() const { return !parts_->channels.with_output().empty(); }
+
+Time Endpoint::deadline() const {
+  return std::min(parts_->receiver.deadline(), parts_->paths.deadline());
+}
+
+PoolPressure Endpoint::pressure(bool program_is_away) const {
+  return parts_->receiver.pressure(program_is_away);
+}
+
+RankCounters Endpoint::counters() const {
+  RankCounters counters = parts_->receiver.counters();
+  counters.send_copy_peak_bytes = parts_->sender.kept().peak_bytes();
+  counters.merge(parts_->path_counters);
+  counters.bytes_sent = parts_->bytes_sent;
+  return counters;
+}
+
+EndpointStatus Endpoint::status(bool with_peers) const {
+  EndpointStatus status{.packets_sent = parts_->channels.packets_sent(),
+                        .packets_received = parts_->packets_received,
+                        .has_work = has_output(),
+                        .last_probed = parts_->last_probed};
+  parts_->receiver.describe(status, with_peers);
+  parts_->sender.kept().describe(status, with_peers);
+  return status;
+}
+
+std::uint64_t Endpoint::take_recent_pool_peak() { return parts_->receiver.take_recent_pool_peak(); }
+
+}  // namespace sluice

@@ -1,0 +1,49 @@
+#include "rank/status_publisher.h"
+
+#include <sys/stat.h>
+#include <unistd.h>
+
+namespace sluice {
+namespace {
+
+// Not counting our progress thread and watchdog. Negative if it cannot be known.
+int program_threads() {
+  constexpr int kLinksOfAnEmptyFolder = 2;
+  constexpr int kOwnThreads = 2;
+  struct stat tasks {};
+  if (stat("/proc/self/task", &tasks) < 0) return -1;
+  return static_cast<int>(tasks.st_nlink) - kLinksOfAnEmptyFolder - kOwnThreads;
+}
+
+}  // namespace
+
+Activity StatusPublisher::activity_in(const Look& look) const {
+  const bool has_called = calls_ != calls_at_last_look_;
+  if (look.waiting_threads == 0) {
+    return has_called || look.is_in_call ? Activity::kCalling : Activity::kComputing;
+  }
+  const bool is_still = !has_called && !look.has_unread_news && !look.endpoint.has_work &&
+                        look.endpoint.packets_sent == last_.endpoint.packets_sent &&
+                        look.endpoint.packets_received == last_.endpoint.packets_received;
+  return is_still && (!any_thread_may_call_ ||
+                      program_threads() - look.socket_watchers == look.waiting_threads)
+             ? Activity::kBlocked
+             : Activity::kWaiting;
+}
+
+RankStatus StatusPublisher::draw(const Look& look) {
+  pool_peaks_[looks_++ % pool_peaks_.size()] = look.pool_peak_bytes;
+  RankStatus status{.activity = activity_in(look),
+                    .pid = last_.pid != 0 ? last_.pid : getpid(),
+                    .recent_pool_peak_bytes = std::ranges::max(pool_peaks_),
+                    .endpoint = look.endpoint};
+  std::string_view(call_).copy(status.call.data(), status.call.size());
+  if (status.activity != last_.activity || calls_ != calls_at_last_look_) {
+    unchanged_since_ = look.now;
+  }
+  status.lasted = look.now - unchanged_since_;
+  calls_at_last_look_ = calls_;
+  return last_ = status;
+}
+
+}  // namespace sluice

@@ -1,0 +1,48 @@
+// Turns what a rank is doing at each tick into its published status. The calls themselves only
+// leave their name and a count.
+#pragma once
+
+#include "protocol/common/rank_status.h"
+
+namespace sluice {
+
+// Needs the engine's mutex.
+class StatusPublisher {
+ public:
+  struct Look {
+    Time now{};
+    EndpointStatus endpoint;
+    std::uint64_t pool_peak_bytes = 0;  // since the last look
+    int waiting_threads = 0;
+    int socket_watchers = 0;  // threads of ours that are not always there
+    bool is_in_call = false;
+    bool has_unread_news = false;
+  };
+
+  void on_call(const char* name) {
+    call_ = name;
+    ++calls_;
+  }
+  // A waiting thread puts its call back on show, since other threads' may have come and gone.
+  const char* call() const { return call_; }
+  void show_call(const char* name) { call_ = name; }
+  // From now on, any thread that is not waiting might yet make a call that ends the wait.
+  void expect_calls_from_any_thread() { any_thread_may_call_ = true; }
+
+  RankStatus draw(const Look& look);
+
+ private:
+  Activity activity_in(const Look& look) const;
+
+  const char* call_ = "";
+  std::uint64_t calls_ = 0;
+  bool any_thread_may_call_ = false;
+
+  RankStatus last_;
+  std::uint64_t calls_at_last_look_ = 0;
+  Time unchanged_since_{};
+  std::array<std::uint64_t, 5> pool_peaks_{};  // enough to span one status digest
+  std::size_t looks_ = 0;
+};
+
+}  // namespace sluice

@@ -1,0 +1,155 @@
+#include <fmt/format.h>
+#include <gtest/gtest.h>
+
+#include "cold_network.h"
+
+namespace sluice::testing {
+namespace {
+
+using namespace std::chrono_literals;
+
+// They stand in a grid of 8 by 8. Machines 41 and 42 are neighbours in it, and leaves of the tree.
+constexpr std::int32_t kMachines = 64;
+constexpr Duration kTimeout = 76s;  // the default for so many
+// Sixteen first dials, and as many again that a call from the peer has made needless.
+constexpr std::size_t kFewDials = 32;
+
+class ColdStart : public ::testing::Test, public ColdNetwork {
+ protected:
+  explicit ColdStart(Routing routing = Routing::kAutomatic) : ColdNetwork(kMachines, routing) {}
+
+  void start() {
+    call_init_everywhere();
+    run_start(kTimeout);
+    ASSERT_EQ(count_started(), hosts.size());
+  }
+  void expect_all_to_blame(NodeId culprit) {
+    for (const Host& host : hosts) {
+      if (host.self == culprit) continue;
+      ASSERT_TRUE(host.machine.failure()) << host.self;
+      EXPECT_TRUE(host.machine.failure()->cause.starts_with(fmt::format("machine {} ", culprit)))
+          << host.machine.failure()->cause;
+    }
+  }
+};
+
+TEST(ColdStartAtScale, AThousandMachinesCauseNoStorm) {
+  ColdNetwork network(1000);
+  network.call_init_everywhere();
+  network.run_start(60s);
+  EXPECT_EQ(network.count_started(), 1000u);
+  EXPECT_LE(network.most_unanswered_dials, kFewDials);
+  EXPECT_LE(network.dials, 2 * network.paths_opened);
+}
+
+TEST_F(ColdStart, MachinesThatOpenNoPathForAMinuteAreAwaited) {
+  for (const NodeId node : {0, 2, 41}) hosts[node].opens_no_path_until = now + 60s;
+  start();
+  EXPECT_LE(most_unanswered_dials, kFewDials);
+  run(30s);
+  EXPECT_EQ(count_failed(), 0u);
+}
+
+TEST_F(ColdStart, AMachineBeginsWithFourDialsAndThoseOfTheTreeComeFirst) {
+  for (Host& host : hosts) host.opens_no_path_until = kNever;
+  run(1s);
+  EXPECT_EQ(most_unanswered_dials, 4u);
+  for (NodeId node = 1; node < kMachines; ++node) {
+    EXPECT_TRUE(was_tried(node, (node - 1) / 16)) << node;
+  }
+}
+
+TEST_F(ColdStart, AMachineThatNeverOpensAPathIsNamedAtTheTimeout) {
+  hosts[41].opens_no_path_until = kNever;
+  call_init_everywhere();
+  run(kTimeout - 1s);
+  EXPECT_EQ(count_failed(), 0u);
+  run(2s);
+  expect_all_to_blame(41);
+  EXPECT_TRUE(hosts[41].machine.failure());
+}
+
+TEST_F(ColdStart, SilenceIsOnlyDelayUntilTheJobRuns) {
+  hosts[41].opens_no_path_until = now + 50s;
+  run(20s);
+  hosts[1].cut_until = now + 25s;
+  const std::size_t dials_before = dials;
+  run(25s);
+  constexpr std::size_t kLinksAffected = 45;
+  EXPECT_LE(dials - dials_before, kLinksAffected * 2 * 3) << "a dial from each end in 10 s";
+  start();
+  run(30s);
+  EXPECT_EQ(count_failed(), 0u);
+}
+
+TEST_F(ColdStart, TheLimitBeginsAfreshWhenEachMachineLearnsThatTheJobRuns) {
+  for (NodeId node = 1; node < kMachines; ++node) call_init(node);
+  run(20s);
+  hosts[1].cut_until = now + 29s;  // it has 16 children, who learn of the start from it
+  run(20s);
+  call_init(0);
+  run(40s);
+  EXPECT_EQ(count_started(), hosts.size());
+  EXPECT_EQ(count_failed(), 0u);
+
+  hosts[20].cut_until = now + 11500ms;
+  run(12s);
+  EXPECT_EQ(count_failed(), hosts.size());
+}
+
+TEST(ColdStartRace, NoRankRunsWhileAMachineThatIsCutOffWouldStillBePatient) {
+  for (Duration moment = 0ms; moment < 200ms; moment += 10ms) {
+    ColdNetwork network(20);
+    network.run(20s);
+    network.call_init_everywhere();
+    network.run(moment);
+    network.hosts[19].cut_until = kNever;
+    network.run(12s);
+    if (network.count_started() == 0) continue;
+    EXPECT_EQ(network.count_failed(), 20u) << moment.count();
+  }
+}
+
+TEST_F(ColdStart, AnAgentThatDiesEndsTheStartLongBeforeTheTimeout) {
+  run(10s);
+  kill(41);
+  run(12s);
+  expect_all_to_blame(41);
+}
+
+TEST_F(ColdStart, SoDoesOneThatDiesBeforeItHasAnyLink) {
+  kill(41);
+  run(20s);
+  expect_all_to_blame(41);
+}
+
+TEST_F(ColdStart, IdleLinksStayWarmEvenIfTheyLoseTheirConnections) {
+  start();
+  reset_connections(41, 42);
+  forget_connections(41, 43);
+  const std::size_t opened = paths_opened;
+  run(100s);
+  EXPECT_EQ(paths_opened, opened);
+  for (const NodeId peer : {42, 43, 44}) EXPECT_TRUE(is_warm(41, peer)) << peer;
+  EXPECT_EQ(count_failed(), 0u);
+}
+
+class ColdDirectRoutes : public ColdStart {
+ protected:
+  ColdDirectRoutes() : ColdStart(Routing::kDirect) {}
+};
+
+TEST_F(ColdDirectRoutes, ALinkThatTheJobCanDoWithoutMayTakeAnyTime) {
+  start();
+  hosts[41].opens_no_path_until = now + 100s;
+  for (std::size_t packets = 1; packets <= 3; ++packets) {
+    hosts[41].machine.submit({.source = 41, .destination = 50}, {});
+    run(45s);
+    EXPECT_EQ(hosts[50].packets_delivered, packets);
+  }
+  EXPECT_EQ(count_failed(), 0u);
+  EXPECT_TRUE(hosts[41].machine.links().is_up(50));
+}
+
+}  // namespace
+}  // namespace sluice::testing

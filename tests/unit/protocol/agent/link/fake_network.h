@@ -1,0 +1,106 @@
+// Two machines on a wire that a test controls, under a virtual clock.
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <optional>
+#include <random>
+#include <utility>
+
+#include "record_stream.h"
+
+namespace sluice::testing {
+
+using Blob = std::vector<std::byte>;
+
+class FakeNetwork {
+ public:
+  struct Host : Wire {
+    Host(FakeNetwork& on, const LinkConfig& config)
+        : network(on), self(config.self), links(config, *this, records, on.now) {}
+
+    ConnectionId dial(NodeId peer) override;
+    std::size_t write(ConnectionId connection, std::span<const ConstBytes> pieces) override;
+    SendProgress send_progress(ConnectionId connection) override;
+    void close(ConnectionId connection) override;
+    void fill_random(Bytes out) override;
+
+    void send(std::size_t bytes) { records.send(links, 1 - self, bytes); }
+    std::uint32_t received() { return records.received[1 - self]; }
+    bool got_all_from(Host& peer) { return received() == peer.records.sent[self]; }
+
+    FakeNetwork& network;
+    NodeId self;
+    RecordStream records;
+    LinkSet links;
+    bool is_paused = false;
+    bool is_cut = false;  // nothing that it sends arrives
+    bool refuses = false;
+    // Until then its long writes are dropped, unless they are among the first bytes of their
+    // connection. They are sent again as TCP would, after 200 ms and then ever later.
+    Time drops_long_writes_until{};
+    std::size_t spares_first_bytes = 0;
+    std::size_t dials = 0;
+    std::size_t writes = 0;
+  };
+
+  explicit FakeNetwork(std::uint64_t counter_origin = 0, unsigned seed = 1);
+  static LinkConfig config_of(NodeId self, std::uint64_t counter_origin = 0);
+
+  void open_both(LinkWatch watch);
+  void run(Duration length);
+  void reset_connections();
+  void restart(const LinkConfig& config);
+  std::size_t open_ends(NodeId host) const;
+  ConnectionId first_end_at(NodeId host) const;
+  bool lost_anything() const { return !a->records.losses.empty() || !b->records.losses.empty(); }
+
+  // A connection to `host` from nobody in the job.
+  ConnectionId intrude(Host& host);
+  bool is_open(ConnectionId connection) const { return ends_.contains(connection); }
+
+  Time now = Time{} + std::chrono::hours(1);
+  Duration delay = std::chrono::milliseconds(1);
+  std::size_t window = kMiB;        // what a connection takes before the other end reads
+  bool reads_newest_first = false;  // of the connections that are ready together
+  // Sees, and may change, each write. `position` is its place in that connection's stream.
+  std::function<void(NodeId from, std::size_t position, Blob& bytes)> tamper;
+  std::mt19937 random;
+
+ private:
+  struct Event {
+    enum class Kind { kAccepted, kConnected, kBytes, kWritable, kClosed } kind;
+    Time at;
+    Blob bytes{};
+    std::size_t window_used = 0;
+    bool is_resent = false;
+  };
+  // Ends come in pairs, whose ids differ in the lowest bit.
+  struct End {
+    NodeId host;
+    std::deque<Event> events{};
+    std::size_t written = 0;
+    std::size_t in_flight = 0;
+    std::size_t across = 0;
+    Time resends_until{};
+    bool wants_writable = false;
+    bool is_backing_off = false;  // like TCP after a cut, only worse: it never speaks again
+  };
+
+  Host& host(NodeId id) { return id == 0 ? *a : *b; }
+  void post(ConnectionId to, Event event);
+  void hold_back_if_long(End& from, Event& event);
+  void send_across(ConnectionId from, Event event);
+  void deliver(ConnectionId id, const Event& event);
+  void deliver_due_events();
+  Time next_event();
+
+  std::map<ConnectionId, End> ends_;
+  ConnectionId next_id_ = 2;
+
+ public:
+  std::unique_ptr<Host> a;  // machine 0
+  std::unique_ptr<Host> b;  // machine 1
+};
+
+}  // namespace sluice::testing

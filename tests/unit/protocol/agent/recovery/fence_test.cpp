@@ -1,0 +1,70 @@
+#include "protocol/agent/recovery/fence.h"
+
+#include <gtest/gtest.h>
+
+namespace sluice {
+namespace {
+
+constexpr std::int32_t kNodes = 100;
+constexpr NodeId kCollector = 99;
+
+Evidence all_confirmed_but(const std::vector<NodeId>& silent) {
+  Evidence evidence(kNodes);
+  for (NodeId node = 0; node < kNodes; ++node) {
+    if (std::ranges::count(silent, node) == 0) evidence.confirmed.add(node);
+  }
+  evidence.overflowed.add(kCollector);
+  return evidence;
+}
+
+Evidence with_undrained(Evidence evidence, const std::vector<LinkName>& links) {
+  for (const LinkName& link : links) evidence.undrained_links.push_back({link.from, link});
+  return evidence;
+}
+
+std::optional<Fence> fence_of(const Evidence& evidence, std::size_t most) {
+  return find_fence(evidence, kNodes, 0, most);
+}
+
+TEST(Fence, CompleteEvidenceNeedsNone) { EXPECT_EQ(fence_of(all_confirmed_but({}), 0), Fence{}); }
+
+TEST(Fence, WithoutLeaveToFenceAnyDoubtMeansWaiting) {
+  EXPECT_FALSE(fence_of(all_confirmed_but({5}), 0));
+  EXPECT_FALSE(fence_of(with_undrained(all_confirmed_but({}), {{1, 2}}), 0));
+}
+
+TEST(Fence, MachinesAndLinksShareTheLimit) {
+  const Evidence evidence = with_undrained(all_confirmed_but({5}), {{1, 2}});
+  EXPECT_EQ(fence_of(evidence, 2), (Fence{{5}, {{1, 2}}}));
+  EXPECT_FALSE(fence_of(evidence, 1));
+}
+
+TEST(Fence, LinksOfASilentMachineCostNothingMore) {
+  EXPECT_EQ(fence_of(with_undrained(all_confirmed_but({5}), {{1, 5}, {2, 5}, {3, 5}}), 1),
+            Fence{{5}});
+}
+
+TEST(Fence, AMachineThatFrozeAfterItsReportIsNamedForItsLinks) {
+  EXPECT_EQ(fence_of(with_undrained(all_confirmed_but({}), {{1, 5}, {2, 5}}), 1), Fence{{5}});
+}
+
+TEST(Fence, AnOverflowedMachineIsNeverFenced) {
+  EXPECT_FALSE(fence_of(all_confirmed_but({kCollector}), 2));
+  const std::vector<LinkName> entrances{{1, kCollector}, {2, kCollector}, {3, kCollector}};
+  EXPECT_FALSE(fence_of(with_undrained(all_confirmed_but({}), entrances), 2));
+}
+
+TEST(Fence, NobodyIsFencedUntilAnOverflowedMachineIsKnown) {
+  Evidence evidence = all_confirmed_but({5});
+  evidence.overflowed = MachineSet(kNodes);
+  EXPECT_FALSE(fence_of(evidence, 2));
+}
+
+TEST(Evidence, EitherTreeConfirmsAMachineAndItsBetterReportCounts) {
+  Evidence first = with_undrained(all_confirmed_but({5, 6}), {{1, 2}, {3, 4}, {3, 7}});
+  first.merge(with_undrained(all_confirmed_but({1, 6}), {{3, 7}, {5, 8}, {9, 10}}));
+  EXPECT_EQ(fence_of(first, 10), (Fence{{6}, {{1, 2}, {3, 7}, {5, 8}}}));
+}
+
+}  // namespace
+}  // namespace sluice

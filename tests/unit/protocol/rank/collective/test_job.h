@@ -1,0 +1,68 @@
+// A whole job in one thread: real endpoints, joined by queues that are served in a random order.
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <memory>
+#include <random>
+
+#include "protocol/rank/collective/collectives.h"
+
+namespace sluice::collective {
+
+struct JobPlan {
+  JobShape shape;
+  Tuning tuning;
+  std::vector<RankId> members;  // empty: the whole job
+  std::size_t pool_bytes = 256 * kKiB;
+  std::size_t max_payload = kMaxPayload;
+  unsigned seed = 1;
+  int boundary = 0;  // if not 0, the team is divided there into two sides
+};
+
+// Messages of the collectives, without acknowledgements and the like.
+struct Traffic {
+  std::uint64_t messages = 0;
+  std::uint64_t messages_between_machines = 0;
+  std::vector<std::uint64_t> messages_out_of_machine;  // by each rank of the job
+  std::vector<std::uint64_t> bytes_into_machine;
+};
+
+class TestJob {
+ public:
+  using Program = std::function<Step(Operation&)>;
+
+  explicit TestJob(JobPlan plan);
+  ~TestJob();
+
+  int size() const { return static_cast<int>(members_.size()); }
+
+  // Every member runs `times` operations, one after another. False if they get stuck.
+  [[nodiscard]] bool run(const Program& program, int times = 1);
+  // This member then does not start, and so holds the others up.
+  void hold_back(int rank) { held_back_ = rank; }
+
+  int operations_finished(int rank) const;
+  Mismatch mismatch(int rank) const;
+  const Traffic& traffic() const { return traffic_; }  // of the last run
+  std::size_t peak_scratch_bytes() const;
+  std::uint64_t peak_pool_bytes() const;
+
+ private:
+  class Rank;
+
+  void wake(Rank& rank);
+  void serve_until_quiet();
+
+  JobPlan plan_;
+  std::mt19937 random_;
+  std::vector<std::unique_ptr<Rank>> ranks_;
+  std::vector<Rank*> members_;
+  std::vector<Rank*> runnable_;
+  const Program* program_ = nullptr;
+  int held_back_ = -1;
+  bool alerted_ = false;
+  Traffic traffic_;
+};
+
+}  // namespace sluice::collective
