@@ -34,7 +34,7 @@ and the program has lent us room for one. `tests/mpi/blocking.c` has this case.
 
 When both halves are matched, as in a halo exchange, pieces could be swapped through a small window. But a
 peer that is late cannot be told from the one above, so the call would have to wait for a while and then
-allocate after all: slower, and no bound. We kept the temporary, and the README lists it as a limit.
+allocate after all: slower, and no bound. We kept the temporary, and [docs/limits.md](../docs/limits.md) lists it.
 
 ## Large counts and persistent collectives
 

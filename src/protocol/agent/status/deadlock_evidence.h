@@ -1,4 +1,4 @@
-// The evidence for a deadlock, summed over some ranks: see "Looking inside" in docs/protocol.md.
+// The evidence for a deadlock, summed over some ranks. docs/protocol-details.md has the proof.
 #pragma once
 
 #include "protocol/common/rank_status.h"
