@@ -28,7 +28,7 @@ def listed(numbers):
 
 
 def hosts(case):
-    return listed(f"node{node}:{case.ranks // case.nodes}" for node in range(case.nodes))
+    return listed(f"host{node}:{case.ranks // case.nodes}" for node in range(case.nodes))
 
 
 def confined(case, arguments):
