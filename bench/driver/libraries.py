@@ -134,9 +134,11 @@ class OpenMpi(Peer):
             return [all_tcp]
         # It cannot tell that these nodes share cores, so it has to be told to yield.
         yields = int(case.ranks > len(cores_of(case)))
+        # Looking up 64 made-up host names can take so long that the job never starts.
+        no_lookups = "--mca if_base_do_not_resolve 1"
         mixed = (f"{common} vader,tcp,self --host {hosts(case)} --mca mpi_yield_when_idle {yields} "
                  f"--mca plm_rsh_agent {FAKE_SSH} --mca oob_tcp_if_include lo "
-                 "--mca rtc ^hwloc")
+                 f"--mca rtc ^hwloc {no_lookups}")
         return [(f"{mixed} {eager}", {}), (mixed, {}), all_tcp]
 
 
