@@ -51,7 +51,7 @@ GRID = chatter(ranks=40, machines=40, cores=1)
 ROAMING = chatter(program="roaming-chatter", ranks=49, machines=49, cores=0)
 
 
-def on_paths(*actions, job=CHATTER, figures=BOTH_PATHS, firewall=None):
+def on_paths(*actions, job=CHATTER, figures=BOTH_PATHS, firewall=None, proof=None):
     """The firewall's rules are there from the start."""
     script = scripts.under_load(*actions, job=job).script
 
@@ -61,7 +61,7 @@ def on_paths(*actions, job=CHATTER, figures=BOTH_PATHS, firewall=None):
             stage.network.filter_paths(firewall)
         script(stage)
 
-    return Scenario(job, prepare_and_play, networked=True, figures=figures)
+    return Scenario(job, prepare_and_play, networked=True, figures=figures, proof=proof)
 
 
 def note_harmless(stage, kind):
@@ -167,6 +167,12 @@ def freeze_across_an_overflow(stage):
         while not (is_fenced := times_fenced() > before) and time.time() < end:
             time.sleep(0.1)
     stage.facts.append(("progress", is_fenced, "the recovery did not fence the frozen machine"))
+
+
+def frozen_machine_named(report):
+    """The status only counts fences. Both roots must have named that machine, and nothing else."""
+    alone = [{"machines": [3], "links": []}]
+    return any(each["decisions"] == alone for each in report["latest_recoveries"])
 
 
 def helper(namespace, script, *arguments):
@@ -404,12 +410,19 @@ ONLY_DELAY = {
     "chatter-troubled": on_paths(
         together(meddle(4, *EVERY_TRICK), filtering(4, ranks=RESET % 100), stutter(3))
     ),
-    "stutter": on_paths(stutter(10), freeze_across_an_overflow, job=CUED, figures=FENCED),
+    "stutter": on_paths(
+        stutter(10), freeze_across_an_overflow, job=CUED, figures=FENCED, proof=frozen_machine_named
+    ),
     "stutter-twice-threads": on_paths(together(stutter(10), stutter(10, seed=1)), job=THREADS),
     "stutter-meddled": on_paths(together(stutter(10), meddle(10, *EVERY_TRICK)), job=TINY),
     "stutter-strict": on_paths(stutter(6), job=chatter(options=STRICT)),
     "stutter-crowd": on_paths(
-        stutter(10), freeze_across_an_overflow, goes_on, job=CROWD, figures=FENCED
+        stutter(10),
+        freeze_across_an_overflow,
+        goes_on,
+        job=CROWD,
+        figures=FENCED,
+        proof=frozen_machine_named,
     ),
     "stutter-grid": on_paths(stutter(10), reset(2), cut([7], seconds=SHORT), job=GRID),
     "roaming": on_paths(

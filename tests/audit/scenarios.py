@@ -4,6 +4,7 @@ import signal
 
 from libfabric import LIBFABRIC
 from machine import KIB, Job
+from newer_paths import NEWER_PATHS
 from observer import METRICS, watching
 from paths import PATHS
 from scripts import (
@@ -205,4 +206,5 @@ OBSERVED = {
 
 SCENARIOS = (
     PATHS | STRANGERS | ONLY_DELAY | FATAL | HOSTED | OBSERVED | JUMBLES | PLACEMENTS | CORNERS
-) | LIBFABRIC
+)
+SCENARIOS |= NEWER_PATHS | LIBFABRIC

@@ -35,6 +35,7 @@ class Scenario:
     networked: bool = False
     evidence: str = ""  # a count in the report which shows that the script had an effect
     figures: tuple = ()  # those of the verdict's that show which paths the job took
+    proof: callable = None  # must hold for the report, where no single figure shows the path
 
     def play(self, folder):
         kind = Stage if self.job.launcher == "sluice" else HostedStage
@@ -50,6 +51,8 @@ class Scenario:
             )
         for name in self.figures if "recoveries" in verdict.report else ():
             verdict.expect("paths", verdict.figures[name], f"the report has nothing for '{name}'")
+        if self.proof and "recoveries" in verdict.report:
+            verdict.expect("paths", self.proof(verdict.report), f"no {self.proof.__name__}")
         return verdict
 
 

@@ -20,6 +20,7 @@ LOADS = {
     "roaming-chatter": 24 * MIB,
     "absent-chatter": 24 * MIB,
     "chatter-threads": 48 * MIB,
+    "assembly": 8 * MIB,
 }
 CONNECTIONS_OF_A_RANK = 24
 MOST_STRANGERS = 256
@@ -216,6 +217,8 @@ class Verdict:
             allowed += job["ranks"] * 6 * 66_000 + 2 * MIB + LOADS[job["program"]]
         elif job["program"].endswith("bystanders"):
             allowed += 18 * MIB
+        elif job["program"] == "handover":  # six buffers of 3 MB, with gaps, and a copy of one
+            allowed += 64 * MIB
         elif job["program"] == "deep-backlog":
             allowed += job["ranks"] * 400 * 8000
         for record in self.records:

@@ -52,7 +52,8 @@ void Reader::strike_off(const MPI_Status& status) {
 
 // A receive that can be cancelled after a later one has got a message that fits it was passed over.
 void Reader::post_and_thin_out() {
-  const int receives = expected_.size() > 500 && roll() % 16 == 0 ? 300 : 1 + roll() % 6;
+  const bool is_deep = expected_.size() > 500 && roll() % 16 == 0 && dice_.may_post_hundreds;
+  const int receives = is_deep ? 300 : 1 + roll() % 6;
   for (int i = 0; i < receives; ++i) lane_.post(pick_pattern());
   strike_off(lane_.wait_for_any_receive());
   while (lane_.has_receives()) {

@@ -20,6 +20,7 @@ struct Dice {
 
   uint64_t seed = 0;
   uint64_t rolls = 0;
+  bool may_post_hundreds = true;  // of receives at once, whose buffers can take many MiB
 };
 
 // No other message may come on the lane until this has returned.

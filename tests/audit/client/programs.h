@@ -13,6 +13,7 @@ Sideline make_chatter();
 Sideline make_roaming_chatter();  // has new partners in every step
 Sideline make_absent_chatter();   // uses flags, so its ranks must share a host
 Sideline make_chatter_threads();
+Sideline make_assembly();  // uses a file, so its ranks must share a host
 
 // Time steps like the main job's, until `seconds` have passed or the flag "stop" is up. One rank
 // shows the `quirk`, if it is one of those in load.cpp, in its twentieth step.
@@ -36,6 +37,10 @@ void run_stopped_receiver();
 // In chatter.cpp. These use a path for the last time just after it has failed.
 void run_last_short_words();
 void run_last_long_words();
+
+// In streams.cpp. These run until the flag "stop" is up.
+void run_feeding();
+void run_handover();
 
 // In bystanders.cpp. In the second, the bystanders also fill the workers' pools.
 void run_bystanders();

@@ -70,14 +70,14 @@ void record_fact(const char* promise, const char* name, double value, double lea
   record("fact %s %s %.4f %.4f %.4f", promise, name, value, least, most);
 }
 
+std::string path_in_folder(const std::string& name) { return record_folder + "/" + name; }
+
 bool raise_flag(const std::string& name) {
-  const int file = open((record_folder + "/" + name).c_str(), O_WRONLY | O_CREAT | O_EXCL, 0644);
+  const int file = open(path_in_folder(name).c_str(), O_WRONLY | O_CREAT | O_EXCL, 0644);
   return file >= 0 && close(file) == 0;
 }
 
-bool flag_is_up(const std::string& name) {
-  return access((record_folder + "/" + name).c_str(), F_OK) == 0;
-}
+bool flag_is_up(const std::string& name) { return access(path_in_folder(name).c_str(), F_OK) == 0; }
 
 bool await_flag(const std::string& name, double seconds) {
   for (const double end = now() + seconds; now() < end; sleep_for(0.002)) {

@@ -15,6 +15,8 @@ void record_descriptors();  // how many this rank and its parent have open
 // Something that the client measured, and the range in which `promise` holds.
 void record_fact(const char* promise, const char* name, double value, double least, double most);
 
+std::string path_in_folder(const std::string& name);  // that of this machine's records
+
 // Ranks of one host signal each other through files where MPI itself is in question.
 bool raise_flag(const std::string& name);  // true for the first to raise it
 bool flag_is_up(const std::string& name);
