@@ -207,7 +207,7 @@ never committed, so they were judged from their descriptions here.
 
 | | Change | Verdict |
 |---|---|---|
-| Q1 | `Ring.AStoppedWriterHoldsUpTheReaderAndThenWakesItForThoseBehind` demanded an urgent wake-up from a writer that an ordinary packet had overtaken. [That was costly](sharing-the-intake.md). It now demands a wake-up as urgent as the most urgent packet behind the writer, which counts all of those packets. A new test covers a packet that becomes urgent later | Not reviewed yet. |
+| Q1 | `Ring.AStoppedWriterHoldsUpTheReaderAndThenWakesItForThoseBehind` demanded an urgent wake-up from a writer that an ordinary packet had overtaken. [That was costly](sharing-the-intake.md). It now demands a wake-up as urgent as the most urgent packet behind the writer, which counts all of those packets. A new test covers a packet that becomes urgent later | **The design changed, and the new test is as strict.** The old one demanded one urgency for every case. The new one demands the exact urgency for each, and a count of packets too. By reading, no urgent wake-up can be lost: a writer notes the count of urgent packets before it reserves, and compares it after it has sealed its packet. An urgent writer that raises the count later than that also wakes the reader later. |
 
 ## Changes made when messages stopped waiting for dials
 
@@ -216,11 +216,11 @@ relied on the very first message taking the connection now send one message firs
 
 | | Change | Verdict |
 |---|---|---|
-| D1 | `e2e.connections` demanded that no byte passes through the agents. It now allows exactly the connecting messages, 1 MiB each way. `many-peers` allows the first message from each of 15 peers, where it allowed 2 of 14, and the program checks instead that the first 11 connections and the last one are made. `nothing_is_sent_during_a_stop` allows its first message, and also demands that no connection was lost | Not reviewed yet. |
-| D2 | `large_messages_go_from_rank_to_rank` of the hosted launchers, and the deadlock test of the watching thread, send a second message once they are connected. The former demands that all of the second goes from rank to rank | Not reviewed yet. |
-| D3 | The unit tests' `Transfer` passes packets once more before it begins, for the recall. No assertion changed | Not reviewed yet. |
-| D4 | `OnlyTheEnvelopeHasToPassThroughTheAgents` lets 100 ms pass before it expects the release, which is now deferred, and demands that none comes sooner | Not reviewed yet. |
-| D5 | The binding tests demanded that all of the library's threads may use all of their machine's cores. With a rank on every core, the progress thread now stays on its rank's core, and they demand exactly that. The agent and the watchdog are checked as before | Not reviewed yet. |
+| D1 | `e2e.connections` demanded that no byte passes through the agents. It now allows exactly the connecting messages, 1 MiB each way. `many-peers` allows the first message from each of 15 peers, where it allowed 2 of 14, and the program checks instead that the first 11 connections and the last one are made. `nothing_is_sent_during_a_stop` allows its first message, and also demands that no connection was lost | **The old tests were wrong for the new design, but the new ones were looser than needed; tightened in part.** The allowance is an upper limit, not an exact amount. If a connection took over a connecting message early, the rest of the allowance could hide later messages of up to 1 MiB, which are just the sizes around the thresholds. The bytes through the agents must now be whole chunks, which the connecting messages are and all but one of the later ones are not. **Still looser:** `many-peers` now shows that a rank gets 11 connections, where it showed 12, and up to 15 MiB for each rank may pass through the agents. That a connection takes over in mid-message had no test on real sockets; the audit's `handover` now shows it. |
+| D2 | `large_messages_go_from_rank_to_rank` of the hosted launchers, and the deadlock test of the watching thread, send a second message once they are connected. The former demands that all of the second goes from rank to rank | **Stricter.** The hosted test used to accept a single byte from rank to rank. The deadlock test has the same assertions, after more traffic. |
+| D3 | The unit tests' `Transfer` passes packets once more before it begins, for the recall. No assertion changed | **Sound.** Only the set-up changed, and the counts of bytes by path are as exact as before. |
+| D4 | `OnlyTheEnvelopeHasToPassThroughTheAgents` lets 100 ms pass before it expects the release, which is now deferred, and demands that none comes sooner | **Sound, and stricter.** A new test demands the release at that deadline when the connection has fallen silent, so a lost confirmation costs 100 ms and cannot hang a send. |
+| D5 | The binding tests demanded that all of the library's threads may use all of their machine's cores. With a rank on every core, the progress thread now stays on its rank's core, and they demand exactly that. The agent and the watchdog are checked as before | **The promise changed, and the test follows it exactly, but the old promise lost its only test; added.** With cores to spare, every thread of the library must still be free to use them all, and a new test demands that. By the code, a rank that leaves a crowded core leaves its progress thread behind on it. That can cost only time. |
 
 ## Changes that make a test's condition certain
 
@@ -229,20 +229,42 @@ none of the checks that they mend.
 
 | | Change | Verdict |
 |---|---|---|
-| S1 | The HDF5 program writes a fifth dataset, whose pieces are probed for and exceed the small pool. The test counts five datasets instead of four | Not reviewed yet. |
-| S2 | NetPIPE's stream, ScaLAPACK's larger matrices and the BLACS testers run with `late_receiver.c` preloaded where an overflow is demanded. They must now also show that it had its effect | Not reviewed yet. |
-| S3 | `programs.MainJob` has bursts of 96 results instead of 16, so that a collector's own results overflow its pool. No assertion changed | Not reviewed yet. |
-| S4 | The advice tests' collector waits for a marker from each sender, where it waited for flags for half a second at most. No assertion changed | Not reviewed yet. |
-| S5 | In the launch tests' `overflow`, rank 0 waits for a marker from each sender instead of sleeping for a second. No assertion changed | Not reviewed yet. |
-| S6 | The status tests' job is ready only when every rank has left the first barrier, and `free_port` claims its port against other tests. No assertion changed | Not reviewed yet. |
-| S7 | `fault/test_fence.py` held the union of both roots' fences to the limit of one name, although the roots may differ. It now holds each decision to that limit, allows two decisions at most, and demands that they explain every listed name. **This accepts a recovery in which the two roots fenced one different name each, which the old test refused** | Not reviewed yet. |
-| S8 | Mends A1. The report lists each decision apart. The audit counts the names of each against the limit, allows two decisions at most, and demands that their union is the recovery's list. Three new forgeries must be refused. The simulator compares each logged decision with the true ones, where it compared the unions | Not reviewed yet. |
-| S9 | Mends A3. `chatter-stop-agent` is back. It wakes the launcher only when every rank of the job has exited, and the launcher must then still end in time with one cause. `chatter-long-pause-agent` stays | Not reviewed yet. |
-| S10 | `stutter` and `stutter-crowd` demanded a fence, which needed a random freeze to fall into a recovery. After the same 10 s of random freezes, they now freeze a machine across an overflow that is certain to come, and demand a new fence within 6 s. **The demand for a fence can thus be met without any of the random freezes having caused one.** Until then each step has one more reduction | Not reviewed yet. |
-| S11 | The tests' `OpenTcpSockets` finds a socket's inode through `/proc/self/fd` instead of `fstat`, which TSan reported as a race with the progress thread's `close`. No assertion changed | Not reviewed yet. |
+| S1 | The HDF5 program writes a fifth dataset, whose pieces are probed for and exceed the small pool. The test counts five datasets instead of four | **The old test was wrong, and the new one is stricter.** No promise says that small pieces must overflow. The four older datasets are still written and compared. |
+| S2 | NetPIPE's stream, ScaLAPACK's larger matrices and the BLACS testers run with `late_receiver.c` preloaded where an overflow is demanded. They must now also show that it had its effect | **Sound.** The preloaded receive only probes first, which MPI allows, and it stops doing so after the first overflow. The runs with the default pool are untouched. |
+| S3 | `programs.MainJob` has bursts of 96 results instead of 16, so that a collector's own results overflow its pool. No assertion changed | **Sound.** It is the same job with six times the results. A collector's own results now suffice for the overflow that is demanded, but the others' meet the same full pool. |
+| S4 | The advice tests' collector waits for a marker from each sender, where it waited for flags for half a second at most. No assertion changed | **Stricter.** The advised pool must now hold every message that can have been sent, however slow the senders are. |
+| S5 | In the launch tests' `overflow`, rank 0 waits for a marker from each sender instead of sleeping for a second. No assertion changed | **As strict.** The marker must also get past the full pool. |
+| S6 | The status tests' job is ready only when every rank has left the first barrier, and `free_port` claims its port against other tests. No assertion changed | **Sound.** Both are changes to the set-up. |
+| S7 | `fault/test_fence.py` held the union of both roots' fences to the limit of one name, although the roots may differ. It now holds each decision to that limit, allows two decisions at most, and demands that they explain every listed name. **This accepts a recovery in which the two roots fenced one different name each, which the old test refused** | **The old test could fail a sound job, but the new one was looser than its reason; tightened.** The roots may differ about a machine that is merely slow. They cannot differ about one that was frozen before the burst and until after the resume, since neither can have heard from it. Yet a second decision that named some link instead now passed, and such a root would have resumed without evidence. Those recoveries must now have exactly one decision, unless the frozen machine is a root, which may decide for itself when it wakes. In the test of a delayed link, each decision must name that link or its sender. The runtime passes both. That one recovery can list twice P3's 2% remains [a stated limit](../docs/audit.md#findings) (finding 12). |
+| S8 | Mends A1. The report lists each decision apart. The audit counts the names of each against the limit, allows two decisions at most, and demands that their union is the recovery's list. Three new forgeries must be refused. The simulator compares each logged decision with the true ones, where it compared the unions | **Stricter.** Everything that the old check refused is still refused, and the checker no longer takes the report's word for the size of a fence. |
+| S9 | Mends A3. `chatter-stop-agent` is back. It wakes the launcher only when every rank of the job has exited, and the launcher must then still end in time with one cause. `chatter-long-pause-agent` stays | **Stricter.** The ranks must fail and exit while their agent is stopped, within the same 30 s. |
+| S10 | `stutter` and `stutter-crowd` demanded a fence, which needed a random freeze to fall into a recovery. After the same 10 s of random freezes, they now freeze a machine across an overflow that is certain to come, and demand a new fence within 6 s. **The demand for a fence can thus be met without any of the random freezes having caused one.** Until then each step has one more reduction | **The old demand was wrong, and the new one had a small gap; closed.** A recovery takes about a millisecond, and a frozen machine soon holds up the whole job, so few freezes meet one: in one pass, five such scenarios fenced between 1 and 8 times. The 10 s of random freezes and all checks of them are unchanged. But the status only counts fences, so naming a sound machine would have passed. The report must now have a recovery whose only decision names the frozen machine. It does not say which recovery that was. |
+| S11 | The tests' `OpenTcpSockets` finds a socket's inode through `/proc/self/fd` instead of `fstat`, which TSan reported as a race with the progress thread's `close`. No assertion changed | **As strict.** Both calls give the same inode. |
 
 ## A change to the tests on the verbs provider
 
 | | Change | Verdict |
 |---|---|---|
-| V1 | `rdma`'s test of memory sent 100,000 messages and demanded that all were read through libfabric. On an overloaded host 4,400 fell back to TCP, as they must when a peer is silent for 1 s. The program now goes on until the device has made 101,000 reads. No assertion changed | Not reviewed yet. |
+| V1 | `rdma`'s test of memory sent 100,000 messages and demanded that all were read through libfabric. On an overloaded host 4,400 fell back to TCP, as they must when a peer is silent for 1 s. The program now goes on until the device has made 101,000 reads. No assertion changed | **The old test was wrong on a stalled host, but the new one lost a demand; restored in part.** The assertion is the same, but with exactly 100,000 messages it had meant that none fell back. Now any number could. At least 80% of the bytes must now be read, against the 95.6% that was seen. That line has not been run, since it needs the emulated machines. The test of `sluice check` on verbs still fails on any fallback in a short job. |
+
+## Changes that had no row
+
+The reviewer of Q1, D1 to D5, S1 to S11 and V1 wrote none of them, and read every other change to the tests from 269f95e to b76e5af.
+
+| | Change | Verdict |
+|---|---|---|
+| N1 | The audit allows a rank three more descriptors for each peer, if the job uses libfabric (3c1d43c) | **Sound.** The bound for every older job is unchanged. [The TCP providers](../docs/rdma.md) take two for each peer, and a third is one that is being replaced. These jobs could leak about 20 unnoticed. |
+| N2 | The audit's firewall takes TCP on ports other than 7000 and 7001 for traffic between ranks (3c1d43c) | **Sound.** Under `sluice run`, a job without libfabric has no such traffic, and no scenario under another launcher uses these filters. With libfabric it is the harder test: a cut of the links alone now leaves the provider's connections working. |
+| N3 | The audit adds libfabric's bytes and fallbacks to its figures for connections (3c1d43c) | **Sound.** Both are zero for every older scenario. |
+| N4 | The test of `sluice check` suppresses leaks within libfabric (d9ee190) | **Sound, but wide.** It also hides an object of libfabric's that we never close. The test of libfabric's memory would show one that recurs. The same commit lets `sluice check` pass if any byte went from rank to rank, where it demanded half. So that command no longer fails on a firewall that lets connections open and then breaks them. |
+| N5 | The scenes of `e2e_connections` do not wait for TCP connections under libfabric (6642451) | **Sound.** There are none to wait for, and nothing changes without libfabric. |
+| N6 | In the simulator, every rank may invite feeders (6b440c9), and 45% of the seeds with connections use RDMA (87e6853) | **No check changed.** But a rank whose agent has a core never invites feeders, and no seed now runs with that setting. Its shortcuts are a subset of those that are simulated. |
+| N7 | Several suites ask for fewer processors, and compilers run beside them (16f56a0) | **Harder.** No limit changed. |
+| N8 | The renaming (e30a677) | **No assertion changed.** The files were compared token by token, without comments and strings. They differ in names, paths and one new test. Three planted bugs were written again, with the same effects and the same expected complaints. |
+
+That reviewer made the tightenings of D1, D5, S7, S10 and V1, and two changes to new tests of their own.
+
+| | Change | Verdict |
+|---|---|---|
+| N9 | In the new `feeding-turns-mutual`, the collector grew by 20 MB where 16 were allowed. The client's way of receiving sometimes posts 300 buffers at once, and this program now posts 6 at most. With the same traffic and the same bound it grows by 11 MB, like every other rank | Not reviewed yet. |
+| N10 | The new `feeding-stutter` reset connections for exactly 10 s, and the checker refuses to judge a fault of that length. It and the freezes beside it now last 8 s, as in `roaming`. Judged as a delay, the first record keeps every promise | Not reviewed yet. |

@@ -23,6 +23,8 @@ class Connections(JobTest):
     def assert_all_direct(self, scene, **shape):
         through_agents, direct = self.carried(scene, **shape)
         self.assertLessEqual(through_agents, CONNECTING)
+        # The connecting messages consist of whole chunks, and nearly all later ones do not.
+        self.assertEqual(through_agents % (64 * KIB), 0, "a later message went through the agents")
         self.assertGreater(direct, CONNECTING)
 
     def test_every_kind_of_buffer(self):

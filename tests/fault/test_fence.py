@@ -86,6 +86,13 @@ class FenceTest(JobTest):
 
 
 class GoesOn(FenceTest):
+    def assert_names_only(self, recovery, machine):
+        """No root can have heard from a machine that was frozen throughout, so the two must agree.
+        Only a frozen root may decide otherwise when it wakes, on the reports that waited for it."""
+        self.assertEqual(fenced(recovery), [machine])
+        if machine not in (FIRST_ROOT, SECOND_ROOT):
+            self.assertEqual(recovery["decisions"], [{"machines": [machine], "links": []}])
+
     def freeze(self, machine, held_up=()):
         job = PuppetJob(self.scratch, MACHINES)
         frozen_at = job.signal([machine], SIGSTOP)
@@ -93,7 +100,7 @@ class GoesOn(FenceTest):
         over_at = self.assert_goes_on(job, frozen_at, [machine], held_up)
         remainder_ms = self.wake(job, [machine], frozen_at, over_at)
         first, *_ = self.assert_ends_right(job)
-        self.assertEqual(fenced(first), [machine])
+        self.assert_names_only(first, machine)
         self.assertGreaterEqual(first["strict_ms"], remainder_ms)
 
     def test_without_the_first_root(self):
@@ -124,8 +131,9 @@ class GoesOn(FenceTest):
             time.sleep(0.2)  # for the overflow to end, so that the next has its own recovery
         woken_at = over_at[0] + self.wake(job, [machine], frozen_at, over_at[0]) / 1e3
         recoveries = self.assert_ends_right(job)
-        self.assertEqual([fenced(each) for each in recoveries[:3]], [[machine]] * 3)
+        self.assertGreaterEqual(len(recoveries), 3)
         for recovery, at in zip(recoveries, over_at):
+            self.assert_names_only(recovery, machine)
             self.assertGreaterEqual(recovery["strict_ms"], (woken_at - at) * 1e3)
 
     def test_several_times_without_a_leaf(self):
@@ -213,13 +221,17 @@ class OnTheNetwork(FenceTest):
         self.assert_goes_on(job, cut_at, [], held_up=[self.SENDER])
         self.assertFalse(job.is_collected(self.SENDER), "the link was not delayed")
         first, *_ = self.assert_ends_right(job)
+        link = {"from": self.SENDER, "to": job.collector}
+        for decision in first["decisions"]:
+            self.assertIn(decision, ({"machines": [], "links": [link]},
+                                     {"machines": [self.SENDER], "links": []}))
         if fenced(first) == [self.SENDER]:
             # On a crowded host the sender may be silent as well, and its name then covers the link.
             # The report must show that some agent or report was late; late data is not enough.
             self.assertIn(first["stall"]["kind"], ("timer", "link"))
             self.assertGreaterEqual(first["stall"]["ms"], 10)
         else:
-            self.assertEqual(first["fenced_links"], [{"from": self.SENDER, "to": job.collector}])
+            self.assertEqual(first["fenced_links"], [link])
 
     def test_a_fenced_machine_is_killed(self):
         """No launcher is left to see it die, so the others must find out over the network."""

@@ -84,6 +84,18 @@ class Binding(LaunchTest):
         (self.directory / "go").touch()
         self.assert_succeeds(run)
 
+    def test_with_cores_to_spare_every_thread_of_the_library_may_use_them_all(self):
+        run = self.start_confined("-n", 2, "--bind-to", "core", subject(), "until", "go")
+        for pid, agent in run.wait_ready(2).values():
+            self.assertLess(os.sched_getaffinity(pid), set(CPUS))
+            ours = [int(task.name) for task in Path(f"/proc/{pid}/task").iterdir()
+                    if (task / "comm").read_text().startswith("sluice")]
+            self.assertGreaterEqual(len(ours), 2)
+            for task in ours:
+                self.assertEqual(os.sched_getaffinity(task), set(CPUS))
+        (self.directory / "go").touch()
+        self.assert_succeeds(run)
+
     def crowd_rank_two(self, *options):
         """Returns the pid of a rank on whose core another process computes."""
         self.job = self.start_confined("-n", 4, *options, BUILD / "tests/partners", "sums")

@@ -155,6 +155,8 @@ class Memory(GuestTest):
         job = Job("--env", f"LD_PRELOAD={SABOTEUR}", BUILD / "tests" / "many_transfers", ranks=2)
         report = job.finish(seconds=3600)
         self.assertGreaterEqual(report["bulk_bytes"]["libfabric"], 100_000 * 32 * KIB)
+        # A host that stalls a guest for a second causes fallbacks, but those must stay the exception.
+        self.assertGreater(report["bulk_bytes"]["libfabric"], 0.8 * sum(report["bulk_bytes"].values()))
 
 
 class Start(GuestTest):
