@@ -2,12 +2,15 @@
 
 #include <fcntl.h>
 #include <sched.h>
+#include <sys/socket.h>
+#include <sys/stat.h>
 #include <sys/syscall.h>
 
 #include <algorithm>
 #include <climits>
 #include <mutex>
 #include <set>
+#include <string>
 
 namespace sluice::os {
 namespace {
@@ -68,6 +71,19 @@ void close_from_to(int first, int last) {
   for (long fd = first; fd < end; ++fd) syscall(SYS_close, fd);
 }
 
+// Whether a file that this thread opens shows up in the main thread's table, which is the one that
+// /proc/self has. Every socket has an inode of its own.
+bool shares_the_programs_table() {
+  const int probe = socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0);
+  struct stat own {};
+  struct stat programs {};
+  const bool is_shared = fstat(probe, &own) == 0 &&
+                         stat(("/proc/self/fd/" + std::to_string(probe)).c_str(), &programs) == 0 &&
+                         own.st_dev == programs.st_dev && own.st_ino == programs.st_ino;
+  close_from_to(std::max(probe, 0), probe);
+  return is_shared;
+}
+
 }  // namespace
 
 void mark_as_ours(int fd) { checked(fcntl(fd, F_SETSIG, kMark), "marking a descriptor"); }
@@ -87,11 +103,11 @@ KeptDescriptor::~KeptDescriptor() {
 }
 
 void take_private_descriptor_table(std::vector<int> kept) {
-  // Containers often forbid unshare(), and old kernels lack close_range().
-  if (syscall(SYS_close_range, INT_MAX, INT_MAX, CLOSE_RANGE_UNSHARE) != 0 &&
-      unshare(CLONE_FILES) != 0) {
-    return;
-  }
+  // Containers often forbid unshare(), and old kernels lack close_range(). valgrind reports that
+  // this close_range() has succeeded and does nothing, and we would then close the program's files.
+  const bool claims_success = unshare(CLONE_FILES) == 0 ||
+                              syscall(SYS_close_range, INT_MAX, INT_MAX, CLOSE_RANGE_UNSHARE) == 0;
+  if (!claims_success || shares_the_programs_table()) return;
   std::ranges::sort(kept);
   int next = 0;
   for (const int fd : kept) {
