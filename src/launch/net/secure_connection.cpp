@@ -27,11 +27,33 @@ std::string_view bytes_of(const auto& value) {
   return {reinterpret_cast<const char*>(&value), sizeof value};
 }
 
-// No message has one, and the library would cast it to an integer field without checking its range.
-bool holds_float(const Message& value) {
-  return value.is_structured() ? std::any_of(value.begin(), value.end(), holds_float)
-                               : value.is_number_float();
-}
+// Follows the library's parser through a message, and stops it at what no message of ours has. The
+// parser recurses, so deep nesting would overflow the stack. And the library would cast a
+// floating-point number to an integer field without checking its range.
+class ShapeCheck {
+ public:
+  bool start_array(std::size_t) { return ++depth_ <= kDeepest; }
+  bool start_object(std::size_t) { return ++depth_ <= kDeepest; }
+  bool end_array() { return --depth_ >= 0; }
+  bool end_object() { return --depth_ >= 0; }
+  static bool number_float(double, const std::string&) { return false; }
+  static bool parse_error(std::size_t, const std::string&, const Message::exception&) {
+    return false;
+  }
+
+  static bool null() { return true; }
+  static bool boolean(bool) { return true; }
+  static bool number_integer(std::int64_t) { return true; }
+  static bool number_unsigned(std::uint64_t) { return true; }
+  static bool string(std::string&) { return true; }
+  static bool binary(Message::binary_t&) { return true; }
+  static bool key(std::string&) { return true; }
+
+ private:
+  static constexpr int kDeepest = 16;
+
+  int depth_ = 0;
+};
 
 // One frame's cipher: ChaCha20-Poly1305, under a nonce that no other frame of its connection has.
 class FrameCipher {
@@ -62,6 +84,12 @@ class FrameCipher {
 };
 
 }  // namespace
+
+std::optional<Message> parse_message(std::string_view body) {
+  ShapeCheck check;
+  if (!Message::sax_parse(body, &check, Message::input_format_t::msgpack)) return std::nullopt;
+  return Message::from_msgpack(body);
+}
 
 SecureConnection::SecureConnection(os::EventLoop& loop, os::FileDescriptor socket, Role role,
                                    const Key& key, Handlers handlers)
@@ -161,13 +189,12 @@ bool SecureConnection::take_frame() {
   }
   ++frames_received_;
   try {
-    const Message message = Message::from_msgpack(body);
-    incoming_.erase(0, frame_bytes);
-    if (!holds_float(message)) {
-      handlers_.on_message(message);
+    if (const std::optional<Message> message = parse_message(body)) {
+      incoming_.erase(0, frame_bytes);
+      handlers_.on_message(*message);
       return true;
     }
-  } catch (const Message::exception&) {  // from parsing, or from a handler that missed a field
+  } catch (const Message::exception&) {  // from a handler that missed a field
   }
   closure_ = Closure{.reason = "a message was not understood; check the versions of Sluice"};
   return false;

@@ -8,6 +8,7 @@
 
 #include <functional>
 #include <nlohmann/json.hpp>
+#include <optional>
 #include <string>
 
 #include "launch/net/keys.h"
@@ -16,6 +17,9 @@
 namespace sluice::launch {
 
 using Message = nlohmann::json;
+
+// Nothing if the MessagePack is malformed, or has a shape that no message of ours has.
+std::optional<Message> parse_message(std::string_view body);
 
 // One end of such a connection. It owns the socket, and is driven by the loop, which must outlive
 // it. Use it only on the thread that runs the loop. No call blocks.

@@ -87,6 +87,18 @@ TEST_F(Join, ASecondApplicationTakesNoSeatAndAMalformedOneEndsTheCall) {
             "the job has not begun: the join waits for machines 1-3");
 }
 
+TEST(ParseMessage, RefusesNestingThatWouldOverflowTheStack) {
+  for (const std::string_view opening : {"\x91", "\x81\xa1k"}) {  // an array, and a map
+    const auto nested = [&](int depth) {
+      std::string body;
+      for (int level = 0; level < depth; ++level) body += opening;
+      return body + '\x01';
+    };
+    EXPECT_TRUE(parse_message(nested(10)));
+    EXPECT_FALSE(parse_message(nested(1'000'000)));
+  }
+}
+
 TEST(NameMachines, FoldsRunsAndStaysShort) {
   EXPECT_EQ(name_machines({3}), "machine 3");
   EXPECT_EQ(name_machines({1, 2, 4, 5, 6, 9}), "machines 1, 2, 4-6, 9");
