@@ -103,4 +103,22 @@ AVX-512 with its wide carry-less multiplication. The tags are the same. [The fig
 The change made us ask when a thread's OpenSSL context is destroyed, and the answer was a crash that had been there since ranks sent
 datagrams. C++ destroys a thread's objects before it runs the exit handlers, so a program that sent a message of a few hundred bytes from such a
 handler used a context that had been freed. The other two libraries now stand in from that point on. Where Intel's library is missing,
-as on ARM, nothing can stand in for GMAC, and a frame of 2 KiB or more from an exit handler still ends the job.
+as on ARM, nothing can stand in for GMAC, and a frame of 2 KiB or more from an exit handler still ended the job.
+
+## When the program's OpenSSL cleans up
+
+A rank shares OpenSSL with its program. We had told OpenSSL to register no exit handler, but only its first user decides that, and Python's
+hashlib or libcurl may well come first. A test that starts OpenSSL as such a program would, and makes tags during and after its cleanup,
+died of a segmentation fault. So did one whose first tag came after the cleanup. A first version of both tests passed, because
+`OPENSSL_init_crypto` with no options returns without starting anything.
+
+There are two problems: another thread may be inside OpenSSL when the cleanup begins, and a GMAC is still needed afterwards.
+
+- For the first, OpenSSL calls a function of ours before it frees anything (`OPENSSL_atexit`). That function turns new uses away and waits for
+  those under way. It costs each such tag two atomic operations. An ordinary exit handler would miss a program that calls `OPENSSL_cleanup` itself.
+- For the second, libsodium has AES-GCM only on x86 in Debian's version, and Nettle would have been a fourth cryptographic library. But OpenSSL also
+  exports its GCM code as plain functions that keep no state in the library. They now stand in whenever a thread has no context, on any processor. They
+  are not used all the time, because the AES that goes with them is deprecated and works from tables.
+
+One gap remains: if a rank's very first tag is made by another thread in the instant in which OpenSSL is cleaning up, our function is registered too late.
+None of this has run on ARM. The tests call the function that ARM would use.

@@ -9,7 +9,8 @@ add_library(mpich SHARED ${CMAKE_CURRENT_BINARY_DIR}/libmpich.cpp)
 target_include_directories(mpich INTERFACE ${PROJECT_SOURCE_DIR}/include)
 target_link_libraries(mpich PRIVATE -Wl,--whole-archive sluice_mpi -Wl,--no-whole-archive)
 target_link_options(mpich PRIVATE LINKER:--version-script=${CMAKE_CURRENT_LIST_DIR}/exports.map
-                    LINKER:-Bsymbolic-functions)
+                    LINKER:-Bsymbolic-functions
+                    LINKER:-z,nodelete) # OpenSSL calls back at exit, even after a dlclose()
 set_target_properties(mpich PROPERTIES SOVERSION 12
                       LINK_DEPENDS ${CMAKE_CURRENT_LIST_DIR}/exports.map)
 if(NOT SLUICE_SANITIZE)

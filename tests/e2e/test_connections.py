@@ -53,6 +53,9 @@ class Connections(JobTest):
     def test_messages_from_an_exit_handler(self):
         self.assert_all_direct("at-exit")
 
+    def test_messages_from_an_exit_handler_after_the_programs_openssl_has_cleaned_up(self):
+        self.assert_all_direct("at-exit-with-openssl")
+
     def test_children_get_no_sockets(self):
         self.assert_all_direct("children")
 

@@ -1,5 +1,6 @@
 // connections SCENE: large messages between machines, which travel on the ranks' own connections.
 // test_connections.py says what each scene must show.
+#include <dlfcn.h>
 #include <fcntl.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
@@ -225,6 +226,22 @@ void MessagesFromAnExitHandler() {
   std::exit(0);
 }
 
+// The program starts OpenSSL, as Python's hashlib and libcurl do, so OpenSSL cleans up at exit. It
+// does so before the handler runs that sends the first messages.
+void MessagesAfterOpenSslHasCleanedUp() {
+  std::atexit([] {
+    ConnectTheRing();
+    Stream stream(1);
+    for (int step = 0; step < 100; ++step) PassRoundTheRing(stream, 1000);
+    PassRoundTheRing(stream);
+    Finish();
+  });
+  constexpr std::uint64_t kLoadConfiguration = 0x40;
+  void* const start = dlsym(dlopen("libcrypto.so.3", RTLD_NOW), "OPENSSL_init_crypto");
+  EXPECT(reinterpret_cast<int (*)(std::uint64_t, void*)>(start)(kLoadConfiguration, nullptr));
+  std::exit(0);
+}
+
 // Each step has new partners. Prints how long the fastest took.
 void ChangingPartners() {
   Stream stream(1);
@@ -306,6 +323,7 @@ int main(int argc, char** argv) {
       {"children", ChildrenGetNoSockets},
       {"handler", BufferBehindAHandler},
       {"at-exit", MessagesFromAnExitHandler},
+      {"at-exit-with-openssl", MessagesAfterOpenSslHasCleanedUp},
       {"changing-partners", ChangingPartners},
       {"idle", AfterAnIdleTime},
       {"transfer", [] { TransferBesideARecovery(false); }},

@@ -19,22 +19,25 @@ namespace {
 const unsigned char* raw(const void* bytes) { return static_cast<const unsigned char*>(bytes); }
 unsigned char* raw(void* bytes) { return static_cast<unsigned char*>(bytes); }
 
-using MacContext = std::unique_ptr<EVP_MAC_CTX, decltype(&EVP_MAC_CTX_free)>;
+struct FreeContext {
+  void operator()(EVP_MAC_CTX* context) const {
+    if (const OpenSslUse openssl; openssl) openssl->free_context(context);
+  }
+};
+using MacContext = std::unique_ptr<EVP_MAC_CTX, FreeContext>;
 
 std::atomic<bool> tags_many_short_messages = false;
 
 // Null where OpenSSL is configured without it.
-MacContext openssl_context(const char* algorithm) {
-  SLUICE_CHECK(load_openssl());
-  const OpenSsl& openssl = *load_openssl();
-  EVP_MAC* mac = openssl.fetch_mac(nullptr, algorithm, nullptr);
-  MacContext context(mac ? openssl.new_context(mac) : nullptr, openssl.free_context);
-  openssl.free_mac(mac);
+MacContext new_context(const OpenSslUse& openssl, const char* algorithm) {
+  EVP_MAC* mac = openssl->fetch_mac(nullptr, algorithm, nullptr);
+  MacContext context(mac ? openssl->new_context(mac) : nullptr);
+  openssl->free_mac(mac);
   return context;
 }
 
 // A program may call MPI from an exit handler. Those run after the thread's own objects have been
-// destroyed, and perhaps after OpenSSL has cleaned up, so the other libraries must then stand in.
+// destroyed, so other code must then stand in, as it does once OpenSSL has cleaned up.
 thread_local bool thread_is_ending = false;
 
 struct ThreadContext {
@@ -42,36 +45,56 @@ struct ThreadContext {
   MacContext context;
 };
 
-EVP_MAC_CTX* openssl_poly1305() {
-  if (thread_is_ending) return nullptr;
-  thread_local const ThreadContext own{openssl_context("POLY1305")};
+EVP_MAC_CTX* poly1305_context(const OpenSslUse& openssl) {
+  if (!openssl || thread_is_ending) return nullptr;
+  thread_local const ThreadContext own{new_context(openssl, "POLY1305")};
   return own.context.get();
 }
 
-MacContext new_gmac_context() {
-  MacContext made = load_openssl() ? openssl_context("GMAC") : MacContext(nullptr, nullptr);
+MacContext new_gmac_context(const OpenSslUse& openssl) {
+  MacContext made = new_context(openssl, "GMAC");
   char cipher[] = "AES-256-GCM";
   const OSSL_PARAM settings[] = {OSSL_PARAM_utf8_string("cipher", cipher, sizeof cipher - 1),
                                  OSSL_PARAM_END};
-  if (made && !load_openssl()->set_parameters(made.get(), settings)) made.reset();
+  if (made && !openssl->set_parameters(made.get(), settings)) made.reset();
   return made;
 }
 
-EVP_MAC_CTX* gmac_context() {
-  if (thread_is_ending) return nullptr;
-  thread_local const ThreadContext own{new_gmac_context()};
+EVP_MAC_CTX* gmac_context(const OpenSslUse& openssl) {
+  if (!openssl || thread_is_ending) return nullptr;
+  thread_local const ThreadContext own{new_gmac_context(openssl)};
   return own.context.get();
 }
 
 template <class Tag = FrameTag>
-Tag openssl_tag(EVP_MAC_CTX* context, const Key& key, const OSSL_PARAM* settings,
-                ConstBytes message) {
-  const OpenSsl& openssl = *load_openssl();
+Tag openssl_tag(const OpenSslUse& openssl, EVP_MAC_CTX* context, const Key& key,
+                const OSSL_PARAM* settings, ConstBytes message) {
   Tag tag;
   std::size_t tag_bytes = 0;
-  SLUICE_CHECK(openssl.init(context, raw(key.data()), key.size(), settings));
-  SLUICE_CHECK(openssl.update(context, raw(message.data()), message.size()));
-  SLUICE_CHECK(openssl.finish(context, raw(tag.data()), &tag_bytes, tag.size()));
+  SLUICE_CHECK(openssl->init(context, raw(key.data()), key.size(), settings));
+  SLUICE_CHECK(openssl->update(context, raw(message.data()), message.size()));
+  SLUICE_CHECK(openssl->finish(context, raw(tag.data()), &tag_bytes, tag.size()));
+  return tag;
+}
+
+bool has_stateless_gmac() {
+  const OpenSsl* openssl = load_openssl();
+  return openssl && openssl->expand_aes_key && openssl->encrypt_aes_block;
+}
+
+// Only for when there is no context, because this AES does not use the processor's instructions.
+FrameTag stateless_gmac(const Key& key, const Nonce& nonce, ConstBytes message) {
+  SLUICE_CHECK(has_stateless_gmac());
+  const OpenSsl& openssl = *load_openssl();
+  std::array<std::uint64_t, 64> expanded;  // room for an AES_KEY, which is deprecated too
+  SLUICE_CHECK(openssl.expand_aes_key(raw(key.data()), 8 * sizeof key, expanded.data()) == 0);
+  const std::unique_ptr<GCM128_CONTEXT, decltype(openssl.free_gcm)> gcm(
+      openssl.new_gcm(expanded.data(), openssl.encrypt_aes_block), openssl.free_gcm);
+  SLUICE_CHECK(gcm != nullptr);
+  openssl.set_gcm_nonce(gcm.get(), raw(nonce.data()), nonce.size());
+  SLUICE_CHECK(openssl.add_to_gcm(gcm.get(), raw(message.data()), message.size()) == 0);
+  FrameTag tag;
+  openssl.finish_gcm(gcm.get(), raw(tag.data()), tag.size());
   return tag;
 }
 
@@ -106,7 +129,7 @@ void prepare_cryptography() {
   tags_many_short_messages.store(load_openssl() != nullptr);
   poly1305(Key{}, std::array<std::byte, kKiB>{});
   gmac(Key{}, Key{});
-  gmac_context();
+  has_openssl_gmac();
 }
 
 bool can_make_tags() {
@@ -119,10 +142,11 @@ bool can_make_tags() {
 FrameTag poly1305(const Key& key, ConstBytes message) {
   // libsodium starts sooner and OpenSSL runs three times as fast.
   constexpr std::size_t kLongMessageBytes = 384;
-  const bool prefers_openssl =
-      message.size() >= kLongMessageBytes && tags_many_short_messages.load();
-  EVP_MAC_CTX* context = prefers_openssl ? openssl_poly1305() : nullptr;
-  if (context) return openssl_tag(context, key, nullptr, message);
+  if (message.size() >= kLongMessageBytes && tags_many_short_messages.load()) {
+    const OpenSslUse openssl;
+    EVP_MAC_CTX* const context = poly1305_context(openssl);
+    if (context) return openssl_tag(openssl, context, key, nullptr, message);
+  }
   FrameTag tag;
   crypto_onetimeauth_poly1305(raw(tag.data()), raw(message.data()), message.size(),
                               raw(key.data()));
@@ -134,7 +158,8 @@ FrameTag gmac(const Key& key, ConstBytes message) {
   // Where both multiply 128 bits at a time, OpenSSL starts later and then runs a third faster.
   constexpr std::size_t kLongMessageBytes = 32 * kKiB;
   const std::optional<IntelGcm>& gcm = intel_gcm();
-  if (gcm && (gcm->multiplies_wide || message.size() < kLongMessageBytes || !gmac_context())) {
+  if (gcm &&
+      (gcm->multiplies_wide || message.size() < kLongMessageBytes || !gmac_context(OpenSslUse()))) {
     gcm_key_data expanded;
     gcm_context_data context;
     FrameTag tag;
@@ -154,22 +179,22 @@ FrameTag portable_gmac(const Key& key, ConstBytes message) {
 FrameTag openssl_gmac(const Key& key, Nonce nonce, ConstBytes message) {
   const OSSL_PARAM settings[] = {OSSL_PARAM_octet_string("iv", nonce.data(), nonce.size()),
                                  OSSL_PARAM_END};
-  if (EVP_MAC_CTX* const own = gmac_context()) return openssl_tag(own, key, settings, message);
-  // In an exit handler, on a processor for which Intel's library has no code, nothing can stand in.
-  const MacContext temporary = new_gmac_context();
-  SLUICE_CHECK(temporary != nullptr);
-  return openssl_tag(temporary.get(), key, settings, message);
+  const OpenSslUse openssl;
+  EVP_MAC_CTX* const context = gmac_context(openssl);
+  return context ? openssl_tag(openssl, context, key, settings, message)
+                 : stateless_gmac(key, nonce, message);
 }
 
-bool has_openssl_gmac() { return gmac_context() != nullptr; }
+bool has_openssl_gmac() { return gmac_context(OpenSslUse()) || has_stateless_gmac(); }
 
 Key openssl_hmac(const Key& key, ConstBytes message) {
-  const MacContext context = openssl_context("HMAC");
+  const OpenSslUse openssl;
+  const MacContext context = openssl ? new_context(openssl, "HMAC") : nullptr;
   SLUICE_CHECK(context != nullptr);
   char digest[] = "SHA256";
   const OSSL_PARAM settings[] = {OSSL_PARAM_utf8_string("digest", digest, sizeof digest - 1),
                                  OSSL_PARAM_END};
-  return openssl_tag<Key>(context.get(), key, settings, message);
+  return openssl_tag<Key>(openssl, context.get(), key, settings, message);
 }
 
 }  // namespace sluice::link

@@ -27,7 +27,7 @@ FrameTag gmac(const Key& key, ConstBytes message);
 FrameTag portable_gmac(const Key& key, ConstBytes message);
 // The same for a key that is used many times, each time with another nonce.
 FrameTag openssl_gmac(const Key& key, Nonce nonce, ConstBytes message);
-// Whether those two are sure to work for the calling thread. They are not in an exit handler.
+// Whether those two work on this machine. If so, they also do in an exit handler.
 bool has_openssl_gmac();
 // HMAC-SHA-256, which derives such a key.
 Key openssl_hmac(const Key& key, ConstBytes message);

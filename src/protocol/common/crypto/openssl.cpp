@@ -1,12 +1,29 @@
 #include "protocol/common/crypto/openssl.h"
 
 #include <dlfcn.h>
+#include <pthread.h>
+#include <sched.h>
 
+#include <atomic>
 #include <optional>
 #include <string>
 
 namespace sluice::link {
 namespace {
+
+std::atomic<bool> is_cleaning_up = false;
+std::atomic<int> uses = 0;
+thread_local int own_uses = 0;
+
+// OpenSSL calls this before it frees anything. This thread's own uses will never end: there are
+// some only if a signal handler has called exit() in the middle of a tag.
+void await_the_last_use() {
+  is_cleaning_up.store(true);
+  while (uses.load() > own_uses) sched_yield();
+}
+
+// Only the thread that forked lives on in a child.
+void forget_other_threads() { uses.store(own_uses); }
 
 std::optional<OpenSsl> load() {
   const std::string name = "libcrypto.so." + std::to_string(OPENSSL_SHLIB_VERSION);
@@ -17,17 +34,28 @@ std::optional<OpenSsl> load() {
   };
   OpenSsl openssl{};
   decltype(&OPENSSL_init_crypto) initialize = nullptr;
+  decltype(&OPENSSL_atexit) before_cleanup = nullptr;
   const bool is_whole =
       library && find(initialize, "OPENSSL_init_crypto") &&
-      find(openssl.fetch_mac, "EVP_MAC_fetch") && find(openssl.free_mac, "EVP_MAC_free") &&
-      find(openssl.new_context, "EVP_MAC_CTX_new") &&
+      find(before_cleanup, "OPENSSL_atexit") && find(openssl.fetch_mac, "EVP_MAC_fetch") &&
+      find(openssl.free_mac, "EVP_MAC_free") && find(openssl.new_context, "EVP_MAC_CTX_new") &&
       find(openssl.free_context, "EVP_MAC_CTX_free") &&
       find(openssl.set_parameters, "EVP_MAC_CTX_set_params") &&
       find(openssl.init, "EVP_MAC_init") && find(openssl.update, "EVP_MAC_update") &&
-      find(openssl.finish, "EVP_MAC_final");
-  // Or OpenSSL would take itself apart at exit(), while a rank's progress thread may be using it.
-  if (is_whole) initialize(OPENSSL_INIT_NO_ATEXIT, nullptr);
-  return is_whole ? std::optional(openssl) : std::nullopt;
+      find(openssl.finish, "EVP_MAC_final") && find(openssl.new_gcm, "CRYPTO_gcm128_new") &&
+      find(openssl.free_gcm, "CRYPTO_gcm128_release") &&
+      find(openssl.set_gcm_nonce, "CRYPTO_gcm128_setiv") &&
+      find(openssl.add_to_gcm, "CRYPTO_gcm128_aad") &&
+      find(openssl.finish_gcm, "CRYPTO_gcm128_tag");
+  if (!is_whole) return std::nullopt;
+  find(openssl.expand_aes_key, "AES_set_encrypt_key");
+  find(openssl.encrypt_aes_block, "AES_encrypt");
+  pthread_atfork(nullptr, nullptr, forget_other_threads);
+  // If we are the first, there will be no cleanup at exit. If there has been one, this fails.
+  if (!initialize(OPENSSL_INIT_NO_ATEXIT, nullptr) || !before_cleanup(await_the_last_use)) {
+    is_cleaning_up.store(true);
+  }
+  return openssl;
 }
 
 }  // namespace
@@ -35,6 +63,17 @@ std::optional<OpenSsl> load() {
 const OpenSsl* load_openssl() {
   static const std::optional<OpenSsl> kOpenSsl = load();
   return kOpenSsl ? &*kOpenSsl : nullptr;
+}
+
+OpenSslUse::OpenSslUse() : openssl_(load_openssl()) {
+  ++own_uses;
+  uses.fetch_add(1);  // either the cleanup sees this, or this thread sees the cleanup
+  if (is_cleaning_up.load()) openssl_ = nullptr;
+}
+
+OpenSslUse::~OpenSslUse() {
+  uses.fetch_sub(1);
+  --own_uses;
 }
 
 }  // namespace sluice::link

@@ -2,13 +2,19 @@
 //
 // Ranks make tags too, and libmpich must not pull OpenSSL into every MPI program: the program may
 // bring a version of its own, and each process would pay 1.5 ms and 0.4 MB at its start.
+//
+// A rank shares the library with its program. If the program started it, OpenSSL frees all its
+// state in an exit handler. The progress thread may be making a tag at that moment, and later exit
+// handlers may still send messages. So whatever needs that state is done under an OpenSslUse.
 #pragma once
 
 #include <openssl/evp.h>
+#include <openssl/modes.h>
 
 namespace sluice::link {
 
 struct OpenSsl {
+  // These need an OpenSslUse.
   decltype(&EVP_MAC_fetch) fetch_mac;
   decltype(&EVP_MAC_free) free_mac;
   decltype(&EVP_MAC_CTX_new) new_context;
@@ -17,9 +23,35 @@ struct OpenSsl {
   decltype(&EVP_MAC_init) init;
   decltype(&EVP_MAC_update) update;
   decltype(&EVP_MAC_final) finish;
+
+  // These keep no state in the library, so they work at any time. The first two are deprecated, and
+  // null where OpenSSL was built without such functions.
+  int (*expand_aes_key)(const unsigned char* key, int bits, void* expanded);
+  block128_f encrypt_aes_block;
+  decltype(&CRYPTO_gcm128_new) new_gcm;
+  decltype(&CRYPTO_gcm128_release) free_gcm;
+  decltype(&CRYPTO_gcm128_setiv) set_gcm_nonce;
+  decltype(&CRYPTO_gcm128_aad) add_to_gcm;
+  decltype(&CRYPTO_gcm128_tag) finish_gcm;
 };
 
 // Null if this machine lacks the library.
 const OpenSsl* load_openssl();
+
+// Holds OpenSSL's cleanup back for as long as it lives. It is false if the library is missing or
+// has begun to clean up. Its contexts must then be left alone, and not even be freed.
+class OpenSslUse {
+ public:
+  OpenSslUse();
+  OpenSslUse(const OpenSslUse&) = delete;
+  OpenSslUse& operator=(const OpenSslUse&) = delete;
+  ~OpenSslUse();
+
+  explicit operator bool() const { return openssl_ != nullptr; }
+  const OpenSsl* operator->() const { return openssl_; }
+
+ private:
+  const OpenSsl* openssl_;
+};
 
 }  // namespace sluice::link

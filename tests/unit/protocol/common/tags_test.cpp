@@ -1,10 +1,14 @@
+#include <dlfcn.h>
 #include <gtest/gtest.h>
 
+#include <atomic>
 #include <random>
+#include <thread>
 #include <vector>
 
 #include "protocol/agent/link/framing/frame.h"
 #include "protocol/common/crypto/frame_mac.h"
+#include "protocol/common/crypto/openssl.h"
 
 namespace sluice::link {
 namespace {
@@ -43,6 +47,66 @@ TEST(FrameTags, CoverEveryByteOfShortAndLongFrames) {
       ASSERT_FALSE(checker.verify(frame));
     }
   }
+}
+
+// Calls a function of OpenSSL as a program would that uses that library for its own purposes.
+template <class Function>
+Function programs_own(const char* name) {
+  const std::string library = "libcrypto.so." + std::to_string(OPENSSL_SHLIB_VERSION);
+  return reinterpret_cast<Function>(dlsym(dlopen(library.c_str(), RTLD_NOW), name));
+}
+
+// One of each kind for which OpenSSL is used. portable_gmac() is all that there is on ARM.
+std::array<FrameTag, 4> sample_tags() {
+  static const std::array<std::byte, 40 * kKiB> kMessage{std::byte{1}};
+  const Key key{std::byte{2}};
+  return {poly1305(key, ConstBytes(kMessage).first(kKiB)), gmac(key, kMessage),
+          portable_gmac(key, kMessage), openssl_gmac(key, {std::byte{3}}, kMessage)};
+}
+
+// Exit handlers run in reverse order, so this one runs after OpenSSL's own. Meanwhile another
+// thread makes tags all the time, as a rank's progress thread may, and ends only afterwards.
+void exit_while_making_tags() {
+  static std::array<FrameTag, 4> expected;
+  static std::atomic<int> rounds = 0;
+  static std::atomic<bool> is_done = false;
+  static std::thread* other = nullptr;
+  std::atexit([] {
+    for (const int goal = rounds + 2; rounds < goal;) std::this_thread::yield();
+    is_done = true;
+    other->join();
+    _exit(sample_tags() == expected ? 0 : 1);
+  });
+  programs_own<decltype(&OPENSSL_init_crypto)>("OPENSSL_init_crypto")(OPENSSL_INIT_LOAD_CONFIG,
+                                                                      nullptr);
+  prepare_cryptography();
+  expected = sample_tags();
+  other = new std::thread([] {
+    for (; !is_done; ++rounds) {
+      if (sample_tags() != expected) _exit(2);
+    }
+  });
+  while (rounds == 0) std::this_thread::yield();
+  std::exit(3);
+}
+
+TEST(FrameTags, StayTheSameWhenTheProgramsOpenSslCleansUpAtExit) {
+  GTEST_FLAG_SET(death_test_style, "threadsafe");  // a new process, in which OpenSSL is untouched
+  EXPECT_EXIT(exit_while_making_tags(), testing::ExitedWithCode(0), "");
+}
+
+void make_the_first_tags_after_cleanup() {
+  programs_own<decltype(&OPENSSL_init_crypto)>("OPENSSL_init_crypto")(OPENSSL_INIT_LOAD_CONFIG,
+                                                                      nullptr);
+  programs_own<decltype(&OPENSSL_cleanup)>("OPENSSL_cleanup")();
+  prepare_cryptography();
+  const auto tags = sample_tags();
+  _exit(tags[1] == tags[2] ? 0 : 1);
+}
+
+TEST(FrameTags, CanBeMadeForTheFirstTimeAfterOpenSslHasCleanedUp) {
+  GTEST_FLAG_SET(death_test_style, "threadsafe");
+  EXPECT_EXIT(make_the_first_tags_after_cleanup(), testing::ExitedWithCode(0), "");
 }
 
 }  // namespace
