@@ -211,7 +211,7 @@ class Verdict:
     def check_memory(self):
         job = self.job
         neighbours = math.ceil(job["ranks"] / job["machines"])
-        # From docs/architecture.md: the rings that a rank maps, and scratch space for collectives.
+        # From docs/memory.md: the rings that a rank maps, and scratch space for collectives.
         allowed = job["pool"] + job["send_limit"] + (neighbours + 1) * 2.1 * MIB + 8 * MIB
         if job["program"] in LOADS:  # the buffers of the client itself
             allowed += job["ranks"] * 6 * 66_000 + 2 * MIB + LOADS[job["program"]]

@@ -1,0 +1,45 @@
+# Can a newcomer follow the documents?
+
+Those who wrote a design cannot tell whether its description can be followed, because they fill every gap from memory.
+So the documents are tested on a reader who has not seen the code.
+
+## The test
+
+The reader gets only [the README](../README.md), [the architecture](../docs/architecture.md) and
+[the protocol](../docs/protocol.md), and has three tasks:
+
+1. Explain why a rejected message cannot be overtaken, why a fence is safe, and how a wanted message passes a full pool.
+2. Think of five changes, and name the file in which each would be made. The reader chooses them, so that the documents
+   cannot have been written to fit.
+3. Note every place that was unclear.
+
+## The first reader
+
+The reader explained all three mechanisms correctly, but could name a file for only two of the five changes, and noted
+28 unclear places. So the documents failed the second task.
+
+The reader could not find where `MPI_Status` is filled after a truncated receive, where settings are read from the
+environment and how they reach a rank, or where addresses are defined, and could only guess where a new collective
+algorithm goes. Our table of changes had been drawn from what we found interesting, which was the protocol. It had one
+row for all of `src/mpi`, where a user is most likely to start.
+
+| The main stumbles | What was changed |
+|---|---|
+| The map did not cover ordinary changes. | It now says which kind of change belongs to which layer, lists the folders of `src/mpi`, groups its rows by subject, and follows a setting from the command line to a rank. |
+| The argument for order skipped steps that the code has. How is a resend told from a late original? Does a take leave a gap in the numbers? What about a change of route? | The protocol names the flag `kGranted`, says that rejected messages are numbered afresh, and says how flows keep their order. |
+| Three statements were not true as written. Only the first rejection was said to start a recovery, though a late or trimmed one starts none. The pool was said to hold all of a sender's older messages, though granted ones may be on their way. The guarantee at a resume left out the traffic that bypasses the agents. | Each was corrected from the code. |
+| The reason given for a rendezvous was cost, which is wrong for a small `MPI_Ssend`. | It gives both reasons. |
+| The hardest sentence was the rule for which receive gets an offered message. | It is now an example with two receives. |
+| Figures seemed to disagree: three amounts of credit, and five times for a failure. | One paragraph adds up the credit, and one derives the times from the silence limit. |
+| The tables of packets came first, and used most terms before they were defined. | They come last. Credit and shortcuts are explained before the recovery that refers to them. |
+| "Stop", "neighbour", "request" and "confirm" each had several meanings, and a closed rank seemed the opposite of an open channel. | A stop is only a recovery's, a neighbour is a machine at the other end of a link, and to confirm is to report a stop. The protocol no longer calls a grant or a query a request, or a channel open. |
+| The architecture ended in tables of memory and fine points of threads, full of undefined terms. | They have pages of their own: [the memory sum](../docs/memory.md) and [threads](../docs/threads.md). |
+| Why is the global recovery the default, if correctness does not need it? | The architecture says that it is a choice, and that it does not make a job faster. |
+
+## What we learnt
+
+A right explanation does not show that the text is right. This reader reached the right conclusions in spite of the
+untrue statements, and it was the list of unclear places that exposed them.
+
+The map now has rows for the changes that this reader missed, so those prove nothing any more. Only a new reader, with
+other changes, can show whether it has become good enough.
