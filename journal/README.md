@@ -69,6 +69,7 @@ The *starting design* is the sketch on paper from which the project began.
 | [large-messages](large-messages.md) | one copy or two, and streaming between machines |
 | [connections](connections.md) | large messages from rank to rank; draining them; collectives that use them |
 | [rdma-reads](rdma-reads.md) | large messages through libfabric; late reads, and what closing a region or an endpoint really does |
+| [silent-paths](silent-paths.md) | why only one message waits for a path that has fallen silent; trial transfers |
 | [scale-series](scale-series.md) | what rehearsing the run on 1,000 machines found |
 | [stopwatch](stopwatch.md) | timing a recovery from outside, and why a gap between messages is no lower bound |
 

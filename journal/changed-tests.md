@@ -268,3 +268,9 @@ That reviewer made the tightenings of D1, D5, S7, S10 and V1, and two changes to
 |---|---|---|
 | N9 | In the new `feeding-turns-mutual`, the collector grew by 20 MB where 16 were allowed. The client's way of receiving sometimes posts 300 buffers at once, and this program now posts 6 at most. With the same traffic and the same bound it grows by 11 MB, like every other rank | Not reviewed yet. |
 | N10 | The new `feeding-stutter` reset connections for exactly 10 s, and the checker refuses to judge a fault of that length. It and the freezes beside it now last 8 s, as in `roaming`. Judged as a delay, the first record keeps every promise | Not reviewed yet. |
+
+## A change for trial transfers
+
+| | Change | Verdict |
+|---|---|---|
+| T1 | In libfabric's scene `silence`, ranks 1, 2 and 3 each sent one message in turn. That relied on rank 2's message waiting for a fabric that had just been silent, which is [the fault that was fixed](silent-paths.md). Ranks 1 and 2 now send at the same time, and rank 3 sends until two reads have ended. No assertion changed | Not reviewed yet. |

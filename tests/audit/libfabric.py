@@ -9,6 +9,7 @@ import scripts
 from paths import (
     ABSENT,
     CHATTER,
+    CONNECTIONS,
     CORRUPT,
     CROWD,
     DROP_ACKNOWLEDGEMENTS,
@@ -72,6 +73,8 @@ FOR_EACH_PROVIDER = {
     "unacknowledged-strict": reading(
         filtering(None, provider=DROP_ACKNOWLEDGEMENTS), goes_on, job=chatter(options=STRICT)
     ),
+    # The ranks' own connections fall silent along with the provider's.
+    "all-silent-strict": CONNECTIONS["connections-silent-strict"],
     "half-a-read": Scenario(
         chatter(program="bystanders"), fall_silent_in_mid_read, networked=True, figures=FELL_BACK
     ),

@@ -90,12 +90,29 @@ void LateRead() {
 }
 
 // The four reads from each of ranks 1 and 2 never end, and come to own half of the landing slots.
+// Those two send at the same time, since after the first silence no further message would be read.
+// Rank 3 then sends until a trial and a piece have been read on the new endpoint.
 void SilentFabric() {
   Stream stream(1);
-  if (Rank() > 0) return stream.Send(0, kLarge);
   const long endpoints = Figure("test_endpoints_opened");
-  for (int sender = 1; sender < Size(); ++sender) stream.Receive(sender, kLarge);
-  EXPECT(Figure("test_endpoints_opened") == endpoints + 1);
+  if (Rank() == 1 || Rank() == 2) stream.Send(0, kLarge);
+  if (Rank() == 0) {
+    std::array<Bytes, 2> bytes{Bytes(kLarge), Bytes(kLarge)};
+    std::array<MPI_Request, 2> requests;
+    std::array<MPI_Status, 2> statuses;
+    for (const int sender : {1, 2}) MPI_Probe(sender, 1, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
+    for (const int i : {0, 1}) {
+      MPI_Irecv(bytes[i].data(), kLarge, MPI_BYTE, i + 1, 1, MPI_COMM_WORLD, &requests[i]);
+    }
+    MPI_Waitall(2, requests.data(), statuses.data());
+    for (const int i : {0, 1}) stream.Check(bytes[i], statuses[i]);
+  }
+  for (long reads = 0; reads < 2; MPI_Bcast(&reads, 1, MPI_LONG, 0, MPI_COMM_WORLD)) {
+    if (Rank() == 3) stream.Send(0, kLarge);
+    if (Rank() == 0) stream.Receive(3, kLarge);
+    reads = Figure("test_reads_done");
+  }
+  EXPECT(Rank() != 0 || Figure("test_endpoints_opened") == endpoints + 1);
 }
 
 void OneLongMessage() {

@@ -17,12 +17,15 @@ struct FrameHeader {
     kClearToSend = 1,  // receiver to sender: send `bytes` of the message, from `offset` on
     kData,     // sender to receiver: followed by `bytes` of it, from `offset` on, and their tag
     kFetched,  // receiver to sender: all of it has arrived
+    kTrial,  // receiver to sender: send `bytes` of filler. The answer has the same header, and them
   };
 
   Kind kind = Kind::kClearToSend;
   std::uint32_t id = 0;  // from the message's envelope
   std::uint64_t offset = 0;
   std::uint64_t bytes = 0;
+
+  bool operator==(const FrameHeader&) const = default;
 };
 static_assert(sizeof(FrameHeader) == 24);
 

@@ -22,11 +22,12 @@ bool TcpPath::fetch(ReceiveRequest& receive, std::uint64_t key) {
   // have only a copy, which is not exposed.
   const bool is_exposed = key == kKey || receive.matched.bytes > eager_bytes_;
   if (!is_exposed || receive.pulled_bytes < limits_.least_bytes ||
-      port_.is_local(receive.matched.source) || !receiver_.fetch(receive, port_.now())) {
+      port_.is_local(receive.matched.source)) {
     return false;
   }
-  is_active_ = true;
-  return true;
+  const bool is_taken = receiver_.fetch(receive, port_.now());
+  is_active_ |= is_taken || receiver_.is_on_trial();
+  return is_taken;
 }
 
 bool TcpPath::advance() {

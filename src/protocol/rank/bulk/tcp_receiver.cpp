@@ -11,8 +11,6 @@ using Kind = FrameHeader::Kind;
 // This keeps those looks apart, however short the wait is and however long the stop.
 constexpr Duration kAllowanceForStop = std::chrono::milliseconds(10);
 
-constexpr int kRetriesSkippedAfterSilence = 32;
-
 // A page fault inside a read would hold the socket's lock, and the kernel acknowledges nothing
 // while that is held, so a recovery would wait for it. Nor could the program's handler see such a
 // fault.
@@ -25,8 +23,8 @@ void touch_pages(Bytes place) {
 
 }  // namespace
 
-// A firewall may leave a dial unanswered, so no message waits for one. It sets out in chunks, and
-// is offered again if the connection is made before it has all arrived.
+// A firewall may leave a dial unanswered, so no message waits for one, or for a trial. It sets out
+// in chunks, and is offered again if the connection is ready before it has all arrived.
 bool TcpReceiver::fetch(ReceiveRequest& receive, Time now) {
   const RankId peer = receive.matched.source;
   const auto source = std::ranges::find(sources_, peer, &Source::peer);
@@ -34,6 +32,8 @@ bool TcpReceiver::fetch(ReceiveRequest& receive, Time now) {
     note_unconnected(peer, receive.pulled_bytes, now);
     return false;
   }
+  if (!source->is_busy() && health_.needs_trial(peer)) start_trial(*source, now);
+  if (source->is_on_trial) return false;
   if (!source->is_busy()) source->last_progress = now;
   source->unpulled.push_back(receive);
   return true;
@@ -44,14 +44,14 @@ void TcpReceiver::note_unconnected(RankId peer, std::uint64_t bytes, Time now) {
     SLUICE_MARK("bulk: a message did not wait for a dial");
     return;
   }
-  Record& record = records_[peer];
-  record.bytes_unconnected += bytes;
-  if (record.bytes_unconnected < limits_.bytes_worth_a_dial || now < record.retry_at) return;
+  std::uint64_t& unconnected = bytes_unconnected_[peer];
+  unconnected += bytes;
+  if (unconnected < limits_.bytes_worth_a_dial || !health_.may_try(peer, now)) return;
   if (is_full()) {
     SLUICE_MARK("bulk: no room for another connection");
     return;
   }
-  record.bytes_unconnected = 0;
+  unconnected = 0;
   dial(peer);
 }
 
@@ -64,10 +64,21 @@ void TcpReceiver::on_dial_ended(const RankConnection& connection, Time now) {
   SLUICE_CHECK(dials == 1);
   if (connection.id == 0) {
     SLUICE_MARK("bulk: a dial failed");
-    return back_off(connection.peer, limits_.first_retry, now);
+    return health_.on_error(connection.peer, now);
   }
-  sources_.emplace_back(connections_, connection, now);
-  owner_.on_path_opened(connection.peer);
+  Source& source = sources_.emplace_back(connections_, connection, now);
+  health_.needs_trial(source.peer) ? start_trial(source, now) : owner_.on_path_opened(source.peer);
+}
+
+// If the writer is full, the connection has not been taking anything, and the trial times out.
+void TcpReceiver::start_trial(Source& source, Time now) {
+  source.is_on_trial = true;
+  source.last_progress = now;
+  if (source.writer.has_room()) source.writer.add(trial_header());
+}
+
+FrameHeader TcpReceiver::trial_header() const {
+  return {.kind = Kind::kTrial, .bytes = trial_filler(limits_.frame_bytes).size()};
 }
 
 bool TcpReceiver::advance(Time now, RankConnections::Outlook& outlook) {
@@ -139,6 +150,11 @@ TcpReceiver::Turn TcpReceiver::read_frame(Source& source, Time now) {
 
 void TcpReceiver::on_header(Source& source) {
   const FrameHeader& header = source.reader.header();
+  if (source.is_on_trial) {
+    require_of_peer(header == trial_header(), "frame that does not answer a trial");
+    source.scratch.resize(header.bytes);
+    return source.reader.expect_payload(source.scratch);
+  }
   const ReceiveRequest* receive = source.pulled.front();
   require_of_peer(
       header.kind == Kind::kData && receive && header.id == receive->id &&
@@ -155,6 +171,12 @@ void TcpReceiver::on_header(Source& source) {
 }
 
 void TcpReceiver::on_payload(Source& source, Time now) {
+  source.last_progress = now;
+  if (std::exchange(source.is_on_trial, false)) {
+    SLUICE_MARK("bulk: a connection passed its trial");
+    health_.on_trial_passed(source.peer);
+    return owner_.on_path_opened(source.peer);
+  }
   const std::uint64_t bytes = source.reader.header().bytes;
   ReceiveRequest& receive = *source.pulled.front();
   if (receive.buffer.layout) {
@@ -162,8 +184,8 @@ void TcpReceiver::on_payload(Source& source, Time now) {
   }
   receive.arrived_bytes += bytes;
   counters_.bulk_bytes_by_tcp += bytes;
-  source.last_progress = now;
-  if (!std::exchange(source.has_delivered, true)) records_[source.peer] = {};
+  health_.on_data(source.peer);
+  if (!std::exchange(source.has_delivered, true)) bytes_unconnected_.erase(source.peer);
   if (receive.arrived_bytes < receive.pulled_bytes) return;
   // This completes the send without the agents. But while the sender has more to send, a write for
   // each short message would slow the stream down, and a release has time to arrive.
@@ -182,7 +204,7 @@ void TcpReceiver::on_lost(Source& source, Time now) {
   const bool was_busy = source.is_busy();
   disconnect(source);
   if (!was_busy) return;
-  if (!source.has_delivered) return back_off(source.peer, limits_.first_retry, now);
+  if (!source.has_delivered) return health_.on_error(source.peer, now);
   SLUICE_MARK("bulk: dialled again after a reset");
   dial(source.peer);
 }
@@ -199,11 +221,11 @@ Time TcpReceiver::deadline_of(const Source& source) const {
 }
 
 void TcpReceiver::on_deadline(Source& source, Time now) {
-  if (source.is_busy()) {
+  if (source.has_messages()) {
     SLUICE_MARK("bulk: a connection fell silent");
-    // Unlike a failed dial, silence has held the program up. If a firewall causes it, every retry
-    // will.
-    back_off(source.peer, kRetriesSkippedAfterSilence * limits_.first_retry, now);
+    health_.on_silent_message(source.peer, now);
+  } else if (source.is_on_trial) {
+    health_.on_silent_trial(source.peer, now);
   } else {
     SLUICE_MARK("bulk: an idle connection made room");
   }
@@ -212,17 +234,11 @@ void TcpReceiver::on_deadline(Source& source, Time now) {
 
 // Chunks bring the rest of each message, from the end of its last authentic frame.
 void TcpReceiver::disconnect(Source& source) {
-  if (source.is_busy()) ++counters_.bulk_connections_lost;
+  if (source.has_messages()) ++counters_.bulk_connections_lost;
   connections_.close(source.id);
   owner_.on_path_closed();
   while (!source.pulled.empty()) owner_.on_fetch_ended(source.pulled.pop_front());
   while (!source.unpulled.empty()) owner_.on_fetch_ended(source.unpulled.pop_front());
-}
-
-void TcpReceiver::back_off(RankId peer, Duration least, Time now) {
-  Record& record = records_[peer];
-  record.retry_after = std::min(std::max(2 * record.retry_after, least), limits_.longest_retry);
-  record.retry_at = now + record.retry_after;
 }
 
 }  // namespace sluice::bulk

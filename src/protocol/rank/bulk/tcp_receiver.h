@@ -10,6 +10,7 @@
 #include "protocol/rank/bulk/bulk_limits.h"
 #include "protocol/rank/bulk/bulk_path.h"
 #include "protocol/rank/bulk/frames.h"
+#include "protocol/rank/bulk/path_health.h"
 
 namespace sluice::bulk {
 
@@ -17,13 +18,18 @@ class TcpReceiver {
  public:
   TcpReceiver(const BulkLimits& limits, RankConnections& connections, BulkPath::Owner& owner,
               RankCounters& counters)
-      : limits_(limits), connections_(connections), owner_(owner), counters_(counters) {}
+      : limits_(limits),
+        connections_(connections),
+        owner_(owner),
+        counters_(counters),
+        health_(limits) {}
 
   bool fetch(ReceiveRequest& receive, Time now);
   void on_dial_ended(const RankConnection& connection, Time now);
   // Reads at most one frame from each peer. True if anything happened.
   bool advance(Time now, RankConnections::Outlook& outlook);
   Time deadline() const;
+  bool is_on_trial() const { return std::ranges::any_of(sources_, &Source::is_on_trial); }
 
  private:
   using ReceiveList = IntrusiveList<ReceiveRequest, &ReceiveRequest::pulling>;
@@ -42,24 +48,22 @@ class TcpReceiver {
     FrameReader reader;
     FrameWriter writer;
     bool has_delivered = false;
+    bool is_on_trial = false;  // then it has no messages
     ReceiveList unpulled;
     ReceiveList pulled;              // in the order in which their data will come
     Time last_progress;              // the last frame, or the end of an idle time
     std::vector<std::byte> scratch;  // one frame, for a buffer that is not contiguous
 
-    bool is_busy() const { return !unpulled.empty() || !pulled.empty(); }
-  };
-  // What is remembered of a peer, connected or not.
-  struct Record {
-    std::uint64_t bytes_unconnected = 0;
-    Time retry_at{};
-    Duration retry_after{};
+    bool has_messages() const { return !unpulled.empty() || !pulled.empty(); }
+    bool is_busy() const { return has_messages() || is_on_trial; }
   };
   enum class Turn : std::uint8_t { kNothing, kMoved, kCanGoOn, kLost };
 
   bool is_full() const { return sources_.size() + dialled_.size() >= limits_.most_connections; }
   void note_unconnected(RankId peer, std::uint64_t bytes, Time now);
   void dial(RankId peer);
+  void start_trial(Source& source, Time now);
+  FrameHeader trial_header() const;
   Turn take_turn(Source& source, Time now);
   Turn read_frame(Source& source, Time now);
   void on_header(Source& source);
@@ -70,7 +74,6 @@ class TcpReceiver {
   void on_deadline(Source& source, Time now);
   Time deadline_of(const Source& source) const;
   void disconnect(Source& source);
-  void back_off(RankId peer, Duration least, Time now);
 
   const BulkLimits& limits_;
   RankConnections& connections_;
@@ -78,7 +81,8 @@ class TcpReceiver {
   RankCounters& counters_;
   std::list<Source> sources_;
   std::vector<RankId> dialled_;  // and not answered yet
-  std::unordered_map<RankId, Record> records_;
+  std::unordered_map<RankId, std::uint64_t> bytes_unconnected_;
+  PathHealth health_;
 };
 
 }  // namespace sluice::bulk

@@ -1,6 +1,7 @@
 #include "protocol/rank/bulk/tcp_sender.h"
 
 #include "base/mark.h"
+#include "protocol/rank/bulk/path_health.h"
 
 namespace sluice::bulk {
 
@@ -36,6 +37,7 @@ bool TcpSender::advance(Time now, RankConnections::Outlook& outlook) {
     if (has_read || has_written) outlet.last_used = now;
     progressed |= has_read || has_written;
     outlook.can_go_on |= has_written && !outlet.pulled.empty();
+    outlook.is_waiting |= !outlet.is_given_up && !outlet.writer.is_idle();
   }
   for (auto outlet = outlets_.begin(); outlet != outlets_.end();) {
     if (outlet->is_given_up || now >= deadline_of(*outlet)) {
@@ -72,6 +74,7 @@ bool TcpSender::read_requests(Outlet& outlet) {
 }
 
 void TcpSender::on_request(Outlet& outlet, const FrameHeader& header) {
+  if (header.kind == FrameHeader::Kind::kTrial) return answer_trial(outlet, header);
   SendRequest* send = owner_.find_exposed(outlet.peer, header.id);
   if (header.kind == FrameHeader::Kind::kFetched) {
     if (send) owner_.on_fetched(*send);
@@ -92,14 +95,22 @@ void TcpSender::on_request(Outlet& outlet, const FrameHeader& header) {
   outlet.pulled.push_back(*send);
 }
 
+// A receiver asks for a trial only when it has had all else that it asked for.
+void TcpSender::answer_trial(Outlet& outlet, const FrameHeader& header) const {
+  const ConstBytes filler = trial_filler(limits_.frame_bytes);
+  require_of_peer(header.bytes == filler.size() && outlet.writer.is_idle(), "trial out of turn");
+  outlet.writer.add(header, filler);
+}
+
 bool TcpSender::write_frame(Outlet& outlet) {
   SendRequest* send = outlet.pulled.front();
-  if (!send) return false;
+  if (outlet.is_given_up || (!send && outlet.writer.is_idle())) return false;
   if (outlet.writer.is_idle()) start_frame(outlet, *send);
   const std::optional<std::size_t> written = outlet.writer.write();
   if (!written) {
     give_up(outlet);
-  } else if (outlet.writer.is_idle() && send->streamed_bytes == send->message.pulled_bytes) {
+  } else if (send && outlet.writer.is_idle() &&
+             send->streamed_bytes == send->message.pulled_bytes) {
     outlet.pulled.pop_front();
   }
   return written != 0;

@@ -46,6 +46,7 @@ class TcpSender {
 
   bool read_requests(Outlet& outlet);
   void on_request(Outlet& outlet, const FrameHeader& header);
+  void answer_trial(Outlet& outlet, const FrameHeader& header) const;
   bool write_frame(Outlet& outlet);
   void start_frame(Outlet& outlet, SendRequest& send) const;
   Time deadline_of(const Outlet& outlet) const;

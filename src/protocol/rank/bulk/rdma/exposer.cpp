@@ -2,19 +2,28 @@
 
 #include "base/mark.h"
 #include "protocol/common/encoding.h"
+#include "protocol/rank/bulk/path_health.h"
 
 namespace sluice::rdma {
 
 void Exposer::on_request(const PacketHeader& header, ConstBytes payload) {
   const auto part = take_value<PieceRequest>(payload);
+  if (part.bytes == 0) {
+    return requests_.push_back({header.source, header.amount, header.context, nullptr,
+                                bulk::trial_filler(config_.limits.piece_bytes)});
+  }
   const SendRequest* send = owner_.find_exposed(header.source, header.id);
   // The receiver has fallen back, and the TCP path has overtaken this packet.
   if (!send) return;
-  require_of_peer(!send->data.layout && part.offset < send->data.bytes && part.bytes > 0 &&
+  require_of_peer(!send->data.layout && part.offset < send->data.bytes &&
                       part.bytes <= std::min<std::uint64_t>(config_.limits.piece_bytes,
                                                             send->data.bytes - part.offset),
                   "request for a piece that a message does not have");
-  requests_.push_back({header.source, header.amount, send->context, send, part});
+  requests_.push_back({header.source,
+                       header.amount,
+                       send->context,
+                       send,
+                       {send->data.base + part.offset, part.bytes}});
 }
 
 void Exposer::on_read_ended(const PacketHeader& header) {
@@ -43,8 +52,7 @@ void Exposer::conceal(const SendRequest& send) {
   for (std::optional<Exposure>& place : places_) {
     if (place && !is_of_send(place)) {
       SLUICE_MARK("rdma: an exposed piece was taken back");
-      place->piece.send = nullptr;
-      requests_.push_front(place->piece);
+      requests_.push_front(place->piece.refusal());
     }
     place.reset();
   }
@@ -65,7 +73,7 @@ bool Exposer::advance(Device::Outlook& outlook) {
 bool Exposer::expose_next() {
   if (requests_.empty()) return false;
   Piece& piece = requests_.front();
-  if (!piece.send) {
+  if (piece.bytes.empty()) {
     if (!send_answer(piece, {})) return false;
     requests_.pop_front();
     return true;
@@ -76,14 +84,14 @@ bool Exposer::expose_next() {
     return false;
   }
   // The tag comes first, so that a page fault in the buffer reaches the program's handler.
-  const ConstBytes bytes{piece.send->data.base + piece.part.offset, piece.part.bytes};
   const std::uint64_t tag_number = tags_made_++;
-  const std::optional<link::FrameTag> tag = tag_of_piece(config_.key, self_, tag_number, bytes);
+  const std::optional<link::FrameTag> tag =
+      tag_of_piece(config_.key, self_, tag_number, piece.bytes);
   const std::optional<Region> region =
-      tag ? config_.device->expose(place - places_.begin(), bytes) : std::nullopt;
+      tag ? config_.device->expose(place - places_.begin(), piece.bytes) : std::nullopt;
   if (!region) {
     SLUICE_MARK("rdma: a piece could not be registered");
-    piece.send = nullptr;
+    piece = piece.refusal();
     return true;
   }
   *place = Exposure{piece, ExposedPiece{*region, tag_number, *tag}};

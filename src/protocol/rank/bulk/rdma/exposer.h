@@ -30,8 +30,10 @@ class Exposer {
     RankId peer = 0;
     std::uint64_t serial = 0;  // the receiver's name for it
     ContextId context = 0;
-    const SendRequest* send = nullptr;  // null: the answer is a refusal
-    PieceRequest part;
+    const SendRequest* send = nullptr;  // null in a trial or a refusal
+    ConstBytes bytes;                   // empty: the answer is a refusal
+
+    Piece refusal() const { return {peer, serial, context}; }
   };
   struct Exposure {
     Piece piece;

@@ -9,7 +9,7 @@
 
 namespace sluice::rdma {
 
-// Of a kExpose packet.
+// Of a kExpose packet. With no bytes, it asks for the filler of a trial transfer (path_health.h).
 struct PieceRequest {
   std::uint64_t offset = 0;
   std::uint64_t bytes = 0;

@@ -5,23 +5,30 @@
 #include "protocol/rank/bulk/tcp_path.h"
 
 namespace sluice::rdma {
-namespace {
-
-// Unlike an error, silence on the fabric holds the program up, and probably will at every retry.
-constexpr int kRetriesSkippedAfterSilence = 16;
-
-}  // namespace
 
 bool Reader::fetch(ReceiveRequest& receive, Time now) {
   const RankId peer = receive.matched.source;
-  const auto retry = retries_.find(peer);
-  if (retry != retries_.end() && now < retry->second.at) return false;
   const auto found = std::ranges::find(sources_, peer, &Source::peer);
+  if (!health_.may_try(peer, now) || (found != sources_.end() && found->trial)) return false;
+  if (found == sources_.end() && health_.needs_trial(peer)) {
+    start_trial(peer, receive.matched.context);
+    return false;
+  }
   Source& source = found != sources_.end() ? *found : sources_.emplace_back();
   source.peer = peer;
   source.receives.push_back(receive);
   if (!source.unrequested) source.unrequested = &receive;
   return true;
+}
+
+// Together, trials take no more slots than one peer may, so that they do not hold messages up.
+void Reader::start_trial(RankId peer, ContextId context) {
+  const std::size_t trials =
+      std::ranges::count_if(sources_, [](const Source& each) { return each.trial.has_value(); });
+  if (trials + failed_trials_.size() >= config_.limits.slots_per_peer) return;
+  Source& source = sources_.emplace_back();
+  source.peer = peer;
+  source.trial = context;
 }
 
 void Reader::on_answer(const PacketHeader& header, ConstBytes payload) {
@@ -57,7 +64,7 @@ bool Reader::advance(Time now, Device::Outlook& outlook) {
       give_up(*source, now);
       progressed = can_go_on = true;  // its slots are free for the others
     }
-    if (source->receives.empty()) {
+    if (source->receives.empty() && !source->trial) {
       sources_.erase(source);
     } else if (request_pieces(*source, now)) {
       served.splice(served.end(), sources_, source);
@@ -130,6 +137,10 @@ bool Reader::deliver_piece(Source& source, Time now) {
   if (slot.state != State::kLanded || !release(slot)) return false;
   source.pieces.pop_front();
   slot.state = State::kFree;
+  if (source.trial) {
+    end_trial(source, slot);
+    return true;
+  }
   ReceiveRequest& receive = *source.receives.front();
   if (!copy_and_check(slot, receive)) {
     SLUICE_MARK("rdma: a piece was damaged");
@@ -139,11 +150,20 @@ bool Reader::deliver_piece(Source& source, Time now) {
   receive.arrived_bytes += slot.bytes;
   counters_.bulk_bytes_by_libfabric += slot.bytes;
   source.last_progress = now;
-  retries_.erase(source.peer);
+  health_.on_data(source.peer);
   if (receive.arrived_bytes == receive.pulled_bytes) {
     owner_.on_fetch_ended(source.receives.pop_front());
   }
   return true;
+}
+
+void Reader::end_trial(Source& source, const Slot& slot) {
+  source.trial.reset();
+  source.has_failed =
+      !is_authentic(slot, config_.device->landing_slot(index_of(slot)).first(slot.bytes));
+  if (source.has_failed) return;
+  SLUICE_MARK("rdma: the fabric passed a trial");
+  health_.on_trial_passed(source.peer);
 }
 
 // It is the copy that is checked, because the device could still change the slot after a check.
@@ -153,37 +173,26 @@ bool Reader::copy_and_check(const Slot& slot, ReceiveRequest& receive) {
   const Bytes copy{buffer.layout ? scratch_.data() : buffer.base + receive.arrived_bytes,
                    slot.bytes};
   std::memcpy(copy.data(), config_.device->landing_slot(index_of(slot)).data(), copy.size());
-  // The tag has crossed the links in the clear, so the time that comparing takes betrays nothing.
-  const bool is_authentic =
-      tag_of_piece(config_.key, slot.peer, slot.exposed.tag_number, copy) == slot.exposed.tag;
-  if (is_authentic && buffer.layout) buffer.write(receive.arrived_bytes, copy);
-  return is_authentic;
+  if (!is_authentic(slot, copy)) return false;
+  if (buffer.layout) buffer.write(receive.arrived_bytes, copy);
+  return true;
+}
+
+// The tag has crossed the links in the clear, so the time that comparing takes betrays nothing.
+bool Reader::is_authentic(const Slot& slot, ConstBytes piece) const {
+  return tag_of_piece(config_.key, slot.peer, slot.exposed.tag_number, piece) == slot.exposed.tag;
 }
 
 bool Reader::request_pieces(Source& source, Time now) {
+  if (source.trial) return source.pieces.empty() && request(source, *source.trial, 0, {}, now);
   bool has_requested = false;
   while (source.unrequested && source.pieces.size() < config_.limits.slots_per_peer) {
-    const auto slot = std::ranges::find(slots_, State::kFree, &Slot::state);
-    if (slot == slots_.end()) {
-      SLUICE_MARK("rdma: a receive waited for a slot");
-      break;
-    }
     const ReceiveRequest& receive = *source.unrequested;
-    const PieceRequest request{
-        source.requested_bytes,
-        std::min<std::uint64_t>(config_.limits.piece_bytes,
-                                receive.pulled_bytes - source.requested_bytes)};
-    const PacketHeader header{.kind = PacketKind::kExpose,
-                              .urgency = Urgency::kUrgent,
-                              .destination = source.peer,
-                              .context = receive.matched.context,
-                              .id = receive.id,
-                              .amount = ++last_serial_};
-    if (!owner_.send_packet(header, std::as_bytes(std::span(&request, 1)))) break;
-    *slot = {State::kRequested, source.peer, header.context, header.amount, request.bytes};
-    if (source.pieces.empty()) source.last_progress = now;
-    source.pieces.push_back(&*slot);
-    source.requested_bytes += request.bytes;
+    const PieceRequest part{source.requested_bytes,
+                            std::min<std::uint64_t>(config_.limits.piece_bytes,
+                                                    receive.pulled_bytes - source.requested_bytes)};
+    if (!request(source, receive.matched.context, receive.id, part, now)) break;
+    source.requested_bytes += part.bytes;
     if (source.requested_bytes == receive.pulled_bytes) {
       source.unrequested = ReceiveList::next(receive);
       source.requested_bytes = 0;
@@ -193,9 +202,35 @@ bool Reader::request_pieces(Source& source, Time now) {
   return has_requested;
 }
 
+bool Reader::request(Source& source, ContextId context, std::uint32_t id, const PieceRequest& part,
+                     Time now) {
+  const auto slot = std::ranges::find(slots_, State::kFree, &Slot::state);
+  if (slot == slots_.end()) {
+    SLUICE_MARK("rdma: a receive waited for a slot");
+    return false;
+  }
+  const PacketHeader header{.kind = PacketKind::kExpose,
+                            .urgency = Urgency::kUrgent,
+                            .destination = source.peer,
+                            .context = context,
+                            .id = id,
+                            .amount = ++last_serial_};
+  if (!owner_.send_packet(header, std::as_bytes(std::span(&part, 1)))) return false;
+  const std::size_t bytes =
+      source.trial ? bulk::trial_filler(config_.limits.piece_bytes).size() : part.bytes;
+  *slot = {State::kRequested, source.peer, context, header.amount, bytes};
+  if (source.pieces.empty()) source.last_progress = now;
+  source.pieces.push_back(&*slot);
+  return true;
+}
+
 bool Reader::release_unwanted() {
-  if (!has_unwanted_) return false;
   bool has_released = false;
+  for (; !failed_trials_.empty(); failed_trials_.pop_back()) {
+    if (!release(failed_trials_.back())) return has_released;
+    has_released = true;
+  }
+  if (!has_unwanted_) return has_released;
   for (Slot& slot : slots_) {
     if (slot.state != State::kUnwanted) continue;
     if (!release(slot)) return has_released;
@@ -206,7 +241,7 @@ bool Reader::release_unwanted() {
   return has_released;
 }
 
-// This promises that no read of the piece is under way, or ever will be.
+// For a piece of a message, this promises that no read of it is under way, or ever will be.
 bool Reader::release(const Slot& slot) {
   return owner_.send_packet({.kind = PacketKind::kConceal,
                              .urgency = Urgency::kUrgent,
@@ -217,18 +252,25 @@ bool Reader::release(const Slot& slot) {
 }
 
 // After an error, the sender's side of the read may still be running. So a failed piece is not
-// released, any more than an abandoned one.
+// released, any more than an abandoned one. A trial's piece is, because the filler may be read at
+// any time, and because no send will complete and so free the piece's place.
 void Reader::give_up(Source& source, Time now) {
-  Retry& retry = retries_[source.peer];
-  if (!source.has_failed && source.pieces.front()->state == State::kRequested) {
+  const bool was_on_trial = std::exchange(source.trial, std::nullopt).has_value();
+  if (source.has_failed) {
+    health_.on_error(source.peer, now);
+  } else if (source.pieces.front()->state == State::kRequested) {
     SLUICE_MARK("rdma: a sender did not answer");
-  } else if (!source.has_failed) {
+    health_.on_error(source.peer, now);
+  } else if (was_on_trial) {
+    health_.on_silent_trial(source.peer, now);
+  } else {
     SLUICE_MARK("rdma: the fabric fell silent");
-    retry.after = std::max(retry.after, kRetriesSkippedAfterSilence * timing_.first_retry);
+    health_.on_silent_message(source.peer, now);
   }
-  retry.after = std::clamp(2 * retry.after, timing_.first_retry, timing_.longest_retry);
-  retry.at = now + retry.after;
   for (Slot* slot : source.pieces) {
+    if (was_on_trial && (slot->state == State::kReading || slot->state == State::kFailed)) {
+      failed_trials_.push_back(*slot);
+    }
     slot->state = slot->state == State::kReading  ? State::kAbandoned
                   : slot->state == State::kFailed ? State::kFree
                                                   : State::kUnwanted;

@@ -7,12 +7,12 @@
 
 #include <deque>
 #include <list>
-#include <unordered_map>
 #include <vector>
 
 #include "protocol/common/rank_counters.h"
 #include "protocol/rank/bulk/bulk_limits.h"
 #include "protocol/rank/bulk/bulk_path.h"
+#include "protocol/rank/bulk/path_health.h"
 #include "protocol/rank/bulk/rdma/config.h"
 #include "protocol/rank/bulk/rdma/piece.h"
 
@@ -28,14 +28,15 @@ class Reader {
         owner_(owner),
         fallback_(fallback),
         counters_(counters),
-        slots_(config.limits.landing_slots) {}
+        slots_(config.limits.landing_slots),
+        health_(timing) {}
 
-  // False while the sender is being left alone after a failure.
+  // False while the sender is being left alone after a failure, or has yet to pass a trial.
   bool fetch(ReceiveRequest& receive, Time now);
   // Throws ProtocolViolation.
   void on_answer(const PacketHeader& header, ConstBytes payload);
 
-  bool is_idle() const { return sources_.empty() && !has_unwanted_; }
+  bool is_idle() const { return sources_.empty() && !has_unwanted_ && failed_trials_.empty(); }
   // Checks at most one piece from each peer. True if anything happened.
   bool advance(Time now, Device::Outlook& outlook);
   Time deadline() const;
@@ -71,18 +72,20 @@ class Reader {
     std::deque<Slot*> pieces;               // oldest first
     Time last_progress{};
     bool has_failed = false;
-  };
-  struct Retry {
-    Time at{};
-    Duration after{};
+    std::optional<ContextId> trial;  // while it is on trial it has no receives, and one piece
   };
 
+  void start_trial(RankId peer, ContextId context);
   bool take_ended_reads();
   bool make_room_for_reads();
   bool start_reads(Source& source);
   bool deliver_piece(Source& source, Time now);
+  void end_trial(Source& source, const Slot& slot);
   bool copy_and_check(const Slot& slot, ReceiveRequest& receive);
+  bool is_authentic(const Slot& slot, ConstBytes piece) const;
   bool request_pieces(Source& source, Time now);
+  bool request(Source& source, ContextId context, std::uint32_t id, const PieceRequest& part,
+               Time now);
   bool release_unwanted();
   bool release(const Slot& slot);
   void give_up(Source& source, Time now);
@@ -97,8 +100,9 @@ class Reader {
   RankCounters& counters_;
   std::vector<Slot> slots_;
   std::list<Source> sources_;  // the next to get a free slot comes first
-  std::unordered_map<RankId, Retry> retries_;
-  std::vector<std::byte> scratch_;  // one piece, for a buffer that is not contiguous
+  bulk::PathHealth health_;
+  std::vector<Slot> failed_trials_;  // whose senders have yet to be told
+  std::vector<std::byte> scratch_;   // one piece, for a buffer that is not contiguous
   std::uint64_t last_serial_ = 0;
   bool has_unwanted_ = false;
   bool is_stopped_ = false;

@@ -225,6 +225,29 @@ TEST(TcpPath, APeerWhoseConnectionFellSilentIsLeftAloneForLong) {
   EXPECT_EQ(time_until_next_dial(pair), 32s);
 }
 
+TEST(TcpPath, OnlyOneMessageWaitsForASilentPathUntilThatHasHealed) {
+  ConnectedPair pair;
+  pair.window = 0;
+  const Transfer first(pair);
+  for (int second = 0; second < 100; ++second) {
+    pair.now += 1s;
+    const Transfer transfer(pair);
+    pair.run();  // the clock stands still meanwhile
+    ASSERT_TRUE(first.has_succeeded() && transfer.has_succeeded()) << second;
+  }
+  EXPECT_EQ(pair.dials, 3U);  // at 0, 33 and 98 s
+  EXPECT_EQ(first.counters().bulk_connections_lost, 1U);
+
+  pair.window = 30;  // so that the trial's frame leaves in parts
+  pair.now += 64s;
+  for (const std::size_t bytes_by_tcp : {std::size_t{0}, kBytes}) {
+    const Transfer transfer(pair);
+    pair.run(60);
+    ASSERT_TRUE(transfer.has_succeeded());
+    EXPECT_EQ(transfer.counters().bulk_bytes_by_tcp, bytes_by_tcp);
+  }
+}
+
 TEST(TcpPath, AnAuthenticPullBeyondTheBufferEndsTheJob) {
   ConnectedPair pair;
   const Transfer transfer(pair);
