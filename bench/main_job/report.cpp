@@ -33,6 +33,10 @@ Json figures_of(const Report& report) {
       {"burst_mb", collected_mb / step_count},
       {"intake_receiving_mb_s", collected_mb / timings.intake.receiving_seconds},
       {"intake_burst_mb_s", collected_mb / timings.intake.burst_seconds},
+      {"compute_ms", timings.phases.compute / step_count * 1e3},
+      {"halo_ms", timings.phases.halo / step_count * 1e3},
+      {"results_ms", timings.phases.results / step_count * 1e3},
+      {"reduction_ms", timings.phases.reduction / step_count * 1e3},
       {"peak_memory_mb", report.peak_memory_bytes / 1e6},
       {"startup_s", report.startup_seconds},
       {"digest", fmt::format("{:016x}", report.digest)},
@@ -66,6 +70,8 @@ void print(const Report& report) {
              figure("step_p50_ms"), figure("step_p99_ms"), figure("step_max_ms"));
   fmt::print("  busiest collector   {:.2f} MB a step: {:.0f} MB/s receiving, {:.0f} MB/s overall\n",
              figure("burst_mb"), figure("intake_receiving_mb_s"), figure("intake_burst_mb_s"));
+  fmt::print("  its mean step       compute {:.3f} ms, halo {:.3f}, results {:.3f}, sum {:.3f}\n",
+             figure("compute_ms"), figure("halo_ms"), figure("results_ms"), figure("reduction_ms"));
   if (report.longest_stall_seconds) {
     fmt::print("  bystanders          stalled for at most {:.1f} ms\n", figure("longest_stall_ms"));
   }

@@ -3,6 +3,7 @@
 #include <array>
 #include <chrono>
 #include <thread>
+#include <utility>
 
 #include "common/payload.h"
 
@@ -64,15 +65,26 @@ Timings TimestepLoop::run_timed_steps() {
     last = now;
   }
   MPI_Bcast(&timings.intake, sizeof timings.intake, MPI_BYTE, traffic_.rank_of(0), group_.comm);
+  MPI_Bcast(&timings.phases, sizeof timings.phases, MPI_BYTE, traffic_.rank_of(0), group_.comm);
   return timings;
 }
 
 void TimestepLoop::run_step(Timings& timings) {
   ++step_;
   if (options_.rest_ms > 0) stay_away_until(MPI_Wtime() + options_.rest_ms / 1e3);
+  double phase_began = MPI_Wtime();
+  const auto end_phase = [&](double& total) {
+    const double now = MPI_Wtime();
+    total += now - std::exchange(phase_began, now);
+  };
   compute(options_.compute_iterations);
+  end_phase(timings.phases.compute);
   const std::uint64_t halo_digest = halo_.swap(step_);
-  reduce(halo_digest + exchange_results(timings));
+  end_phase(timings.phases.halo);
+  const std::uint64_t results_digest = exchange_results(timings);
+  end_phase(timings.phases.results);
+  reduce(halo_digest + results_digest);
+  end_phase(timings.phases.reduction);
   if (options_.progress && group_.rank == 0 && MPI_Wtime() >= progress_due_) {
     fmt::print("step {}\n", step_);
     std::fflush(stdout);

@@ -15,9 +15,18 @@ struct Intake {
   double burst_seconds = 0;      // the same, with the lateness before it
 };
 
+// Seconds spent in each part of the timed steps, waiting included.
+struct Phases {
+  double compute = 0;
+  double halo = 0;
+  double results = 0;
+  double reduction = 0;
+};
+
 struct Timings {
   std::vector<double> step_seconds;  // on rank 0
   Intake intake;                     // of the busiest collector
+  Phases phases;                     // likewise, since every other rank waits for it
 };
 
 // One working rank. All calls are collective.

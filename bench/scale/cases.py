@@ -5,11 +5,20 @@ So a small cluster rehearses a large one, with fewer senders that each send more
 """
 
 from dataclasses import dataclass, replace
+from pathlib import Path
 
 FULL_RANKS = 4096  # floods are given in results per rank for a job of this size
 CURVE_SIZES = (8, 32, 128, 256, 512)
 # This leaves about 3.5 MB of the 64 MiB pool. Without the rest, steps would share one recovery.
 NEARLY_FULL = "--prefill 56M --rest-ms 25"
+
+
+@dataclass(frozen=True)
+class Rule:
+    """One of the runtimes that take turns at the same case."""
+    name: str
+    build: Path  # gives bin/sluice and lib/; the programs are always those of --build
+    sluice_options: str = ""
 
 
 @dataclass(frozen=True)
@@ -24,7 +33,7 @@ class Case:
     sluice_options: str = ""
     round: int = 0  # of a case that is repeated
     patience: float = 25  # it has hung if it prints nothing for this long
-    rule: str = ""  # of a case that compares rules of recovery: default, strict or old
+    rule: Rule | None = None  # of a case that compares rules
     program: str = "main_job"
     pause_seconds: float = 0  # for each machine that gets a cue from the stopwatch
     spares_a_core: bool = False  # the ranks keep off the machine's last core
@@ -32,7 +41,7 @@ class Case:
     @property
     def name(self):
         turn = f".{self.round}" if self.round else ""
-        return f"{self.kind}-{self.machines}{turn}" + (f"-{self.rule}" if self.rule else "")
+        return f"{self.kind}-{self.machines}{turn}" + (f"-{self.rule.name}" if self.rule else "")
 
     @property
     def is_netfloor(self):
@@ -109,6 +118,10 @@ def netfloor(machines):
                 time_limit=gives_up_by_itself)
 
 
+def startup(machines, ranks):
+    return Case("startup", machines, ranks, "--burst 0", 2, 0.1, 2, patience=60)
+
+
 def curve_point(machines, lateness):
     ranks = ranks_for(machines)
     flood = f"{Workloads(ranks, lateness).incast(1, 150)} {NEARLY_FULL}"
@@ -126,7 +139,7 @@ def at_full_size(machines, ranks, lateness):
     if machines <= 32:  # where direct is the default
         variants["relayed"] = "--routing relayed"
     return [
-        Case("startup", machines, ranks, "--burst 0", 2, 0.1, 2, patience=60),
+        startup(machines, ranks),
         Case("incast-prefilled", machines, ranks, f"{nearly_full} --collect-at-end", 130, 0.55, 85),
         Case("incast-empty", machines, ranks, f"{load.incast(3, 900)} --collect-at-end", 40, 1.3, 55),
         Case("incast-at-root", machines, ranks, nearly_full, 50, 0.55, 33),
@@ -174,8 +187,9 @@ def hold(machines, ranks, lateness, seconds):
     return Case("hold", machines, ranks, flood, 1_000_000, 0.5, seconds, "--grace 60", patience=90)
 
 
-def series(machines, ranks, lateness):
+def full_series(options):
     """Largest first, so that a machine that has nothing to do has nothing more to wait for."""
+    machines, ranks, lateness = options.machines, options.ranks, options.lateness
     middle = min(machines, 512)
     cases = at_full_size(machines, ranks, lateness) + main_job(middle, lateness)
     if middle < machines:
@@ -190,9 +204,9 @@ def series(machines, ranks, lateness):
 def under_each_rule(case, rules):
     """The other rules are only there for comparison, so they get half as many steps."""
     def under(rule):
-        steps = case.steps if rule == "default" or case.pause_seconds else case.steps // 2
-        return replace(case, rule=rule, steps=steps,
-                       sluice_options="--recovery strict" if rule == "strict" else "")
+        is_whole = rule.name == "default" or case.pause_seconds
+        return replace(case, rule=rule, steps=case.steps if is_whole else case.steps // 2,
+                       sluice_options=rule.sluice_options)
 
     return [under(rule) for rule in rules]
 
@@ -227,3 +241,21 @@ def recovery_series(options):
     control = replace(stopwatch, kind="no-overflow", sluice_options="--pool 256M")
     return [*starts, *(each for case in compared + once for each in under_each_rule(case, options.rules)),
             control, netfloor(machines)]
+
+
+def speed_series(options):
+    """The main job with eight ranks a machine, under each rule in turn. All the turns of a case have
+    the same steps, so their digests must agree. Each turn has new data."""
+    machines = options.machines
+    ranks = 8 * machines
+    load = Workloads(ranks, options.lateness)
+    compared = [
+        Case("main", machines, ranks, f"{load.burst(4)} --warmup 2", 20, 0.6, 60, patience=60),
+        Case("main-halos", machines, ranks, "--burst 0 --warmup 2", 30, 0.02 + machines / 4000, 30,
+             patience=60),
+        Case("main-every", machines, ranks, f"{load.burst(4)} {load.late(600)}", 8, 1, 60, patience=60)]
+    in_turns = [replace(case, round=turn, rule=rule, sluice_options=rule.sluice_options,
+                        job_options=f"{case.job_options} --seed {turn}")
+                for turn in range(1, options.turns + 1) for case in compared for rule in options.rules]
+    intake = Case("main-intake", machines, ranks, load.intake(machines), 10, 0.02 + machines / 900, 7)
+    return [startup(machines, ranks), *in_turns, intake, netfloor(machines)]

@@ -71,7 +71,7 @@ def record_of(run, socket_peaks):
                "join_s": run.joined_at and round(run.joined_at - run.started_at, 2),
                "job": job, "report": report_of(run)}
     if case.rule:
-        record["rule"] = case.rule
+        record["rule"] = case.rule.name
     if case.program == "stopwatch":
         record |= {"job": None, "stopwatch": with_verdicts(job, record["report"])}
         if any(each["is_wrong"] for each in (record["stopwatch"] or {}).get("rounds", [])):

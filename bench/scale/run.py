@@ -43,7 +43,7 @@ class Run:
 
     def sluice_command(self):
         case, options = self.case, self.options
-        build = options.old_build if case.rule == "old" else options.build
+        build = case.rule.build if case.rule else options.build
         command = [build / "bin/sluice", "run", "-n", case.ranks, "--grace", 1]
         if options.local:
             command += ["--local-nodes", case.machines]

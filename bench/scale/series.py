@@ -14,7 +14,6 @@ import record
 import watch
 from run import Run
 
-RULES = ("default", "strict", "old")
 POLL_SECONDS = 0.05
 LOOK_AHEAD_AFTER = 10  # seconds in a join
 
@@ -23,7 +22,7 @@ def parse_options():
     parser = argparse.ArgumentParser(description=__doc__)
     add = parser.add_argument
     add("globs", nargs="*", metavar="CASE_GLOB", help="default: all but hold")
-    add("--series", choices=("full", "recovery"), default="full")
+    add("--series", choices=("full", "recovery", "speed"), default="full")
     add("--skip", action="append", default=[], metavar="CASE_GLOB")
     add("--from", dest="first", metavar="CASE", help="take up the series at this case")
     add("--list", action="store_true", help="only print the cases and their times")
@@ -45,9 +44,11 @@ def parse_options():
     add("--hold-seconds", type=float, default=45)
     add("--first-join", type=float, default=310, metavar="SECONDS",
         help="how long the first case may take to start")
-    add = parser.add_argument_group("for --series recovery").add_argument
+    add = parser.add_argument_group("for --series recovery and speed").add_argument
     add("--old-build", type=Path, help="an older build, whose bin/sluice and lib/ take turns too")
-    add("--rules", type=lambda text: text.split(","), default=RULES, help=f"some of {','.join(RULES)}")
+    add("--trial", action="append", default=[], metavar="NAME=BUILD[ OPTIONS]",
+        help="one more rule, such as 'wide=build --tree-radix 32'")
+    add("--rules", type=lambda text: text.split(","), help="some of default,strict,old and the trials")
     add("--turns", type=int, default=3)
     add("--paused", type=lambda text: [int(word) for word in text.split(",")], metavar="MACHINE,...",
         help="each is paused across one overflow; default: 1, in the tree's interior, and a leaf")
@@ -57,11 +58,25 @@ def parse_options():
     if options.machines < 2:
         parser.error("--machines must be at least 2")
     options.ranks = options.ranks or cases.ranks_for(options.machines)
-    if set(options.rules) - set(RULES):
-        parser.error(f"--rules takes some of {','.join(RULES)}")
-    options.rules = [rule for rule in options.rules if rule != "old" or options.old_build]
+    rules = known_rules(options)
+    if set(options.rules or []) - set(rules):
+        parser.error(f"--rules takes some of {','.join(rules)}")
+    options.rules = [rules[name] for name in options.rules or rules]
     options.paused = options.paused or [1, options.machines // 3]
     return options
+
+
+def known_rules(options):
+    rules = [cases.Rule("default", options.build)]
+    if options.series == "recovery":
+        rules.append(cases.Rule("strict", options.build, "--recovery strict"))
+    if options.old_build:
+        rules.append(cases.Rule("old", options.old_build))
+    for trial in options.trial:
+        name, _, rest = trial.partition("=")
+        build, _, sluice_options = rest.partition(" ")
+        rules.append(cases.Rule(name, Path(build), sluice_options))
+    return {rule.name: rule for rule in rules}
 
 
 def is_wanted(case, options):
@@ -79,8 +94,8 @@ def is_wanted(case, options):
 
 def make_plan(options):
     """The wanted cases, each with its port."""
-    series = cases.recovery_series(options) if options.series == "recovery" else \
-        cases.series(options.machines, options.ranks, options.lateness)
+    series = {"full": cases.full_series, "recovery": cases.recovery_series,
+              "speed": cases.speed_series}[options.series](options)
     everything = [case.shortened(options.length) for case in series]
     everything.insert(1, cases.hold(options.machines, options.ranks, options.lateness,
                                     options.hold_seconds))
@@ -109,7 +124,7 @@ def print_plan(plan):
 
 def check_programs(plan, options):
     programs = [options.build / "bin/sluice", options.netfloor, options.mpich_job,
-                options.old_build and options.old_build / "bin/sluice",
+                *(rule.build / "bin/sluice" for rule in options.rules),
                 *{options.build / "bench" / case.program for case, _ in plan}]
     for program in programs:
         if program and not os.access(program, os.X_OK):

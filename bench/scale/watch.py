@@ -79,7 +79,9 @@ def case_line(record):
     parts = []
     if job := record.get("job"):
         parts.append("{steps} steps, p50 {step_p50_ms:.1f} ms, intake {intake_burst_mb_s:.0f} MB/s, "
-                     "start {launch_to_init_s:.1f} s, digest {digest:.6}".format(**job))
+                     "start {launch_to_init_s:.1f} s, digest {digest:.6}, collector's step "
+                     "{compute_ms:.0f} + {halo_ms:.0f} + {results_ms:.0f} + {reduction_ms:.0f} ms"
+                     .format(**job))
     parts += measured_parts([record]) + record.get("lines", [])[-1:]
     if not record["ok"]:
         why = record["stopped"] or f"exit code {record['exit_code']}"
