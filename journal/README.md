@@ -19,7 +19,8 @@ The *starting design* is the sketch on paper from which the project began.
 | [fence](fence.md) | a recovery that goes on without a few frozen machines, and why some are still slow |
 | [frozen-senders](frozen-senders.md) | credit, slots and offers that a frozen machine holds |
 | [shared-flows](shared-flows.md) | keeping a busy or full rank from holding up its neighbours |
-| [a-thousand-machines](a-thousand-machines.md) | the large run: what it showed, and what went wrong |
+| [a-thousand-machines](a-thousand-machines.md) | the first large run: what it showed, and what went wrong |
+| [second-thousand](second-thousand.md) | the second: why some recoveries are still slow, and why the main job gained nothing |
 | [direct-links](direct-links.md) | which pairs of machines get a direct link, and when they lose it |
 | [routing-and-radix](routing-and-radix.md) | relays or direct links, the tree's radix, global or local recovery |
 | [status](status.md) | seeing into a job with silent machines, and proving a deadlock |

@@ -1,6 +1,7 @@
 # A thousand machines
 
-The figures are in [docs/scale.md](../docs/scale.md). This is what we expected, and what went wrong.
+This was the first run, with the recovery that waited for every machine. Its figures are in
+`bench/results/2027-01-04-1000.jsonl`, and [the second run](second-thousand.md) has its own entry. This is what we expected, and what went wrong.
 
 ## The model was off by five
 

@@ -73,4 +73,10 @@ for the sake of a short cut. Such a link now has no deadline, and its traffic st
 - **The idle end replaced a connection that the busy end was deliberately leaving alone,** on a path that drops long packets.
   A hello from the peer now counts as hearing from it, for this purpose only.
 
-None of this has been measured on the real network yet.
+## On the real network
+
+Five starts of five succeeded on 1,000 machines, in 2.0 to 2.7 s, with no paths opened beforehand. But that network was
+in a better state than the one that had failed, so the patience was hardly needed. It was needed once, on 256 machines, where
+one new machine could be reached by only some of the others. That start took 41 s, named the machine every 15 s, and succeeded.
+The next one was still waiting for a single link of the same machine after 30 s, and we replaced the machine. A start still needs every standing link, even one whose
+traffic could take another relay.

@@ -26,7 +26,7 @@ that need 1 ms to get their core (`--rank-skew-us 5000 --wake-us 1000`).
 | no refill for a flow that is waiting for a loan | 858 | 325 | 420 | 452 |
 | **kept: all that, but acknowledgements every 384 KiB as before** | 859 | 421 | **429** | **456** |
 
-So the model promises 1.38x, or 1.16x with slow ranks. **This has not been measured on real machines.** The model charges a long frame as one
+So the model promises 1.38x, or 1.16x with slow ranks. **[On 512 real machines it gained nothing](second-thousand.md#the-main-job-did-not-get-faster).** The model charges a long frame as one
 packet, so it probably flatters the merging of data at the relays. The small packets that are gone are gone on any network.
 
 The total that is lent has not changed, so neither has the drain. With a nearly full pool on 1,000 simulated machines a recovery takes 15 ms before and after,

@@ -97,7 +97,7 @@ which a correct program need not expect of its MPI library. Both can do harm on 
 hosts that are short of cores. The trial is in the history, as the commit "Try suspending the ranks while the job is stopped" and its revert.
 
 So the fence removes the wait for *a few* frozen machines, which is what it promises. It does not bring every recovery
-under 100 ms on this cluster, and we expect the same at 1,000 machines, where it has not been measured yet.
+under 100 ms on this cluster, and [it did not on 1,000 machines either](second-thousand.md).
 
 ## What it costs
 

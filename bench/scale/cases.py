@@ -251,6 +251,8 @@ def speed_series(options):
     load = Workloads(ranks, options.lateness)
     compared = [
         Case("main", machines, ranks, f"{load.burst(4)} --warmup 2", 20, 0.6, 60, patience=60),
+        Case("main-at-end", machines, ranks, f"{load.burst(4)} --warmup 2 --collect-at-end", 20, 0.6, 60,
+             patience=60),
         Case("main-halos", machines, ranks, "--burst 0 --warmup 2", 30, 0.02 + machines / 4000, 30,
              patience=60),
         Case("main-every", machines, ranks, f"{load.burst(4)} {load.late(600)}", 8, 1, 60, patience=60)]

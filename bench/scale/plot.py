@@ -1,45 +1,44 @@
-"""Recovery time, step time, links and memory against the number of machines."""
+"""How long recoveries take under the present rule and the old one: on the most machines, and by size."""
 
 from matplotlib.figure import Figure
 
-from results import Recoveries, agent_mebibytes, most_links, socket_mebibytes
+from results import Recoveries, listed_recoveries, pooled
 
-BLUE, ORANGE, RED = "#2a7fb8", "#d9822b", "#b3202c"
+BLUE, GREY, RED = "#2a7fb8", "#777777", "#b3202c"
+# A rule, the report's name for a time, and how its line is drawn.
+LINES = (("default", "total_ms", {"label": "with the fence", "color": BLUE}),
+         ("default", "strict_ms", {"label": "the same, strict time", "color": BLUE, "linestyle": ":"}),
+         ("old", "total_ms", {"label": "waiting for every machine", "color": GREY}))
 
-# A title, a scale, a limit, and lines: each a label and its figure, from the incasts or the main job.
-PANELS = (
-    ("Recovery in an incast, ms", "log", 100,
-     (("p50", lambda floods, _: Recoveries.of(floods).p50),
-      ("longest", lambda floods, _: Recoveries.of(floods).longest))),
-    ("Step of the main job, whose bursts grow with it, ms", "log", None,
-     (("p50", lambda _, plain: plain and plain["job"]["step_p50_ms"]),
-      ("p99", lambda _, plain: plain and plain["job"]["step_p99_ms"]))),
-    ("Links of the busiest machine", "linear", None,
-     (("in an incast", lambda floods, _: most_links(floods)),)),
-    ("Memory in an incast, MiB", "linear", 64,
-     (("largest agent", lambda floods, _: agent_mebibytes(floods)),
-      ("machine 0's sockets", lambda floods, _: socket_mebibytes(floods)))),
-)
+
+def draw_distribution(axes, incasts):
+    machines = max(size for size, _ in incasts)
+    for rule, time, style in LINES:
+        times = sorted(each[time] for each in listed_recoveries(incasts.get((machines, rule), [])))
+        axes.step(times, [100 * (i + 1) / len(times) for i in range(len(times))], where="post", **style)
+    axes.axvline(100, color=RED, linestyle="--", linewidth=1, label="the aim")
+    axes.set_title(f"Recoveries ended by then, % ({machines:,} machines)", loc="left")
+    axes.set_xlabel("ms")
+    axes.set_xlim(left=0)
+
+
+def draw_medians(axes, incasts):
+    for rule, time, style in LINES:
+        figures = Recoveries.strict if time == "strict_ms" else Recoveries.of
+        points = sorted((size, figures(runs).p50) for (size, name), runs in incasts.items() if name == rule)
+        axes.plot(*zip(*points), marker="o", **style)
+    axes.set_title("The median recovery, ms", loc="left")
+    axes.set_xticks(sorted({size for size, _ in incasts}))
+    axes.set_xlabel("machines, with four ranks each")
+    axes.set_ylim(bottom=0)
 
 
 def draw(results, path):
-    curve = results.curve()
-    sizes = [machines for machines, _, _ in curve]
-    figure = Figure(figsize=(10, 6.5), layout="constrained")
-    for axes, (title, scale, limit, lines) in zip(figure.subplots(2, 2).flat, PANELS):
-        for (label, figure_of), colour in zip(lines, (BLUE, ORANGE)):
-            points = [(machines, value) for machines, *runs in curve if (value := figure_of(*runs))]
-            axes.plot(*zip(*points), "o-", color=colour, label=label)
-        if limit:
-            axes.axhline(limit, color=RED, linestyle="--", linewidth=1, label="limit")
-        axes.set_title(title, loc="left")
-        axes.set_xscale("log", base=2)
-        axes.set_xticks(sizes, [f"{size:,}" for size in sizes])
-        axes.set_xlabel("machines, with four ranks each")
-        axes.set_yscale(scale)
-        axes.set_ylim(bottom=10 if scale == "log" else 0)
-        axes.yaxis.set_major_formatter("{x:,.0f}")
-        axes.minorticks_off()
+    incasts = {(machines, rule): runs
+               for (kind, machines, rule), runs in pooled(results.under_any_rule).items() if kind == "incast"}
+    figure = Figure(figsize=(10, 3.8), layout="constrained")
+    for axes, draw_panel in zip(figure.subplots(1, 2), (draw_distribution, draw_medians)):
+        draw_panel(axes, incasts)
         axes.spines[["top", "right"]].set_visible(False)
-        axes.legend(frameon=False)
+        axes.legend(frameon=False, loc="lower right")
     figure.savefig(path, dpi=110)

@@ -1,8 +1,7 @@
 #!/usr/bin/python3
-"""Prints the series' results as Markdown, or puts them between the marks in a document."""
+"""Prints the series' results as Markdown."""
 
 import argparse
-import re
 import statistics
 from pathlib import Path
 
@@ -10,7 +9,6 @@ import targets
 from results import (Recoveries, Results, Stopwatch, agent_mebibytes, is_excused, listed_recoveries,
                      most_links, phase_medians, pooled, resent_percent, socket_mebibytes)
 
-BEGIN, END = "<!-- tables -->", "<!-- end of tables -->"
 STALLS = {"timer": "its own timer fired {ms:.0f} ms late",
           "link": "its parent in the tree waited {ms:.0f} ms for it",
           "drain": "its data arrived {ms:.0f} ms after the stop"}
@@ -62,6 +60,8 @@ def rule_table(results):
     rows = []
     for (kind, machines, rule), runs in pooled(results.under_any_rule).items():
         strict, listed = Recoveries.strict(runs), listed_recoveries(runs)
+        if not listed:
+            continue
         rows.append([kind, machines, rule, *recovery_cells(runs), strict.p50, strict.p99, strict.longest,
                      strict.over_budget,
                      *(sum(run["report"].get(name, 0) for run in runs)
@@ -141,6 +141,21 @@ def job_table(title, runs):
                    run["report"]["links_peak"], run["job"]["digest"][:8]] for run in runs])
 
 
+def speed_table(results):
+    """The phases are the busiest collector's, and the means of all turns."""
+    phases = ("compute_ms", "halo_ms", "results_ms", "reduction_ms")
+    rows = []
+    for (kind, machines, rule), runs in pooled(results.under_any_rule).items():
+        if kind.startswith("main") and (jobs := [run["job"] for run in runs if run["ok"]]):
+            rows.append([kind, machines, rule,
+                         ", ".join(f"{3.6e6 / job['timesteps_per_hour']:.0f}" for job in jobs),
+                         " + ".join(f"{statistics.fmean(job[name] for job in jobs):.0f}" for name in phases),
+                         ", ".join(job["digest"][:6] for job in jobs)])
+    return table("The main job, in turn on the same machines",
+                 ["case", "machines", "rule", "mean step of each turn, ms",
+                  "compute + halo + results + sum", "digests"], rows)
+
+
 def curve_table(results):
     rows = [[machines, floods[0]["ranks"], *recovery_cells(floods), plain and plain["job"]["step_p50_ms"],
              most_links(floods), agent_mebibytes(floods), socket_mebibytes(floods),
@@ -179,7 +194,7 @@ def markdown(results):
         f"Measured at {labels}.\n\n" if labels else "",
         target_table(results), incast_table(results), rule_table(results), stopwatch_table(results),
         start_table(results), floor_tables(results),
-        job_table("The main job", latest_of(results, jobs)),
+        job_table("The main job", latest_of(results, jobs)), speed_table(results),
         job_table("Routing, tree radix and scope, against the defaults in the first row",
                   latest_of(results, settings, max(results.sizes("direct", "local"), default=None))),
         curve_table(results), mpich_table(results), failure_table(results), slow_table(results)])
@@ -188,18 +203,10 @@ def markdown(results):
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("results", type=Path, nargs="+", help="files of JSON lines, oldest first")
-    parser.add_argument("--into", type=Path, help=f"a document with the lines {BEGIN} and {END}")
-    parser.add_argument("--plot", type=Path, help="where to draw the curve")
+    parser.add_argument("--plot", type=Path, help="where to draw the recoveries of --series recovery")
     options = parser.parse_args()
     results = Results(options.results)
-    if options.into:
-        text, found = re.subn(f"{BEGIN}.*{END}", lambda _: f"{BEGIN}\n{markdown(results)}{END}",
-                              options.into.read_text(), flags=re.DOTALL)
-        if not found:
-            parser.error(f"{options.into} lacks the lines {BEGIN} and {END}")
-        options.into.write_text(text)
-    else:
-        print(markdown(results), end="")
+    print(markdown(results), end="")
     if options.plot:
         import plot  # only this needs matplotlib
 

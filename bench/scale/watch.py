@@ -91,4 +91,5 @@ def case_line(record):
 
 def pooled_lines(records):
     return [f"all {len(turns)} of {kind}-{machines} {rule}: {'; '.join(measured_parts(turns))}"
-            for (kind, machines, rule), turns in pooled(records).items() if len(turns) > 1]
+            for (kind, machines, rule), turns in pooled(records).items()
+            if len(turns) > 1 and listed_recoveries(turns)]
