@@ -99,7 +99,8 @@ struct Agent::Parts {
     if (segment.facts().cores == shm::CoreSupply::kForRanks)
       segment.facts().bound_to.confine_calling_thread();
     if (setup.rank_cpus.size() > 2) first_ranks_cpus = setup.rank_cpus.front();
-    os::prefer_prompt_wakeups();
+    if (!std::getenv("T_LAZY")) os::prefer_prompt_wakeups();
+    if (std::getenv("T_BATCH")) { sched_param p{}; sched_setscheduler(0, SCHED_BATCH, &p); }
     os::keep_freed_memory();
   }
   ~Parts() { loop.remove(bell.get()); }
