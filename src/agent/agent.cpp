@@ -99,8 +99,7 @@ struct Agent::Parts {
     if (segment.facts().cores == shm::CoreSupply::kForRanks)
       segment.facts().bound_to.confine_calling_thread();
     if (setup.rank_cpus.size() > 2) first_ranks_cpus = setup.rank_cpus.front();
-    if (!std::getenv("T_LAZY")) os::prefer_prompt_wakeups();
-    if (std::getenv("T_BATCH")) { sched_param p{}; sched_setscheduler(0, SCHED_BATCH, &p); }
+    os::prefer_prompt_wakeups();
     os::keep_freed_memory();
   }
   ~Parts() { loop.remove(bell.get()); }

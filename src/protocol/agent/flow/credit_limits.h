@@ -2,7 +2,6 @@
 #pragma once
 
 #include <algorithm>
-#include <cstdlib>
 
 #include "base/types.h"
 #include "protocol/common/pool_pressure.h"
@@ -50,13 +49,6 @@ struct CreditLimits {
     limits.lent_total = std::min(limits.lent_total, 2 * share);
     limits.lent_per_link = std::min(limits.lent_per_link, share);
     limits.largest_loan = std::min(limits.largest_loan, share / 2);
-    const auto kib = [](const char* name, std::uint64_t& value) {
-      if (const char* text = std::getenv(name)) value = std::strtoull(text, nullptr, 10) * kKiB;
-    };
-    kib("T_STANDING", limits.standing_total);
-    kib("T_LENT", limits.lent_total);
-    kib("T_LINK", limits.lent_per_link);
-    kib("T_LOAN", limits.largest_loan);
     return limits;
   }
 };
