@@ -56,7 +56,8 @@ A profile of the collector's machine, four seconds of each build, says where its
 So removing every copy and thread of ours could gain a quarter at most. A third of the tunnels' share is the kernel's search through the list of open tunnels, which is long on machine 0 just after the join.
 That is why we added the case with the collector on the last machine. It was no faster there, though.
 
-The idle time is ours. The new code lends a link a whole batch at once, and waits until the budget has room for one, so it probably keeps less on its way than the old code did. We tried four changes, each three times in turn:
+The idle time is ours. The new code lends a link a whole batch at once, and waits until the budget has room for one, so it probably keeps less on its way than the old code did. We tried four changes, each three times in turn. They are in the history, as the commit
+"Try other credit limits and an agent that does not preempt" and its revert.
 
 | a step, ms | turn 1 | turn 2 | turn 3 | mean |
 |---|---|---|---|---|

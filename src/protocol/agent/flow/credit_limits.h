@@ -22,7 +22,7 @@ struct CreditLimits {
   Duration heavy_tenure = std::chrono::seconds(1);
   Duration heavy_linger = std::chrono::milliseconds(300);  // before an unused link closes
   // Lent on request: in all, over any one link, and in one loan unless a packet needs more.
-  std::uint64_t lent_total = 4 * kMiB;
+  std::uint64_t lent_total = 8 * kMiB;
   std::uint64_t lent_per_link = 1 * kMiB;
   std::uint64_t largest_loan = 256 * kKiB;
   // Loans that a frozen machine holds stop counting against those two, up to this much.
@@ -30,14 +30,14 @@ struct CreditLimits {
   std::uint64_t overdue_per_link = 1 * kMiB;
   // Packets that have arrived for busy ranks, and no longer hold their credit. It is more than all
   // the standing and lent credit together, so one busy rank never needs more.
-  std::uint64_t set_aside_total = 16 * kMiB;
+  std::uint64_t set_aside_total = 20 * kMiB;
   // What a machine queues for its ranks while it waits for credit, split evenly among them.
   // With packets that are withheld from busy ranks it can come to twice this; see queue_quota.h.
   std::uint64_t queued_total = 8 * kMiB;
 
   std::uint64_t lent_total_under(PoolPressure pressure) const {
     if (pressure == PoolPressure::kLow) return lent_total;
-    return lent_total / (pressure == PoolPressure::kHigh ? 2 : 8);
+    return lent_total / (pressure == PoolPressure::kHigh ? 4 : 16);
   }
 
   // What is on its way when a pool overflows is sent in vain, so a small pool gets less.
@@ -46,7 +46,7 @@ struct CreditLimits {
     const std::uint64_t share = std::max<std::uint64_t>(pool_bytes / 32, 128 * kKiB);
     limits.standing_total = std::min(limits.standing_total, share);
     limits.standing_heavy = std::min(limits.standing_heavy, share / 2);
-    limits.lent_total = std::min(limits.lent_total, 2 * share);
+    limits.lent_total = std::min(limits.lent_total, 4 * share);
     limits.lent_per_link = std::min(limits.lent_per_link, share);
     limits.largest_loan = std::min(limits.largest_loan, share / 2);
     return limits;
