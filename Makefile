@@ -74,8 +74,9 @@ test-rdma: all
 	cd tests/rdma && $(unittest) -v test_verbs
 
 audit: all
-	@tools/install-packages test
+	@tools/install-packages test audit
 	tests/audit/audit.py
+	cd tests/audit/day && PYTHONPATH=../../support python3 -m unittest test_day
 
 # For example: make bench BENCH_OPTIONS='--quick main-16-tcp'
 bench: all
