@@ -8,6 +8,7 @@ The *starting design* is the sketch on paper from which the project began.
 | The protocol | |
 |---|---|
 | [admission-in-the-rank](admission-in-the-rank.md) | why the rank, not the agent, puts a message in the pool |
+| [channel-states](channel-states.md) | the states of a channel, and who may change each part of it |
 | [slots-and-rings](slots-and-rings.md) | the pool's allocator, and the size of the inboxes |
 | [matching-by-tag](matching-by-tag.md) | long queues index themselves |
 | [polling-many-patterns](polling-many-patterns.md) | probes over any number of patterns, in bounded memory |

@@ -274,3 +274,9 @@ That reviewer made the tightenings of D1, D5, S7, S10 and V1, and two changes to
 | | Change | Verdict |
 |---|---|---|
 | T1 | In libfabric's scene `silence`, ranks 1, 2 and 3 each sent one message in turn. That relied on rank 2's message waiting for a fabric that had just been silent, which is [the fault that was fixed](silent-paths.md). Ranks 1 and 2 now send at the same time, and rank 3 sends until two reads have ended. No assertion changed | Not reviewed yet. |
+
+## Planted bugs that followed the channel's states
+
+| | Change | Verdict |
+|---|---|---|
+| C1 | Five planted bugs patch lines that [were rewritten](channel-states.md): `accepted_behind_rejected`, `no_notice`, `rejected_message_dropped`, `resent_out_of_order` and `stale_number_cancelled`. Each now names the new line and plants the same fault. None had failed, and no `caught:` line changed | Not reviewed yet. |

@@ -1,15 +1,45 @@
-// A rank's channels, made on first use, and the way out for their packets.
+// A rank's channels, and the way out for their packets.
 #pragma once
 
 #include <memory>
 #include <vector>
 
 #include "protocol/rank/base/port.h"
-#include "protocol/rank/channel/channel.h"
 #include "protocol/rank/channel/endpoint_config.h"
+#include "protocol/rank/channel/inbound.h"
+#include "protocol/rank/channel/outbound.h"
 
 namespace sluice {
 
+enum class Lane : std::uint8_t { kProgram, kCollective };
+
+inline Lane lane_of(ContextId context) { return static_cast<Lane>(context & 1); }
+
+// What a rank knows about one peer on one lane, in each direction. Its size is constant: however
+// much a peer has to send, the backlog stays with that peer.
+struct Channel {
+  Channel(RankId to, Lane on, std::uint64_t first_sequence)
+      : peer(to), lane(on), out(first_sequence), in(first_sequence) {}
+
+  const RankId peer;
+  const Lane lane;
+  Outbound out;
+  Inbound in;
+
+  // Its places in the lists of channels that other classes keep.
+  ListHook<Channel> with_output{};     // Channels
+  ListHook<Channel> unacknowledged{};  // Sender
+  ListHook<Channel> held{};            // Episode
+  ListHook<Channel> to_examine{};      // Search
+};
+
+// Owns the channels. Most pairs of ranks never talk, so a channel is made on first use. It then
+// stays at its address for as long as the endpoint lives.
+//
+// The path to a peer may be full just when a packet is due, and a queue of such packets would have
+// no bound. So a packet that is due is only noted in its channel's state, and the channel is listed
+// with note_output(). Endpoint::pump() later has the Receiver and the Sender build the packets of
+// each listed channel, and send() writes them straight into the port's memory.
 class Channels {
  public:
   Channels(const EndpointConfig& config, Port& port)
@@ -23,16 +53,12 @@ class Channels {
     SLUICE_CHECK(peer >= 0 && index < table_.size());
     std::unique_ptr<Channel>& channel = table_[index];
     if (!channel) [[unlikely]] {
-      channel = std::make_unique<Channel>();
+      channel = std::make_unique<Channel>(peer, lane, counter_origin_);
       in_use_.push_back(channel.get());
-      channel->peer = peer;
-      channel->lane = lane;
-      channel->in.next_sequence = channel->out.next_sequence = counter_origin_;
     }
     return *channel;
   }
 
-  // Replies are never queued, only noted in their channel, so handling a packet needs no memory.
   using OutputQueue = IntrusiveList<Channel, &Channel::with_output>;
   void note_output(Channel& channel) { with_output_.include(channel); }
   OutputQueue& with_output() { return with_output_; }
@@ -45,11 +71,10 @@ class Channels {
     fill(*payload);
     header.source = self_;
     header.destination = channel.peer;
-    header.ack = on_wire(channel.in.next_sequence);
+    header.ack = channel.in.acks.next_expected();
     if (channel.lane == Lane::kCollective) header.flags |= kCollectiveLane;
     port_.commit(header);
-    channel.in.unacknowledged_slots = 0;
-    if (channel.in.ack_due <= header.urgency) channel.in.ack_due.reset();
+    channel.in.acks.note_packet_sent(header.urgency);
     ++packets_sent_;
     return true;
   }
@@ -64,6 +89,10 @@ class Channels {
   }
   bool send(Channel& channel, const PacketHeader& header) {
     return send(channel, header, 0, [](Bytes) {});
+  }
+  // The same, as a SendPacket.
+  auto sending_on(Channel& channel) {
+    return [this, &channel](const PacketHeader& header) { return send(channel, header); };
   }
 
   const Port& port() const { return port_; }

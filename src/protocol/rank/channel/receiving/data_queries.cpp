@@ -12,10 +12,8 @@ constexpr std::size_t kMostAtOnce = 64;
 // Receives with the same pattern can use each other's data, so they are counted together.
 bool DataQueries::has_room_for(const PostedEntry& receive) const {
   if (running_.size() == kMostAtOnce) return false;
-  const auto alike =
-      static_cast<std::size_t>(std::ranges::count_if(running_, [&](const Running& running) {
-        return running.channel->in.query.pattern == receive.pattern;
-      }));
+  const auto alike = static_cast<std::size_t>(std::ranges::count_if(
+      running_, [&](const Running& running) { return running.pattern == receive.pattern; }));
   std::size_t allowed = 0;
   const PostedEntry* entry = &receive;
   for (std::size_t looked = 0; entry && looked < kMostAtOnce && allowed <= alike; ++looked) {

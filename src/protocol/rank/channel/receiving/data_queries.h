@@ -7,14 +7,16 @@
 
 #include <vector>
 
-#include "protocol/rank/channel/channel.h"
+#include "protocol/rank/channel/channels.h"
 
 namespace sluice {
 
 class DataQueries {
  public:
   bool has_room_for(const PostedEntry& receive) const;
-  void on_started(const Channel& channel, Time now) { running_.push_back({&channel, now}); }
+  void on_started(const Channel& channel, const Pattern& pattern, Time now) {
+    running_.push_back({&channel, pattern, now});
+  }
   // The channel's query, which need not be a data query, has been answered or overridden.
   void on_ended(const Channel& channel);
 
@@ -25,6 +27,7 @@ class DataQueries {
  private:
   struct Running {
     const Channel* channel;
+    Pattern pattern;
     Time started;
   };
 

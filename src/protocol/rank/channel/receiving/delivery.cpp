@@ -31,7 +31,7 @@ void Delivery::from_sender(ReceiveRequest& receive, const Envelope& envelope, st
 
 void Delivery::fetch(ReceiveRequest& receive, std::uint64_t key) {
   ++fetches_running_;
-  ++channels_.get(receive.matched.source, lane_of(receive.matched.context)).in.fetches_running;
+  ++channels_.get(receive.matched.source, lane_of(receive.matched.context)).in.delivery.on_paths_;
   if (!paths_.fetch(receive, key)) on_fetch_ended(receive);
 }
 
@@ -39,15 +39,17 @@ void Delivery::fetch(ReceiveRequest& receive, std::uint64_t key) {
 // the sender.
 void Delivery::on_fetch_ended(ReceiveRequest& receive) {
   Channel& channel = channels_.get(receive.matched.source, lane_of(receive.matched.context));
+  DeliveryState& state = channel.in.delivery;
+  SLUICE_CHECK(state.on_paths_ > 0 && receive.arrived_bytes <= receive.pulled_bytes);
   --fetches_running_;
-  --channel.in.fetches_running;
+  --state.on_paths_;
   // The sender of a held channel ignores the news if it has not read the take yet.
-  if (receive.sender_was_told && !channel.in.held &&
-      channel.in.releases_due.size() < kMostDeferredReleases) {
+  if (receive.sender_was_told && !channel.in.hold.is_held() &&
+      state.releases_due_.size() < kMostDeferredReleases) {
     defer_release(channel, receive.id);
     return complete(receive, receive.matched);
   }
-  channel.in.pulls_due.push_back(receive);
+  state.clear_to_send_due_.push_back(receive);
   channels_.note_output(channel);
 }
 
@@ -60,7 +62,7 @@ void Delivery::defer_release(Channel& channel, std::uint32_t id) {
 
 void Delivery::send_deferred_releases() {
   for (const Release& release : deferred_) {
-    release.channel->in.releases_due.push_back(release.id);
+    release.channel->in.delivery.releases_due_.push_back(release.id);
     channels_.note_output(*release.channel);
   }
   deferred_.clear();
@@ -69,8 +71,9 @@ void Delivery::send_deferred_releases() {
 void Delivery::recall_chunks(RankId peer) {
   for (const Lane lane : {Lane::kProgram, Lane::kCollective}) {
     Channel& channel = channels_.get(peer, lane);
-    if (channel.in.pulls_due.empty() && channel.in.pulls_running.empty()) continue;
-    channel.in.recall_due = true;
+    DeliveryState& state = channel.in.delivery;
+    if (state.clear_to_send_due_.empty() && state.awaiting_chunks_.empty()) continue;
+    state.recall_is_due_ = true;
     channels_.note_output(channel);
   }
 }
@@ -82,12 +85,13 @@ void Delivery::complete(ReceiveRequest& receive, const Envelope& envelope) {
   mark_done(receive);
 }
 
-bool Delivery::send_pulls(Channel& channel) {
-  for (auto& ids = channel.in.releases_due; !ids.empty(); ids.pop_back()) {
+bool Delivery::send_due(Channel& channel) {
+  DeliveryState& state = channel.in.delivery;
+  for (auto& ids = state.releases_due_; !ids.empty(); ids.pop_back()) {
     const PacketHeader release{.kind = PacketKind::kClearToSend, .id = ids.back()};
     if (!channels_.send(channel, release)) return false;
   }
-  while (ReceiveRequest* receive = channel.in.pulls_due.front()) {
+  while (ReceiveRequest* receive = state.clear_to_send_due_.front()) {
     const std::uint64_t offset = receive->arrived_bytes;
     const bool needs_data = offset < receive->pulled_bytes;
     const bool resumes = needs_data && offset > 0;
@@ -100,25 +104,26 @@ bool Delivery::send_pulls(Channel& channel) {
     };
     if (!channels_.send(channel, header, resumes ? sizeof offset : 0, fill)) return false;
     if (resumes) SLUICE_MARK("delivery: chunks took over in the middle of a message");
-    channel.in.pulls_due.erase(*receive);
+    state.clear_to_send_due_.erase(*receive);
     if (needs_data) {
-      channel.in.pulls_running.push_back(*receive);
+      state.awaiting_chunks_.push_back(*receive);
     } else {
       complete(*receive, receive->matched);
     }
   }
-  return channels_.send_if_due(channel, channel.in.recall_due,
+  return channels_.send_if_due(channel, state.recall_is_due_,
                                {.kind = PacketKind::kRecall, .urgency = Urgency::kUrgent});
 }
 
 void Delivery::on_chunk(Channel& channel, const PacketHeader& header, ConstBytes data) {
-  ReceiveRequest* receive = channel.in.pulls_running.front();
+  DeliveryState& state = channel.in.delivery;
+  ReceiveRequest* receive = state.awaiting_chunks_.front();
   require_of_peer(receive && header.id == receive->id && header.amount == receive->arrived_bytes,
                   "chunk out of order");
   if (header.has(kRendezvous)) {
     SLUICE_MARK("delivery: chunks were broken off for a path");
     const std::uint64_t key = word_in(data);
-    return fetch(channel.in.pulls_running.pop_front(), key);
+    return fetch(state.awaiting_chunks_.pop_front(), key);
   }
   require_of_peer(data.size() <= receive->pulled_bytes - receive->arrived_bytes,
                   "chunk beyond what was cleared to send");
@@ -128,7 +133,7 @@ void Delivery::on_chunk(Channel& channel, const PacketHeader& header, ConstBytes
     counters_.bulk_bytes_by_agent += data.size();
   }
   if (receive->arrived_bytes == receive->pulled_bytes) {
-    complete(channel.in.pulls_running.pop_front(), receive->matched);
+    complete(state.awaiting_chunks_.pop_front(), receive->matched);
   }
 }
 

@@ -38,7 +38,8 @@ class Delivery {
   Time deadline() const { return deferred_.empty() ? kNever : deferred_until_; }
 
   void on_chunk(Channel& channel, const PacketHeader& header, ConstBytes data);
-  bool send_pulls(Channel& channel);
+  // Sends the channel's releases, clear-to-sends and recall. False if the path filled first.
+  bool send_due(Channel& channel);
 
  private:
   struct Release {

@@ -39,7 +39,7 @@ void Episode::on_reopened(Channel& channel) {
 std::uint64_t Episode::backlog_slots() const {
   std::uint64_t slots = 0;
   for (const Channel* channel = held_.front(); channel; channel = HeldChannels::next(*channel)) {
-    slots += channel->in.backlog_slots;
+    slots += channel->in.hold.backlog().slots;
   }
   return slots;
 }

@@ -43,7 +43,8 @@ PoolPressure Grants::pressure(bool program_is_away) const {
 
 void Grants::enqueue(Channel& channel) {
   const Turn turn{channel.lane, channel.peer};
-  if (channel.in.oldest_slots == 0) {  // takes have emptied the backlog: this reopens the channel
+  if (channel.in.hold.backlog().oldest_slots == 0) {
+    // Takes have emptied the backlog, and the end of an empty grant will reopen the channel.
     SLUICE_MARK("grant: empty, to reopen");
     waiting_.erase(turn);
     grant(channel, {});
@@ -100,16 +101,15 @@ void Grants::serve_waiting() {
     if (room == 0) return;
     const auto next = next_in_line();
     Channel& channel = *next->second;
+    const BacklogSize& backlog = channel.in.hold.backlog();
     const std::uint64_t fair_share =
         std::max(pool_.capacity() / (2 * (waiting_.size() + outstanding_)), kWorthwhileGrant);
     // A message that the pool could never hold gets its turn too, for its envelope alone.
-    const bool is_too_large = channel.in.oldest_slots > pool_.capacity() - headroom_;
-    const std::uint64_t least = is_too_large ? 1 : channel.in.oldest_slots;
+    const bool is_too_large = backlog.oldest_slots > pool_.capacity() - headroom_;
+    const std::uint64_t least = is_too_large ? 1 : backlog.oldest_slots;
     const std::uint64_t share =
-        is_too_large
-            ? least
-            : std::max(least,
-                       std::min({channel.in.backlog_slots, fair_share, pool_.capacity() / 4}));
+        is_too_large ? least
+                     : std::max(least, std::min({backlog.slots, fair_share, pool_.capacity() / 4}));
     // While other grants are bringing data in, wait until a whole share is free.
     if (room < (outstanding_ > 0 ? share : least)) return;
     if (turn_is_owed_ && follows_program()) SLUICE_MARK("grant: by turn, owed since a wildcard");
@@ -121,30 +121,26 @@ void Grants::serve_waiting() {
 }
 
 void Grants::grant(Channel& channel, const Grant& granted) {
-  Inbound& in = channel.in;
-  SLUICE_CHECK(in.held && in.request != Inbound::Request::kGrant);
-  in.request = Inbound::Request::kGrant;
-  in.request_due = true;
-  in.reserved_slots = granted.slots;
-  in.grants_envelope = granted.rendezvous;
-  in.grant_round = round_;
+  channel.in.hold.issue_grant(granted, round_);
   was_active_ = true;
   reserved_ += granted.slots;
+  SLUICE_CHECK(reserved_ <= pool_.free());  // a granted message cannot be refused
   ++outstanding_;
   channels_.note_output(channel);
 }
 
-void Grants::on_granted_message(Channel& channel, std::uint64_t slots) {
-  require_of_peer(slots <= channel.in.reserved_slots, "message beyond its grant");
-  channel.in.reserved_slots -= slots;
+void Grants::on_granted_message(std::uint64_t slots) {
+  SLUICE_CHECK(slots <= reserved_);
   reserved_ -= slots;
   was_active_ = true;
 }
 
-void Grants::on_grant_end(Channel& channel) {
-  reserved_ -= std::exchange(channel.in.reserved_slots, 0);
-  channel.in.request = Inbound::Request::kNone;
-  --(channel.in.grant_round == round_ ? outstanding_ : overdue_);
+void Grants::on_grant_end(const ReceiverHold::EndedGrant& ended) {
+  std::size_t& grants = ended.round == round_ ? outstanding_ : overdue_;
+  SLUICE_CHECK(grants > 0 && ended.unused_slots <= reserved_);
+  --grants;
+  reserved_ -= ended.unused_slots;
+  SLUICE_CHECK(reserved_ == 0 || outstanding_ + overdue_ > 0);
   was_active_ = true;
   ++completed_;
 }

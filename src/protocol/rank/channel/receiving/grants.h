@@ -30,8 +30,8 @@ class Grants {
   // When the outstanding grants become overdue, unless something is heard of one of them.
   Time deadline() const { return outstanding_ > 0 ? last_active_ + kReplyTimeout : kNever; }
 
-  void on_granted_message(Channel& channel, std::uint64_t slots);
-  void on_grant_end(Channel& channel);
+  void on_granted_message(std::uint64_t slots);
+  void on_grant_end(const ReceiverHold::EndedGrant& ended);
 
   // Not counting the overdue ones, on which nothing may wait.
   std::size_t outstanding() const { return outstanding_; }

@@ -20,7 +20,8 @@ const PostedEntry* earliest_receive_in(PostedQueue& posted, const Envelope& enve
 static_assert(sizeof(UnexpectedMessage) <= SlotArena::kHeadBytes);
 
 PostedQueue& Matcher::queue_of(RankId source, Lane lane) {
-  return source == kAnySource ? wildcards_[index(lane)] : channels_.get(source, lane).in.posted;
+  return source == kAnySource ? wildcards_[index(lane)]
+                              : channels_.get(source, lane).in.queues.posted_;
 }
 
 PostedQueue& Matcher::queue_for(const Pattern& pattern) {
@@ -33,7 +34,7 @@ void Matcher::post(PostedEntry& entry) {
 }
 
 ReceiveRequest* Matcher::earliest_receive(Channel& from, const Envelope& envelope) {
-  const PostedEntry* named = earliest_receive_in(from.in.posted, envelope);
+  const PostedEntry* named = earliest_receive_in(from.in.queues.posted_, envelope);
   const PostedEntry* wildcard = earliest_receive_in(wildcards_[index(from.lane)], envelope);
   const auto is_later = [&](const PostedEntry& entry) {
     return named && entry.number > named->number;
@@ -77,7 +78,7 @@ UnexpectedMessage& Matcher::store(Channel& from, const Envelope& envelope, Const
     std::memcpy(piece.data(), data.data() + offset, piece.size());
   });
   auto* message = new (pool_.head(chain)) UnexpectedMessage{.envelope = envelope, .slots = chain};
-  from.in.unexpected.push_back(*message);
+  from.in.queues.unexpected_.push_back(*message);
   unexpected_[index(from.lane)].push_back(*message);
   return *message;
 }
@@ -85,7 +86,7 @@ UnexpectedMessage& Matcher::store(Channel& from, const Envelope& envelope, Const
 UnexpectedMessage* Matcher::earliest_unexpected(const Pattern& pattern) {
   if (pattern.source == kAnySource) return earliest_from_any_source(pattern);
   return channels_.get(pattern.source, lane_of(pattern.context))
-      .in.unexpected.earliest_for(pattern);
+      .in.queues.unexpected_.earliest_for(pattern);
 }
 
 UnexpectedMessage* Matcher::earliest_from_any_source(const Pattern& pattern) {
@@ -102,9 +103,16 @@ UnexpectedMessage* Matcher::earliest_from_any_source(const Pattern& pattern) {
   return message;
 }
 
+UnexpectedMessage* Matcher::find_unexpected(const Channel& from, std::uint32_t id,
+                                            std::uint64_t sequence) {
+  return from.in.queues.unexpected_.find([&](const UnexpectedMessage& message) {
+    return message.id == id && (id != 0 || message.sequence == sequence);
+  });
+}
+
 void Matcher::unlink(UnexpectedMessage& message) {
   const Lane lane = lane_of(message.envelope.context);
-  channels_.get(message.envelope.source, lane).in.unexpected.erase(message);
+  channels_.get(message.envelope.source, lane).in.queues.unexpected_.erase(message);
   UnexpectedMessage*& last_misfit = bookmarks_[index(lane)].last_misfit;
   if (last_misfit == &message) last_misfit = message.in_lane.previous;
   unexpected_[index(lane)].erase(message);

@@ -30,6 +30,9 @@ class Matcher {
   // The caller has made sure of the room.
   UnexpectedMessage& store(Channel& from, const Envelope& envelope, ConstBytes data);
   UnexpectedMessage* earliest_unexpected(const Pattern& pattern);
+  // The message with this id or, if that is 0, the eager message with this number.
+  static UnexpectedMessage* find_unexpected(const Channel& from, std::uint32_t id,
+                                            std::uint64_t sequence);
   // Out of the queue, but still in its slots.
   void unlink(UnexpectedMessage& message);
   void copy_out(const UnexpectedMessage& message, const Buffer& buffer) const;

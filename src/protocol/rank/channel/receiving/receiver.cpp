@@ -108,8 +108,9 @@ void Receiver::on_packet(Channel& channel, const PacketHeader& header, ConstByte
     case PacketKind::kMessage:
       return on_message(channel, header, payload);
     case PacketKind::kGrantEnd:
+      return on_grant_end(channel, backlog_in(header));
     case PacketKind::kBacklogSize:
-      return on_backlog_report(channel, header);
+      return on_backlog_size(channel, backlog_in(header));
     case PacketKind::kOffer:
       if (header.has(kWantsAck)) demand_.on_sender_waiting();
       return search_.on_offer(channel, header, payload);
@@ -136,16 +137,17 @@ void Receiver::on_message(Channel& channel, const PacketHeader& header, ConstByt
   if (header.has(kWantsAck)) demand_.on_sender_waiting();
 
   if (header.has(kGranted)) {
-    require_of_peer(in.request == Inbound::Request::kGrant && !in.request_due, "no such grant");
-    grants_.on_granted_message(channel, pool_slots(header));
-    demand_.on_arrival(in.grants_envelope ? eager_slots(header.amount) : pool_slots(header));
+    in.hold.on_granted_message(pool_slots(header));
+    grants_.on_granted_message(pool_slots(header));
+    demand_.on_arrival(in.hold.grant().rendezvous ? eager_slots(header.amount)
+                                                  : pool_slots(header));
     if (header.id != 0) search_.on_left_backlog(channel, header.id);
     return accept(channel, header, payload,
                   matcher_.earliest_receive(channel, envelope_of(header)));
   }
   if (header.has(kWantsAck)) owe_ack(channel, Urgency::kUrgent);
   // Behind a rejected message everything is rejected, so that nothing overtakes its resend.
-  if (in.held || header.has(kTrimmed)) return reject(channel, header, payload);
+  if (in.hold.is_held() || header.has(kTrimmed)) return reject(channel, header, payload);
 
   ReceiveRequest* receive = matcher_.earliest_receive(channel, envelope_of(header));
   if (!receive && !grants_.admits(channel.lane, pool_slots(header), episode_.is_running())) {
@@ -153,18 +155,18 @@ void Receiver::on_message(Channel& channel, const PacketHeader& header, ConstByt
   }
   demand_.on_arrival(pool_slots(header));
   accept(channel, header, payload, receive);
-  in.unacknowledged_slots += pool_slots(header);
-  if (in.unacknowledged_slots >= kSlotsPerAck) owe_ack(channel, Urgency::kQuiet);
+  if (in.acks.add_unacknowledged(pool_slots(header)) >= kSlotsPerAck) {
+    owe_ack(channel, Urgency::kQuiet);
+  }
 }
 
 void Receiver::accept(Channel& channel, const PacketHeader& header, ConstBytes payload,
                       ReceiveRequest* receive) {
-  require_of_peer(header.sequence == on_wire(channel.in.next_sequence), "message out of order");
+  const std::uint64_t sequence = channel.in.acks.accept(header.sequence);
   const Envelope envelope = envelope_of(header);
   const bool has_data = !header.has(kRendezvous);
   require_of_peer(!has_data || payload.size() == envelope.bytes, "message of the wrong size");
   const std::uint64_t address = has_data ? 0 : word_in(payload);
-  const std::uint64_t sequence = channel.in.next_sequence++;
 
   if (!receive) {
     UnexpectedMessage& message =
@@ -181,16 +183,14 @@ void Receiver::accept(Channel& channel, const PacketHeader& header, ConstBytes p
 }
 
 void Receiver::reject(Channel& channel, const PacketHeader& header, ConstBytes payload) {
-  Inbound& in = channel.in;
   ++counters_.messages_rejected;
   if (!header.has(kRendezvous)) counters_.bytes_resent += payload.size();
-  if (in.held) {
+  const bool was_held = channel.in.hold.is_held();
+  channel.in.hold.reject(pool_slots(header));
+  if (was_held) {
     SLUICE_MARK("receive: rejected behind a rejected message");
-    in.backlog_slots += pool_slots(header);
     return;
   }
-  in.held = in.reject_due = true;
-  in.backlog_slots = in.oldest_slots = pool_slots(header);
   channels_.note_output(channel);
   demand_.begin_shortage(matcher_.pool().used());
   episode_.on_held(channel, !header.has(kTrimmed) && !header.has(kLate));
@@ -199,45 +199,38 @@ void Receiver::reject(Channel& channel, const PacketHeader& header, ConstBytes p
   publish_closed();
 }
 
-void Receiver::on_backlog_report(Channel& channel, const PacketHeader& header) {
-  Inbound& in = channel.in;
-  require_of_peer(in.held && !in.reject_due, "backlog report from an open channel");
-  in.backlog_slots = header.amount;
-  in.oldest_slots = header.id;
-  if (header.kind == PacketKind::kBacklogSize) {
-    if (in.request != Inbound::Request::kGrant) grants_.enqueue(channel);
-    return;
-  }
-  require_of_peer(in.request == Inbound::Request::kGrant && !in.request_due, "no such grant");
-  grants_.on_grant_end(channel);
+void Receiver::on_backlog_size(Channel& channel, const BacklogSize& backlog) {
+  channel.in.hold.on_backlog_size(backlog);
+  if (!channel.in.hold.has_grant()) grants_.enqueue(channel);
+}
+
+void Receiver::on_grant_end(Channel& channel, const BacklogSize& backlog) {
+  grants_.on_grant_end(channel.in.hold.on_grant_end(backlog));
   search_.on_grant_end(channel);
-  if (in.oldest_slots > 0) {
+  if (channel.in.hold.is_held()) {
     grants_.enqueue(channel);
     return search_.on_idle(channel);
   }
-  in.held = false;
   episode_.on_reopened(channel);
   search_.on_reopened(channel);
   check_shortage();
 }
 
 void Receiver::on_cancel_request(Channel& channel, std::uint32_t id, std::uint64_t sequence) {
-  require_of_peer(!channel.in.cancel_ack_due, "cancel request out of turn");
-  UnexpectedMessage* message = channel.in.unexpected.find([&](const UnexpectedMessage& unexpected) {
-    return unexpected.id == id && (id != 0 || unexpected.sequence == sequence);
-  });
+  require_of_peer(!channel.in.acks.owes_cancel_ack(), "cancel request out of turn");
+  UnexpectedMessage* message = Matcher::find_unexpected(channel, id, sequence);
   if (message) {
     if (id == 0) SLUICE_MARK("cancel: an eager message left the pool");
     matcher_.unlink(*message);
     release(*message);
   }
   if (id != 0) search_.on_left_backlog(channel, id);
-  channel.in.cancel_ack_due = {id, message != nullptr};
+  channel.in.acks.owe_cancel_ack(id, message != nullptr);
   channels_.note_output(channel);
 }
 
 void Receiver::owe_ack(Channel& channel, Urgency urgency) {
-  channel.in.ack_due = std::max(channel.in.ack_due.value_or(urgency), urgency);
+  channel.in.acks.owe_ack(urgency);
   channels_.note_output(channel);
 }
 
@@ -262,44 +255,14 @@ void Receiver::publish_closed() {
   if (std::exchange(closed_, closed) != closed) port_.set_closed(closed);
 }
 
-// The order matters: a clear-to-send follows its take, and so do the next request and the
-// acknowledgement of a cancel.
+// The order matters. A clear-to-send follows its take, and so do the next request and the
+// acknowledgement of a cancel. An acknowledgement that the sender is waiting for comes last, so
+// that it does not wake the sender before the rejection is there to read.
 bool Receiver::emit(Channel& channel) {
   Inbound& in = channel.in;
-  const Inbound::Take take = in.take_due.value_or(Inbound::Take{});
-  const Inbound::CancelAck cancel_ack = in.cancel_ack_due.value_or(Inbound::CancelAck{});
-  // An ack that the sender is waiting for must not wake it before the rejection is there to read.
-  return channels_.send_if_due(channel, in.reject_due,
-                               {.kind = PacketKind::kReject, .urgency = Urgency::kQuiet}) &&
-         channels_.send_if_due(channel, in.take_due,
-                               {.kind = PacketKind::kTake,
-                                .flags = take.had_data ? kWithData : PacketFlag{},
-                                .urgency = Urgency::kUrgent,
-                                .id = take.id}) &&
-         delivery_.send_pulls(channel) && send_request(channel) &&
-         channels_.send_if_due(channel, in.cancel_ack_due,
-                               {.kind = PacketKind::kCancelAck,
-                                .urgency = Urgency::kUrgent,
-                                .id = cancel_ack.id,
-                                .amount = cancel_ack.was_in_pool}) &&
-         channels_.send_if_due(
-             channel, in.ack_due,
-             {.kind = PacketKind::kAck, .urgency = in.ack_due.value_or(Urgency::kQuiet)});
-}
-
-bool Receiver::send_request(Channel& channel) {
-  Inbound& in = channel.in;
-  const PacketHeader grant{.kind = PacketKind::kGrant,
-                           .flags = in.grants_envelope ? kRendezvous : PacketFlag{},
-                           .urgency = Urgency::kUrgent,
-                           .amount = in.reserved_slots};
-  const PacketHeader query{.kind = PacketKind::kQuery,
-                           .flags = in.query.with_data ? kWithData : PacketFlag{},
-                           .urgency = Urgency::kUrgent,
-                           .context = in.query.pattern.context,
-                           .tag = in.query.pattern.tag};
-  return channels_.send_if_due(channel, in.request_due,
-                               in.request == Inbound::Request::kGrant ? grant : query);
+  const auto send = channels_.sending_on(channel);
+  return in.hold.send_rejection(send) && search_.send_take(channel) &&
+         delivery_.send_due(channel) && in.hold.send_request(send) && in.acks.send_due(send);
 }
 
 void Receiver::describe(EndpointStatus& status, bool with_peers) const {
@@ -310,8 +273,7 @@ void Receiver::describe(EndpointStatus& status, bool with_peers) const {
   if (!with_peers) return;
   for (const Channel* channel : channels_.in_use()) {
     const Inbound& in = channel->in;
-    if (!in.posted.empty() || !in.pulls_running.empty() || in.fetches_running > 0)
-      status.receives.add(channel->peer);
+    if (in.queues.has_posted() || in.delivery.awaits_data()) status.receives.add(channel->peer);
   }
   for (const Lane lane : {Lane::kProgram, Lane::kCollective}) {
     if (!matcher_.wildcard_queue(lane).empty()) status.receives = {kAnySource, 1};

@@ -44,7 +44,8 @@ class Receiver {
   void accept(Channel& channel, const PacketHeader& header, ConstBytes payload,
               ReceiveRequest* receive);
   void reject(Channel& channel, const PacketHeader& header, ConstBytes payload);
-  void on_backlog_report(Channel& channel, const PacketHeader& header);
+  void on_backlog_size(Channel& channel, const BacklogSize& backlog);
+  void on_grant_end(Channel& channel, const BacklogSize& backlog);
   void on_cancel_request(Channel& channel, std::uint32_t id, std::uint64_t sequence);
   void owe_ack(Channel& channel, Urgency urgency);
   void consume(UnexpectedMessage& message, ReceiveRequest& receive);
@@ -52,7 +53,6 @@ class Receiver {
   void check_shortage();
   bool serve_held_channels();
   void publish_closed();
-  bool send_request(Channel& channel);
 
   Port& port_;
   Channels& channels_;

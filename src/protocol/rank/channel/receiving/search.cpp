@@ -41,12 +41,12 @@ void Search::on_posted(const Pattern& pattern) {
   if (episode_.held().empty() || pattern.source == kAnySource)
     return;  // a wildcard must wait its turn
   Channel& channel = channels_.get(pattern.source, lane_of(pattern.context));
-  if (channel.in.held) to_examine_.include(channel);
+  if (channel.in.hold.is_held()) to_examine_.include(channel);
 }
 
 void Search::on_held(Channel& channel) {
-  channel.in.cursor = {};
-  channel.in.offer.reset();
+  channel.in.search.cursor_ = {};
+  channel.in.search.offer_.reset();
   to_examine_.include(channel);
 }
 
@@ -57,58 +57,57 @@ void Search::on_reopened(Channel& channel) {
 }
 
 void Search::on_left_backlog(Channel& channel, std::uint32_t id) {
-  if (channel.in.offer && channel.in.offer->id == id) channel.in.offer.reset();
+  std::optional<Offer>& offer = channel.in.search.offer_;
+  if (offer && offer->id == id) offer.reset();
   probes_.forget(channel.peer, id);
 }
 
-// False for the reply to a query that a grant has overridden, or a take has crossed.
-bool Search::accept_reply(Channel& channel) {
-  Inbound& in = channel.in;
+// Returns the query, unless a grant has overridden it or a take has crossed it.
+std::optional<Query> Search::accept_reply(Channel& channel) {
+  SearchState& state = channel.in.search;
   data_queries_.on_ended(channel);
-  if (in.request == Inbound::Request::kGrant) {
-    SLUICE_MARK("search: a grant overtook the answer");
-    return false;
-  }
-  require_of_peer(in.request == Inbound::Request::kQuery && !in.request_due, "answer to no query");
-  in.request = Inbound::Request::kNone;
-  in.cursor.hint_was_in_vain = false;
+  const std::optional<Query> answered = channel.in.hold.on_answer();
+  if (!answered) return std::nullopt;
+  state.cursor_.hint_was_in_vain = false;
   to_examine_.include(channel);
-  if (in.query_is_void) SLUICE_MARK("search: a claim crossed the answer");
-  return !in.query_is_void;
+  if (!state.query_is_void_) return answered;
+  SLUICE_MARK("search: a claim crossed the answer");
+  return std::nullopt;
 }
 
 void Search::on_offer(Channel& channel, const PacketHeader& header, ConstBytes payload) {
   const bool has_data = !header.has(kRendezvous);
-  if (accept_reply(channel)) {
-    Inbound& in = channel.in;
+  if (const std::optional<Query> asked = accept_reply(channel)) {
+    SearchState& state = channel.in.search;
     const Envelope envelope{channel.peer, header.context, header.tag, header.amount};
-    require_of_peer(header.id != 0 && in.query.pattern.fits(envelope) &&
+    require_of_peer(header.id != 0 && asked->pattern.fits(envelope) &&
                         (!has_data || payload.size() == envelope.bytes),
                     "offer that does not answer the query");
-    in.offer = Offer{
-        .queried = in.query.pattern,
+    state.offer_ = Offer{
+        .queried = asked->pattern,
         .envelope = envelope,
         .id = header.id,
-        .data_can_be_queried = has_data || (!in.query.with_data && envelope.bytes <= max_payload_),
+        .data_can_be_queried = has_data || (!asked->with_data && envelope.bytes <= max_payload_),
         .address = has_data ? 0 : word_in(payload)};
-    if (in.query_is_for_probe) answer_probe(in.query.pattern, *in.offer);
+    if (state.query_is_for_probe_) answer_probe(asked->pattern, *state.offer_);
     if (has_data && use_offer(channel, payload)) return;
   }
   if (has_data) counters_.bytes_resent += payload.size();
 }
 
 void Search::on_no_match(Channel& channel) {
-  if (!accept_reply(channel)) return;
-  auto& answered = channel.in.cursor.nothing_fits;
-  std::shift_right(answered.begin(), answered.end(), 1);
-  answered.front() = channel.in.query.pattern;
-  channel.in.cursor.hint_was_in_vain = hints_.drop(channel, channel.in.query.pattern);
+  const std::optional<Query> asked = accept_reply(channel);
+  if (!asked) return;
+  QueryCursor& cursor = channel.in.search.cursor_;
+  std::shift_right(cursor.nothing_fits.begin(), cursor.nothing_fits.end(), 1);
+  cursor.nothing_fits.front() = asked->pattern;
+  cursor.hint_was_in_vain = hints_.drop(channel, asked->pattern);
   next_unanswered(channel);  // moves the cursor on, before a notice can wipe this answer out
 }
 
 void Search::on_notice(Channel& channel, const PacketHeader& header) {
-  require_of_peer(channel.in.held, "new-send notice from an open channel");
-  QueryCursor& cursor = channel.in.cursor;
+  require_of_peer(channel.in.hold.is_held(), "new-send notice from an open channel");
+  QueryCursor& cursor = channel.in.search.cursor_;
   cursor.nothing_fits = {};
   to_examine_.include(channel);
   if (header.has(kOneSend)) {
@@ -174,7 +173,7 @@ void Search::continue_round() {
 }
 
 bool Search::awaits_turn_for_data(Channel& channel) {
-  const std::optional<Offer>& offer = channel.in.offer;
+  const std::optional<Offer>& offer = channel.in.search.offer_;
   if (!offer || !offer->data_can_be_queried) return false;
   const ReceiveRequest* receive = matcher_.earliest_receive(channel, offer->envelope);
   return receive && receive->pattern.source == kAnySource &&
@@ -183,15 +182,17 @@ bool Search::awaits_turn_for_data(Channel& channel) {
 
 // False if the channel must be examined again when a data query has ended.
 bool Search::examine(Channel& channel) {
-  Inbound& in = channel.in;
-  if (in.request != Inbound::Request::kNone) return true;
+  const ReceiverHold& hold = channel.in.hold;
+  const std::optional<Offer>& offer = channel.in.search.offer_;
+  SLUICE_CHECK(hold.is_held());
+  if (!hold.is_idle()) return true;
   if (awaits_turn_for_data(channel)) return false;
-  if (in.offer) use_offer(channel, std::nullopt);
-  while (in.request == Inbound::Request::kNone) {
+  if (offer) use_offer(channel, std::nullopt);
+  while (hold.is_idle()) {
     PostedEntry* entry = next_entry(channel);
     if (!entry) break;
-    if (!entry->receive && in.offer && settles(*in.offer, entry->pattern)) {
-      answer_probe(entry->pattern, *in.offer);
+    if (!entry->receive && offer && settles(*offer, entry->pattern)) {
+      answer_probe(entry->pattern, *offer);
     } else {
       query(channel, *entry);
     }
@@ -202,12 +203,12 @@ bool Search::examine(Channel& channel) {
 // The offered message belongs to the earliest receive that it fits, but only if it is that
 // receive's earliest message too. True if it was taken.
 bool Search::use_offer(Channel& channel, std::optional<ConstBytes> data) {
-  const Offer offer = *channel.in.offer;
+  const Offer offer = *channel.in.search.offer_;
   ReceiveRequest* receive = matcher_.earliest_receive(channel, offer.envelope);
   if (!receive) return false;
   // After a claim the take is still due, and there is room for one only: another query waits for
   // it.
-  if (!settles(offer, receive->pattern) || channel.in.take_due) {
+  if (!settles(offer, receive->pattern) || channel.in.search.take_due_) {
     SLUICE_MARK("search: the offer fits an earlier, wider receive");
     query(channel, receive->entry);
     return false;
@@ -231,7 +232,7 @@ bool Search::use_offer(Channel& channel, std::optional<ConstBytes> data) {
 // only those that are in vain could hold the cursor up for ever.
 PostedEntry* Search::next_entry(Channel& channel) {
   PostedEntry* unanswered = next_unanswered(channel);
-  if (unanswered && channel.in.cursor.hint_was_in_vain) return unanswered;
+  if (unanswered && channel.in.search.cursor_.hint_was_in_vain) return unanswered;
   PostedEntry* hinted = follow_hint(channel);
   return hinted ? hinted : unanswered;
 }
@@ -239,7 +240,7 @@ PostedEntry* Search::next_entry(Channel& channel) {
 // An entry that the cursor has passed, but that a hint fits. The hint stays until there is no such
 // entry, or the sender has answered "no match", since it may stand for several messages.
 PostedEntry* Search::follow_hint(Channel& channel) {
-  QueryCursor& cursor = channel.in.cursor;
+  QueryCursor& cursor = channel.in.search.cursor_;
   while (const std::optional<TagKey> hint = hints_.next_after(channel, cursor.last_hint)) {
     cursor.last_hint = *hint;
     const auto passed = [&](RankId source, std::uint64_t done) {
@@ -259,7 +260,7 @@ PostedEntry* Search::follow_hint(Channel& channel) {
 
 // The earliest entry for which this sender is not known to have nothing.
 PostedEntry* Search::next_unanswered(Channel& channel) {
-  QueryCursor& cursor = channel.in.cursor;
+  QueryCursor& cursor = channel.in.search.cursor_;
   const auto skip_answered = [&](RankId source, std::uint64_t& done) {
     PostedEntry* entry = matcher_.first_after(source, channel.lane, done);
     for (; entry && nothing_fits(cursor, entry->pattern); entry = PostedQueue::next(*entry)) {
@@ -285,33 +286,39 @@ void Search::answer_probe(const Pattern& pattern, const Offer& offer) {
 }
 
 void Search::query(Channel& channel, const PostedEntry& entry) {
-  Inbound& in = channel.in;
-  in.request = Inbound::Request::kQuery;
-  in.request_due = true;
-  in.query_is_void = false;
-  in.query_is_for_probe = !entry.receive;
+  channel.in.search.query_is_void_ = false;
+  channel.in.search.query_is_for_probe_ = !entry.receive;
   // A receive that names its sender will almost surely take the offer, so the data comes with it.
   const bool is_data_query =
       entry.receive && entry.pattern.source == kAnySource && data_queries_.has_room_for(entry);
-  in.query = {entry.pattern,
-              is_data_query || (entry.receive && entry.pattern.source != kAnySource)};
-  if (is_data_query) data_queries_.on_started(channel, now_);
+  const bool with_data = is_data_query || (entry.receive && entry.pattern.source != kAnySource);
+  channel.in.hold.issue_query({entry.pattern, with_data});
+  if (is_data_query) data_queries_.on_started(channel, entry.pattern, now_);
   channels_.note_output(channel);
 }
 
 void Search::take(Channel& channel, const Offer& offer, bool had_data) {
-  SLUICE_CHECK(channel.in.request != Inbound::Request::kGrant && !channel.in.take_due);
-  channel.in.query_is_void = true;
-  channel.in.take_due = {offer.id, had_data};
+  SLUICE_CHECK(!channel.in.hold.has_grant() && !channel.in.search.take_due_);
+  channel.in.search.query_is_void_ = true;
+  channel.in.search.take_due_ = {offer.id, had_data};
   channels_.note_output(channel);
   demand_.on_arrival(eager_slots(offer.envelope.bytes));
   on_left_backlog(channel, offer.id);
 }
 
+bool Search::send_take(Channel& channel) {
+  std::optional<SearchState::Take>& take = channel.in.search.take_due_;
+  return !take || channels_.send_if_due(channel, take,
+                                        {.kind = PacketKind::kTake,
+                                         .flags = take->had_data ? kWithData : PacketFlag{},
+                                         .urgency = Urgency::kUrgent,
+                                         .id = take->id});
+}
+
 bool Search::may_be_held(const Pattern& pattern) {
   return !episode_.held().empty() &&
          (pattern.source == kAnySource ||
-          channels_.get(pattern.source, lane_of(pattern.context)).in.held);
+          channels_.get(pattern.source, lane_of(pattern.context)).in.hold.is_held());
 }
 
 std::optional<Offer> Search::probe(const Pattern& pattern, WaitMode wait_mode) {
@@ -336,7 +343,7 @@ std::optional<Offer> Search::claim(const Pattern& pattern, WaitMode wait_mode) {
   Channel& channel = channels_.get(offer->envelope.source, lane_of(pattern.context));
   // A take must not cross a grant, whose reply could hold the same message. It cannot wait for
   // queries too: a program that polls other patterns may always have one outstanding.
-  if (channel.in.request == Inbound::Request::kGrant || channel.in.take_due) return std::nullopt;
+  if (channel.in.hold.has_grant() || channel.in.search.take_due_) return std::nullopt;
   SLUICE_MARK("probe: claimed a held message");
   take(channel, *offer, false);
   return offer;

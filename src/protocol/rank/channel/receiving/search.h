@@ -33,6 +33,9 @@ class Search {
   bool advance(const Grants& grants, Time now);
   Time deadline() const { return data_queries_.deadline(); }
 
+  // Sends the channel's take, if one is due. False if the path has no room.
+  bool send_take(Channel& channel);
+
   // These look at held messages only; the pool has been searched.
   std::optional<Offer> probe(const Pattern& pattern, WaitMode wait_mode);
   std::optional<Offer> claim(const Pattern& pattern, WaitMode wait_mode);
@@ -52,7 +55,7 @@ class Search {
   void answer_probe(const Pattern& pattern, const Offer& offer);
   void query(Channel& channel, const PostedEntry& entry);
   bool may_be_held(const Pattern& pattern);
-  bool accept_reply(Channel& channel);
+  std::optional<Query> accept_reply(Channel& channel);
   void take(Channel& channel, const Offer& offer, bool had_data);
 
   Channels& channels_;

@@ -5,7 +5,7 @@
 
 #include <set>
 
-#include "protocol/rank/channel/channel.h"
+#include "protocol/rank/channel/channels.h"
 
 namespace sluice {
 

@@ -31,12 +31,7 @@ void KeptMessages::copy(SendRequest& send) {
   if (copy->place == OutgoingMessage::Place::kAwaitingClearToSend) {
     SLUICE_MARK("send: copied after a matched probe had taken it");
   } else {
-    Outbound& out = channels_.get(send.destination, lane_of(send.context)).out;
-    if (copy->place == OutgoingMessage::Place::kUnsent) {
-      out.unsent.replace(send.message, *copy);
-    } else {
-      out.in_flight.replace(send.message, *copy);
-    }
+    channels_.get(send.destination, lane_of(send.context)).out.queue.replace(send.message, *copy);
   }
   if (copy->id != 0) by_id_.at(copy->id).message = copy;
   mark_done(send);
@@ -45,21 +40,18 @@ void KeptMessages::copy(SendRequest& send) {
 bool KeptMessages::take_back_copy(SendRequest& send) {
   const std::uint64_t number = std::exchange(send.message.copy_number, 0);
   if (number == 0) return false;
-  Outbound& out = channels_.get(send.destination, lane_of(send.context)).out;
-  const auto take_back_from = [&](auto& list) {
-    OutgoingMessage* kept = list.find([&](const auto& each) { return each.copy_number == number; });
-    if (!kept) return false;
-    SLUICE_MARK("cancel: of a send that had been copied");
-    send.message.id = kept->id;
-    send.message.place = kept->place;
-    send.message.transmission = kept->transmission;
-    list.replace(*kept, send.message);
-    if (kept->id != 0) by_id_.at(kept->id).message = &send.message;
-    arena_.release(kept->copy);
-    send.done = false;
-    return true;
-  };
-  return take_back_from(out.in_flight) || take_back_from(out.unsent);
+  SendQueue& queue = channels_.get(send.destination, lane_of(send.context)).out.queue;
+  OutgoingMessage* kept = queue.find_copy(number);
+  if (!kept) return false;
+  SLUICE_MARK("cancel: of a send that had been copied");
+  send.message.id = kept->id;
+  send.message.place = kept->place;
+  send.message.transmission = kept->transmission;
+  queue.replace(*kept, send.message);
+  if (kept->id != 0) by_id_.at(kept->id).message = &send.message;
+  arena_.release(kept->copy);
+  send.done = false;
+  return true;
 }
 
 bool KeptMessages::copy_waiting() {
@@ -107,7 +99,7 @@ void KeptMessages::finish(Channel& channel, OutgoingMessage& message) {
   if (!message.request) return arena_.release(message.copy);
   BulkPaths::conceal(*message.request);
   waiting_.exclude(*message.request);
-  channel.out.cancel_requests.exclude(*message.request);
+  channel.out.cancels.drop(*message.request);
   mark_done(*message.request);
 }
 
@@ -117,8 +109,8 @@ void KeptMessages::describe(EndpointStatus& status, bool with_peers) const {
   }
   if (!with_peers) return;
   for (const Channel* channel : channels_.in_use()) {
-    const OutgoingMessage* newest = channel->out.unsent.back();
-    if (!channel->out.held || !newest || !newest->request) continue;
+    const OutgoingMessage* newest = channel->out.queue.newest_unsent();
+    if (!channel->out.hold.is_held() || !newest || !newest->request) continue;
     if (decltype(waiting_)::is_linked(*newest->request)) continue;
     status.add_send(channel->peer,
                     newest->rendezvous ? SendObstacle::kUnmatched : SendObstacle::kPoolFull);

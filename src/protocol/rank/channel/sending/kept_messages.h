@@ -10,11 +10,6 @@
 
 namespace sluice {
 
-// The slots that a message takes in its receiver's pool.
-inline std::uint64_t pool_slots(const OutgoingMessage& message) {
-  return SlotArena::slots_for(message.rendezvous ? 0 : message.bytes);
-}
-
 class KeptMessages {
  public:
   KeptMessages(const EndpointConfig& config, Channels& channels);

@@ -22,9 +22,8 @@ void Sender::start(SendRequest& send) {
   message.rendezvous = send.mode == SendMode::kSynchronous || message.bytes > max_payload_;
   // Only a message that is never copied stays in its buffer.
   if (message.rendezvous) paths_.expose(send);
-  out.unsent.push_back(message);
-  out.unsent_slots += pool_slots(message);
-  if (out.notices_left > 0) prepare_notice(out, message);
+  out.queue.add(message);
+  out.hold.note_new_send(message.tag_key());
 
   // The packet leaves first, so that making the copy adds nothing to its latency.
   const bool copies = !message.rendezvous && kept_.copy_fits(send);
@@ -42,36 +41,31 @@ void Sender::start(SendRequest& send) {
 void Sender::request_acks() {
   while (!unacknowledged_.empty()) {
     Channel& channel = unacknowledged_.pop_front();
-    if (channel.out.in_flight.empty()) continue;
-    channel.out.ack_request_due = true;
+    if (!channel.out.queue.has_in_flight()) continue;
+    channel.out.queue.request_ack();
     channels_.note_output(channel);
   }
 }
 
 bool Sender::emit(Channel& channel) {
   Outbound& out = channel.out;
-  if (out.held && !serve_backlog(channel)) return false;
-  if (!out.held && !transmit_unsent(channel)) return false;
-  return channels_.send_if_due(channel, out.ack_request_due,
-                               {.kind = PacketKind::kAckRequest, .urgency = Urgency::kUrgent}) &&
-         send_cancel_request(channel) && stream_chunks(channel);
+  if (out.hold.is_held() && !serve_backlog(channel)) return false;
+  if (!out.hold.is_held() && !transmit_unsent(channel)) return false;
+  const auto send = channels_.sending_on(channel);
+  return out.queue.send_ack_request(send) && out.cancels.send_next(send) && stream_chunks(channel);
 }
 
 bool Sender::transmit_unsent(Channel& channel) {
-  Outbound& out = channel.out;
-  while (OutgoingMessage* message = out.unsent.front()) {
+  SendQueue& queue = channel.out.queue;
+  while (OutgoingMessage* message = queue.oldest_unsent()) {
     const bool program_waits = message->request && message != about_to_be_copied_;
     const bool wants_ack = !message->rendezvous && (program_waits || kept_.has_waiting());
-    PacketHeader header{.kind = PacketKind::kMessage, .sequence = on_wire(out.next_sequence)};
+    PacketHeader header{.kind = PacketKind::kMessage, .sequence = queue.next_sequence()};
     if (wants_ack) header.flags |= kWantsAck;
     if (wants_ack || message->rendezvous) header.urgency = Urgency::kUrgent;
     if (!send_message(channel, *message, header, !message->rendezvous)) return false;
 
-    message->transmission = {out.next_sequence++, out.generation};
-    out.unsent.erase(*message);
-    out.unsent_slots -= pool_slots(*message);
-    message->place = Place::kInFlight;
-    out.in_flight.push_back(*message);
+    queue.transmit_oldest();
     if (wants_ack) {
       unacknowledged_.exclude(channel);
     } else {
@@ -83,7 +77,7 @@ bool Sender::transmit_unsent(Channel& channel) {
 
 // The receiver needs to know this to tell how much more a larger pool would have been sent.
 bool Sender::keeps_program_waiting(const Outbound& out) const {
-  const OutgoingMessage& newest = *out.unsent.back();
+  const OutgoingMessage& newest = *out.queue.newest_unsent();
   return kept_.has_waiting() || (newest.request && !newest.rendezvous);
 }
 
@@ -93,7 +87,7 @@ bool Sender::send_message(Channel& channel, OutgoingMessage& message, PacketHead
   header.tag = message.tag;
   header.amount = message.bytes;
   header.id = message.id;
-  if (channel.out.held && keeps_program_waiting(channel.out)) header.flags |= kWantsAck;
+  if (channel.out.hold.is_held() && keeps_program_waiting(channel.out)) header.flags |= kWantsAck;
   if (with_data) {
     if (is_worth_trimming(header, message.bytes) && channel.lane == Lane::kProgram &&
         port_.is_closed(channel.peer)) {
@@ -112,10 +106,8 @@ bool Sender::send_message(Channel& channel, OutgoingMessage& message, PacketHead
 }
 
 void Sender::on_ack(Channel& channel, std::uint32_t next_expected) {
-  Outbound& out = channel.out;
-  const std::uint32_t still_in_flight = on_wire(out.next_sequence) - next_expected;
-  require_of_peer(static_cast<std::int32_t>(still_in_flight) >= 0, "ack for nothing sent");
-  while (out.in_flight.size() > still_in_flight) on_accepted(channel, out.in_flight.pop_front());
+  channel.out.queue.on_ack(next_expected,
+                           [&](OutgoingMessage& message) { on_accepted(channel, message); });
 }
 
 void Sender::on_accepted(Channel& channel, OutgoingMessage& message) {
@@ -132,8 +124,8 @@ void Sender::on_accepted(Channel& channel, OutgoingMessage& message) {
 void Sender::on_clear_to_send(Channel& channel, std::uint32_t id, std::uint64_t offset,
                               std::uint64_t end) {
   OutgoingMessage* message = kept_.find(channel, id);
-  if (!message && end == 0 && channel.out.releases_to_come > 0) {
-    --channel.out.releases_to_come;
+  if (!message && end == 0 && channel.out.rendezvous.releases_to_come_ > 0) {
+    --channel.out.rendezvous.releases_to_come_;
     return;
   }
   require_of_peer(message && message->place == Place::kAwaitingClearToSend && message->accepted &&
@@ -149,12 +141,12 @@ void Sender::on_clear_to_send(Channel& channel, std::uint32_t id, std::uint64_t 
   }
   message->place = Place::kStreaming;
   message->pulled_bytes = end;
-  channel.out.streaming.push_back(*message);
+  channel.out.rendezvous.streaming_.push_back(*message);
   channels_.note_output(channel);
 }
 
 void Sender::on_recall(Channel& channel) {
-  for (OutgoingMessage* each = channel.out.streaming.front(); each;
+  for (OutgoingMessage* each = channel.out.rendezvous.streaming_.front(); each;
        each = MessageList::next(*each)) {
     each->recalled = each->rendezvous;
   }
@@ -169,15 +161,15 @@ void Sender::on_fetched(SendRequest& send) {
   if (message.place == Place::kInFlight)
     on_ack(channel, on_wire(message.transmission.sequence + 1));
   if (message.place == Place::kAwaitingClearToSend && message.accepted) {
-    ++channel.out.releases_to_come;
+    ++channel.out.rendezvous.releases_to_come_;
     return kept_.finish(channel, message);
   }
   SLUICE_MARK("bulk: a message was fetched before its sender had read the take");
 }
 
 bool Sender::stream_chunks(Channel& channel) {
-  Outbound& out = channel.out;
-  while (OutgoingMessage* message = out.streaming.front()) {
+  MessageList& streaming = channel.out.rendezvous.streaming_;
+  while (OutgoingMessage* message = streaming.front()) {
     SendRequest* send = message->request;
     if (send && message->recalled) {
       if (!break_off_chunks(channel, *send)) return false;
@@ -189,7 +181,7 @@ bool Sender::stream_chunks(Channel& channel) {
     const auto fill = [&](Bytes payload) { kept_.read(*message, offset, payload); };
     if (!channels_.send(channel, header, bytes, fill)) return false;
     if (offset + bytes == message->pulled_bytes) {
-      kept_.finish(channel, out.streaming.pop_front());
+      kept_.finish(channel, streaming.pop_front());
     } else {
       send->streamed_bytes += bytes;
     }
@@ -214,7 +206,7 @@ bool Sender::break_off_chunks(Channel& channel, SendRequest& send) {
       BulkPaths::conceal(send);
       return false;
     }
-    channel.out.streaming.erase(message);
+    channel.out.rendezvous.streaming_.erase(message);
     message.place = Place::kAwaitingClearToSend;
   }
   message.recalled = false;

@@ -35,13 +35,11 @@ class Sender {
 
   bool transmit_unsent(Channel& channel);
   bool serve_backlog(Channel& channel);
-  bool send_notice(Channel& channel);
   bool serve_grant(Channel& channel);
   bool send_granted_envelope(Channel& channel);
   bool serve_query(Channel& channel);
   bool stream_chunks(Channel& channel);
   bool break_off_chunks(Channel& channel, SendRequest& send);
-  bool send_cancel_request(Channel& channel);
   bool keeps_program_waiting(const Outbound& out) const;
   bool send_message(Channel& channel, OutgoingMessage& message, PacketHeader header,
                     bool with_data);
@@ -49,7 +47,6 @@ class Sender {
   void on_accepted(Channel& channel, OutgoingMessage& message);
   bool reopen_handed_over(SendRequest& send);
   void remove_from_backlog(Channel& channel, OutgoingMessage& message);
-  static void prepare_notice(Outbound& out, const OutgoingMessage& added);
   void request_acks();
 
   Port& port_;

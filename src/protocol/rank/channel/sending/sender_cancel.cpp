@@ -17,7 +17,7 @@ void Sender::cancel(SendRequest& send) {
       return;
     case Place::kInFlight:  // tried again once it has been accepted or rejected
       SLUICE_MARK("cancel: of a message in flight");
-      channel.out.ack_request_due = true;
+      channel.out.queue.request_ack();
       break;
     case Place::kUnsent:
       remove_from_backlog(channel, message);
@@ -29,16 +29,13 @@ void Sender::cancel(SendRequest& send) {
       [[fallthrough]];
     case Place::kAwaitingClearToSend:
     case Place::kHandedOver:
-      channel.out.cancel_requests.push_back(send);
+      channel.out.cancels.add(send);
   }
   channels_.note_output(channel);
 }
 
 bool Sender::is_cancelling(const Outbound& out) {
-  return !out.cancel_requests.empty() || out.cancelling_id != 0 || out.cancelling_eager ||
-         out.in_flight.find([](const OutgoingMessage& message) {
-           return message.request && message.request->cancelling;
-         });
+  return !out.cancels.is_idle() || out.queue.has_cancelling_in_flight();
 }
 
 // Nothing is kept of a message that was accepted eagerly, but its number names it in the pool.
@@ -46,7 +43,7 @@ bool Sender::reopen_handed_over(SendRequest& send) {
   OutgoingMessage& message = send.message;
   if (message.rendezvous || message.transmission.generation == 0) return false;
   const Outbound& out = channels_.get(send.destination, lane_of(send.context)).out;
-  if (message.transmission.generation != out.generation) {
+  if (!out.queue.is_current(message.transmission)) {
     SLUICE_MARK("cancel: a rejection has put the message's number in doubt");
     return false;
   }
@@ -55,32 +52,13 @@ bool Sender::reopen_handed_over(SendRequest& send) {
   return true;
 }
 
-bool Sender::send_cancel_request(Channel& channel) {
-  Outbound& out = channel.out;
-  if (out.cancel_requests.empty() || out.cancelling_id != 0 || out.cancelling_eager) return true;
-  SendRequest& send = *out.cancel_requests.front();
-  const bool is_whole = send.message.place == Place::kHandedOver;
-  const PacketHeader header{.kind = PacketKind::kCancel,
-                            .urgency = Urgency::kUrgent,
-                            .id = is_whole ? 0 : send.message.id,
-                            .amount = is_whole ? send.message.transmission.sequence : 0};
-  if (!channels_.send(channel, header)) return false;
-  out.cancel_requests.pop_front();
-  out.cancelling_id = header.id;
-  if (is_whole) out.cancelling_eager = &send;
-  return true;
-}
-
 void Sender::on_cancel_ack(Channel& channel, std::uint32_t id, bool was_in_pool) {
-  Outbound& out = channel.out;
-  require_of_peer(id == out.cancelling_id && (id != 0 || out.cancelling_eager),
-                  "answer to no cancel request");
-  out.cancelling_id = 0;
+  SendRequest* handed_over = channel.out.cancels.on_cancel_ack(id);
   channels_.note_output(channel);
-  if (SendRequest* send = std::exchange(out.cancelling_eager, nullptr)) {
+  if (handed_over) {
     if (!was_in_pool) SLUICE_MARK("cancel: too late for an eager message");
-    send->cancelled = was_in_pool;
-    mark_done(*send);
+    handed_over->cancelled = was_in_pool;
+    mark_done(*handed_over);
     return;
   }
   OutgoingMessage* message = kept_.find(channel, id);

@@ -1,0 +1,154 @@
+// What a rank knows about the messages that one peer sends it on one lane.
+//
+// Several classes work on an incoming channel, and each needs a little state for every peer. So
+// that nobody has to read them all to learn what may change a field, the state is cut into parts
+// whose fields are private. A part that only one class uses names that class as its friend. A part
+// that several use is changed only through its own methods, which check each step.
+#pragma once
+
+#include <array>
+#include <optional>
+#include <vector>
+
+#include "protocol/rank/base/requests.h"
+#include "protocol/rank/channel/hold.h"
+
+namespace sluice {
+
+using PostedQueue = TaggedList<PostedEntry, &PostedEntry::hook>;
+
+// How many messages have been accepted, and whether the sender has to be told. Every packet that
+// goes the other way carries that number, so an acknowledgement seldom needs a packet of its own.
+class Acknowledgements {
+ public:
+  explicit Acknowledgements(std::uint64_t first_sequence) : next_sequence_(first_sequence) {}
+
+  // The `ack` field of a packet to the sender.
+  std::uint32_t next_expected() const { return on_wire(next_sequence_); }
+
+  // Accepts a message, which must be the next one, and returns its number in full.
+  std::uint64_t accept(std::uint32_t sequence) {
+    require_of_peer(sequence == next_expected(), "message out of order");
+    return next_sequence_++;
+  }
+  // Counts an accepted message that its sender may have a copy of. Returns the slots of all that it
+  // has not been told about.
+  std::uint64_t add_unacknowledged(std::uint64_t slots) { return unacknowledged_slots_ += slots; }
+
+  void owe_ack(Urgency urgency) { ack_due_ = std::max(ack_due_.value_or(urgency), urgency); }
+  void owe_cancel_ack(std::uint32_t id, bool was_in_pool) {
+    SLUICE_CHECK(!owes_cancel_ack());
+    cancel_ack_due_ = {id, was_in_pool};
+  }
+  bool owes_cancel_ack() const { return cancel_ack_due_.has_value(); }
+
+  // Any packet to the sender settles what is owed, unless it would not wake a sender that waits.
+  void note_packet_sent(Urgency urgency) {
+    unacknowledged_slots_ = 0;
+    if (ack_due_ <= urgency) ack_due_.reset();
+  }
+  // Sends what is still owed.
+  bool send_due(SendPacket send) {
+    if (cancel_ack_due_) {
+      const PacketHeader header{.kind = PacketKind::kCancelAck,
+                                .urgency = Urgency::kUrgent,
+                                .id = cancel_ack_due_->id,
+                                .amount = cancel_ack_due_->was_in_pool};
+      if (!send(header)) return false;
+      cancel_ack_due_.reset();
+    }
+    return !ack_due_ || send({.kind = PacketKind::kAck, .urgency = *ack_due_});
+  }
+
+ private:
+  struct CancelAck {
+    std::uint32_t id = 0;
+    bool was_in_pool = false;
+  };
+
+  std::uint64_t next_sequence_;
+  std::uint64_t unacknowledged_slots_ = 0;
+  std::optional<Urgency> ack_due_;
+  std::optional<CancelAck> cancel_ack_due_;
+};
+
+// This peer's share of MPI's two queues.
+class MatchQueues {
+ public:
+  bool has_posted() const { return !posted_.empty(); }
+
+ private:
+  friend class Matcher;
+
+  TaggedList<UnexpectedMessage, &UnexpectedMessage::in_channel> unexpected_;
+  PostedQueue posted_;  // the receives and probes that name this peer
+};
+
+// The receives that are matched, and whose data is still with this peer. Each one is first offered
+// to the paths for large messages. It then waits for its clear-to-send to leave, and then for the
+// chunks of whatever the paths did not bring.
+class DeliveryState {
+ public:
+  bool awaits_data() const { return on_paths_ > 0 || !awaiting_chunks_.empty(); }
+
+ private:
+  friend class Delivery;
+  using ReceiveList = IntrusiveList<ReceiveRequest, &ReceiveRequest::pulling>;
+
+  std::uint64_t on_paths_ = 0;
+  ReceiveList clear_to_send_due_;
+  ReceiveList awaiting_chunks_;              // in the order in which the chunks will come
+  std::vector<std::uint32_t> releases_due_;  // the ids of messages whose receives are done
+  bool recall_is_due_ = false;
+};
+
+// A held sender's answer to a query. It stays true until that message leaves the backlog.
+struct Offer {
+  Pattern queried;
+  Envelope envelope;
+  std::uint32_t id = 0;
+  bool data_can_be_queried = false;  // its data might come with the answer to another query
+  std::uint64_t address = 0;
+};
+
+// How far the search through a held sender's backlog has come.
+struct QueryCursor {
+  // The sender has nothing for the posted entries up to these numbers, apart from what its tag
+  // hints name.
+  std::uint64_t named_done = 0;
+  std::uint64_t wildcard_done = 0;
+  // Set by a notice that gives no hint: the cursor goes back to the start once it has passed the
+  // entries that existed then.
+  std::optional<std::uint64_t> restart_at;
+  std::array<std::optional<Pattern>, 4> nothing_fits;
+  TagKey last_hint;
+  bool hint_was_in_vain = false;  // then the cursor has the next turn
+};
+
+// What the receiver has found out about this peer's backlog while the channel is held.
+class SearchState {
+  friend class Search;
+
+  struct Take {
+    std::uint32_t id = 0;
+    bool had_data = false;
+  };
+
+  bool query_is_for_probe_ = false;
+  bool query_is_void_ = false;  // a take has crossed it, so its reply may offer the taken message
+  std::optional<Offer> offer_;
+  std::optional<Take> take_due_;
+  QueryCursor cursor_;
+};
+
+struct Inbound {
+  explicit Inbound(std::uint64_t first_sequence) : acks(first_sequence) {}
+
+  Acknowledgements acks;
+  MatchQueues queues;
+  ReceiverHold hold;
+  DeliveryState delivery;
+  SearchState search;
+};
+
+}  // namespace sluice

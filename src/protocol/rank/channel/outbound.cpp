@@ -1,0 +1,59 @@
+#include "protocol/rank/channel/outbound.h"
+
+#include <utility>
+
+namespace sluice {
+
+bool SendQueue::has_cancelling_in_flight() const {
+  return in_flight_.find([](const OutgoingMessage& message) {
+    return message.request && message.request->cancelling;
+  });
+}
+
+OutgoingMessage* SendQueue::find_copy(std::uint64_t copy_number) const {
+  const auto is_it = [&](const OutgoingMessage& each) { return each.copy_number == copy_number; };
+  OutgoingMessage* copy = in_flight_.find(is_it);
+  return copy ? copy : unsent_.find(is_it);
+}
+
+void SendQueue::rewind(FunctionRef<void(OutgoingMessage&)> refused) {
+  ++generation_;
+  while (OutgoingMessage* message = in_flight_.back()) {
+    SLUICE_CHECK(message->place == Place::kInFlight);
+    in_flight_.erase(*message);
+    --next_sequence_;
+    SLUICE_CHECK(message->transmission.sequence == next_sequence_);
+    message->place = Place::kUnsent;
+    unsent_.push_front(*message);
+    unsent_slots_ += pool_slots(*message);
+    refused(*message);
+  }
+}
+
+bool SendQueue::ask_for_ack(SendPacket send) {
+  if (!send({.kind = PacketKind::kAckRequest, .urgency = Urgency::kUrgent})) return false;
+  ack_request_is_due_ = false;
+  return true;
+}
+
+// Nothing is kept of a message that was handed over, so it has no id, and its number names it.
+bool CancelRequests::send_oldest(SendPacket send) {
+  SendRequest& oldest = *waiting_.front();
+  const bool is_handed_over = oldest.message.place == OutgoingMessage::Place::kHandedOver;
+  SLUICE_CHECK(is_handed_over || oldest.message.id != 0);
+  const PacketHeader header{.kind = PacketKind::kCancel,
+                            .urgency = Urgency::kUrgent,
+                            .id = is_handed_over ? 0 : oldest.message.id,
+                            .amount = is_handed_over ? oldest.message.transmission.sequence : 0};
+  if (!send(header)) return false;
+  waiting_.pop_front();
+  under_way_ = {header.id, is_handed_over ? &oldest : nullptr};
+  return true;
+}
+
+SendRequest* CancelRequests::on_cancel_ack(std::uint32_t id) {
+  require_of_peer(under_way_ && under_way_->id == id, "answer to no cancel request");
+  return std::exchange(under_way_, std::nullopt)->handed_over;
+}
+
+}  // namespace sluice
