@@ -6,8 +6,8 @@ All that a rank knew about an incoming channel was one struct, `Inbound`, with p
 them: `Receiver`, `Grants`, `Search`, `Delivery` and `Matcher`, and `Channels` cleared two more on every packet. The
 state of a held channel was spread over `held`, `reject_due`, `request` and `request_due`. Those allow 24 combinations,
 of which 9 can occur, and one had to read three source files to learn which. `Outbound` had the same fault on a smaller
-scale: `unsent_slots` was adjusted by hand in five places, and nothing but habit kept a grant and a query from being
-served at once.
+scale: `unsent_slots` was adjusted by hand in five places, and three fields said together whether the channel was held and
+what it was serving.
 
 No bug was known. The aim was that a reader can see the states in one place, with no change of behaviour or speed.
 
@@ -41,7 +41,7 @@ fields would have added lines and no safety.
 
 The two tables of transitions are in `rank/channel/hold.h`. Each transition ends in `enter()`, which checks what must
 hold in the new state, in release builds too. Those checks run only on a held channel. An eager message on an open
-channel pays for three more comparisons in `SendQueue`, on fields that it has just used.
+channel pays for a few more comparisons in `SendQueue`, on fields that it has just used.
 
 ## What became simpler
 

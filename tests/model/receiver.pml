@@ -1,4 +1,4 @@
-/* The receiving end of channel `s`: receiver.cpp, grants.cpp and search.cpp. Part of channel.pml. */
+/* The receiving end of channel `s`: ReceiverHold, Receiver, Grants and Search. Part of channel.pml. */
 
 #define IDLE     0
 #define GRANTING 1

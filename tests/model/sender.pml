@@ -1,4 +1,4 @@
-/* The sending end of channel `s`: sender.cpp and sender_backlog.cpp. Part of channel.pml. */
+/* The sending end of channel `s`: SenderHold, SendQueue and Sender. Part of channel.pml. */
 
 #define GONE      0
 #define UNSENT    1

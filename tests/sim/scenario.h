@@ -10,7 +10,7 @@
 #include "protocol/common/job_settings.h"
 #include "protocol/rank/bulk/bulk_limits.h"
 #include "protocol/rank/bulk/rdma/config.h"
-#include "protocol/rank/channel/search_limits.h"
+#include "protocol/rank/channel/endpoint_config.h"
 #include "protocol/rank/shortcut/shortcut_wire.h"
 
 namespace sluice::sim {

@@ -13,7 +13,35 @@
 
 namespace sluice {
 
-// Calls and packets go in; call pump() after any of them. Nothing here blocks or is thread-safe.
+// MPI lets any rank send to any other at any time, but a receiver has only a fixed pool for the
+// messages that it has not asked for yet. An Endpoint keeps MPI's matching and order within that
+// pool. It does no I/O: packets and the time reach it through calls and through its Port, so the
+// simulator runs the very code that a real rank does.
+//
+// Who calls it. Each rank has one. The MPI layer and the collectives start, cancel and probe. The
+// rank's Engine brings the packets and the end of a recovery, and pumps.
+//
+// In what order. The caller repeats these steps, and none of them blocks.
+//   1. It makes any number of calls, and passes in the packets that have arrived. Those from one
+//      peer must come exactly once and in the order in which they were sent.
+//   2. It calls pump(). Most packets are only noted as due in step 1, and leave here.
+//   3. It looks at the `done` fields of its requests. If pump() returned true, it goes round again.
+//   4. Otherwise it may sleep until a packet arrives, until the port has room again if has_output()
+//      is true, or until deadline().
+// Peers depend on these steps even while this rank's program computes, so the progress thread takes
+// them over then.
+//
+// On which thread. Any thread may call, but only one at a time: in a real rank that is whoever
+// holds the Engine's mutex. The Port and the requests' listeners are called from inside these
+// methods, and must not call back.
+//
+// Who owns the buffers. The caller owns each request and its buffer. It must not move or free
+// either, nor write to the buffer, until the request is done. A send may be done at once, because
+// its data was copied to the send area. A packet's payload is only read during on_packet(). The
+// port, the pool, the send area and whatever else the config points to must outlive the endpoint.
+//
+// When it fails. A peer that breaks the protocol causes a ProtocolViolation. The caller must then
+// fail the job, because the pending requests may never complete.
 class Endpoint {
  public:
   Endpoint(const EndpointConfig& config, Port& port);

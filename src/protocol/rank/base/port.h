@@ -8,8 +8,15 @@
 
 namespace sluice {
 
-// Packets from one rank to another arrive exactly once and in order. On the way one may
-// only be trimmed, or be marked as late (see packet.h).
+// An endpoint must not touch shared memory, sockets or clocks, or the simulator could not run it.
+// It gets all of that from a Port, which a real rank and the simulator each implement.
+//
+// The port promises that the packets from one rank to another arrive exactly once and in order. On
+// the way one may only be trimmed, or be marked as late (see packet.h).
+//
+// It is called from inside the endpoint's methods, on the caller's thread. It must not wait for a
+// peer, and must not call the endpoint. The memory that reserve() returns is the port's, and the
+// endpoint may write to it only until commit().
 class Port {
  public:
   virtual ~Port() = default;

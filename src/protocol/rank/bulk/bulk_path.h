@@ -9,13 +9,21 @@
 // and that it keeps away from a buffer once it has given that back.
 #pragma once
 
+#include <algorithm>
+#include <memory>
 #include <optional>
+#include <vector>
 
 #include "protocol/common/packet.h"
 #include "protocol/rank/base/requests.h"
 
 namespace sluice {
 
+// The Endpoint owns the paths, and they run only inside its methods, so they need no locks. The
+// Sender calls expose() when a rendezvous starts, and conceal() before the send completes or goes
+// in chunks. The path may read the send's buffer between the two. Delivery calls fetch() when a
+// receive has matched. If that returns true, the receive and its buffer are the path's until it
+// calls on_fetch_ended(). Every pump calls advance().
 class BulkPath {
  public:
   // The endpoint. Only fetch() and advance() may call it.
@@ -55,6 +63,44 @@ class BulkPath {
   virtual bool advance() = 0;
   // When advance() is due even if nothing happens.
   virtual Time deadline() const { return kNever; }
+};
+
+// A rank's paths for large messages, in the order in which they are tried.
+class BulkPaths {
+ public:
+  void add(std::unique_ptr<BulkPath> path) { paths_.push_back(std::move(path)); }
+
+  void expose(SendRequest& send) const {
+    for (const std::unique_ptr<BulkPath>& path : paths_) {
+      if (const std::optional<std::uint64_t> key = path->expose(send)) {
+        send.exposed_on = path.get();
+        send.bulk_key = *key;
+        return;
+      }
+    }
+  }
+  static void conceal(SendRequest& send) {
+    if (BulkPath* path = std::exchange(send.exposed_on, nullptr)) path->conceal(send);
+  }
+
+  bool fetch(ReceiveRequest& receive, std::uint64_t key) const {
+    return std::ranges::any_of(paths_, [&](const auto& path) { return path->fetch(receive, key); });
+  }
+
+  bool advance() const {
+    bool progressed = false;
+    for (const std::unique_ptr<BulkPath>& path : paths_) progressed |= path->advance();
+    return progressed;
+  }
+  Time deadline() const {
+    Time earliest = kNever;
+    for (const std::unique_ptr<BulkPath>& path : paths_)
+      earliest = std::min(earliest, path->deadline());
+    return earliest;
+  }
+
+ private:
+  std::vector<std::unique_ptr<BulkPath>> paths_;
 };
 
 }  // namespace sluice

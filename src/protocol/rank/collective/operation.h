@@ -1,5 +1,4 @@
-// Runs one collective call on one rank. The algorithms are coroutines, which stop wherever they
-// wait for messages; whoever owns the operation resumes it as the endpoint makes progress.
+// Runs one collective call on one rank.
 #pragma once
 
 #include <coroutine>
@@ -72,8 +71,19 @@ enum class Mismatch : std::uint8_t {
   kTooShort,  // less came than it expected, or a rank that forwards data met a mismatch
 };
 
-// Every member makes its operations on a team in the same order. One that has been advanced may be
-// destroyed only when it is done, or when its endpoint will never be used again.
+// A collective is many rounds of messages, and a nonblocking one must go on between MPI calls. So
+// each algorithm is a coroutine, which stops wherever it waits for messages. An Operation holds one
+// such coroutine, and resumes it.
+//
+// The MPI layer makes one for each collective call, and every member of a team must make its
+// operations in the same order. The owner calls start() once. It then calls advance() whenever the
+// endpoint has made progress, until done() is true. The operation calls the endpoint, so it may run
+// only on a thread that may do that, which can be the progress thread.
+//
+// The team, the endpoint, the pool and the program's buffers are borrowed, and must outlive it. Its
+// requests and scratch memory are its own, and the endpoint points into them. So an operation that
+// has been advanced may be destroyed only when it is done, or when its endpoint will never be used
+// again.
 class Operation {
  public:
   // The listener hears of each send and receive that completes. Nothing else makes it ready.

@@ -20,6 +20,12 @@
 
 namespace sluice {
 
+// A rank has one of these, which its port calls. It is not thread-safe, and runs under the same
+// mutex as the endpoint. To send, the port calls reserve(), the payload is filled in, and commit()
+// follows before any other call. The reserved memory is in the outbox or in a copy that this class
+// keeps, and is valid only until then. To receive, the rank passes in the packets from other
+// machines, whichever way they came. The sink gets those whose turn it is, and must not keep their
+// payloads.
 class Shortcuts {
  public:
   Shortcuts(const ShortcutConfig& config, ShortcutWire& wire)

@@ -2,11 +2,21 @@
 #pragma once
 
 #include "protocol/common/rank_counters.h"
-#include "protocol/rank/bulk/bulk_paths.h"
+#include "protocol/rank/bulk/bulk_path.h"
 #include "protocol/rank/channel/channels.h"
 
 namespace sluice {
 
+// Matching says which message a receive gets, but the bytes of a rendezvous are still with the
+// sender then. Delivery fetches them and completes the receive.
+//
+// The Receiver or Search hands over each matched receive once, after it has left the posted queue,
+// by one of three methods. With from_packet() the data is at hand, and with complete() it is in the
+// buffer already; both finish the receive at once. With from_sender() it goes through these steps:
+//   1. A path for large messages may take it, and gives it back through on_fetch_ended().
+//   2. send_due() sends the clear-to-send, which names the bytes that are still missing.
+//   3. If any are, on_chunk() copies them in as they arrive.
+// Delivery and the paths may write to the receive's buffer at any time until the receive is done.
 class Delivery {
  public:
   Delivery(const EndpointConfig& config, Port& port, Channels& channels, const BulkPaths& paths,

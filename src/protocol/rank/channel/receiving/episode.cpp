@@ -11,6 +11,7 @@ constexpr Duration kLinger = std::chrono::milliseconds(20);
 }  // namespace
 
 void Episode::on_held(Channel& channel, bool out_of_slots) {
+  SLUICE_CHECK(channel.in.hold.is_held());
   if (held_.empty()) {
     const Time now = port_.now();
     if (now - changed_at_ > kLinger) overflowed_ = false;
@@ -29,6 +30,7 @@ void Episode::on_held(Channel& channel, bool out_of_slots) {
 }
 
 void Episode::on_reopened(Channel& channel) {
+  SLUICE_CHECK(!channel.in.hold.is_held());
   held_.erase(channel);
   if (!held_.empty()) return;
   const Time now = port_.now();

@@ -1,5 +1,4 @@
-// An overflow episode lasts from a first rejection until no channel has been held for a moment. It
-// costs one recovery, however many times the pool refills.
+// Lists the held channels, and decides which rejections start a recovery.
 #pragma once
 
 #include "protocol/common/rank_counters.h"
@@ -7,6 +6,12 @@
 
 namespace sluice {
 
+// A burst from thousands of senders holds thousands of channels, and must not stop the job
+// thousands of times. So only the first rejection of an episode starts a recovery. The episode
+// lasts until no channel has been held for 20 ms, however many times the pool refills.
+//
+// The Receiver calls on_held() when a channel becomes held and on_reopened() when it opens, so a
+// channel is listed exactly while it is held. Search may change the list's order, but nothing else.
 class Episode {
  public:
   using HeldChannels = IntrusiveList<Channel, &Channel::held>;

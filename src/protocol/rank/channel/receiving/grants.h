@@ -1,5 +1,4 @@
-// Metering the resends: who gets the pool's free slots. A recovery frees none, so letting every
-// held sender resend at once would only overflow the pool again.
+// Decides which held senders get the pool's free slots.
 #pragma once
 
 #include <map>
@@ -10,6 +9,15 @@
 
 namespace sluice {
 
+// A recovery frees no slots, so if every held sender sent its backlog again at once, the pool would
+// only overflow again. The receiver therefore reserves slots as they come free, and grants them to
+// the held senders in turn. A slot is only counted here: the Matcher allocates it when its message
+// comes.
+//
+// Only the Receiver changes it. It asks admits() before it stores a message that was not granted,
+// so that the reserved slots are always free. It calls enqueue() when a held channel needs a grant,
+// and issue() in each pump while channels are held and no recovery is awaited. The sender's reply
+// to a grant is any number of messages and then an end, which the Receiver reports in that order.
 class Grants {
  public:
   Grants(const SlotArena& pool, Channels& channels);

@@ -1,12 +1,19 @@
-// MPI's two queues. The posted queue has the receives that await a message, and the unexpected
-// queue has the messages in the pool that await a receive. No posted receive ever fits an
-// unexpected message.
+// MPI's two queues, and the pool.
 #pragma once
 
 #include "protocol/rank/channel/channels.h"
 
 namespace sluice {
 
+// The posted queue has the receives that await a message, and the unexpected queue has the messages
+// in the pool that await a receive. No posted receive ever fits an unexpected message. The callers
+// keep that true: they look in one queue before they add to the other.
+//
+// The Receiver calls it for each message and each receive, and Search and PendingProbes do for
+// messages that are still with their senders. A posted entry belongs to its caller, and must stay
+// in place until it is unposted. An unexpected message lies in the pool, which is the Matcher's. It
+// leaves in two steps, unlink() and then release(), because a matched probe takes it out of the
+// queue long before its receive copies it out.
 class Matcher {
  public:
   Matcher(Bytes pool, Channels& channels) : channels_(channels), pool_(pool) {}

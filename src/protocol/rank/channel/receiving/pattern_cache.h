@@ -15,7 +15,7 @@
 #include <vector>
 
 #include "protocol/common/envelope.h"
-#include "protocol/rank/channel/search_limits.h"
+#include "protocol/rank/channel/endpoint_config.h"
 
 namespace sluice {
 

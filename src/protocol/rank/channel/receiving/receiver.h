@@ -1,5 +1,4 @@
-// The receiving half of every channel: admission to the pool, rejection, and the program's
-// receives.
+// The receiving half of every channel.
 #pragma once
 
 #include "protocol/common/endpoint_status.h"
@@ -7,6 +6,21 @@
 
 namespace sluice {
 
+// A message may arrive when there is neither a receive for it nor room in the pool. The Receiver
+// decides for each message whether it is delivered, stored or rejected, and sees to it that every
+// rejected one is sent again. It leaves the details to the classes that it owns:
+//
+//   Matcher     the posted queue, the unexpected queue and the pool
+//   Delivery    gets a matched message's bytes into its receive
+//   Episode     lists the held channels, and starts a recovery
+//   Grants      shares the pool's free slots among the held channels
+//   Search      finds messages for posted receives in the backlogs of held senders
+//   PoolDemand  estimates for the report how large the pool should have been
+//
+// Only the Endpoint calls it, so the Endpoint's rules for threads and buffers apply to all of
+// these. Calls and packets change the channels' state, which notes the replies that are due. Each
+// pump then calls plan() once, which decides on grants and queries, and emit() for the channels
+// that have packets due.
 class Receiver {
  public:
   Receiver(const EndpointConfig& config, Port& port, Channels& channels, const BulkPaths& paths);
@@ -24,8 +38,8 @@ class Receiver {
   void on_recovered() { episode_.on_recovered(); }
   void on_collective() { demand_.on_collective(); }
 
-  // Decides what to grant and query, now that receives have freed slots and replies have come. True
-  // if that answered a probe.
+  // Decides what to grant and query, now that receives have freed slots and replies have come.
+  // Returns true if that answered a probe.
   bool plan() {
     delivery_.advance();
     return (!episode_.held().empty() || closed_) && serve_held_channels();

@@ -1,5 +1,4 @@
-// The way past a full pool. The pool may be full of messages that the program wants last, so the
-// receiver queries held senders for their earliest message that fits a pattern, and then takes it.
+// Finds the messages that receives and probes are waiting for in the backlogs of held senders.
 #pragma once
 
 #include "protocol/rank/channel/receiving/data_queries.h"
@@ -12,6 +11,16 @@
 
 namespace sluice {
 
+// The pool may be full of messages that the program wants last. No slot then comes free, so no
+// grant is made, and a receive whose message is in a backlog would wait for ever. So the receiver
+// queries each held sender for its earliest message that fits a posted receive, and takes the
+// message that the sender offers. That message goes straight into the receive's buffer, and needs
+// no slot. docs/protocol.md says why this keeps MPI's order.
+//
+// Only the Receiver calls it. The on_... methods report events, and most of them only list the
+// channel to be examined. advance() then examines those channels and issues the queries. It runs in
+// each pump after the grants have been issued, since a channel that has a grant gets no query. An
+// offer's data is valid only during on_offer(), so it is delivered there or else thrown away.
 class Search {
  public:
   Search(const EndpointConfig& config, Channels& channels, Matcher& matcher, Delivery& delivery,

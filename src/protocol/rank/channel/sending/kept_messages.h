@@ -1,15 +1,25 @@
-// The messages that a sender still keeps: their copies, which the send limit bounds, and the ids by
-// which receivers refer to them.
+// The memory and the ids of the messages that a sender still keeps.
 #pragma once
 
 #include <unordered_map>
 
 #include "protocol/common/endpoint_status.h"
-#include "protocol/rank/bulk/bulk_paths.h"
+#include "protocol/rank/bulk/bulk_path.h"
 #include "protocol/rank/channel/channels.h"
 
 namespace sluice {
 
+// Programs expect an eager send to return at once, but its message may be rejected later and must
+// then be sent again. So the message is copied into the send area, whose size is the send limit. A
+// message that is not copied stays in the program's buffer, and its request stays pending. This
+// class hides that difference: read() and finish() work on either kind.
+//
+// A receiver names a message by an id once it has been sent its envelope or an offer. The id stays
+// valid until finish(), even if the message is copied meanwhile.
+//
+// The Sender calls it, and so does the Endpoint to make the copies that were waiting for room. A
+// copy replaces the request's own OutgoingMessage, so a pointer to a message must not be kept
+// across copy(), copy_waiting() or take_back_copy().
 class KeptMessages {
  public:
   KeptMessages(const EndpointConfig& config, Channels& channels);

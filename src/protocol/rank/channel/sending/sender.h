@@ -6,6 +6,21 @@
 
 namespace sluice {
 
+// A receiver may reject any message that it has not granted, so the Sender keeps each one until it
+// knows that it was accepted. A message's `place` says how far it has come:
+//
+//   kUnsent               It waits for room on the path, or in the backlog of a held channel.
+//   kInFlight             It has been transmitted. A rejection makes it kUnsent again. If it is
+//                         eager, an acknowledgement finishes it.
+//   kAwaitingClearToSend  The receiver has accepted or taken its envelope, and the data is still
+//                         here. A message that was cancelled after an offer waits here too.
+//   kStreaming            It is being sent in chunks, and the last chunk finishes it.
+//   kHandedOver           It was finished as an eager message, and is now being cancelled.
+//
+// Only the Endpoint calls it, so the Endpoint's rules for threads and buffers apply. For every
+// packet it calls on_ack() first, since the other handlers rely on knowing what has been accepted.
+// The handlers send nothing: they note what is due, and emit() sends it in the next pump. Only
+// start() tries to send at once, to keep the latency of a message low.
 class Sender {
  public:
   Sender(const EndpointConfig& config, Port& port, Channels& channels, const BulkPaths& paths);
