@@ -96,7 +96,7 @@ bool send_with_descriptors(int socket, ConstBytes message, std::span<const int> 
   std::ranges::copy(std::as_bytes(descriptors), reinterpret_cast<std::byte*>(CMSG_DATA(header)));
   parcel.message.msg_controllen = CMSG_SPACE(descriptors.size_bytes());
   if (descriptors.empty()) parcel.message.msg_controllen = 0;
-  return sendmsg(socket, &parcel.message, MSG_NOSIGNAL) == std::ssize(message);
+  return TEMP_FAILURE_RETRY(sendmsg(socket, &parcel.message, MSG_NOSIGNAL)) == std::ssize(message);
 }
 
 ssize_t receive_with_descriptors(int socket, Bytes message,

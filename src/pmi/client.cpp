@@ -41,7 +41,8 @@ bool could_be_a_launchers(int socket) {
 }
 
 bool send_line(int socket, const std::string& line) {
-  return send(socket, line.data(), line.size(), MSG_NOSIGNAL) == std::ssize(line);
+  return TEMP_FAILURE_RETRY(send(socket, line.data(), line.size(), MSG_NOSIGNAL)) ==
+         std::ssize(line);
 }
 
 }  // namespace

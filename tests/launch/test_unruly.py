@@ -45,6 +45,14 @@ class Descriptors(hosted.Hosted, hydra.HydraTest):
         self.assertIn("closed before MPI_Init", run.err)
 
 
+class Signals(hosted.Hosted, hydra.HydraTest):
+    def test_a_timer_that_interrupts_every_wait_of_the_start_does_no_harm(self):
+        for _ in range(5):
+            run = self.launch("aabbcc", UNRULY, "interrupted", env=hosted.LIBRARY)
+            self.assertEqual(run.code, 0, run.err)
+            self.assert_sums([run], 6)
+
+
 class Stalls(hosted.Hosted, hydra.HydraTest):
     def test_thirteen_seconds_in_the_programs_memory_or_code_are_only_delay(self):
         scenes = [("fault", slow, waiter) for slow in (0, 1) for waiter in (0, 1, -1)] + [("reduce",)]

@@ -8,6 +8,7 @@
 #include <linux/userfaultfd.h>
 #include <mpi.h>
 #include <pthread.h>
+#include <signal.h>
 #include <stddef.h>
 #include <stdio.h>
 #include <stdlib.h>
@@ -20,6 +21,7 @@
 #include <sys/socket.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
+#include <sys/time.h>
 #include <unistd.h>
 
 enum { kStallSeconds = 13, kMostFiles = 1100, kNotSupported = 77 };
@@ -200,12 +202,23 @@ static void reduce_slowly(void) {
   require(sum == size, "the sum differs");
 }
 
+static void do_nothing(int signal) { (void)signal; }
+
+/* As a profiler does. Without SA_RESTART, each signal makes a call that is waiting fail. */
+static void interrupt_every(long microseconds) {
+  const struct sigaction action = {.sa_handler = do_nothing};
+  sigaction(SIGALRM, &action, NULL);
+  const struct itimerval timer = {{0, microseconds}, {0, microseconds}};
+  setitimer(ITIMER_REAL, &timer, NULL);
+}
+
 int main(int argc, char** argv) {
   const char* mode = argv[1];
   int pipe_ends[2];
   require(pipe2(pipe_ends, O_NONBLOCK) == 0, "pipe");
   if (getenv("NO_PRIVATE_TABLES")) forbid_private_descriptor_tables();
   if (strcmp(mode, "replace") == 0) replace_descriptor_named_in(argv[2]);
+  if (strcmp(mode, "interrupted") == 0) interrupt_every(100);
   MPI_Init(&argc, &argv);
   MPI_Comm_rank(MPI_COMM_WORLD, &rank);
   MPI_Comm_size(MPI_COMM_WORLD, &size);

@@ -96,7 +96,8 @@ Admission meet_agent(pmi::Client& launcher) {
   os::FileDescriptor socket = id == shape.first_rank(node)
                                   ? start_and_watch_agent(launcher, mapping, node)
                                   : call_agent(launcher, placement, node);
-  send(socket.get(), &id, sizeof id, MSG_NOSIGNAL);
+  // The program may have started a timer already, whose signals interrupt any call that waits.
+  TEMP_FAILURE_RETRY(send(socket.get(), &id, sizeof id, MSG_NOSIGNAL));
   os::send_descriptors(socket.get(), output_streams(launcher.process()));
 
   std::vector<os::FileDescriptor> given;
@@ -104,7 +105,8 @@ Admission meet_agent(pmi::Client& launcher) {
     given = os::receive_descriptors(socket.get());
   }
   pid_t agent = 0;
-  if (given.size() != 2 || recv(socket.get(), &agent, sizeof agent, 0) != sizeof agent) {
+  if (given.size() != 2 ||
+      TEMP_FAILURE_RETRY(recv(socket.get(), &agent, sizeof agent, 0)) != sizeof agent) {
     throw AgentLost(fmt::format("rank {} lost its agent during start-up", launcher.rank()));
   }
   if (std::ranges::is_sorted(placement.ids)) placement.ids = std::vector<RankId>();
