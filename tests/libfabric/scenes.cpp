@@ -2,6 +2,7 @@
 // test_libfabric.py says what each must show.
 #include <dlfcn.h>
 #include <sys/prctl.h>
+#include <sys/wait.h>
 
 #include <csignal>
 #include <filesystem>
@@ -124,6 +125,19 @@ void OneLongMessage() {
   EXPECT(bytes == ones);
 }
 
+void ChildrenGetNoSockets(const char* program) {
+  Stream stream(1);
+  Exchange(stream);
+  const pid_t child = fork();
+  if (child == 0) _exit(!OpenTcpSockets().empty());
+  int status = -1;
+  waitpid(child, &status, 0);
+  if (status == 0) std::puts("none after fork");
+  if (std::system((std::string(program) + " has-no-sockets").c_str()) == 0)
+    std::puts("none after exec");
+  Exchange(stream);
+}
+
 void ExchangeAndFinish() {
   Stream stream(1);
   for (int round = 0; round < 3; ++round) Exchange(stream);
@@ -190,6 +204,7 @@ void ManyTransfers(long transfers) {
 }  // namespace
 
 int main(int argc, char** argv) {
+  if (std::string(argv[1]) == "has-no-sockets") return !OpenTcpSockets().empty();
   const auto handlers = Handlers();
   prctl(PR_SET_THP_DISABLE, 1, 0, 0, 0);  // or touching one more byte could count as 2 MiB
   // Before MPI_Init, so that it runs after the exit handlers of the libraries which that loads.
@@ -201,6 +216,7 @@ int main(int argc, char** argv) {
       {"exposure", ExposedOnlyWhilePending},
       {"late-read", LateRead},
       {"silence", SilentFabric},
+      {"children", [&] { ChildrenGetNoSockets(argv[0]); }},
       {"long", OneLongMessage},
       {"exit-handler",
        [] {

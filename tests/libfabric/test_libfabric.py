@@ -143,6 +143,16 @@ class Reads(LibfabricTest):
         self.assertEqual(sum(self.scene("exit-handler")["bulk_bytes"].values()), 8 * 3_000_001)
 
     @for_each_provider
+    def test_children_get_no_sockets(self):
+        """Only a connection that has carried a read is promised, so a job that fell back is no test."""
+        if os.environ["SLUICE_BULK"].removeprefix("libfabric:").split(";")[0] not in ("net", "tcp"):
+            return
+        jobs = (self.run_job("libfabric_scenes", "children", ranks=2, nodes=2) for _ in range(10))
+        report = next(job for job in jobs if job["libfabric_fallbacks"] == 0)
+        self.assertEqual(report["bulk_bytes"]["libfabric"], 4 * 3_000_001)
+        self.assertEqual(report["output"].count("none after"), 4, report["output"])
+
+    @for_each_provider
     def test_a_paused_sender_is_asked_over_tcp(self):
         report = self.scene("paused-sender")
         self.assertEqual(report["libfabric_fallbacks"], 1)

@@ -86,6 +86,7 @@ std::unique_ptr<RdmEndpoint> LibfabricDevice::open_endpoint(std::size_t places) 
   auto endpoint = std::make_unique<RdmEndpoint>(*info_, places);
   epoll_event input{.events = EPOLLIN};
   epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, endpoint->descriptor(), &input);  // or the timer will do
+  keep_from_children(*info_, endpoint->name());
   return endpoint;
 }
 
@@ -131,7 +132,8 @@ void LibfabricDevice::shut_down() {
   is_shut_down_ = true;
 }
 
-std::optional<rdma::Region> LibfabricDevice::expose(std::size_t place, ConstBytes piece) {
+std::optional<rdma::Region> LibfabricDevice::expose(std::size_t place, RankId reader,
+                                                    ConstBytes piece) {
   if (!is_usable()) return std::nullopt;
   try {
     if (!serving_) serving_ = open_endpoint(kLimits.exposed_pieces);
@@ -139,14 +141,21 @@ std::optional<rdma::Region> LibfabricDevice::expose(std::size_t place, ConstByte
     return std::nullopt;
   }
   if (serving_->register_memory(place, piece, FI_REMOTE_READ) != 0) return std::nullopt;
+  readers_[place] = reader;
   return serving_->region_of(place, piece);
 }
 
 void LibfabricDevice::conceal(std::size_t place) {
-  if (is_usable()) serving_->deregister(place);
+  if (!is_usable()) return;
+  serving_->deregister(place);
+  if (connected_readers_.insert(readers_[place]).second)
+    keep_from_children(*info_, serving_->name());
 }
 
-void LibfabricDevice::conceal_all() { close(serving_); }
+void LibfabricDevice::conceal_all() {
+  close(serving_);
+  connected_readers_.clear();
+}
 
 void LibfabricDevice::serve() {
   if (is_usable() && serving_) serving_->poll();
@@ -190,6 +199,11 @@ std::optional<rdma::Device::EndedRead> LibfabricDevice::take_ended_read() {
     for (std::size_t slot = 0; slot < contexts_.size(); ++slot) {
       if (completion->context == &contexts_[slot] && is_running_.test(slot)) {
         is_running_.reset(slot);
+        if (!completion->has_succeeded) {
+          connected_sources_.erase(sources_[slot]);
+        } else if (connected_sources_.insert(sources_[slot]).second) {
+          keep_from_children(*info_, sources_[slot]);
+        }
         return EndedRead{slot, completion->has_succeeded};
       }
     }
@@ -213,6 +227,7 @@ void LibfabricDevice::drop_reads() {
   if (is_running_.any() && is_usable() && !can_close_during_read(*info_)) end_reads_by_hanging_up();
   close(reading_);
   peers_.clear();
+  connected_sources_.clear();
   stale_addresses_ = 0;
   is_running_.reset();
 }

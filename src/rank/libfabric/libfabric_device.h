@@ -6,6 +6,7 @@
 #pragma once
 
 #include <bitset>
+#include <set>
 #include <unordered_map>
 
 #include "os/mapping.h"
@@ -22,7 +23,7 @@ class LibfabricDevice final : public rdma::Device {
   static std::unique_ptr<LibfabricDevice> open_if_wanted(const Attachment& attachment);
   explicit LibfabricDevice(const Attachment& attachment);
 
-  std::optional<rdma::Region> expose(std::size_t place, ConstBytes piece) override;
+  std::optional<rdma::Region> expose(std::size_t place, RankId reader, ConstBytes piece) override;
   void conceal(std::size_t place) override;
   void conceal_all() override;
   ConstBytes landing_slot(std::size_t slot) const override { return slot_at(slot); }
@@ -78,6 +79,11 @@ class LibfabricDevice final : public rdma::Device {
   std::size_t stale_addresses_ = 0;
   std::bitset<kLimits.landing_slots> is_running_;
   std::array<RdmEndpoint::Name, kLimits.landing_slots> sources_{};  // of the running reads
+  // A connection has been made by the time that its first read ends, and is then kept from
+  // children.
+  std::array<RankId, kLimits.exposed_pieces> readers_{};  // of the exposed pieces
+  std::set<RankId> connected_readers_;
+  std::set<RdmEndpoint::Name> connected_sources_;
   bool is_shut_down_ = false;
   Outlook outlook_;
 };

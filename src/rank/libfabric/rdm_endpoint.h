@@ -24,6 +24,8 @@ class RdmEndpoint {
   // It has room for so many registered regions. Throws Unusable.
   RdmEndpoint(fi_info& info, std::size_t places);
 
+  const Name& name() const { return name_; }
+
   // `access` is FI_READ for memory that reads land in, or FI_REMOTE_READ. Returns 0 or -errno.
   int register_memory(std::size_t place, ConstBytes memory, std::uint64_t access);
   rdma::Region region_of(std::size_t place, ConstBytes memory) const;

@@ -1,28 +1,80 @@
 #include "rank/libfabric/tcp_provider.h"
 
+#include <fcntl.h>
+#include <netinet/in.h>
+#include <pthread.h>
 #include <sys/socket.h>
+#include <unistd.h>
 
+#include <atomic>
 #include <filesystem>
 
 namespace sluice::libfabric {
+namespace {
 
-bool can_close_during_read(const fi_info& info) {
-  constexpr std::uint32_t kMended = FI_VERSION(118, 0);  // how the providers of 1.18 are numbered
-  return info.fabric_attr->prov_version >= kMended ||
-         (core_provider(info) != "tcp" && core_provider(info) != "net");
+// The provider may close a socket at any time, and its number may then be the program's. So the
+// mark is on the socket itself. It works like that of os::KeptDescriptor, with the C library's
+// other reserved signal.
+constexpr int kMark = 33;
+std::atomic<int> highest_marked = -1;
+
+void close_marked_sockets() {
+  for (int fd = highest_marked.load(); fd >= 0; --fd) {
+    if (fcntl(fd, F_GETSIG) == kMark) close(fd);
+  }
 }
 
-void hang_up_on(const std::set<RdmEndpoint::Name>& peers) {
+bool uses_tcp(const fi_info& info) {
+  return core_provider(info) == "tcp" || core_provider(info) == "net";
+}
+
+std::vector<int> tcp_sockets() {
+  std::vector<int> sockets;
   std::error_code error;
   for (std::filesystem::directory_iterator entry("/proc/self/fd", error), end;
        !error && entry != end; entry.increment(error)) {
     const int fd = std::stoi(entry->path().filename());
-    RdmEndpoint::Name peer{};  // this provider's name for an endpoint is its socket address
-    socklen_t length = peer.size();
-    if (getpeername(fd, reinterpret_cast<sockaddr*>(peer.data()), &length) == 0 &&
-        peers.contains(peer)) {
-      shutdown(fd, SHUT_RDWR);
+    int protocol = 0;
+    socklen_t length = sizeof protocol;
+    if (getsockopt(fd, SOL_SOCKET, SO_PROTOCOL, &protocol, &length) == 0 &&
+        protocol == IPPROTO_TCP) {
+      sockets.push_back(fd);
     }
+  }
+  return sockets;
+}
+
+// `ask` is getsockname or getpeername. If it fails, the name is all zeros, which no endpoint's is.
+RdmEndpoint::Name name_from(int (*ask)(int, sockaddr*, socklen_t*), int socket) {
+  RdmEndpoint::Name name{};
+  socklen_t length = name.size();
+  ask(socket, reinterpret_cast<sockaddr*>(name.data()), &length);
+  return name;
+}
+
+}  // namespace
+
+bool can_close_during_read(const fi_info& info) {
+  constexpr std::uint32_t kMended = FI_VERSION(118, 0);  // how the providers of 1.18 are numbered
+  return info.fabric_attr->prov_version >= kMended || !uses_tcp(info);
+}
+
+void hang_up_on(const std::set<RdmEndpoint::Name>& peers) {
+  for (const int socket : tcp_sockets()) {
+    if (peers.contains(name_from(getpeername, socket))) shutdown(socket, SHUT_RDWR);
+  }
+}
+
+void keep_from_children(const fi_info& info, const RdmEndpoint::Name& endpoint) {
+  if (!uses_tcp(info)) return;
+  [[maybe_unused]] static const int kOnce = pthread_atfork(nullptr, nullptr, close_marked_sockets);
+  for (const int socket : tcp_sockets()) {
+    if (name_from(getsockname, socket) != endpoint && name_from(getpeername, socket) != endpoint) {
+      continue;
+    }
+    fcntl(socket, F_SETFD, FD_CLOEXEC);
+    fcntl(socket, F_SETSIG, kMark);
+    highest_marked.store(std::max(highest_marked.load(), socket));
   }
 }
 

@@ -1,8 +1,6 @@
-// A way round a fault in the providers `tcp` and `net` of libfabric 1.17, which is Debian 12's.
-//
-// If an endpoint is closed when only a part of a read's data has arrived, the provider frees that
-// read twice, and the process may crash. It copes if the connection ends first. libfabric has no
-// call that ends one connection of an endpoint, so we look for the socket ourselves.
+// Ways round two faults in the providers `tcp` and `net` of libfabric 1.17, which is Debian 12's.
+// Both need the provider's sockets, which libfabric does not show us. But these providers name an
+// endpoint by its socket address, so we can look for them ourselves.
 #pragma once
 
 #include <set>
@@ -11,9 +9,16 @@
 
 namespace sluice::libfabric {
 
+// If an endpoint is closed when only a part of a read's data has arrived, the provider frees that
+// read twice, and the process may crash. It copes if the connection ends first.
 bool can_close_during_read(const fi_info& info);
 
 // Shuts down this process's TCP connections to these endpoints. It closes no descriptor.
 void hang_up_on(const std::set<RdmEndpoint::Name>& peers);
+
+// The program's children would inherit the provider's sockets, and keep them open after this rank
+// has closed them. This prevents that for those that now have this endpoint at either end, whether
+// the child calls exec or not. It does nothing for other providers.
+void keep_from_children(const fi_info& info, const RdmEndpoint::Name& endpoint);
 
 }  // namespace sluice::libfabric

@@ -22,7 +22,7 @@ Duration RdmaCard::draw_delay() {
   return random_.up_to(3 * timeout);
 }
 
-std::optional<rdma::Region> RdmaCard::expose(std::size_t place, ConstBytes piece) {
+std::optional<rdma::Region> RdmaCard::expose(std::size_t place, RankId, ConstBytes piece) {
   SIM_EXPECT(places_.at(place).key == 0, "rank {} exposed two pieces in one place", self_);
   if (has_mishap()) return std::nullopt;
   places_[place] = {++last_key_, piece};

@@ -16,7 +16,7 @@ class RdmaCard final : public rdma::Device {
  public:
   RdmaCard(World& world, RankId self);
 
-  std::optional<rdma::Region> expose(std::size_t place, ConstBytes piece) override;
+  std::optional<rdma::Region> expose(std::size_t place, RankId, ConstBytes piece) override;
   void conceal(std::size_t place) override;
   void conceal_all() override;
   ConstBytes landing_slot(std::size_t slot) const override { return slots_.at(slot).bytes; }

@@ -36,7 +36,7 @@ class Device {
   virtual ~Device() = default;
 
   // At the sender. `place` is a free one, below Limits::exposed_pieces.
-  virtual std::optional<Region> expose(std::size_t place, ConstBytes piece) = 0;
+  virtual std::optional<Region> expose(std::size_t place, RankId reader, ConstBytes piece) = 0;
   // Refuses new reads of the piece. One that has begun may go on.
   virtual void conceal(std::size_t place) = 0;
   // Frees every place, and also ends the reads that have begun.

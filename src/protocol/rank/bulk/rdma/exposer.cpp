@@ -88,7 +88,7 @@ bool Exposer::expose_next() {
   const std::optional<link::FrameTag> tag =
       tag_of_piece(config_.key, self_, tag_number, piece.bytes);
   const std::optional<Region> region =
-      tag ? config_.device->expose(place - places_.begin(), piece.bytes) : std::nullopt;
+      tag ? config_.device->expose(place - places_.begin(), piece.peer, piece.bytes) : std::nullopt;
   if (!region) {
     SLUICE_MARK("rdma: a piece could not be registered");
     piece = piece.refusal();

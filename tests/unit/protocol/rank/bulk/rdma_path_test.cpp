@@ -77,7 +77,7 @@ class Fabric {
       return true;
     }
 
-    std::optional<rdma::Region> expose(std::size_t place, ConstBytes piece) override {
+    std::optional<rdma::Region> expose(std::size_t place, RankId, ConstBytes piece) override {
       places[place] = piece;
       return rdma::Region{.key = place};
     }
