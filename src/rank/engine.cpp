@@ -276,24 +276,25 @@ bool Engine::idle(FunctionRef<int()> receives_missing) {
     return inbox_.has_packet() || board_.needs_attention.load() || stirs_.load() != stirs_seen ||
            has_failed() || vigil.has_news() || (awaits_rdma && rdma_->has_news());
   };
-  const shm::CoreSupply cores = attachment_.facts().cores;
-  if (cores == shm::CoreSupply::kShort) {
-    // Each receive needs a packet of its own, but another thread may be waiting for just one.
-    board_.packets_awaited.store(idle_threads_ == 0 ? receives_missing() : 1);
-  }
+  const bool shares_core = attachment_.facts().cores == shm::CoreSupply::kShort;
+  // Each receive needs a packet of its own, but another thread may be waiting for just one. The
+  // count is set under the mutex, so that a thread cannot raise it after another has lowered it.
+  if (shares_core) board_.packets_awaited.store(idle_threads_ == 0 ? receives_missing() : 1);
   const Time deadline = endpoint_.deadline();
   DatagramSocket* const socket = port_.remote().socket();
   const auto sleep = [&] {
     if (socket) socket->wake_on_datagram(true);
     vigil.before_sleep();
     if (awaits_rdma) rdma_->watch();
+    // Writers only ever lower the count. If it were not set again, it would wrap around in the end.
+    if (!shares_core) board_.packets_awaited.store(1);
     const os::Doorbell::Ticket ticket = board_.program_bell.arm();
     if (!has_news()) sleep_until(deadline, board_.program_bell, ticket);
   };
   ++idle_threads_;
   mutex().unlock();
   bool has_datagram = false;
-  if (cores == shm::CoreSupply::kShort) {
+  if (shares_core) {
     sleep();
   } else {
     has_datagram = spin_then_sleep(attachment_, socket, has_news, sleep);

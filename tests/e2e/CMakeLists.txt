@@ -1,6 +1,13 @@
 foreach(program connections flood frozen full_pool held_calls incast large late_collector neighbours pending_collectives phases progress reverse_tags staggered stalled timesteps)
   sluice_test_program(e2e_${program} programs/${program}.cpp)
 endforeach()
+sluice_test_program(e2e_wakeups programs/wakeups.cpp)
+target_link_libraries(e2e_wakeups PRIVATE sluice_shm)
+# A sanitizer calls it from within its own hooks, where it would misjudge it.
+add_library(without_ticks MODULE without_ticks.cpp)
+target_compile_options(without_ticks PRIVATE -fno-sanitize=all)
+set_target_properties(without_ticks PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/tests
+                                               CXX_VISIBILITY_PRESET default)
 
 sluice_job_tests(overflow Incast ${whole_machine})
 sluice_job_tests(overflow FullPool 4)
@@ -20,6 +27,8 @@ sluice_job_tests(progress Progress 4)
 sluice_job_tests(progress Idle 2)
 sluice_job_tests(progress PendingCollectives 2)
 sluice_job_tests(timesteps SameBits 8)
+sluice_job_tests(wakeups WithoutTicks 2)
+sluice_job_tests(wakeups LostWakeups 1)
 if(NOT SLUICE_SANITIZE)
   sluice_job_tests(timesteps Scale ${whole_machine} 1000_nodes)
 endif()
