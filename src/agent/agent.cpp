@@ -127,6 +127,8 @@ struct Agent::Parts {
     }
   }
 
+  // Spins for one turn, or sleeps. The agent sets `agent_asleep` before its last look for work, so
+  // a rank that adds work after that look sees the flag and wakes it.
   void wait_for_events(Time deadline) {
     if (spin && !spin->has_given_up() && !can_spin()) spin->give_up();
     if (spin && spin->goes_on(last_turn)) {

@@ -1,4 +1,16 @@
-// One machine's agent: its protocol, joined to real sockets and to its ranks' shared memory.
+// One machine's agent. The Machine makes its decisions, and this class joins that to TCP sockets
+// and to the shared memory of the machine's ranks.
+//
+// Its owner is the supervisor that starts and reaps the ranks (src/launch). Everything happens on
+// the owner's one thread, in this order:
+//
+//  1. The owner makes the Agent, which creates the shared memory.
+//  2. It starts each rank with inherited_descriptors() and environment().
+//  3. It calls turn() again and again, and reports each rank's exit, until the Machine has an exit
+//     code. It must not block between turns, because others take a silent agent for a failed one.
+//
+// The event loop belongs to the owner, who may watch descriptors of its own in it. It must outlive
+// the Agent.
 #pragma once
 
 #include <memory>
@@ -29,8 +41,6 @@ struct AgentSetup {
   Duration start_timeout = default_start_timeout(job.shape.nodes);  // for the links to come up
 };
 
-// The owner starts the ranks, reports their exits, and calls turn() until the machine has an exit
-// code. It must not block between turns: a silent agent is a failed one.
 class Agent {
  public:
   Agent(AgentSetup setup, os::EventLoop& loop);
@@ -44,11 +54,12 @@ class Agent {
   // For a rank that is not our child: it has finalized, or died in a way that only its parent
   // knows.
   void on_rank_left(RankId rank);
-  // For ranks that were all well into MPI_Init a silence limit ago: one that has not joined has
-  // stopped there.
+  // A rank has no heartbeat until late in MPI_Init. Call this one silence limit after all ranks are
+  // known to have entered MPI_Init. It fails the job if one has still not joined.
   void expect_ranks_to_have_joined();
   // The MPI program below the rank's wrapper script. 0 if there is none, or it has ended.
   pid_t wrapped_program(RankId rank) const;
+  // Makes the ranks' MPI calls fail, for an owner that has set `owner_fails_ranks`.
   void fail_ranks(const std::string& cause);
 
   // Runs the event loop once, waiting at most until the deadline, and does all that is due.

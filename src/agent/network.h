@@ -1,4 +1,10 @@
-// The TCP sockets under a machine's links.
+// The real TCP sockets under a machine's links. The links decide when to dial, write and close, and
+// call this class as their Wire. It owns the descriptors, and reports their events to the LinkSet
+// from within the event loop.
+//
+// Everything runs on the agent's thread, and nothing blocks. Call serve() once, before the loop
+// first runs. write() keeps no pointer to the caller's bytes, and the bytes that it passes to the
+// links are valid only during that call.
 #pragma once
 
 #include <memory>

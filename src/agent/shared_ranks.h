@@ -1,4 +1,14 @@
-// The agent's side of the shared memory: its ranks' inboxes, outboxes and boards.
+// The agent's side of the shared memory. It carries the Machine's deliveries into the ranks'
+// inboxes, and passes on to the Machine what the ranks have put into their outboxes and on their
+// boards.
+//
+// It runs on the agent's thread. In each turn the Agent calls read_news() and read_outboxes(),
+// advances the Machine, and then calls wake_receivers(). deliver() copies a packet but wakes
+// nobody, so that a batch costs each rank one wake-up. The agent must therefore never sleep between
+// a delivery and wake_receivers().
+//
+// A program can overwrite its board and its rings, so every value that could mislead the Machine is
+// checked here first.
 #pragma once
 
 #include <optional>
@@ -35,12 +45,14 @@ class SharedRanks final : public LocalRanks {
   // Call it regularly. It fails the job if a stray store has blocked a ring, and has all boards
   // read again in case one has cleared a flag.
   void audit(Machine& machine, Time now);
+  // Whether the two functions that read would find anything. If so, the agent must not sleep.
   bool has_work_for(const Machine& machine) const;
   // The index of a rank that is waiting on this processor, and whether it needs it back. Only
   // hints.
   std::optional<std::int32_t> find_waiter_on(int cpu) const;
   bool has_something_to_read(std::int32_t index) const;
-  // Once for all that was delivered since the last time. False if there was nothing.
+  // Wakes the ranks for all that has been delivered since the last call. It returns false if there
+  // was nothing.
   bool wake_receivers();
 
  private:

@@ -1,4 +1,7 @@
-// Gives the sockets of authenticated connections to the ranks, and keeps a copy of each.
+// The agent makes the TCP connections between ranks (ConnectionBroker), but the ranks use them.
+// This class hands each authenticated socket to its rank over a Unix socket (shm/broker_line.h). It
+// keeps a copy, so that a recovery can see whether the connection has drained. It runs on the
+// agent's thread.
 //
 // A rank holds the kernel's lock on a socket for as long as a page fault in its buffer takes. So
 // the agent does nothing with its copies that needs that lock: it only reads the size of their

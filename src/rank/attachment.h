@@ -1,4 +1,9 @@
-// A process's place in its machine's shared memory, and its way to the agent.
+// This process's place in its machine's shared memory: which board and rings are its own, and how
+// it wakes its agent.
+//
+// MPI_Init makes it first, and it outlives all the other parts of the rank. Any thread may use it
+// without the engine's mutex, since it holds little but the mapping. The exceptions are
+// show_writing_to(), which needs the mutex, and the functions that are marked as the watchdog's.
 #pragma once
 
 #include <mutex>
@@ -35,10 +40,11 @@ class Attachment {
 
   // Whether the job is stopped. If so, this rank is woken when it resumes.
   bool must_await_resume() const;
+  // Call it after committing to the outbox. It makes a system call only if the agent is asleep.
   void wake_agent() const;
-  // After a change on this rank's board.
+  // Call it after a change on this rank's board, which the agent then reads.
   void tell_agent() const;
-  void beat() const;
+  void beat() const;                            // renews the heartbeat
   void advance_to(shm::RankPhase phase) const;  // the next one
   // Has the agent fail the job, with `what` completing "rank 5 ...". The first report stands.
   void report_abort(int exit_code, std::string_view what) const;
@@ -49,8 +55,8 @@ class Attachment {
   os::Doorbell& watchdog_bell() const { return watchdog_bell_; }
   void pass_on_wakeup() const;
 
-  // Between reserving a cell and committing it; then null. Filling the cell may take any time, and
-  // the agent's audit must not take it for a damaged one.
+  // Call it with the ring before reserving a cell, and with null after the commit. Filling the cell
+  // may take any time, and the agent's audit must not take it for a damaged one.
   void show_writing_to(const shm::PacketRing* ring) const {
     board().writes_to.store(ring ? segment_.number_of(*ring) : 0, std::memory_order_release);
   }

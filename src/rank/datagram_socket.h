@@ -11,6 +11,7 @@
 
 namespace sluice {
 
+// The RemotePath owns it, and calls it under the engine's mutex unless a function says otherwise.
 // If the program closes one of its descriptors, it sends and receives nothing from then on.
 class DatagramSocket {
  public:

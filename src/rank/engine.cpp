@@ -59,8 +59,9 @@ std::unique_ptr<libfabric::LibfabricDevice> Engine::open_rdma() const {
   }
 }
 
-// The caller goes back to the program, or to sleep. A failure gives the program all its buffers
-// back.
+// The caller is about to return to the program or to sleep, so a watcher must look out for
+// completions. After a failure the device is shut down instead, since the program then has all its
+// buffers back.
 void Engine::leave_rdma() {
   if (!rdma_) return;
   if (has_failed()) return rdma_->shut_down();
@@ -126,7 +127,7 @@ void Engine::leave_call() {
     connections_.leave_watch();
   }
   leave_rdma();
-  stir_waiters();
+  wake_other_waiters();
   keep_tasks_moving();
   // Releasing the mutex also orders this store before the load that follows.
   board_.is_in_call.store(mutex_.threads_in_calls() > 1, std::memory_order_relaxed);
@@ -151,7 +152,8 @@ void Engine::keep_tasks_moving() {
   if (socket && idle_threads_ == 0) socket->wake_on_datagram(tasks_.has_unfinished());
 }
 
-// Reads the inbox until has_enough(), or to its end if somebody is waiting for that, then sends.
+// Reads the inbox until has_enough(), and then sends what is due. If somebody has demanded
+// attention it reads the whole inbox, since the urgent packet may be anywhere in it.
 bool Engine::progress(FunctionRef<bool()> has_enough) {
   bool progressed = false;
   if (board_.needs_attention.load() && board_.needs_attention.exchange(false)) {
@@ -170,7 +172,7 @@ bool Engine::progress(FunctionRef<bool()> has_enough) {
   return send_what_is_due(progressed);
 }
 
-// That takes a system call, so it is left until the inbox has nothing.
+// Reading the shortcuts' socket takes a system call, so it is left until the inbox is empty.
 bool Engine::read_socket(FunctionRef<bool()> has_enough) {
   return read_datagrams(has_enough) && send_what_is_due(true);
 }
@@ -186,7 +188,7 @@ bool Engine::send_what_is_due(bool progressed) {
   port_.remote().flush();
   if (progressed) {
     publish_pressure();
-    stir_waiters();
+    wake_other_waiters();
   }
   return progressed;
 }
@@ -199,7 +201,8 @@ bool Engine::pump() {
   }
 }
 
-// A program that is in a call is probably about to free slots.
+// A nearly full pool is in more danger while the program computes, because a program that is in a
+// call is probably about to free slots.
 void Engine::publish_pressure() {
   const auto publish = [](auto& hint, auto value) {
     if (hint.load(std::memory_order_relaxed) != value) hint.store(value, std::memory_order_relaxed);
@@ -267,14 +270,16 @@ void Engine::renew_hints() {
   if (mutex_.threads_in_calls() == 0) board_.progress_bell.ring_anyway();
 }
 
-// Returns, with the mutex, when there may be something new. True if that is a datagram.
+// Gives up the mutex, and spins or sleeps until there may be something new. It then takes the mutex
+// again, and returns true if the new thing is a datagram.
 bool Engine::idle(FunctionRef<int()> receives_missing) {
-  const std::uint32_t stirs_seen = stirs_.load();
-  const SocketConnections::Vigil vigil(connections_);
+  const std::uint32_t progress_seen = progress_count_.load();
+  const SocketConnections::Waiter waiter(connections_);
   const bool awaits_rdma = rdma_ && rdma_->prepare_to_wait();
   const auto has_news = [&] {
-    return inbox_.has_packet() || board_.needs_attention.load() || stirs_.load() != stirs_seen ||
-           has_failed() || vigil.has_news() || (awaits_rdma && rdma_->has_news());
+    return inbox_.has_packet() || board_.needs_attention.load() ||
+           progress_count_.load() != progress_seen || has_failed() || waiter.has_news() ||
+           (awaits_rdma && rdma_->has_news());
   };
   const bool shares_core = attachment_.facts().cores == shm::CoreSupply::kShort;
   // Each receive needs a packet of its own, but another thread may be waiting for just one. The
@@ -284,7 +289,7 @@ bool Engine::idle(FunctionRef<int()> receives_missing) {
   DatagramSocket* const socket = port_.remote().socket();
   const auto sleep = [&] {
     if (socket) socket->wake_on_datagram(true);
-    vigil.before_sleep();
+    waiter.before_sleep();
     if (awaits_rdma) rdma_->watch();
     // Writers only ever lower the count. If it were not set again, it would wrap around in the end.
     if (!shares_core) board_.packets_awaited.store(1);
@@ -315,20 +320,20 @@ void Engine::publish_status() {
   const DatagramSocket* const socket = port_.remote().socket();
   const bool has_unread_news = inbox_.has_packet() || board_.needs_attention.load();
   board_.status.store(
-      {now, publisher_.draw({.now = now,
-                             .endpoint = endpoint_.status(idle_threads_ > 0),
-                             .pool_peak_bytes = endpoint_.take_recent_pool_peak(),
-                             .waiting_threads = idle_threads_,
-                             .socket_watchers = connections_.thread_count() +
-                                                (rdma_ ? rdma_->thread_count() : 0) +
-                                                (socket ? socket->thread_count() : 0),
-                             .is_in_call = mutex().threads_in_calls() > 0,
-                             .has_unread_news = has_unread_news})});
+      {now, publisher_.status_from({.now = now,
+                                    .endpoint = endpoint_.status(idle_threads_ > 0),
+                                    .pool_peak_bytes = endpoint_.take_recent_pool_peak(),
+                                    .waiting_threads = idle_threads_,
+                                    .socket_watchers = connections_.thread_count() +
+                                                       (rdma_ ? rdma_->thread_count() : 0) +
+                                                       (socket ? socket->thread_count() : 0),
+                                    .is_in_call = mutex().threads_in_calls() > 0,
+                                    .has_unread_news = has_unread_news})});
 }
 
-void Engine::stir_waiters() {
+void Engine::wake_other_waiters() {
   if (idle_threads_ == 0) return;
-  ++stirs_;
+  ++progress_count_;
   board_.program_bell.ring();
 }
 

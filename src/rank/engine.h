@@ -1,4 +1,24 @@
-// Moves packets between a rank's inbox and its endpoint, and lets threads wait for the result.
+// The Endpoint makes all of a rank's decisions, but has no threads and does no I/O. The Engine runs
+// it: it feeds it the packets that arrive, lets it send, and puts the program's threads to sleep
+// until their requests are complete.
+//
+// Three kinds of thread come here, and one mutex keeps them apart:
+//
+//  - A thread of the program calls enter_call(), then any of start(), wait() and test(), and then
+//    leave_call(). It holds the mutex throughout, except while wait() spins or sleeps.
+//  - The progress thread takes the mutex and calls serve(), when a peer needs this rank and no
+//  thread
+//    is in a call.
+//  - The watchdog only ever tries the mutex. It calls the functions that say "without the mutex".
+//
+// has_failed(), hold_back_failure() and abort() need no mutex either. Everything else does.
+//
+// Whoever wants something of this rank sets `needs_attention` on its board (shm/segment.h). A
+// thread that is in a call is then responsible for it, and passes it on to the progress thread if
+// it leaves first.
+//
+// The Engine owns the pool and the memory for copies of sends. Requests, tasks and their buffers
+// belong to the caller, and must stay in place until they are complete or the job has failed.
 #pragma once
 
 #include <mutex>
@@ -14,7 +34,6 @@ namespace libfabric {
 class LibfabricDevice;
 }
 
-// Everything here needs the mutex, but for abort() and what concerns failure.
 class Engine {
  public:
   explicit Engine(const Attachment& attachment);
@@ -22,7 +41,8 @@ class Engine {
 
   os::CallLock& mutex() { return mutex_; }
   Endpoint& endpoint() { return endpoint_; }
-  // Once true it stays so, whatever is written to shared memory: pending requests may be gone.
+  // Once this is true it stays so, whatever is written to shared memory, because the program may by
+  // then have destroyed its pending requests.
   bool has_failed() const {
     if (has_failed_.load()) return true;
     if (!attachment_.machine().has_failed()) [[likely]]
@@ -35,28 +55,32 @@ class Engine {
 
   void start(Task& task);
 
+  // See Runtime::Call for these two.
   bool wait(FunctionRef<bool()> done, FunctionRef<int()> receives_missing);
   bool test(FunctionRef<bool()> done);
-  // These take and release the mutex. Leaving first sees to what cannot wait for the next call.
+  // These take and release the mutex. Before it leaves, a thread sends what its call has started,
+  // and handles whatever cannot wait for the next call.
   void enter_call() {
     mutex_.enter();
     board_.is_in_call.store(true, std::memory_order_relaxed);
   }
   void leave_call();
-  // Handles everything that is there.
+  // For the progress thread. It handles everything that has arrived, and sends what is due.
   void serve();
 
+  // After MPI_Finalize, when the other threads have ended.
   void close_connections();
 
   StatusPublisher& publisher() { return publisher_; }
   void publish_status();
-  // Without the mutex: has whoever holds it publish, when it next makes progress.
+  // Without the mutex. It has the thread that holds the mutex publish the status, when that next
+  // makes progress.
   void ask_for_status() {
     status_is_due_.store(true);
     board_.demand_attention();
   }
-  // Without the mutex, and regularly: undoes what a stray store may have done to this rank's hints
-  // and wake-ups. Its threads then try again whatever they are waiting to do.
+  // Without the mutex, every 2 s. It undoes what a stray store may have done to this rank's hints
+  // and wake-ups. The rank's threads then try again whatever they are waiting to do.
   void renew_hints();
   [[noreturn]] void abort(int exit_code, std::string_view what) const;
 
@@ -74,7 +98,7 @@ class Engine {
   void publish_pressure();
   void publish_tasks();
   bool idle(FunctionRef<int()> receives_missing);
-  void stir_waiters();
+  void wake_other_waiters();
 
   const Attachment& attachment_;
   shm::RankBoard& board_;
@@ -93,9 +117,10 @@ class Engine {
   bool on_progress_thread_ = false;
   StatusPublisher publisher_;
   std::atomic<bool> status_is_due_ = false;
-  // One thread's progress may complete another's request.
+  // One thread's progress may complete the request of another that is waiting without the mutex. So
+  // while there are such threads, each piece of progress is counted, and wakes them.
   int idle_threads_ = 0;
-  std::atomic<std::uint32_t> stirs_ = 0;
+  std::atomic<std::uint32_t> progress_count_ = 0;
 };
 
 }  // namespace sluice

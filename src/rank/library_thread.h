@@ -1,3 +1,5 @@
+// The library's threads live in the program's process, and must not take its signals or depend on
+// the core that it is using. These helpers start them accordingly.
 #pragma once
 
 #include <csignal>

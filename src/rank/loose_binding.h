@@ -5,6 +5,10 @@
 // others wait for it. Two ranks that share a core do far better, since they yield to each other. So
 // a binding that the user did not ask for is given up for a while. See
 // journal/rank-on-every-core.md.
+//
+// os::WaitHistory notices lost time slices too, but only in a yield, and it answers by no longer
+// yielding. This class times the whole spin, so it also notices a thread that is preempted after
+// that.
 #pragma once
 
 #include "os/clock.h"
@@ -12,7 +16,7 @@
 
 namespace sluice {
 
-// For one thread.
+// Each thread that spins has its own, and calls before_spin() and after_spin() around every spin.
 class LooseBinding {
  public:
   // Does nothing unless the thread is still bound as `sluice run` chose by default.

@@ -1,4 +1,6 @@
-// Reading a large message straight from its sender on this machine: one copy instead of two.
+// A large message from a rank on this machine would be copied twice on its way through an inbox. So
+// the receiver reads it straight from the sender's memory, with process_vm_readv. The SharedPort
+// calls this, under the engine's mutex.
 #pragma once
 
 #include "rank/attachment.h"

@@ -1,4 +1,8 @@
-// A rank's ways to other machines: its outbox, which the agent reads, and its shortcuts.
+// A rank's two ways to send a packet to another machine: its outbox, which the agent reads, and UDP
+// shortcuts. Shortcuts decides which to use, and this class does the I/O for both.
+//
+// Waking the agent may take a system call, so packets in the outbox do not wake it one by one. The
+// Engine calls flush() after each round of sending, and must not wait or leave a call without that.
 #pragma once
 
 #include "protocol/rank/shortcut/shortcuts.h"

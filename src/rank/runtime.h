@@ -1,5 +1,13 @@
-// One process's runtime: its endpoint, joined to shared memory, and kept moving by a progress
-// thread while the program computes. This is all that the MPI layer stands on.
+// Everything that the MPI functions need of this process's rank. Behind it are the Endpoint, the
+// shared memory, the progress thread and the watchdog.
+//
+// MPI_Init makes the one Runtime, and MPI_Finalize calls finalize(). In between, an MPI function
+// that communicates makes a Call on its stack, starts requests on that Call's Endpoint, and waits
+// or tests. Any thread may do so, and the functions outside Call need no lock.
+//
+// The MPI layer owns every request, and the program owns every buffer. Both must stay in place
+// until the request is complete or the job has failed, because the progress thread may use them
+// between calls.
 #pragma once
 
 #include <memory>

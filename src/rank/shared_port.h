@@ -1,5 +1,9 @@
-// The endpoint's port: straight into the inbox of a rank on this machine, or else by the remote
-// path.
+// The Port through which a real rank's Endpoint sends. A packet for a rank on this machine goes
+// straight into that rank's inbox, and any other is left to the RemotePath.
+//
+// The Endpoint and the Engine call it, always under the engine's mutex. Each successful reserve()
+// must be followed by commit() before the next one, and the room that it returns lies in the shared
+// memory, or in a shortcut's buffer.
 #pragma once
 
 #include <vector>
@@ -32,15 +36,16 @@ class SharedPort final : public Port {
 
   RemotePath& remote() { return remote_; }
 
-  // Before this rank waits: has those to whom it sent a large message look at it, even if they are
-  // computing. Otherwise they do so in their next wait, or within a heartbeat.
+  // A request-to-send within the machine does not wake a receiver that computes. Call this before
+  // this rank waits, when it does need those receivers. Otherwise they look in their next wait, or
+  // at their watchdog's next tick.
   void hurry_receivers();
   // A rank that waits on a core of its own, having sent large messages to one rank alone,
   // volunteers to copy them into that rank's inbox. Two cores that copy once each are faster than
   // one system call.
   void volunteer_to_copy();
   void stop_volunteering() { attachment_.board().copies_for.store(0, std::memory_order_relaxed); }
-  // After reading the inbox.
+  // Call it after reading the inbox. It wakes some of the writers that had found it full.
   void wake_inbox_waiters();
   void renew_hints();
 
@@ -57,7 +62,7 @@ class SharedPort final : public Port {
   PeerMemory peer_memory_;
   RemotePath remote_;
   shm::PacketRing::Reservation reserved_;
-  std::vector<std::int32_t> unhurried_;
+  std::vector<std::int32_t> unhurried_;  // the receivers that hurry_receivers() has yet to wake
   bool is_closed_ = false;
   Time last_alert_{};
   std::size_t next_waiter_word_ = 0;

@@ -212,7 +212,7 @@ void SocketConnections::close(ConnectionId id) {
   if (is_usable_) ask({.kind = shm::LineRequest::Kind::kRelease, .connection = id});
 }
 
-SocketConnections::Vigil::Vigil(SocketConnections& connections) {
+SocketConnections::Waiter::Waiter(SocketConnections& connections) {
   if (connections.outlook_.is_waiting) {
     polled_ = &connections;
   } else if (connections.is_usable_) {
@@ -220,13 +220,13 @@ SocketConnections::Vigil::Vigil(SocketConnections& connections) {
   }
 }
 
-bool SocketConnections::Vigil::has_news() const {
+bool SocketConnections::Waiter::has_news() const {
   if (!polled_) return false;
   pollfd events{.fd = polled_->epoll_.get(), .events = POLLIN};
   return poll(&events, 1, 0) > 0;
 }
 
-void SocketConnections::Vigil::before_sleep() const {
+void SocketConnections::Waiter::before_sleep() const {
   if (polled_) polled_->watcher_->switch_on();
 }
 

@@ -1,4 +1,10 @@
-// A rank's connections to ranks on other machines, on real sockets.
+// A rank's TCP connections to ranks on other machines, which carry the data of large messages. The
+// Endpoint decides what to read and write (protocol/common/rank_connections.h), and this class
+// makes the system calls.
+//
+// Somebody must notice when a socket becomes ready. A thread that waits for a connection in an MPI
+// call polls the sockets itself, between take_watch() and leave_watch(). At all other times a
+// SocketWatcher does.
 //
 // Nothing is opened, and no thread is started, before the first listen() or dial(). The sockets are
 // in the program's descriptor table, so each is checked before each use. If the program closes
@@ -40,16 +46,18 @@ class SocketConnections final : public RankConnections {
   void take_watch() {
     if (outlook_.is_waiting) watcher_->switch_off();
   }
-  // The caller goes back to the program, or to sleep.
+  // The caller is about to return to the program, or to sleep. If a transfer can go on at once, the
+  // progress thread has to take it over.
   void leave_watch() {
     if (!is_usable_) return;
     outlook_.can_go_on ? attachment_.board().needs_attention.store(true) : watcher_->switch_on();
   }
 
-  // What a thread that waits without the mutex may do.
-  class Vigil {
+  // A thread makes one of these under the mutex, just before it waits. It may then use it without
+  // the mutex.
+  class Waiter {
    public:
-    explicit Vigil(SocketConnections& connections);
+    explicit Waiter(SocketConnections& connections);
     bool has_news() const;      // for a thread that spins
     void before_sleep() const;  // from then on a ready socket rings the rank's doorbell
 

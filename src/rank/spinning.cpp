@@ -7,7 +7,7 @@
 namespace sluice {
 namespace {
 
-enum class SpinEnd : std::uint8_t { kNewSend, kDatagram, kTimeToSleep };
+enum class SpinEnd : std::uint8_t { kNews, kDatagram, kTimeToSleep };
 
 // The agent polls this word, so it is written only when it changes.
 void show_core(shm::RankBoard& board, std::int32_t value) {
@@ -20,7 +20,7 @@ SpinEnd spin_until(os::Spin& spin, FunctionRef<bool()> has_news, const DatagramS
   const int looks_per_clock_reading = lends_core || socket ? 8 : 64;
   while (true) {
     for (int look = 0; look < looks_per_clock_reading; ++look) {
-      if (has_news()) return SpinEnd::kNewSend;
+      if (has_news()) return SpinEnd::kNews;
       os::pause_in_spin();
     }
     if (socket && socket->has_datagram()) return SpinEnd::kDatagram;

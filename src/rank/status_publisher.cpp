@@ -31,7 +31,7 @@ Activity StatusPublisher::activity_in(const Look& look) const {
              : Activity::kWaiting;
 }
 
-RankStatus StatusPublisher::draw(const Look& look) {
+RankStatus StatusPublisher::status_from(const Look& look) {
   pool_peaks_[looks_++ % pool_peaks_.size()] = look.pool_peak_bytes;
   RankStatus status{.activity = activity_in(look),
                     .pid = last_.pid != 0 ? last_.pid : getpid(),

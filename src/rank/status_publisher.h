@@ -1,12 +1,16 @@
-// Turns what a rank is doing at each tick into its published status. The calls themselves only
-// leave their name and a count.
+// Works out what `sluice status` and the deadlock watch are told about this rank: whether it is
+// computing, calling, waiting or blocked, and for how long.
+//
+// That must cost an MPI call next to nothing. So a call only leaves its name and raises a count. At
+// each tick of the watchdog the Engine describes the rank in a Look, and status_from() compares
+// that with the one before.
 #pragma once
 
 #include "protocol/common/rank_status.h"
 
 namespace sluice {
 
-// Needs the engine's mutex.
+// Every function needs the engine's mutex.
 class StatusPublisher {
  public:
   struct Look {
@@ -29,7 +33,7 @@ class StatusPublisher {
   // From now on, any thread that is not waiting might yet make a call that ends the wait.
   void expect_calls_from_any_thread() { any_thread_may_call_ = true; }
 
-  RankStatus draw(const Look& look);
+  RankStatus status_from(const Look& look);
 
  private:
   Activity activity_in(const Look& look) const;

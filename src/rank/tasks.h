@@ -10,7 +10,8 @@ namespace sluice {
 
 class Tasks;
 
-// Everything here runs under the runtime's lock.
+// The MPI layer derives from this and owns the object. Everything here runs under the engine's
+// mutex, on a thread of the program or on the progress thread.
 class Task : public CompletionListener {
  public:
   // Goes on until it is done or has to wait.

@@ -1,9 +1,16 @@
-// The thread that shows the agent that the rank is alive, and fails the rank if the agent is not.
+// A stopped or hung process makes no sound, so a rank and its agent watch each other's heartbeats.
+// The watchdog is the rank's thread for that. It fails the rank if the agent has died or fallen
+// silent.
+//
+// At each tick, every 250 ms, it also publishes the rank's status, and has the rank see to anything
+// that could wait until now: packets that were not urgent, and the Endpoint's timeouts.
 //
 // A silent rank is taken for a stopped one, so this thread waits for nothing that the program
 // controls. It never touches a message buffer, runs the program's code, uses stdio or waits for the
 // engine's mutex. It also has a descriptor table of its own, so its ways to the agent stay open if
 // the program closes every descriptor.
+//
+// The constructor starts the thread and the destructor joins it, so the Engine must outlive this.
 #pragma once
 
 #include <thread>
@@ -17,8 +24,8 @@ class Watchdog {
   Watchdog(const Attachment& attachment, Engine& engine);
   ~Watchdog();
 
-  // For a rank with an agent line: tells the agent that this rank has finalized, and waits until
-  // the agent has ended or the job has failed.
+  // MPI_Finalize calls this if another launcher has started the rank. It tells the agent that this
+  // rank has finalized, and waits until the agent has ended or the job has failed.
   void take_leave();
 
  private:

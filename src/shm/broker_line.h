@@ -1,8 +1,10 @@
-// What a rank says to its agent about connections to other ranks.
+// What a rank says to its agent about TCP connections to other ranks.
 //
-// A descriptor cannot pass through shared memory, so for this each rank calls a local socket of its
-// agent, whose name is in MachineFacts. The agent answers with RankConnection values, each with its
-// socket attached. When the line closes, the agent lets go of all that rank's connections.
+// The agent makes those connections, but a descriptor cannot pass through shared memory. So each
+// rank connects to a Unix socket of its agent, whose name is in MachineFacts, and this connection
+// is called its line. The rank sends LineRequests. The agent answers with RankConnection values,
+// each with its socket attached. When the line closes, the agent lets go of all that rank's
+// connections.
 #pragma once
 
 #include "protocol/common/rank_connections.h"

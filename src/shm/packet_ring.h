@@ -1,10 +1,18 @@
-// A bounded queue of packets in shared memory, with many writers and one reader. Headers lie in
-// cells of one cache line, where the reader polls; all but tiny payloads lie in a ring beside them.
+// A rank's inbox or outbox: a bounded queue of packets in shared memory, without locks. Each header
+// lies in a cell of one cache line, which the reader polls. All but tiny payloads lie in a ring of
+// bytes beside the cells.
 //
-// A stray store must not change a header unnoticed, or make a writer overwrite what is unread. So
-// each cell carries a checksum, and the counters are scrambled. A damaged counter makes the ring
-// look full to its writers and empty to its reader, until is_damaged() finds it. The payloads
-// beside the cells are not covered, since that would cost another pass over every byte.
+// Any number of processes may write. A writer calls reserve(), fills the payload, calls commit(),
+// and then wakes the reader as commit() says. Packets are read in the order of their reservations,
+// so a writer that pauses before its commit holds up all later packets, but loses none.
+//
+// One thread at a time may read. It calls has_packet(), front() and pop(). The payload belongs to
+// the ring, and is valid until that pop().
+//
+// A program's stray store must not change a header unnoticed, or make a writer overwrite what is
+// unread. So each cell carries a checksum, and the counters are scrambled. A damaged counter makes
+// the ring look full to its writers and empty to its reader, until is_damaged() finds it. The
+// payloads beside the cells are not covered, since that would cost another pass over every byte.
 #pragma once
 
 #include <algorithm>
@@ -40,7 +48,7 @@ class PacketRing {
     PacketRing* ring = nullptr;
     Cell* cell = nullptr;
     Position end{};
-    bool is_filling = false;  // the reader should empty the ring even if it is busy
+    bool is_filling = false;  // the reader should empty the ring even if its program computes
     std::uint32_t urgent_packets_before = 0;
   };
   // What a writer owes the reader after a commit: the arguments of RankBoard::notify().
@@ -56,7 +64,8 @@ class PacketRing {
 
   void initialize() { set_counters({}); }
 
-  // A writer that stops between these two holds up the reader, and loses nothing.
+  // Returns nothing if the packet would take the ring past `usable_bytes`, or its cells are all in
+  // use. Past `filling_bytes`, or half of the cells, the packet counts as urgent.
   std::optional<Reservation> reserve(std::size_t payload_bytes, std::uint32_t filling_bytes,
                                      std::uint32_t usable_bytes = kDataBytes) {
     const std::uint32_t urgent_packets = urgent_packets_.load();
@@ -84,10 +93,18 @@ class PacketRing {
     }
   }
 
-  // Later packets that were committed first may have woken the reader in vain, since it cannot read
-  // past this one. Their wake-ups are then repeated. A busy collector's writers overtake each other
-  // all the time, so this must not be urgent unless one of those packets was: an urgent wake-up has
-  // the collector copy its whole inbox into its pool.
+  // Makes the packet visible, and returns the wake-up that its writer owes the reader.
+  //
+  // A packet that was reserved after this one may have been committed first. The reader could not
+  // read past this one, so that packet's wake-up came in vain and has to be repeated now. A busy
+  // collector's writers overtake each other all the time, and an urgent wake-up has the collector
+  // copy its whole inbox into its pool. So the repeat is urgent only if the count of urgent packets
+  // has changed since the reservation.
+  //
+  // No wake-up is lost that way. An urgent writer raises the count before it wakes the reader, and
+  // this writer stores its seal before it reads the count. So either it sees the change, or the
+  // other's wake-up is still to come and will find this packet ready. It is enough to look at the
+  // very next cell, because if that is unfinished too, its writer does all this in turn.
   static Wakeup commit(const Reservation& room, const PacketHeader& header) {
     PacketRing& ring = *room.ring;
     room.cell->header = header;
@@ -113,13 +130,13 @@ class PacketRing {
     return looks_wrong && head_.load() == head;  // or else the reader has moved on meanwhile
   }
 
-  // The rest is the reader's.
+  // Only the reader may call the following. Anyone may call has_packet() for a hint.
   bool has_packet() const { return is_written(head_.load(std::memory_order_relaxed).cells); }
   // Unchecked, so only a hint.
   PacketKind next_kind() const {
     return cells_[head_.load(std::memory_order_relaxed).cells % kCells].header.kind;
   }
-  // After has_packet(). Nothing if the packet has been damaged.
+  // Call it only if has_packet(). It returns nothing if the packet has been damaged.
   std::optional<Packet> front() {
     const Position head = head_.load(std::memory_order_relaxed);
     Cell& cell = cells_[head.cells % kCells];
@@ -141,7 +158,8 @@ class PacketRing {
     const Position start{head.cells, head.bytes + (kDataBytes - head.bytes % kDataBytes)};
     if (tail_.compare_exchange(head, start)) head_.store(start);
   }
-  // Orders the pops before what follows, so that a writer about to sleep is seen or sees them.
+  // pop() is only a release store. The reader calls this before it looks for writers that wait for
+  // room, so that either it sees such a writer or that writer sees the room.
   void publish_pops() { head_.store(head_.load(std::memory_order_relaxed)); }
   bool is_half_empty() const {
     return !exceeds(tail_.load(), head_.load(), kCells / 2, kDataBytes / 2);
@@ -163,8 +181,9 @@ class PacketRing {
   static_assert(kCells < kStampMask && kMaxPayload < std::uint64_t{1} << (32 - kStampBits));
 
   struct alignas(kCacheLine) Cell {
-    // Stored last. From the lowest bit: the stamp, which is one more than the cell's position; the
-    // payload's length; and 32 bits of checksum.
+    // The writer that has reserved the cell stores this last, which publishes the header and the
+    // payload. From the lowest bit it holds a stamp, which is one more than the cell's position in
+    // the stream; the payload's length; and 32 bits of checksum.
     std::atomic<std::uint64_t> seal;
     PacketHeader header;
     std::array<std::byte, kInlineBytes> tiny_payload;
@@ -208,11 +227,20 @@ class PacketRing {
     return {data_.data() + (end.bytes - padded(bytes)) % kDataBytes, bytes};
   }
 
-  // Two lines apart, since processors fetch lines in pairs.
+  // The writers' words and the reader's are two lines apart, since processors fetch lines in pairs.
+  //
+  // The end of what has been reserved. Writers advance it by compare-and-swap, which gives them
+  // their cell and bytes. So does the reader, in rewind().
   alignas(2 * kCacheLine) Scrambled<Position> tail_;
+  // The writers' copy of `head_`, which spares them the reader's line. Any writer may store a value
+  // that it has read there, with release order. A stale one only makes the ring look fuller.
   Scrambled<Position> known_head_;
-  std::atomic<std::uint32_t> urgent_packets_;  // only its changes matter, so any value is safe
+  // Any writer raises it; see commit(). Only its changes matter, so any value is safe.
+  std::atomic<std::uint32_t> urgent_packets_;
+  // The end of what has been read. Only the reader stores it, with at least release order, after
+  // its last use of the packet. Writers may then reuse that room.
   alignas(2 * kCacheLine) Scrambled<Position> head_;
+  // A cell and its bytes belong to their writer until the commit, and then to the reader.
   alignas(2 * kCacheLine) std::array<Cell, kCells> cells_;
   std::array<std::byte, kDataBytes> data_;
 };

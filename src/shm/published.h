@@ -1,4 +1,9 @@
-// A value in shared memory with one writer, whose readers never wait for it.
+// A value of several words in shared memory, which one thread at a time writes and any process
+// reads.
+//
+// A writer may be paused halfway, and a reader must not have to wait for it. So there are two
+// copies. The writer fills the one that is not in use, and then raises the version, which says
+// which copy is finished. A reader tries again if the version has changed while it was reading.
 #pragma once
 
 #include <optional>
@@ -7,8 +12,6 @@
 
 namespace sluice::shm {
 
-// The writer may have been stopped halfway, so there are two copies, and the version says which of
-// them is finished.
 template <class Value>
 class Published {
  public:
@@ -21,7 +24,7 @@ class Published {
     version_.store(next);
   }
 
-  // Nothing before the first store, or from a stray store until the next proper one.
+  // Returns nothing before the first store, and after a stray store until the next proper one.
   std::optional<Value> load() const {
     while (true) {
       const std::uint64_t version = version_.load();

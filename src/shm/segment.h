@@ -1,11 +1,26 @@
-// The memory that a machine's agent shares with its ranks.
+// The memory that a machine's agent shares with its ranks. For each rank it has an inbox, an outbox
+// and a "board" of single words; and there are two boards for the whole machine. The agent creates
+// it before any rank starts.
 //
-// A program's stray store into it must end in a job-fatal error or do no harm. Every word is
-// therefore of one of three kinds, and a new one must be too:
+// Any of these processes may be paused or killed between two instructions, so nothing here is
+// guarded by a lock. Each word's comment says who writes it, and what orders that write against
+// others. Loads and stores are sequentially consistent unless it says otherwise.
+//
+// Nearly all waiting follows one pattern, which the comments call a *handshake*. The waiter first
+// sets a flag that says "I am waiting", and then looks once more for what it wants. The other side
+// first provides that thing, and then looks at the flag. Whichever of the two stores comes first,
+// the other side's load sees it, so either the waiter does not sleep or it is woken.
+//
+// A program can also write here through a bad pointer. That must end in a job-fatal error or do no
+// harm. Every word is therefore of one of three kinds, and a new one must be too:
+//
 //  - The agent's own words, on the AgentBoard, which ranks map read-only.
 //  - Words that decide something. They are Scrambled or have a checksum, and their reader checks.
 //  - Hints and wake-ups, for which any value is safe. Their owner renews them regularly, and every
 //    sleeper looks around regularly: see Engine::renew_hints() and SharedRanks::audit().
+//
+// Those regular looks would also hide a mistake in a handshake, as a mere delay. So
+// tests/e2e/test_wakeups.py runs jobs without them.
 #pragma once
 
 #include <string>
@@ -25,11 +40,11 @@
 
 namespace sluice::shm {
 
-// How a rank finds its place.
+// The environment variables that tell a rank its number, and the descriptors that it inherits.
 inline constexpr const char* kRankVariable = "SLUICE_RANK";
 inline constexpr const char* kSegmentVariable = "SLUICE_SEGMENT_FD";
 inline constexpr const char* kAgentBellVariable = "SLUICE_AGENT_BELL_FD";
-// The rank's processors, if it was bound to them by default and so may leave them.
+// Lists the rank's processors, if `sluice run` chose them by default. See rank/loose_binding.h.
 inline constexpr const char* kLooseBindingVariable = "SLUICE_LOOSELY_BOUND_TO";
 
 // Who has a core of their own, and so may spin while they wait.
@@ -47,7 +62,7 @@ struct ShortcutFacts {
   link::Key key{};
 };
 
-// Written once, before any rank starts.
+// The agent writes these once, before any rank starts, so they need no further ordering.
 struct MachineFacts {
   JobSettings job;
   NodeId node = 0;
@@ -56,11 +71,12 @@ struct MachineFacts {
   os::CpuSet bound_to;  // the processors of all the ranks, if `sluice run` has bound them
   ShortcutFacts shortcuts;
   link::Key rdma_key{};
-  Duration grace{};
+  Duration grace{};                  // a rank that has lost its agent ends itself after this
   bool agent_is_supervised = false;  // if not, a rank tells the user that the agent has failed
   SocketName broker_name{};          // see broker_line.h
 };
 
+// A message for the user. It has one writer, who then stores an atomic word that publishes it.
 struct Text {
   void assign(std::string_view text) { length = text.copy(characters.data(), characters.size()); }
   std::string str() const { return {characters.data(), std::min(length, characters.size())}; }
@@ -74,29 +90,43 @@ struct TimedStatus {
   RankStatus status;
 };
 
+// Only the agent writes these words. Ranks map them read-only.
 struct AgentBoard {
-  std::uint64_t layout_version;
+  std::uint64_t layout_version;  // written once, like the facts
   MachineFacts facts;
 
-  // Read in every call, and seldom written.
-  alignas(2 * kCacheLine) std::atomic<std::uint32_t> recovery_phase;  // stops and resumes so far
+  // The next three are read in every call and seldom written, so they have a line of their own.
+  //
+  // The number of stops and resumes so far, which is odd during a recovery. It is the agent's side
+  // of the handshakes with RankBoard::awaits_resume and RankBoard::busy_connection.
+  alignas(2 * kCacheLine) std::atomic<std::uint32_t> recovery_phase;
+  // MPI_Init and MPI_Finalize may return. The agent sets each once, and then wakes every rank.
   std::atomic<bool> started;
   std::atomic<bool> finalized;
 
+  // Stored in every turn of the agent, for the ranks' watchdogs. Relaxed: it orders nothing.
   alignas(2 * kCacheLine) std::atomic<Time> heartbeat;
 
   bool is_stopped() const { return recovery_phase.load() % 2 == 1; }
 };
 
+// The agent and all of the machine's ranks write these words.
 struct MachineBoard {
-  // One more than the index of the process whose `cause` counts. Each writes its own before it
-  // competes for this word, so one that dies halfway stands in nobody's way.
+  // 0 until the job fails. Then it is one more than the index of the process whose `cause` counts.
+  // A process writes its own cause, competes for this word with a compare-and-swap, and wakes every
+  // rank if it wins. So one that dies halfway stands in nobody's way.
   alignas(2 * kCacheLine) std::atomic<std::uint32_t> failed_by;
-  Text cause;  // the agent's
+  Text cause;  // written by the agent, and published by `failed_by`
+  // Whether somebody has undertaken to print the failure. Anyone may claim it, by compare-and-swap.
   Scrambled<std::uint64_t> announcement;
 
+  // A handshake. The agent sets this, looks once more at `has_news` and the outboxes, and sleeps.
+  // A rank changes one of those, and if it can then clear this, writes to the agent's eventfd. The
+  // agent also clears it on waking, with a relaxed store: a late one costs only a needless wake-up.
   alignas(2 * kCacheLine) Flag agent_asleep;
-  Flag has_news;  // some rank has changed its phase, alert or closed flag
+  // A rank sets this after changing its `phase`, `rejected_at` or `closed`, and after making room
+  // in an inbox for which the agent waits. The agent clears it before it reads the boards.
+  Flag has_news;
 
   bool has_failed() const { return failed_by.load() != 0; }
   // True for the one process that is to tell the user of the failure.
@@ -111,51 +141,93 @@ struct MachineBoard {
 
 enum class RankPhase : std::uint64_t { kStarting, kJoined, kFinalizing, kAborted };
 
+// The words are grouped into cache lines by who reads and writes them, and how often. "The rank" as
+// a writer means one of its threads that holds the engine's mutex, unless another is named.
 struct RankBoard {
-  // Read by everyone who sends to this rank, and seldom written.
-  alignas(2 * kCacheLine) os::Doorbell program_bell;  // threads that wait in a call
-  std::atomic<std::int32_t> packets_awaited;          // with fewer, waking them would be in vain
+  // ---- Read by everyone who sends to this rank, and seldom written.
+
+  // The program's threads sleep on this in an MPI call. They arm it, and anyone rings it: a
+  // handshake with the inbox and with `needs_attention`.
+  alignas(2 * kCacheLine) os::Doorbell program_bell;
+  // How many more packets the sleeper needs before waking it is of any use. A thread of the rank
+  // sets it before each arming of `program_bell`. Writers count it down while that is armed.
+  std::atomic<std::int32_t> packets_awaited;
+  // The pool is full, so senders need not send the data of a message that will be rejected. The
+  // rank writes it, before `has_news`. Local senders read it relaxed, since a stale value is safe.
   Flag closed;
+  // A handshake for room in the inbox. A writer sets its bit in Segment::inbox_waiters(), then sets
+  // this, and tries once more. The rank pops packets, and then clears this and reads the bits.
   Flag inbox_has_waiters;
+  // Two hints that the rank writes, relaxed. The agent lends less credit under pressure. While the
+  // pool is nearly full and the program is computing, writers use only a part of the inbox.
   std::atomic<PoolPressure> pool_pressure;
-  Flag nears_overflow;  // nearly full, and the program is away: the inbox takes little
-  Flag has_tasks;       // such as a nonblocking collective, which any message may move on
+  Flag nears_overflow;
+  // A nonblocking collective is pending, so any message may be needed while the program computes.
+  // A handshake: the rank sets it and then reads its inbox, and a writer commits and then reads it.
+  Flag has_tasks;
+  // The rank writes these three once, in MPI_Init, before it advances its `phase`. The cookie is a
+  // random word in its private memory. A peer that reads a message from that memory reads the
+  // cookie too, which proves that the pid still means this process.
   std::atomic<std::int32_t> pid;
-  // A random word in the rank's private memory. Reading it along with a message proves that the pid
-  // still means that process.
   std::uint64_t cookie_address;
   std::uint64_t cookie;
 
-  // Written in every call.
+  // ---- Written in every call.
+
+  // Some thread of the program is in an MPI call, so the progress thread need not be woken. The
+  // rank stores it relaxed. On leaving a call, the release of the mutex orders that store before a
+  // last look at `needs_attention`, which makes it a handshake with demand_attention().
   alignas(2 * kCacheLine) Flag is_in_call;
-  // The ring in which it has reserved a cell that it has yet to commit; see Segment::number_of().
+  // The ring in which the rank has reserved a cell that it has yet to commit, or 0; see
+  // Segment::number_of(). The rank stores it, with release order, before the reservation and after
+  // the commit. It lets the audit tell a slow writer from a damaged ring.
   std::atomic<std::uint32_t> writes_to;
 
-  // One more than the index of a rank for which this one, being idle, would copy. Only a hint.
-  alignas(2 * kCacheLine) std::atomic<std::int32_t> copies_for;
+  // ---- Two hints that a waiting thread of the rank writes. Both are relaxed, and order nothing.
 
-  // One more than the processor on which this rank is waiting, and which it would lend the agent.
+  // One more than the index of a rank into whose inbox this one would copy a large message, or 0.
+  alignas(2 * kCacheLine) std::atomic<std::int32_t> copies_for;
+  // One more than the processor on which this rank waits, and which the agent may borrow; or 0.
   alignas(2 * kCacheLine) std::atomic<std::int32_t> waits_on;
 
+  // ---- For getting the rank to act while its program computes.
+
+  // Anyone sets this, after making visible whatever the rank is to see, and before ringing. The
+  // rank clears it before it looks at everything, so a demand during that look causes another.
   alignas(2 * kCacheLine) Flag needs_attention;
+  // The progress thread arms this, and anyone rings it: a handshake with `needs_attention`.
   os::Doorbell progress_bell;
 
-  // For the agent.
+  // ---- For the agent.
+
+  // Two handshakes. The rank sets the first and then reads `recovery_phase`; the agent resumes the
+  // job, and then clears the flag and wakes the rank. The rank sets the second and then tries its
+  // outbox again; the agent pops, and once the outbox is half empty does the same.
   alignas(2 * kCacheLine) Flag awaits_resume;
   Flag awaits_outbox_room;
-  // The connection to another rank that it is writing to, or 0. It holds a drain up only briefly.
+  // The connection to another rank that this one is writing to, or 0. The rank stores it and then
+  // reads `recovery_phase`, and the agent does the reverse. So either the rank does not write
+  // during a stop, or the drain waits for that write.
   std::atomic<std::uint64_t> busy_connection;
+  // The rank writes these two, before `has_news`. The phase only rises, and any thread may raise it
+  // to kAborted. Each change of `rejected_at` asks for a recovery, and tells when the pool
+  // overflowed.
   Scrambled<RankPhase> phase;
-  Scrambled<Time> rejected_at;  // of its latest alert; each change is a new one
+  Scrambled<Time> rejected_at;
 
+  // The watchdog stores this every 250 ms, and MPI_Init and MPI_Finalize do once. It is relaxed.
   alignas(2 * kCacheLine) std::atomic<Time> heartbeat;
+  // The rank writes these for the report and for `sluice status`. Each has its own version number.
   Published<RankCounters> counters;
   Published<TimedStatus> status;
+  // The first thread that aborts writes these two, and publishes them with `phase`.
   std::int32_t abort_code;
   Text abort_reason;
+  // The watchdog writes this when it has lost the agent. MachineBoard::failed_by publishes it.
   Text cause;
 
-  // After packets have been committed to the inbox.
+  // A writer calls this after committing packets to the inbox, with what PacketRing::commit()
+  // returned. It wakes only the threads that those packets concern.
   void notify(Urgency urgency, std::int32_t packets = 1) {
     if (urgency == Urgency::kQuiet) return;
     if (urgency == Urgency::kUrgent || has_tasks.load()) return demand_attention();
@@ -173,7 +245,9 @@ struct RankBoard {
 // The cause to give when `what`, such as "the inbox of rank 5", has failed its check.
 std::string damage_to(std::string_view what);
 
-// Ranks are numbered from 0 here, within the machine.
+// One process's mapping of the shared memory. It never changes after its construction, so any
+// thread may use it. An `index` is a rank's number within its machine, from 0; the agent has the
+// index after the last rank's.
 class Segment {
  public:
   static os::FileDescriptor create(const MachineFacts& facts);
@@ -188,15 +262,18 @@ class Segment {
 
   Bytes bytes() const { return memory_.bytes(); }
   AgentBoard& agent() const { return *reinterpret_cast<AgentBoard*>(bytes().data()); }
-  // How many of a rank's alerts have been recovered from. This too is the agent's alone.
+  // How many of the recoveries that a rank has asked for are over. Only the agent writes it, and
+  // then calls demand_attention().
   std::atomic<std::uint32_t>& recoveries_of(std::int32_t index) const { return recoveries_[index]; }
-  // Where each machine's agent listens, as seen from here. These too are the agent's.
+  // Where each machine's agent listens, as seen from here. The agent writes them before any rank
+  // starts.
   std::span<os::SocketAddress> addresses() const { return addresses_; }
   MachineBoard& machine() const { return *machine_; }
   RankBoard& board(std::int32_t index) const { return boards_[index]; }
   PacketRing& inbox(std::int32_t index) const { return rings_[2 * std::size_t(index)]; }
   PacketRing& outbox(std::int32_t index) const { return rings_[2 * std::size_t(index) + 1]; }
-  // One bit for each rank, and a last one for the agent, that waits for room in this inbox.
+  // One bit for each rank, and a last one for the agent, that waits for room in this inbox. A
+  // waiter sets its own bit, and the inbox's owner clears it; see RankBoard::inbox_has_waiters.
   std::span<std::atomic<std::uint64_t>> inbox_waiters(std::int32_t index) const {
     return {waiters_ + waiter_words_ * index, waiter_words_};
   }
@@ -208,7 +285,8 @@ class Segment {
   // Whether a stray store has blocked this ring. The caller must not be writing to it.
   bool is_damaged(const PacketRing& ring) const;
 
-  // Room in a rank's inbox. If there is none, the writer is woken when there is.
+  // Reserves room in the inbox of rank `index`. If there is none, it arranges for the process
+  // `writer` to be woken when there may be some.
   std::optional<PacketRing::Reservation> reserve_in_inbox(std::int32_t index, std::int32_t writer,
                                                           std::size_t payload_bytes) const;
 

@@ -14,7 +14,8 @@ RankStatus after_waiting(const char* call, Duration time, StatusPublisher::Look 
   publisher.on_call(call);
   look.waiting_threads = 1;
   RankStatus status;
-  for (look.now = {}; look.now <= Time(time); look.now += 250ms) status = publisher.draw(look);
+  for (look.now = {}; look.now <= Time(time); look.now += 250ms)
+    status = publisher.status_from(look);
   return status;
 }
 
@@ -49,8 +50,8 @@ TEST(Deadlock, IsNotOneLongCallThatKeepsMovingPackets) {
   publisher.on_call("MPI_Waitall");
   for (std::uint64_t look = 0; look < 100; ++look) {
     const EndpointStatus endpoint{.packets_sent = look / 16, .packets_received = look / 16};
-    const RankStatus rank =
-        publisher.draw({.now = Time(look * 250ms), .endpoint = endpoint, .waiting_threads = 1});
+    const RankStatus rank = publisher.status_from(
+        {.now = Time(look * 250ms), .endpoint = endpoint, .waiting_threads = 1});
     EXPECT_FALSE(snapshot_of(kStuck, rank).proves_deadlock());
   }
 }
