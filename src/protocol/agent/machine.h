@@ -1,5 +1,21 @@
-// Everything that one machine's agent decides: routing, credit, recovery, and the job's start,
-// end and failure. Events and the time go in; bytes, deliveries and a deadline come out.
+// Everything that one machine's agent decides. It routes its ranks' packets to other machines under
+// credit, delivers those that arrive, takes part in recoveries, and sees the job through its start,
+// end and failure. Start reading the agent's half of the protocol here.
+//
+// A Machine touches no socket, clock or thread, so that the real agent (src/agent) and the
+// simulator can run the same code. It reaches the network through a Wire and its ranks through
+// LocalRanks. Both belong to the owner and must outlive it, and neither may call back into it.
+//
+// It has no lock, so the owner makes all calls from one thread, in a loop:
+//
+//  1. Wait for an event, or until deadline().
+//  2. Pass in the events: the network's to links(), and the ranks' to submit() and the on_
+//  functions.
+//  3. Call advance(). Most of what the events have caused is written to the Wire only then.
+//  4. End the loop once there is an exit_code().
+//
+// The Machine keeps no pointer to the bytes that it is given: it copies what it cannot pass on at
+// once. The bytes that it gives to the Wire or to LocalRanks are valid only during that call.
 #pragma once
 
 #include <memory>
@@ -42,7 +58,6 @@ struct FlowCounts {
   NodeId next_hop = 0;  // of those that it has sent and that have not arrived
 };
 
-// Call advance() after any event, and at the deadline.
 class Machine {
  public:
   Machine(const MachineConfig& config, Wire& wire, LocalRanks& ranks, Time now);
@@ -51,15 +66,19 @@ class Machine {
   const MachineConfig& config() const;
   // Takes the network's events.
   LinkSet& links();
-  // From now on the machine makes connections for its ranks. This takes their requests.
+  // From now on the machine makes TCP connections for its ranks, and the result takes their
+  // requests. Call it at most once. `sockets` must stay valid for as long as the Machine is used.
   ConnectionBroker& open_broker(RankSockets& sockets);
 
-  // Packets from a rank here to one elsewhere. Submit only while the machine accepts them; that can
-  // change with any advance().
+  // These take a packet from a rank here to one on another machine. Ask before each submit(), since
+  // the answer can change with any call. A packet that is not accepted stays in its rank's outbox,
+  // and nothing announces that it would be now, so ask again after each advance().
   bool accepts_from(RankId rank) const;
   void submit(const PacketHeader& header, ConstBytes payload);
 
+  // The rank's pool has overflowed. LocalRanks::on_recovered() follows when the recovery is over.
   void on_overflow(RankId rank, Time rejected_at);
+  // The rank has called MPI_Init, or MPI_Finalize.
   void on_rank_joined(RankId rank);
   void on_rank_finalizing(RankId rank);
   // `how` completes "rank 5 ...", as in "was killed by SIGSEGV".
@@ -76,7 +95,8 @@ class Machine {
   Time deadline() const;
 
   const std::optional<JobFailure>& failure() const;
-  // At machine 0: the failure that machine 1 holds, once it has been heard. The two may differ.
+  // At machine 0: the failure that machine 1 holds, once it has been heard of. Machine 1 tells the
+  // user in machine 0's place if that one is to blame, and the two may disagree about that.
   const std::optional<JobFailure>& deputys_failure() const;
   // Set once this machine has nothing more to do for the others: to 0 only if every rank of the job
   // exited with 0. After a failure, ranks may still be running here.
@@ -94,9 +114,10 @@ class Machine {
 
   // Asks every machine for its status. Unless the job ends first, a snapshot follows within 1.2 s.
   void poll_status(Time now);
-  // Each is handed over once. Machine 0 also polls the job of its own accord if that seems to be
-  // deadlocked, until a snapshot has proved it.
+  // Each snapshot is handed over once. Machine 0 also polls of its own accord while the job seems
+  // to be deadlocked, until a snapshot has proved it.
   std::unique_ptr<JobSnapshot> take_snapshot();
+  // The job has failed, or all of its ranks have exited. No more packets are carried.
   bool has_ended() const;
 
  private:

@@ -1,4 +1,8 @@
-// What a machine's protocol needs of the ranks that run on it.
+// What a Machine needs of the ranks that run on it. The real agent implements it on shared memory
+// (agent/shared_ranks.h), and the simulator with its own queues.
+//
+// The Machine calls these functions on its owner's thread, from within its own. So none of them may
+// call back into the Machine, or wait for a rank.
 #pragma once
 
 #include <vector>
@@ -12,15 +16,15 @@
 
 namespace sluice {
 
-// No call here calls back into the machine.
 class LocalRanks {
  public:
   virtual ~LocalRanks() = default;
 
-  // Puts a packet into its destination's inbox. If that is full: false, and the machine is advanced
-  // again once it has room.
+  // Copies a packet into its destination's inbox. If that is full it returns false, and the owner
+  // must advance the Machine again once there is room.
   virtual bool deliver(const PacketHeader& header, ConstBytes payload) = 0;
-  // Those that are rejecting the messages that they have not asked for, in ascending order.
+  // The ranks whose pools are full, and that reject every message for which they have not granted
+  // slots. They are in ascending order.
   virtual std::vector<RankId> closed_ranks() const = 0;
   // The highest of any rank here. It is a hint, and may be stale.
   virtual PoolPressure pool_pressure() const = 0;

@@ -1,4 +1,6 @@
-// The records that machines exchange over links. docs/protocol.md explains each exchange.
+// A record is the unit that agents send each other over a link: a header, a fixed body, and perhaps
+// a tail. A rank's packet travels inside a record of kind kData. The other kinds are the agents'
+// own, and docs/protocol.md explains each exchange.
 #pragma once
 
 #include <cstring>
@@ -71,6 +73,8 @@ std::vector<Value> take_list(ConstBytes& bytes) {
   return values;
 }
 
+// Copies records into a link's outgoing buffer. They are written at the links' next advance(), and
+// the link must have been opened, by either end.
 class RecordWriter {
  public:
   RecordWriter(LinkSet& links, NodeId self) : links_(links), self_(self) {}

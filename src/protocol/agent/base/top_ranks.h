@@ -1,4 +1,5 @@
-// The few ranks with the most of something, in a fixed size.
+// The eight ranks with the most of something, such as bytes sent. The size is fixed, so that the
+// lists of a whole job can be merged up a tree in records of one size.
 #pragma once
 
 #include <algorithm>

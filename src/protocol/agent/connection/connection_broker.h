@@ -1,8 +1,17 @@
-// The agent's part in its ranks' connections (rank_connections.h).
+// The data of large messages goes from rank to rank over TCP connections (rank_connections.h). The
+// ranks do not make those themselves: their agents do, and then hand the sockets over. There are
+// three reasons.
 //
-// It dials and answers them on the port of the links, with the links' handshake, so a job opens no
-// further port and a rank never sees a stranger or the job's key. It bounds their number. And it
-// keeps a handle on each, so that a recovery can see them drain without any help from the ranks.
+//  - The broker dials and answers on the port of the links, with the links' handshake. So a job
+//  opens
+//    no further port, and a rank never sees a stranger or the job's key.
+//  - It bounds the number of connections.
+//  - It keeps a handle on each, so that a recovery can see them drain without help from the ranks.
+//
+// The Machine owns it, advances it, and tells it of each stop and resume. The agent passes in the
+// ranks' requests, and the LinkSet the events of connections that are still in their handshake. All
+// of that is on the agent's thread. Each dial() ends in RankSockets::hand_over() or
+// report_failed_dial(), and a connection counts against its rank until on_released().
 #pragma once
 
 #include <map>

@@ -1,5 +1,14 @@
-// A flow is the ordered stream of packets from one machine to another. Positions in it count the
-// bytes of credit spent so far.
+// A flow is the ordered stream of all packets from one machine to another. This file has what its
+// two ends share; outflows.h is the sending end, and inflows.h the receiving one.
+//
+// Hundreds of machines may send to one at the same time, and all that is in flight must fit in its
+// agent's memory and drain quickly in a recovery. So the destination gives credit, in bytes. A
+// *position* in a flow is the credit spent so far, and the source may send up to the *limit* that
+// it was last told.
+//
+// Each flow has a little *standing credit*, which is renewed as its packets are delivered, so that
+// light traffic never waits. For more, the source sends a credit request, and the destination
+// answers with a *loan* from a budget that all flows share.
 #pragma once
 
 #include <memory>
@@ -32,13 +41,13 @@ struct CreditRequestBody {
   std::uint32_t switching = 0;  // 1: the route is about to change, so say that this has arrived
 };
 
-struct CreditBody {  // followed by a RankNotice
-  std::uint64_t limit = 0;
-  std::uint64_t standing = 0;      // how much may stay unused
-  std::uint64_t closed_ranks = 0;  // how many
+struct CreditBody {                // followed by a RankNotice
+  std::uint64_t limit = 0;         // the position up to which the source may send
+  std::uint64_t standing = 0;      // how much credit the source may keep unused
+  std::uint64_t closed_ranks = 0;  // how many of the notice's ranks are closed; the rest are busy
   std::uint32_t serial = 0;        // credits can pass each other when the route changes
-  std::uint16_t heavy = 0;
-  std::uint16_t may_switch = 0;
+  std::uint16_t heavy = 0;         // 1: the destination counts the two machines as a heavy pair
+  std::uint16_t may_switch = 0;    // 1: all that took the old route has arrived
 };
 
 inline std::uint64_t credit_for(std::size_t payload_bytes) {

@@ -1,5 +1,7 @@
-// Machines stand in a grid, and have links along their row and column. A route turns once at most,
-// so a collector hears a whole job over about sqrt(N) links, in large frames.
+// With a link between every two of N machines, a collector would have N connections, each bringing
+// small frames. So the machines stand in a grid, and have links only along their row and column. A
+// packet for any other machine passes through one relay. A collector then hears the whole job over
+// about sqrt(N) links, in large frames.
 #pragma once
 
 #include <vector>

@@ -5,6 +5,9 @@
 // the flow also carries the packets of other ranks. So after a short wait the rank is declared
 // busy: the sources are told to keep its packets, and those that are already here are set aside,
 // which returns their credit.
+//
+// Inflows owns it and makes every call. The packets for one rank are always delivered in the order
+// of their arrival.
 #pragma once
 
 #include <list>

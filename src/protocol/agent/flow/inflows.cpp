@@ -144,9 +144,10 @@ bool Inflows::send_due_credit() {
   return lent_.bytes < lent_before;
 }
 
-// A flow hears of a change with its next credit, or when it next sends. But those that await or
-// hold extra credit hear at once that a rank has closed, and all who heard of a rank's trouble hear
-// at once that it is over.
+// Telling every flow of every change would cost a record for each machine of the job. So a flow
+// normally hears with its next credit, or when it next sends. There are two exceptions. A flow that
+// holds or awaits a loan hears at once that a rank has closed, since it may be about to send much
+// in vain. And a flow that was told of a closed or busy rank hears at once when that is over.
 void Inflows::update_notice() {
   RankNotice notice{ranks_.closed_ranks(), inboxes_.busy_ranks()};
   if (notice == notice_) return;

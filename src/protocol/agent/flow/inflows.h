@@ -1,5 +1,13 @@
-// The receiving ends of a machine's flows: delivery to the ranks' inboxes, and the credit that
-// bounds what is on its way here.
+// The receiving ends of a machine's flows (flow.h). It delivers packets to the ranks' inboxes, and
+// gives the credit that bounds what is on its way here.
+//
+// The Machine owns it, and passes in each data record and credit request as it arrives. A payload
+// is copied into its inbox at once, or else into a queue. In every turn the Machine then calls
+// advance(), which retries those queues, and give_credit(), which answers requests and renews
+// standing credit. It leaves out give_credit() while the job is stopped.
+//
+// A packet's credit returns only when it is in its inbox, or has been set aside for a busy rank. A
+// peer that sends out of order or without credit causes a ProtocolViolation.
 #pragma once
 
 #include <unordered_map>
@@ -54,16 +62,18 @@ class Inflows {
     NodeId origin = 0;
     Ingress* ingress = nullptr;
     std::uint64_t packets = 0;
+    // Positions, with delivered <= arrived <= limit. A full inbox holds back only its own packets,
+    // so `delivered` counts bytes, and need not be the end of any one packet.
     std::uint64_t arrived = 0;
-    std::uint64_t delivered = 0;  // a count of bytes: a full inbox holds back only its own
+    std::uint64_t delivered = 0;
     std::uint64_t limit = 0;
-    std::uint64_t wanted = 0;
-    std::uint64_t spare = 0;  // see CreditRequestBody
+    std::uint64_t wanted = 0;  // the target of the last request
+    std::uint64_t spare = 0;   // see CreditRequestBody
     Loans lent;
     std::optional<Duration> lent_at;  // on the loan timer, until the loan has been used
     std::uint64_t loan_end = 0;
     std::uint64_t standing = 0;
-    std::uint64_t told_notice = 0;  // its number
+    std::uint64_t told_notice = 0;  // the number of the last RankNotice that it was sent
     std::uint32_t serial = 0;
     bool switching = false;
     ListHook<Flow> waiting;
@@ -100,7 +110,7 @@ class Inflows {
   InboxQueues inboxes_;
   std::vector<std::unique_ptr<Flow>> flows_;
   std::unordered_map<NodeId, Ingress> ingresses_;
-  IntrusiveList<Ingress, &Ingress::in_line> line_;
+  IntrusiveList<Ingress, &Ingress::in_line> line_;  // links whose flows wait for loans, in turn
   IntrusiveList<Flow, &Flow::credit_due> credit_due_;
   IntrusiveList<Flow, &Flow::has_notice> with_notice_;  // were last told one that is not empty
 

@@ -101,7 +101,8 @@ void Outflows::on_credit(NodeId from, const CreditBody& credit, ConstBytes tail)
   to_serve_.include(flow);
 }
 
-// Both ends must count a pair as heavy, so that neither gets more links than it has places.
+// Starts a change of route if one is due. A direct link needs both ends to count the pair as heavy,
+// so that neither gets more links than it has places for heavy pairs.
 void Outflows::steer(Flow& flow) {
   const NodeId peer = flow.destination;
   if (flow.route == Route::kAwaitingOldRoute || grid_.adjacent(config_.self, peer)) return;
@@ -173,9 +174,9 @@ void Outflows::serve(Flow& flow) {
   request_credit(flow);
 }
 
-// A request's target is on a packet's boundary, and a loan that cannot be used at once goes back.
-// Else a thousand flows, each holding part of a packet's worth, could pin the destination's whole
-// budget.
+// If a thousand flows each held credit for part of a packet, they could tie up the destination's
+// whole budget, and none could send. So a request always ends on a packet's boundary, and a loan
+// that cannot be used at once is given back.
 void Outflows::request_credit(Flow& flow) {
   const bool is_waiting = flow.wanted > flow.limit;
   const bool is_stale = std::exchange(flow.request_is_stale, false);

@@ -1,5 +1,14 @@
-// The sending ends of a machine's flows. Packets wait here, at their source, until the destination
-// has given credit for them; so a relay never has to refuse one, and a drain is short.
+// The sending ends of a machine's flows (flow.h). A packet waits here, at its source, until its
+// destination has given credit for it. So a relay never has to refuse a packet, and little is in
+// flight when a recovery has to drain the network.
+//
+// The Machine owns it, and everything that it refers to outlives it. submit() sends a packet at
+// once if it can, and otherwise queues a copy. The other functions mostly note which flows have
+// something to do. The Machine then calls advance(), which sends what the credit now covers, and
+// asks for more. No packet is sent while the job is stopped.
+//
+// A flow starts out through a relay if the two machines are not neighbours in the grid. When they
+// become a heavy pair it moves to a direct link, and later perhaps back. Route has the steps.
 #pragma once
 
 #include <list>
@@ -37,20 +46,24 @@ class Outflows {
   NodeId next_hop_to(NodeId node) const { return flows_[node] ? flows_[node]->hop : node; }
 
  private:
-  enum class Route : std::uint8_t { kSettled, kAwaitingLink, kAwaitingOldRoute };
+  enum class Route : std::uint8_t {
+    kSettled,
+    kAwaitingLink,      // a direct link is being opened, and packets still go through the relay
+    kAwaitingOldRoute,  // nothing is sent until the destination has all that took the old route
+  };
 
   struct Flow {
     NodeId destination = 0;
-    NodeId hop = 0;
+    NodeId hop = 0;  // the relay, or the destination itself
     Route route = Route::kSettled;
     bool is_heavy_there = false;  // in the destination's view
     std::uint64_t packets = 0;
     std::uint64_t position = 0;
     std::uint64_t limit = 0;
     std::uint64_t standing = 0;
-    std::uint64_t wanted = 0;  // the target of the last request
-    std::uint32_t spare = 0;   // see CreditRequestBody
-    bool request_is_stale = false;
+    std::uint64_t wanted = 0;       // the target of the last request
+    std::uint32_t spare = 0;        // see CreditRequestBody
+    bool request_is_stale = false;  // the queue or the standing credit has changed since
     BurstHistory bursts;
     RankNotice notice;
     std::uint32_t credit_serial = 0;

@@ -1,4 +1,14 @@
-// A job's life on one machine: its stages, its failure, and when the agent may leave.
+// Sees one machine through the job's start and end, and decides when the job has failed.
+//
+// A job that goes well passes four stages (stages.h). A job fails when a rank crashes or aborts, or
+// when a rank or a link is silent for longer than the silence limit. The first cause that a machine
+// hears of stands. It fails its own ranks' calls, and tells its neighbours. In both cases the agent
+// then stays until its last records have been delivered, or a timeout has passed, so that no
+// neighbour takes its exit for a failure.
+//
+// The Machine owns it. It names the links that the start needs with require_link(), and passes in
+// events as they come. In every turn it calls watch_self() first, advance() after the flows, and
+// consider_leaving() last.
 #pragma once
 
 #include <set>
@@ -35,7 +45,8 @@ class Lifecycle {
   bool is_terminating() const { return is_terminating_; }
   std::string name_of(NodeId node) const;
 
-  // Notices this machine's own pause, which must come before it blames anybody else.
+  // An agent that has been paused finds everybody else silent. So this must run before anything
+  // that could blame another process, and notices such a pause.
   void watch_self(Time now);
   void advance(bool recovery_is_idle, Time now);
   // After the links have written what they had.
@@ -44,7 +55,8 @@ class Lifecycle {
 
   const std::optional<JobFailure>& failure() const { return failure_; }
   const std::optional<JobFailure>& deputys_failure() const { return deputys_failure_; }
-  // By a failure or the last stage. Nothing is sent after the last word: its hearer may have left.
+  // True after a failure or the last stage. Nothing more is sent after the record that says so,
+  // because the machine that hears it may leave at once.
   bool has_ended() const { return leave_by_ != kNever; }
   std::optional<std::int32_t> exit_code() const;
   JobTotals totals() const;

@@ -1,4 +1,6 @@
-// How far each of this machine's ranks has come, and whether it is still alive.
+// How far each of this machine's ranks has come: started, in or past MPI_Init, in MPI_Finalize, or
+// exited. The Lifecycle asks it whether the machine has reached a stage, and whether a rank's exit
+// or silence fails the job.
 #pragma once
 
 #include <optional>

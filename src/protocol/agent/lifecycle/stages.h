@@ -1,4 +1,9 @@
-// The four points that a job passes as a whole. Each is a fan-in and a fan-out on the tree.
+// The four points that a job passes as a whole. Each works like a barrier on the first tree: a
+// machine tells its parent once it and all its children have reached the stage, and the root then
+// sends word back down that the stage has been passed.
+//
+// The Lifecycle owns it. It calls reach() when this machine is ready and
+// awaits_only_this_machine(), and passes in the records of the tree's neighbours.
 #pragma once
 
 #include <optional>

@@ -1,4 +1,9 @@
-// The record stream to and from one peer, over whichever connection is current.
+// The stream of records to and from one peer, over whichever connection is current. It numbers and
+// acknowledges frames, dials when it needs a connection, and decides when the peer has been silent
+// for too long.
+//
+// Only the link layer calls it; link_set.h has the contract with the layers above. After any call
+// that changes a Link, its advance() must be called before the machine next waits.
 #pragma once
 
 #include <optional>
@@ -30,13 +35,12 @@ struct Context {
 
 // Why this machine has a link.
 enum class Need : std::uint8_t {
-  kPeers,  // the peer opened it, and sees to its connection
-  kOver,
-  kForNow,
-  kForGood,
+  kPeers,    // the peer opened it, and sees to its connection
+  kOver,     // it was opened for now, and has been released
+  kForNow,   // LinkSet::open_for_now()
+  kForGood,  // LinkSet::open()
 };
 
-// After any call that changes it, advance() is due.
 class Link {
  public:
   Link(Context& context, NodeId peer);
@@ -94,13 +98,13 @@ class Link {
   void seal(Bytes frame, Time now);
   Time empty_frame_due() const;
 
-  // link_rest.cpp
+  // link.cpp. A link that is no longer needed rests: it closes its connection, and keeps only its
+  // numbering.
   bool needs_connection() const;
   Time rest_due() const;
   void rest(Time now);
   void wake();
 
-  // link.cpp
   void on_authentic(Time now);
   void drop_connection(Time now);
   Duration silence_limit() const { return context_.config.silence_limit.with_slack(); }

@@ -1,4 +1,16 @@
-// One machine's links: authenticated, exactly-once, ordered record streams that survive resets.
+// One machine's links to its neighbours. A TCP connection can be reset, stall or be called by a
+// stranger, and the layers above should not have to care. So a link is a stream of records that is
+// authenticated, ordered and delivered exactly once, over as many connections as it takes. It keeps
+// each record until the peer has acknowledged it, and sends it again on the next connection.
+// docs/links.md has the details.
+//
+// It has two callers, on one thread. From above, the Machine opens links and appends records, and
+// hears of the peers' records as the LinkListener. From below, the owner of the Wire reports the
+// events of connections. Appended records wait for the next advance(), so that the records of one
+// turn share a frame.
+//
+// The LinkSet owns the room that append() returns. The bytes given to on_bytes() need to be valid
+// only during that call. The Wire and the listener must outlive it.
 #pragma once
 
 #include <memory>

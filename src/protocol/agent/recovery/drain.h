@@ -8,6 +8,9 @@
 // report, and the source answers for the later ones: the relay's acknowledgement tells the source
 // on which links they are, and it acknowledges again when those are empty. Thus every packet in
 // flight keeps some link on its route undrained in somebody's report.
+//
+// The Recovery owns it, and makes the calls that belong to a stop. The Machine and its flows report
+// the data records.
 #pragma once
 
 #include <map>

@@ -3,6 +3,9 @@
 // Usually each machine sends one report, when its whole subtree has confirmed and has no undrained
 // link. If that takes too long it sends what it has, and then updates, so that a frozen machine
 // hides nobody but its own descendants. Each report replaces the last one from that child.
+//
+// The Recovery has one for each tree. It calls begin() at each stop, and then advance() in every
+// turn until the resume. A child's report may come at any time.
 #pragma once
 
 #include <optional>

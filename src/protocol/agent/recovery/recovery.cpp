@@ -184,6 +184,9 @@ Evidence Recovery::own_evidence(Time now) {
   return own;
 }
 
+// Runs in every turn of a stop, and works out the evidence afresh. It depends on the links, the
+// ranks' connections, the children and the time, so a kept copy would need each of those to report
+// its changes, and one that forgot would stall the job.
 void Recovery::gather_and_decide(Time now) {
   if (newest_epoch_ > epoch_) {
     // This recovery is over and its resume is on the way. Acknowledgements from a later one could

@@ -1,4 +1,6 @@
-// One machine's part in the global recovery. docs/protocol.md has the whole story.
+// One machine's part in a recovery. When a rank's pool overflows, the whole job stops sending,
+// waits until the network is empty, and resumes. Only then are the rejected messages sent again.
+// docs/protocol.md has the whole story.
 //
 // Recoveries are numbered, and the number is called the epoch. In each, every machine stops once
 // and resumes once, in that order, however late it hears of them:
@@ -9,8 +11,9 @@
 //   resume   Either root resumes when its evidence is complete; or, after a timeout, when a
 //            small fence covers the rest (fence.h). The news goes down both trees.
 //
-// The owner passes in every record of a recovery, and calls advance() after any event and at the
-// deadline. Only advance() resumes the machine.
+// The Machine owns it, and implements Traffic. It passes in every record of a recovery, reports
+// every data record to on_data() or drain(), and calls advance() after any event and at the
+// deadline. on_record() and advance() may stop the machine, but only advance() resumes it.
 #pragma once
 
 #include <array>

@@ -1,5 +1,10 @@
-// Once a second a digest of each subtree climbs the tree, so the root always knows the whole job as
-// of a moment ago. It feeds the history, the metrics, a failed job's report and the deadlock watch.
+// Machine 0 needs a recent view of the whole job: for the history of pools, for the metrics, for
+// the report of a job that fails, and to notice a deadlock. Asking every machine for that would be
+// too costly. So once a second each machine sends its parent one digest, of a fixed size, that sums
+// up its subtree.
+//
+// The Machine owns it. It passes in the children's digests, and calls advance() in every turn until
+// the job has passed MPI_Finalize.
 #pragma once
 
 #include <optional>

@@ -1,5 +1,11 @@
-// Any machine can ask all the others what they and their ranks are doing. It goes over the grid and
-// not the tree, and asks again by another way, so a silent machine hides nobody but itself.
+// Answers `sluice status`: any machine can ask all the others what they and their ranks are doing.
+//
+// People ask when a job is in trouble, so the answer must not depend on every machine. On a tree a
+// silent machine would hide its whole subtree. So the requests go over the grid, and those that get
+// no reply are repeated by another route. A silent machine then hides nobody but itself.
+//
+// The Machine owns it. It calls begin(), passes in the records, and calls advance() in every turn
+// and at the deadline. The Subject only describes this machine, and must not call back.
 #pragma once
 
 #include <memory>
