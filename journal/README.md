@@ -65,6 +65,7 @@ The *starting design* is the sketch on paper from which the project began.
 | [benchmark-workload](benchmark-workload.md) | making the main job fair to every library |
 | [baseline](baseline.md) | the commit that later figures are held against |
 | [waiting](waiting.md) | spinning, sleeping and priorities on shared cores |
+| [lost-wake-ups](lost-wake-ups.md) | running jobs without the timers that would hide one; a counter that wrapped |
 | [rank-on-every-core](rank-on-every-core.md) | small messages when the agent has no core; binding |
 | [sharing-the-intake](sharing-the-intake.md) | a trace of the light main job; a collector and its agent side by side; couriers in an allreduce |
 | [latency](latency.md) | the cost of one message; epoll or io_uring |

@@ -99,6 +99,9 @@ class WithoutTicks(JobTest):
         for report in self.run_case("flood", 6, pool=256 * KIB, send_limit=256 * KIB):
             self.assertGreater(overflows(report), 0)
 
+    def test_outbox_is_full_while_the_sender_computes(self):
+        self.run_case("full-outbox", 6, [(2, 2, 4), (2, 2, 1)], shortcuts="off")
+
     def test_count_of_awaited_packets_has_wrapped_around(self):
         self.run_case("count-wraps", 300, [(2, 1, 2)])
 

@@ -30,6 +30,11 @@ struct Signals {
 Signals* signals = nullptr;
 int segment_fd = -1;
 
+const sluice::shm::Segment& SharedMemory() {
+  static const sluice::shm::Segment segment(segment_fd);
+  return segment;
+}
+
 void MapSignals() {
   const int fd = open("signals", O_RDWR | O_CREAT, 0600);
   EXPECT(ftruncate(fd, sizeof(Signals)) == 0);
@@ -102,7 +107,7 @@ void Threads(int round) {
 // The count of awaited packets only ever falls while a rank that spins does not set it, so in a
 // long job it would wrap around. This gives it the value that it would then have.
 void CountWraps(int round) {
-  static const sluice::shm::Segment segment(segment_fd);
+  const sluice::shm::Segment& segment = SharedMemory();
   if (round == 0) {
     segment.board(Rank() - segment.first_rank()).packets_awaited = std::numeric_limits<int>::max();
     MPI_Barrier(MPI_COMM_WORLD);
@@ -176,8 +181,8 @@ void ManyWriters(int round) {
   }
 }
 
-// Each sender's burst is more than an inbox or an outbox holds. The marker behind it is received
-// first, so the pool overflows. In every other round the senders compute while they are drained.
+// The marker behind each burst is received first, so the pool overflows. With many senders the
+// inbox fills too. In every other round the senders compute while their backlogs are sent again.
 void Flood(int round) {
   constexpr int kBurst = 400;
   static Stream results(1), markers(2);
@@ -195,6 +200,21 @@ void Flood(int round) {
   }
   signals->rounds_done[Rank()] = round + 1;
   MPI_Barrier(MPI_COMM_WORLD);
+}
+
+// The sender starts more messages than its outbox holds while its agent is paused, and computes.
+void FullOutbox(int round) {
+  constexpr int kBurst = 3 * sluice::shm::PacketRing::kCells;
+  static Stream stream(1);
+  if (!Leads(round)) {
+    for (int i = 0; i < kBurst; ++i) stream.Receive(Partner(), 8);
+    return;
+  }
+  kill(SharedMemory().facts().agent_pid, SIGSTOP);
+  for (int i = 0; i < kBurst; ++i) stream.StartSend(Partner(), 8);
+  kill(SharedMemory().facts().agent_pid, SIGCONT);
+  ComputeUntil(signals->rounds_done[Partner()], round + 1);
+  stream.FinishSends();
 }
 
 // Sends from memory whose first use faults, which happens between reserving a place in the inbox
@@ -258,6 +278,7 @@ int main(int argc, char** argv) {
                                                       {"collective", Collective},
                                                       {"many-writers", ManyWriters},
                                                       {"flood", Flood},
+                                                      {"full-outbox", FullOutbox},
                                                       {"overtaken", Overtaken}};
   MapSignals();
   MPI_Barrier(MPI_COMM_WORLD);
