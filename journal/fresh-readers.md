@@ -41,5 +41,16 @@ row for all of `src/mpi`, where a user is most likely to start.
 A right explanation does not show that the text is right. This reader reached the right conclusions in spite of the
 untrue statements, and it was the list of unclear places that exposed them.
 
-The map now has rows for the changes that this reader missed, so those prove nothing any more. Only a new reader, with
-other changes, can show whether it has become good enough.
+The map now had rows for the changes that this reader missed, so those proved nothing any more. So we asked another.
+
+## The second reader
+
+This reader had the pages of 7fdeba9, and chose five other changes before opening them. All three explanations were right. The
+reader named the right file for three changes: a new environment variable, the launcher's clean-up, and the packing of datatypes. For
+the other two it was only the right folder: the algorithm of a long `MPI_Allreduce`, and cancelling a receive. None was wrong.
+
+The map now names those two files. We also said what a correct program is, that granted messages are never trimmed, why a fence never
+leaves out an overflowed machine, and that the order of queries does not matter. No third reader has tried these last changes.
+
+Two complaints remain. Both readers were surprised that the global stop is not needed for correctness, which is true and which we
+will not hide. And there are many similar states to keep apart: held, closed, busy, stopped, frozen, fenced and late.

@@ -183,7 +183,7 @@ class EndpointScript {
     PacketHeader& header = packet.header;
     switch (byte() % 10) {
       case 0:
-        header.kind = static_cast<PacketKind>(byte() % 20);
+        header.kind = static_cast<PacketKind>(byte() % (static_cast<int>(kLastPacketKind) + 1));
         return;
       case 1:
         header.flags ^= byte();

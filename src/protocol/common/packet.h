@@ -37,6 +37,7 @@ enum class PacketKind : std::uint8_t {
   kExposed,  // from the sender: where to read it, and its tag; or with no payload, a refusal
   kConceal,  // from the receiver: no read of it is under way, or ever will be
 };
+inline constexpr PacketKind kLastPacketKind = PacketKind::kConceal;
 
 enum PacketFlag : std::uint8_t {
   kCollectiveLane = 1 << 0,
