@@ -58,6 +58,10 @@ digests of the builds before and after for seeds 1 to 3,000, and all were equal.
 the seeds pass, since a packet that is sent earlier or later changes the digest. To repeat it, compare the last line of
 `simulator --trace SEED` between two builds.
 
+For the cost, we joined two endpoints by an array in one process, and had callgrind count the instructions of a
+ping-pong of 8 bytes. One message, from posting its receive to its completion, took 1,873 instructions in 0789cfd and
+takes 1,904 in e9fb0cd. That is 1.7% more for the endpoints alone, without the MPI layer or shared memory.
+
 ## What went wrong
 
 The simulator's peers never break the protocol, so equal digests say nothing about packets that come out of turn. The
