@@ -36,3 +36,13 @@ the comparison, so the driver stops MPICH once it has its figures. Sluice must e
 
 **Integer sums.** Each library adds floating-point numbers in its own order. With 64-bit integers,
 Open MPI and MPICH printed the same digest, in arrival, rank and reverse order.
+
+## Later: Open MPI had been held back with 64 nodes
+
+With 512 ranks as 64 nodes, Open MPI's trial with shared memory within each node always failed or timed out, so the driver fell back
+on TCP throughout. We had put that down to the size of the job. But 128 ranks as 64 nodes failed too, after 36 s in which the launcher
+used almost no processor time. It was looking up the 64 made-up host names. With `if_base_do_not_resolve` the same job ran in 2.5 s.
+
+Shared memory took Open MPI's allreduce of 8 bytes from 4,450 to 2,830 µs in the driver's trials, and its main job from 113,000 to 123,000 steps an hour.
+Sluice's ratio for that allreduce fell from about 2x, which was its target, to 1.46x. So the row had been met only because the peer was not at its best.
+A setting that fails in the search is a fault to look into, and not a setting that lost.

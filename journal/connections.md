@@ -215,6 +215,20 @@ It also needs a pipe, raises `SIGPIPE` on a connection that was reset, and leave
 
 **Not built.** A second thread for the tags is the only way that we see to bring one stream near the peers on this processor. It would need a spare core.
 
-**The result** is in [docs/performance.md](../docs/performance.md#large-messages-measured-again). The allreduce and the broadcast gained a third. The halos gained
+**The result** is in the table below. The allreduce and the broadcast gained a third. The halos gained
 5% there, which is less than the trials promised and is within the spread. The streams did not move. Halos of 16 KiB, which none of this should touch, made
 6.8 million steps an hour (5.1 to 6.9) against 6.1 (6.0 to 6.9).
+
+The table is from one sitting. A cell is the median, with the worst run in brackets, and "before" is the same code without these changes.
+[The performance page](../docs/performance.md) has later figures.
+
+| case | unit | Sluice | before | `f397937` | Open MPI | MPICH | speed ratio | target | met |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| light main job with halos of 1 MiB, 32 ranks as 4 nodes | steps/h | 479,851 (453,731) | 456,137 (454,311) | 205,190 (200,672) | 553,420 (547,035) | 430,129 (412,887) | 0.87x | 1x | **no** |
+| eight streams of 1 MiB, 16 ranks as 2 nodes | MB/s | 8,686 (8,658) | 8,516 (8,397) | 1,602 (1,553) | 12,821 (11,736) | 12,036 (8,900) | 0.68x | 0.85x | **no** |
+| streaming 1 MiB, 2 ranks as 2 nodes | MB/s | 2,137 (2,091) | 2,070 (2,026) | 1,832 (1,718) | 3,666 (2,955) | 2,578 (2,576) | 0.58x | 0.8x | **no** |
+| allreduce of 1 MiB, 32 ranks as 4 nodes | ms | 2.16 (2.44) | 3.2 (3.3) | 4.78 (5.11) | 2.7 (2.92) | 6.29 (6.78) | 1.25x | 1x | yes |
+| broadcast of 1 MiB, 32 ranks as 4 nodes | ms | 1.14 (1.27) | 1.67 (1.95) | 2.85 (2.99) | 1.99 (2.3) | 1.7 (2.03) | 1.50x | 1x | yes |
+| allgather of 1 MiB each, 32 ranks as 4 nodes | ms | 33.8 (36.1) | 32.3 (32.5) | 58 (59.8) | 34.7 (38.3) | 55 (58.1) | 1.02x | 1x | yes |
+
+Each peer ran only its likeliest setting. That flatters Sluice against MPICH, whose best setting took 3.63 ms for the allreduce in another sitting.

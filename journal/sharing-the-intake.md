@@ -78,7 +78,7 @@ The light main job's median step, as the median of seven alternating runs in eac
 
 ## What is left
 
-[The last sitting](../docs/performance.md#after-the-changes-to-small-messages) has the figures. The light main job gained about a sixth, and is still well behind MPICH.
+[The last sitting](#the-last-sitting) has the figures. The light main job gained about a sixth, and is still well behind MPICH.
 With 16 ranks as 16 nodes the job may have lost 3%.
 
 With 512 ranks as 64 nodes, 44% of the processor time is the program's own, 31% the agents' (two thirds of it in the kernel), and 24% Sluice's and the kernel's within the ranks. No single
@@ -86,3 +86,25 @@ function of ours has over 5%. Twice Open MPI's rate would need nearly all of tha
 
 On a host that took two cores' worth of time away, single runs of the light main job fell to 1,200 to 1,500 µs a step, while MPICH stayed near 500. We suspect that ranks then
 stop spinning and wake slowly, but the two changes to the spin that are listed above were never measured in such a minute.
+
+## The last sitting
+
+These rows compare `6c8d329` with `1f5ca5b`, which has these changes.
+They come from one sitting, with three to nine alternating runs each, shorter than those of `make bench`. A cell is the median, with the worst run in brackets.
+The only peer was MPICH, bound to cores and with no rendezvous. **The host was busy during the first row,** which hurt Sluice far more than MPICH.
+
+| case | unit | `6c8d329` | `1f5ca5b` | MPICH | speed ratio | target | met |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| light main job with halos of 16 KiB, 32 ranks as 4 nodes | µs a step | 920 (2,098) | 775 (2,542) | 581 (814) | 0.75x | 1x | **no** |
+| a solver's step, 32 ranks as 4 nodes | µs | 328 (334) | 302 (313) | 319 (321) | 1.06x | 1x | yes |
+| allreduce of 8 B, 32 ranks as 4 nodes | µs | 42.9 (46.4) | 27.2 (28.4) | 36.5 (42) | 1.34x | 1x | yes |
+| main job, 16 ranks as 16 nodes | µs a step | 1,007 (1,054) | 1,035 (1,159) | 864 (975) | 0.83x | 1x | **no** |
+| main job, 16 ranks on one node | µs a step | 583 (608) | 572 (577) | 560 (588) | 0.98x | 0.95x | yes |
+| main job, 512 ranks as 64 nodes | ms a step | 22.3 (22.3) | 22.0 (22.3) | – | | 2x | **no**, unchanged |
+| allreduce of 8 B, 512 ranks as 64 nodes | µs | 2,169 (2,227) | 2,156 (2,190) | – | | 2x | **no**, unchanged |
+| intake after an overflow, 512 ranks as 64 nodes | MB/s | 3,488 (3,376) | 3,475 (3,451) | – | | | |
+| the median recovery in that job | ms | 3.04 (3.29) | 3.04 (3.1) | – | | | |
+| the median recovery, 32 ranks as 4 nodes whose senders compute | ms | 2.3 (3.04) | 2.4 (2.7) | – | | | |
+
+With 16 ranks as 16 nodes the newer commit was 3% slower. The runs overlap, but an earlier, much noisier sitting pointed the same way, and the cause is not known.
+[The performance page](../docs/performance.md) has later figures.
