@@ -62,6 +62,17 @@ For the cost, we joined two endpoints by an array in one process, and had callgr
 ping-pong of 8 bytes. One message, from posting its receive to its completion, took 1,873 instructions in 0789cfd and
 takes 1,904 in e9fb0cd. That is 1.7% more for the endpoints alone, without the MPI layer or shared memory.
 
+The same two commits then ran in turn, seven times each, on one quiet host of 32 cores. These are medians and ranges.
+
+| | Before | After |
+|---|---|---|
+| main job, 16 ranks on one node, millions of steps an hour | 6.35 (6.00 to 6.47) | 6.38 (6.14 to 6.46) |
+| ping-pong of 8 bytes, µs | 0.50 (0.37 to 0.59) | 0.54 (0.37 to 0.56) |
+
+The ping-pong's runs fall into two groups, probably by the cores that the two ranks got: 8 KiB took either about 0.9 µs
+or about 2.8 µs. Three runs before and five after were in the slow group, and there 8 bytes took 0.55 µs with both
+commits. So this shows no change, but it could not show one of a few percent.
+
 ## What went wrong
 
 The simulator's peers never break the protocol, so equal digests say nothing about packets that come out of turn. The
