@@ -273,7 +273,8 @@ That reviewer made the tightenings of D1, D5, S7, S10 and V1, and two changes to
 
 | | Change | Verdict |
 |---|---|---|
-| T1 | In libfabric's scene `silence`, ranks 1, 2 and 3 each sent one message in turn. That relied on rank 2's message waiting for a fabric that had just been silent, which is [the fault that was fixed](silent-paths.md). Ranks 1 and 2 now send at the same time, and rank 3 sends until two reads have ended. No assertion changed | Not reviewed yet. |
+| T1 | In libfabric's scene `silence`, ranks 1, 2 and 3 each sent one message in turn. That relied on rank 2's message waiting for a fabric that had just been silent, which is [the fault that was fixed](silent-paths.md). Ranks 1 and 2 now send at the same time, and rank 3 sends until two reads have ended. No assertion changed | **The old scene was wrong; the new one was looser, and two tests now make up for that.** By design, rank 2's message no longer waits, so the old scene could not fill half the slots. The new one still fails if the reads are never dropped, which was tried on both providers. But the old scene required rank 3's first message to be read, and the new one lets rank 3 send any number. It sent two in each of 10 runs, so no fault is hidden. A bound in the scene would depend on the host's load, so `DroppingReadsCostsAnotherPeerOnlyItsTrial` holds it on a simulated clock. `TrialsThatNeverEndAreDroppedToo` keeps the old order, one sender after another. Both fail if the reads are never dropped. |
+| T2 | libfabric's `children_get_no_sockets` (b8b85f4) runs up to ten jobs, and judges the first in which nothing fell back | **Sound, with a remainder.** A child may inherit a connection whose first read has not ended, as docs/rdma.md says, so a job that fell back proves nothing. A job that fails is not run again, and ten fallbacks in a row are an error. With the sockets left unmarked, the test fails on both providers. For any other provider it passed without running a job, and now reports a skip. The remainder: if a fork made the parent fall back only now and then, the next job would hide it. None of 30 jobs fell back on a loaded host. |
 
 ## Planted bugs that followed the channel's states
 

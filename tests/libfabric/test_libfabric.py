@@ -146,7 +146,7 @@ class Reads(LibfabricTest):
     def test_children_get_no_sockets(self):
         """Only a connection that has carried a read is promised, so a job that fell back is no test."""
         if os.environ["SLUICE_BULK"].removeprefix("libfabric:").split(";")[0] not in ("net", "tcp"):
-            return
+            self.skipTest("only the sockets of the TCP providers are kept from children")
         jobs = (self.run_job("libfabric_scenes", "children", ranks=2, nodes=2) for _ in range(10))
         report = next(job for job in jobs if job["libfabric_fallbacks"] == 0)
         self.assertEqual(report["bulk_bytes"]["libfabric"], 4 * 3_000_001)

@@ -43,6 +43,7 @@ class Fabric {
 
   bool is_silent = false;
   std::size_t reads = 0;
+  std::size_t drops = 0;  // of all running reads
 
  private:
   struct Message {
@@ -98,7 +99,7 @@ class Fabric {
       ended.pop_back();
       return last;
     }
-    void drop_reads() override {}
+    void drop_reads() override { ++fabric.drops; }
     void serve() override {}
     bool must_await_resume() override { return false; }
     void expect(const Outlook&) override {}
@@ -156,6 +157,35 @@ TEST(RdmaPath, AfterASilenceOtherPeersAreReadOnceTheyHavePassedATrial) {
   EXPECT_FALSE(fabric.offer(2));
   EXPECT_EQ(fabric.pieces_exposed_by(2), 0U);
   EXPECT_TRUE(fabric.offer(2));
+  EXPECT_TRUE(fabric.latest_has_arrived());
+}
+
+// The four reads from each of two senders come to own half of the landing slots.
+TEST(RdmaPath, DroppingReadsCostsAnotherPeerOnlyItsTrial) {
+  Fabric fabric;
+  fabric.is_silent = true;
+  ASSERT_TRUE(fabric.offer(1) && fabric.offer(2));
+  fabric.wait(1s);
+  fabric.is_silent = false;
+  EXPECT_FALSE(fabric.offer(3));
+  EXPECT_EQ(fabric.drops, 1U);
+  EXPECT_TRUE(fabric.offer(3));
+  EXPECT_TRUE(fabric.latest_has_arrived());
+}
+
+// Here one message and four trials own that half, because the senders come one after another.
+TEST(RdmaPath, TrialsThatNeverEndAreDroppedToo) {
+  Fabric fabric;
+  fabric.is_silent = true;
+  for (RankId sender = 1; sender <= 5; ++sender) {
+    ASSERT_EQ(fabric.drops, 0U);
+    ASSERT_EQ(fabric.offer(sender), sender == 1);
+    fabric.wait(1s);
+  }
+  fabric.is_silent = false;
+  EXPECT_FALSE(fabric.offer(6));
+  EXPECT_EQ(fabric.drops, 1U);
+  EXPECT_TRUE(fabric.offer(6));
   EXPECT_TRUE(fabric.latest_has_arrived());
 }
 
