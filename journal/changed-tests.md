@@ -280,4 +280,4 @@ That reviewer made the tightenings of D1, D5, S7, S10 and V1, and two changes to
 
 | | Change | Verdict |
 |---|---|---|
-| C1 | Five planted bugs patch lines that [were rewritten](channel-states.md): `accepted_behind_rejected`, `no_notice`, `rejected_message_dropped`, `resent_out_of_order` and `stale_number_cancelled`. Each now names the new line and plants the same fault. None had failed, and no `caught:` line changed | Not reviewed yet. |
+| C1 | Five planted bugs patch lines that [were rewritten](channel-states.md): `accepted_behind_rejected`, `no_notice`, `rejected_message_dropped`, `resent_out_of_order` and `stale_number_cancelled`. Each now names the new line and plants the same fault. None had failed, and no `caught:` line changed | **As strict,** by reading. Each patch has the same effect as before, and must draw the same complaint. |
