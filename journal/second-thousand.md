@@ -68,7 +68,7 @@ The idle time is ours. The new code lends a link a whole batch at once, and wait
 | 256 KiB for each link, so small batches | 735 | 748 | 727 | 737 |
 | an agent that does not preempt its ranks (`SCHED_BATCH`) | 771 | 768 | 760 | 766 |
 
-**We chose 8 MiB,** while every pool of the machine has 16 MiB free, which was so throughout these runs. Nearer to an overflow the limits stay at 2 MiB and 512 KiB, so the incast and the storm above are not affected.
+**We chose 8 MiB** (f9526d8), while every pool of the machine has 16 MiB free, which was so throughout these runs. Nearer to an overflow the limits stay at 2 MiB and 512 KiB, so the incast and the storm above are not affected.
 The evidence is thin: it is the best of four trials, and a turn varies by 6%. The model even calls it a loss, 576 ms against 449, but the model has just been wrong about this very job.
 
 | What it costs | 4 MiB | 8 MiB |
@@ -76,6 +76,10 @@ The evidence is thin: it is the best of four trials, and a turn varies by 6%. Th
 | the largest agent on 512 machines, MiB | 27 to 28 | 31 to 32 |
 | resent after a flood at an empty pool, 256 ranks as 64 local nodes | 1.0, 0.8, 0.8% | 0.4, 1.2, 0.9% |
 | a recovery after such a flood, on 1,000 modelled machines | 14.7 ms | 15.2 ms |
+| the main job's step on one host, 512 ranks as 64 nodes: median and range of five alternating runs, ms | 21.3 (20.7 to 22.5) | 21.5 (21.2 to 36.5) |
+| the same with 32 ranks as 4 nodes | 0.96 (0.91 to 3.5) | 0.91 (0.90 to 2.5) |
+
+The worst of those runs came in a minute in which the host took cores away.
 
 One cost is not measured. If one collector overflows while another is taking in a burst with room to spare, the second has 4 MiB more to drain, which is 27 ms on this network.
 A fence can name that machine after 25 ms.
