@@ -266,8 +266,8 @@ That reviewer made the tightenings of D1, D5, S7, S10 and V1, and two changes to
 
 | | Change | Verdict |
 |---|---|---|
-| N9 | In the new `feeding-turns-mutual`, the collector grew by 20 MB where 16 were allowed. The client's way of receiving sometimes posts 300 buffers at once, and this program now posts 6 at most. With the same traffic and the same bound it grows by 11 MB, like every other rank | Not reviewed yet. |
-| N10 | The new `feeding-stutter` reset connections for exactly 10 s, and the checker refuses to judge a fault of that length. It and the freezes beside it now last 8 s, as in `roaming`. Judged as a delay, the first record keeps every promise | Not reviewed yet. |
+| N9 | In the new `feeding-turns-mutual`, the collector grew by 20 MB where 16 were allowed. The client's way of receiving sometimes posts 300 buffers at once, and this program now posts 6 at most. With the same traffic and the same bound it grows by 11 MB, like every other rank | **Sound, but the workload is lighter in one respect.** The growth was the client's own: 300 buffers of up to 70 KiB, for which this program has no allowance. The bound and the traffic are unchanged, which is stricter on memory than raising the bound would be. No job now has hundreds of posted receives and one-way shortcuts together. The other programs still post 300. |
+| N10 | The new `feeding-stutter` reset connections for exactly 10 s, and the checker refuses to judge a fault of that length. It and the freezes beside it now last 8 s, as in `roaming`. Judged as a delay, the first record keeps every promise | **Sound.** The promises cover faults of less than 10 s and of 11.5 s or more, so the checker refused the old scenario before it judged anything. No limit changed. The freezes need not have been shortened, but `stutter` still runs them for 10 s. |
 
 ## A change for trial transfers
 
@@ -281,3 +281,17 @@ That reviewer made the tightenings of D1, D5, S7, S10 and V1, and two changes to
 | | Change | Verdict |
 |---|---|---|
 | C1 | Five planted bugs patch lines that [were rewritten](channel-states.md): `accepted_behind_rejected`, `no_notice`, `rejected_message_dropped`, `resent_out_of_order` and `stale_number_cancelled`. Each now names the new line and plants the same fault. None had failed, and no `caught:` line changed | **As strict,** by reading. Each patch has the same effect as before, and must draw the same complaint. |
+
+## The reviewers' own changes
+
+Someone who wrote none of them checked N9, N10 and the changes below, by reading alone. None is less strict than before, and none hides
+a fault. The further question was whether a sound system could now fail by chance on a loaded host.
+
+| | Change | Verdict |
+|---|---|---|
+| R1 | S7: a frozen machine that is no root must be the only decision, and each decision about a delayed link must name that link or its sender (e08730b) | **Stricter, and sound.** A decision must name every machine that has not confirmed, and has room for one name. The test wakes the machine only after all others have resumed. A decision must also cover the delayed link, and cannot name the collector. That takes for granted, as the old test did, that the sender's agent has sent something within its head start of 0.5 s. |
+| R2 | S10: some recovery's only decision must name the frozen machine (4a92762) | **Stricter, and sound.** Machine 3 is a root in neither job, so R1's argument holds. The report keeps 1,024 recoveries, and the job ends soon after the freeze. |
+| R3 | D1: the bytes through the agents must be a multiple of 64 KiB (e08730b) | **Stricter, and sound.** Chunks have a fixed size, a connecting message is 16 of them, and a connection takes over only between two. A later message goes back to chunks only if its connection is silent for 1 s, and the older limit of 2 MiB already took for granted that it is not. |
+| R4 | D5: with cores to spare, the library's threads may use them all (e08730b) | **The demand is right, but the test as committed there has a race.** It finds the threads by name and demands two, as soon as the ranks are ready. The progress thread names itself when it first runs, and `MPI_Init` does not wait for that. The older `check_machines_cores` has the same race. Both should wait until the name `sluice` appears. A thread sets its processors before its name, so nothing else need change. |
+| R5 | V1: at least 80% of the bytes must be read through libfabric (e08730b) | **Stricter, but not certain to pass.** The share depends on how often the host stalls a guest, and 80% rests on one run. The line has still not been run. It belongs to `make test-rdma`, and not to `make test`. |
+| R6 | T2: the test reports a skip for other providers, and two unit tests count the drops (26cb9e2) | **Sound.** Both default providers still run. A job is repeated only if it succeeded and fell back, never because an assertion failed. To fail by chance, the test needs a stall of 1 s in each of ten jobs. The unit tests use a simulated clock. |
