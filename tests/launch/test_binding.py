@@ -14,6 +14,15 @@ SAY_CPUS = ("python3", "-c",
             "import os; print(os.environ['SLUICE_RANK'], *sorted(os.sched_getaffinity(0)))")
 
 
+def library_threads(pid):
+    """The progress thread names itself when it first runs, which MPI_Init does not wait for."""
+    def names():
+        return {task: (task / "comm").read_text() for task in Path(f"/proc/{pid}/task").iterdir()}
+
+    wait_until(lambda: "sluice\n" in names().values(), "the progress thread")
+    return [task for task, name in names().items() if name.startswith("sluice")]
+
+
 @unittest.skipIf(len(CPUS) < 4, "it needs four processors")
 class Binding(LaunchTest):
     def start_confined(self, *arguments, cores="core:4 pu:1", env=None):
@@ -74,8 +83,7 @@ class Binding(LaunchTest):
             if binding:  # by default a rank may leave a core that another program uses
                 self.assertEqual(os.sched_getaffinity(pid), {CPUS[rank]})
             self.assertEqual(os.sched_getaffinity(agent), machine)
-            ours = [task for task in Path(f"/proc/{pid}/task").iterdir()
-                    if (task / "comm").read_text().startswith("sluice")]
+            ours = library_threads(pid)
             self.assertGreaterEqual(len(ours), 2)
             for task in ours:
                 moves_data = (task / "comm").read_text().strip() in ("sluice", "sluice-sockets")
@@ -88,8 +96,7 @@ class Binding(LaunchTest):
         run = self.start_confined("-n", 2, "--bind-to", "core", subject(), "until", "go")
         for pid, agent in run.wait_ready(2).values():
             self.assertLess(os.sched_getaffinity(pid), set(CPUS))
-            ours = [int(task.name) for task in Path(f"/proc/{pid}/task").iterdir()
-                    if (task / "comm").read_text().startswith("sluice")]
+            ours = [int(task.name) for task in library_threads(pid)]
             self.assertGreaterEqual(len(ours), 2)
             for task in ours:
                 self.assertEqual(os.sched_getaffinity(task), set(CPUS))
