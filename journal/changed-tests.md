@@ -245,7 +245,7 @@ none of the checks that they mend.
 
 | | Change | Verdict |
 |---|---|---|
-| V1 | `rdma`'s test of memory sent 100,000 messages and demanded that all were read through libfabric. On an overloaded host 4,400 fell back to TCP, as they must when a peer is silent for 1 s. The program now goes on until the device has made 101,000 reads. No assertion changed | **The old test was wrong on a stalled host, but the new one lost a demand; restored in part.** The assertion is the same, but with exactly 100,000 messages it had meant that none fell back. Now any number could. At least 80% of the bytes must now be read, against the 95.6% that was seen. That line has not been run, since it needs the emulated machines. The test of `sluice check` on verbs still fails on any fallback in a short job. |
+| V1 | `rdma`'s test of memory sent 100,000 messages and demanded that all were read through libfabric. On an overloaded host 4,400 fell back to TCP, as they must when a peer is silent for 1 s. The program now goes on until the device has made 101,000 reads. No assertion changed | **The old test was wrong on a stalled host, but the new one lost a demand; restored in part.** The assertion is the same, but with exactly 100,000 messages it had meant that none fell back. Now any number could. At least 80% of the bytes must now be read, against the 95.6% that was seen. That line first ran, and passed, at ab6e140. The test of `sluice check` on verbs still fails on any fallback in a short job. |
 
 ## Changes that had no row
 
@@ -293,5 +293,5 @@ a fault. The further question was whether a sound system could now fail by chanc
 | R2 | S10: some recovery's only decision must name the frozen machine (4a92762) | **Stricter, and sound.** Machine 3 is a root in neither job, so R1's argument holds. The report keeps 1,024 recoveries, and the job ends soon after the freeze. |
 | R3 | D1: the bytes through the agents must be a multiple of 64 KiB (e08730b) | **Stricter, and sound.** Chunks have a fixed size, a connecting message is 16 of them, and a connection takes over only between two. A later message goes back to chunks only if its connection is silent for 1 s, and the older limit of 2 MiB already took for granted that it is not. |
 | R4 | D5: with cores to spare, the library's threads may use them all (e08730b) | **The demand is right, but the test as committed there has a race.** It finds the threads by name and demands two, as soon as the ranks are ready. The progress thread names itself when it first runs, and `MPI_Init` does not wait for that. The older `check_machines_cores` has the same race. Both should wait until the name `sluice` appears. A thread sets its processors before its name, so nothing else need change. Both now do, with the same assertions. |
-| R5 | V1: at least 80% of the bytes must be read through libfabric (e08730b) | **Stricter, but not certain to pass.** The share depends on how often the host stalls a guest, and 80% rests on one run. The line has still not been run. It belongs to `make test-rdma`, and not to `make test`. |
+| R5 | V1: at least 80% of the bytes must be read through libfabric (e08730b) | **Stricter, but not certain to pass.** The share depends on how often the host stalls a guest, and 80% rests on one run. The line has since passed once, at ab6e140. It belongs to `make test-rdma`, and not to `make test`. |
 | R6 | T2: the test reports a skip for other providers, and two unit tests count the drops (26cb9e2) | **Sound.** Both default providers still run. A job is repeated only if it succeeded and fell back, never because an assertion failed. To fail by chance, the test needs a stall of 1 s in each of ten jobs. The unit tests use a simulated clock. |
