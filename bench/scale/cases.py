@@ -122,6 +122,12 @@ def startup(machines, ranks):
     return Case("startup", machines, ranks, "--burst 0", 2, 0.1, 2, patience=60)
 
 
+def main_intake(machines):
+    ranks = 8 * machines
+    return Case("main-intake", machines, ranks, Workloads(ranks, 1).intake(machines), 10,
+                0.02 + machines / 900, 7)
+
+
 def curve_point(machines, lateness):
     ranks = ranks_for(machines)
     flood = f"{Workloads(ranks, lateness).incast(1, 150)} {NEARLY_FULL}"
@@ -163,7 +169,7 @@ def main_job(machines, lateness):
                 step_seconds=0.5),
         every,
         replace(every, kind="main-huge-pool", sluice_options="--pool 256M"),
-        Case("main-intake", machines, ranks, load.intake(machines), 10, 0.02 + machines / 900, 7),
+        main_intake(machines),
         Case("order-arrival", machines, ranks, full, 4, 1.2, 8),
         Case("order-rank", machines, ranks, f"{full} --order rank", 4, 1.5, 10),
     ]
@@ -234,8 +240,8 @@ def recovery_series(options):
     if machines <= 128:
         once.append(incast("crowded", 32 * options.cores * machines, 40))
 
-    starts = [Case("start", machines, ranks, "--burst 0", 2, 0.1, 2, round=turn,
-                   patience=options.first_join if turn == 1 else 60) for turn in range(1, 6)]
+    starts = [replace(startup(machines, ranks), kind="start", round=turn,
+                      patience=options.first_join if turn == 1 else 60) for turn in range(1, 6)]
     compared = [replace(case, round=turn) for turn in range(1, options.turns + 1) for case in in_turns]
     # Without overflows, the stopwatch gives the rate of freezes that recoveries must not raise.
     control = replace(stopwatch, kind="no-overflow", sluice_options="--pool 256M")
@@ -244,8 +250,8 @@ def recovery_series(options):
 
 
 def speed_series(options):
-    """The main job with eight ranks a machine, under each rule in turn. All the turns of a case have
-    the same steps, so their digests must agree. Each turn has new data."""
+    """The main job with eight ranks a machine, under each rule in turn. Each turn has new data.
+    Within a turn all rules run the same steps, so their digests must agree."""
     machines = options.machines
     ranks = 8 * machines
     load = Workloads(ranks, options.lateness)
@@ -259,5 +265,4 @@ def speed_series(options):
     in_turns = [replace(case, round=turn, rule=rule, sluice_options=rule.sluice_options,
                         job_options=f"{case.job_options} --seed {turn}")
                 for turn in range(1, options.turns + 1) for case in compared for rule in options.rules]
-    intake = Case("main-intake", machines, ranks, load.intake(machines), 10, 0.02 + machines / 900, 7)
-    return [startup(machines, ranks), *in_turns, intake, netfloor(machines)]
+    return [startup(machines, ranks), *in_turns, main_intake(machines), netfloor(machines)]
