@@ -44,6 +44,18 @@ A longer sleep in the receiver was the obvious alternative. It only lowers the c
 
 The last three of these were found by reading, and were never seen to fail.
 
+## Idle time beside compilers
+
+The next run of the whole suite failed too. The two tests that hold an idle agent to 1% of a core measured 1.09% and 1.08%.
+We had only ever rehearsed with a warm compiler cache. With a cold one, the sanitizers' builds run beside the tests for minutes,
+and we then saw 0.97% and 1.21% ourselves. Beside other tests alone, at a load of 100, the figures were 0.19% to 0.34%.
+An idle agent wakes 35 times a second, so its processor time is mostly the price of a wake-up on a virtual machine.
+
+- We could wake less often. Twenty of the wake-ups belong to the timer that proves a freeze. But a slower timer proves fewer freezes, and
+  that would make the recovery's figures worse for the sake of a test.
+- We could raise the limit, which would give up the promise that the tests are there for.
+- **We moved the tests** among those that have the machine to themselves, before any compiler starts. Their limit and their workload are unchanged.
+
 ## What still rests on time
 
 Some tests cannot be freed of time, because the behaviour that they check is defined by it. A process that stood still for
