@@ -168,7 +168,8 @@ class Machine:
         time.sleep(seconds)
         send_signal(pids, signal.SIGCONT)
         who = f"pid {pids[0]}" if target == "rank" else f"machine {self.number}"
-        self.note(kind=f"pause of {target}", at=began, seconds=time.time() - began, who=who)
+        took = time.time() - began
+        self.note(kind=f"pause of {target}", at=began, seconds=took, meant=seconds, who=who)
 
     def finish(self, deadline):
         """Waits for the launcher and all that it started, and ends what is left at the deadline."""

@@ -40,6 +40,7 @@ class RecordedJob:
         self.secret = secret or secrets.token_hex(16)
         self.options = {"ranks": RANKS, "pool": POOL, "send_limit": SEND_LIMIT, **options}
         self.launchers = {}
+        self.births = {}
         self.created = time.time()
 
     def start(self, machines=range(MACHINES)):
@@ -79,7 +80,12 @@ class RecordedJob:
             return self.steps() >= goal
 
         processes.wait_until(reached, seconds, f"step {goal}")
+        self.births = self.births or {pid: processes.birth(pid) for pid in self.all_pids()}
         return self
+
+    def still_running(self, pids):
+        """A busy host soon gives the id of a process that has ended to another test's."""
+        return [pid for pid in pids if (birth := processes.birth(pid)) and birth == self.births[pid]]
 
     def hold_at_the_end(self):
         """Brings all ranks but one into MPI_Finalize, and returns that one's pid, stopped."""
@@ -168,7 +174,7 @@ class FaultTest(JobTest):
         """Every survivor is told in time, and the job ends. Each witness machine's log gives the
         first cause in one line."""
         survivors = job.rank_pids(rank for rank in range(RANKS) if rank not in victims)
-        while any(map(processes.is_alive, survivors)) and time.time() < at + ERROR_DEADLINE_S + 2:
+        while job.still_running(survivors) and time.time() < at + ERROR_DEADLINE_S + 2:
             time.sleep(0.1)
         self._check(job, Fault("fatal", at, frozenset(victims)))
         self.assert_ended_badly(job, at)
@@ -180,7 +186,7 @@ class FaultTest(JobTest):
             if processes.status(launcher.pid).get("State", "").startswith("T"):
                 launcher.send_signal(signal.SIGCONT)
         pids = job.all_pids()
-        processes.wait_until(lambda: not any(map(processes.is_alive, pids)),
+        processes.wait_until(lambda: not job.still_running(pids),
                              at + ERROR_DEADLINE_S + GRACE_S + 5 - time.time(), "the job to end")
         for machine, launcher in job.launchers.items():
             self.assertNotEqual(launcher.wait(), 0, f"machine {machine} exited as if all was well")

@@ -122,7 +122,7 @@ class Fatal(FaultTest):
         job = self.busy_job("--errors-are-fatal", grace=300)
         pids = job.rank_pids()
         at = strike(job.rank_pids([RANK]), SIGKILL)
-        processes.wait_until(lambda: not any(map(processes.is_alive, pids)), ERROR_DEADLINE_S,
+        processes.wait_until(lambda: not job.still_running(pids), ERROR_DEADLINE_S,
                              "every rank to end")
         self.assert_ended_badly(job, at)
         self.assert_names_cause(job, at, rf"[Rr]ank {RANK}\b")

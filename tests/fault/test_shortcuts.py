@@ -142,8 +142,9 @@ class OnTheNetwork(JobTest):
 
     def test_a_cut_is_fatal_although_the_links_were_idle(self):
         self.start("sums")
-        self.network.cut([1], FATAL_S, others=[2])
-        self.assertNotIn(0, [each.wait(30) for each in self.launchers])
+        deadline = time.monotonic() + 30
+        self.network.cut_while_awake([1], FATAL_S, others=[2])
+        self.assertNotIn(0, [each.wait(deadline - time.monotonic()) for each in self.launchers])
         self.assertIn("job-fatal error", self.log())
 
 
