@@ -282,6 +282,19 @@ That reviewer made the tightenings of D1, D5, S7, S10 and V1, and two changes to
 |---|---|---|
 | C1 | Five planted bugs patch lines that [were rewritten](channel-states.md): `accepted_behind_rejected`, `no_notice`, `rejected_message_dropped`, `resent_out_of_order` and `stale_number_cancelled`. Each now names the new line and plants the same fault. None had failed, and no `caught:` line changed | **As strict,** by reading. Each patch has the same effect as before, and must draw the same complaint. |
 
+## Changes to the fault tests for a host that stalls
+
+[steady-tests.md](steady-tests.md#the-fault-tests-on-a-host-that-stalls) says why. H1 and H2 had been seen to fail, under injected stalls and heavy overload.
+
+| | Change | Verdict |
+|---|---|---|
+| H1 | The cuts of 11.5 s that must be fatal now last longer by any time for which the whole host stands still (over 0.35 s at once). These are the five tests whose names end in `cut_too_long`, `cut_while_nothing_is_sent`, `a_cut_is_fatal_although_the_links_were_idle`, and the audit's long cuts. On a host that does not stall, the kernel still ends the cut after exactly 11.5 s. The 30 s still count from its start | Not yet reviewed. |
+| H2 | The audit's `many-patterns` polls until it finds its message, where it gave up after 8 s. **Only the 60 s for the whole job now limit it.** The unit tests of `polling_test.cpp` still limit the number of round trips, without a clock | Not yet reviewed. |
+| H3 | The audit judges a pause by the length that it was meant to have. A pause of 9.5 s that a late harness made 10 s long used to crash the checker, and must now be survived | Not yet reviewed. |
+| H4 | The fault tests that wait for a failed job's processes to end know them by their start times too, as in 16 | Not yet reviewed. |
+| H5 | Three tests of `test_shortcuts.py` that count datagrams run with the machine to themselves. No assertion changed | Not yet reviewed. |
+| H6 | Each job of libfabric's test of memory gets 400 s instead of 120 s before it is taken to hang. Its workload and its limit on memory are unchanged | Not yet reviewed. |
+
 ## The reviewers' own changes
 
 Someone who wrote none of them checked N9, N10 and the changes below, by reading alone. None is less strict than before, and none hides

@@ -56,6 +56,38 @@ An idle agent wakes 35 times a second, so its processor time is mostly the price
 - We could raise the limit, which would give up the promise that the tests are there for.
 - **We moved the tests** among those that have the machine to themselves, before any compiler starts. Their limit and their workload are unchanged.
 
+## The fault tests on a host that stalls
+
+A virtual machine sometimes stands still as a whole. To imitate that, we stopped each test together with all its processes for
+0.3 to 0.9 s every 2 to 4 s, on a host with a load of 100 to 300 on 32 cores. We also logged both sides of every comparison again.
+
+- **A cut of 11.5 s was survived** in 4 of the 8 tests that make one. An agent [does not count its own pause](link-redial.md#a-machines-own-pause)
+  of 0.4 s or more as a peer's silence, so stalls of 0.6 s in all move the verdict past the end of the cut. We first took this for a
+  fault of the runtime. But a machine that sleeps from 9.4 s to 11.6 s cannot know whether the cut ended at 9.5 s or at 11.5 s, and it
+  must survive the former. Leaving out less of a short pause would only have moved the threshold, and would have made a sound job likelier to fail.
+  So the limit is now [documented](../docs/limits.md), and the tests extend the cut by the time that the host stood still. All 16 runs then passed under harder stalls.
+- **`many-patterns` missed its 8 s** in 2 of 6 runs. [Polling 10,000 tags](polling-many-patterns.md) succeeds by chance, after about 10,000 round
+  trips on average, and on a crowded host each of those waits for a core. The limit thus tested luck and speed. The fault that the scenario was written for
+  made the message unreachable in any time, and so is still caught.
+- **Process ids come round quickly.** The host has 32,768 of them and used about 400 a second, with bursts of far more. A test that waits 45 s for
+  the ids of a dead job to vanish could end up waiting for another test's process. We found this by reading.
+- **The counts of datagrams follow the load.** The sleeping rank's test allows 100 repeats. It saw 0 at a load of 120, and 92 under ASan at a load of over 200.
+  It now runs alone, with two others of its kind.
+- libfabric's test of memory took 107 s for its two jobs beside cold compilers, with a limit of 120 s for each.
+
+These are the narrowest margins that remain. All were measured at a load of 200 to 300, where the suite itself causes about 100 at most.
+
+| Test | Worst seen | Limit |
+|---|---|---|
+| a recovery goes on without a frozen machine | 4.0 s | 7.5 s |
+| 3,000 steps without datagrams, under ASan | 37 s, where a whole test took 4 s beside the rest of the release suite | 40 s |
+| ten steps of relayed collectives, under ASan | 18 s, and once over 60 s when confined to 8 of the crowded cores | 60 s |
+| the lateness of the harness at the end of a pause of 9.5 s, without injected stalls | 0.03 s | about 1.1 s |
+| overflows in each step of the recorded job | 0.92 | 0.25 |
+
+The simulator and the models use no clock and fixed seeds. The fuzzers have fixed seeds too, but their runs differ all the same, because two
+processes share a corpus and some comparisons involve addresses. So a run can find a real fault that the run before it missed.
+
 ## What still rests on time
 
 Some tests cannot be freed of time, because the behaviour that they check is defined by it. A process that stood still for

@@ -18,6 +18,12 @@ sluice_job_tests(fence OnTheNetwork 1)
 sluice_job_tests(shortcuts OnLoopback 2)
 sluice_job_tests(shortcuts OnTheNetwork 3)
 sluice_job_tests(shortcuts UnderOverflow 4)
+# These count datagrams, and a datagram is repeated whenever its receiver waits 20 ms for a core.
+set_tests_properties(
+  fault.shortcuts.OnLoopback.a_sleeping_rank_is_woken_by_its_datagram
+  fault.shortcuts.OnLoopback.a_collector_takes_one_of_three_feeders_from_its_agent
+  fault.shortcuts.OnTheNetwork.a_calm_network_carries_nearly_every_sum
+  PROPERTIES PROCESSORS ${whole_machine} LABELS whole_machine COST 0)
 sluice_job_tests(large_messages OnlyDelay 2)
 sluice_job_tests(large_messages BehindAFirewall 2)
 sluice_job_tests(large_messages Fatal 1)

@@ -39,9 +39,9 @@ def for_each_provider(test):
 
 
 class LibfabricTest(JobTest):
-    def scene(self, *arguments, ranks=2, fault=""):
+    def scene(self, *arguments, ranks=2, fault="", **options):
         with stand_in(fault):
-            return self.run_job("libfabric_scenes", *arguments, ranks=ranks, nodes=ranks)
+            return self.run_job("libfabric_scenes", *arguments, ranks=ranks, nodes=ranks, **options)
 
     def failure(self, scene, prefix=(), **options):
         """Runs a job that must fail, and returns what it printed."""
@@ -168,7 +168,7 @@ class Reads(LibfabricTest):
 class Memory(LibfabricTest):
     @for_each_provider
     def test_flat_over_100000_transfers(self):
-        report = self.scene("many", 100_000)
+        report = self.scene("many", 100_000, seconds=400)  # a crowded host needs a minute
         print(report["output"])
         growth = [int(kib) for kib in re.findall(r"grew by (-?\d+) KiB", report["output"])]
         self.assertEqual(len(growth), 2)

@@ -13,17 +13,15 @@ constexpr double kPatienceSeconds = 8;
 
 void barrier() { CHECKED(MPI_Barrier, MPI_COMM_WORLD); }
 
-// One of the tags has a message, which waits at its sender.
+// One of the tags has a message, which waits at its sender. Finding it takes a random number of
+// round trips, about as many as there are tags, so the only limit is that the job must end.
 void poll_in_turn(Lane& lane, int tags, bool matching) {
-  bool found = false;
-  for (const double end = now() + kPatienceSeconds; !found && now() < end;) {
+  for (bool found = false; !found;) {
     for (int tag = 0; !found && tag < tags; ++tag) {
       found = (matching ? lane.poll_and_match({.tag = tag}) : lane.poll_and_receive({.tag = tag}))
                   .has_value();
     }
   }
-  record_fact("P2", "polling_found_its_message", found, 1, 1);
-  if (!found) lane.receive({});
 }
 
 // Copies that nearly fill a send limit of 16 MiB, behind sends that cannot be complete.
