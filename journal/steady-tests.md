@@ -70,10 +70,14 @@ A virtual machine sometimes stands still as a whole. To imitate that, we stopped
   trips on average, and on a crowded host each of those waits for a core. The limit thus tested luck and speed. The fault that the scenario was written for
   made the message unreachable in any time, and so is still caught.
 - **Process ids come round quickly.** The host has 32,768 of them and used about 400 a second, with bursts of far more. A test that waits 45 s for
-  the ids of a dead job to vanish could end up waiting for another test's process. We found this by reading.
+  the ids of a dead job to vanish could end up waiting for another test's process. We found this by reading. Shortly afterwards the old
+  `cut_while_nothing_is_sent` failed under ASan in just that way: every rank had been told and had finalized, yet one id stayed alive for 45 s. We did not see whose it was.
 - **The counts of datagrams follow the load.** The sleeping rank's test allows 100 repeats. It saw 0 at a load of 120, and 92 under ASan at a load of over 200.
   It now runs alone, with two others of its kind.
 - libfabric's test of memory took 107 s for its two jobs beside cold compilers, with a limit of 120 s for each.
+
+One failure was of our own making. A machine that should have stayed frozen woke up in 7 runs. When the shell that had started our runs in the background
+ended, the kernel sent SIGCONT to its orphaned process group. Start such runs with `setsid`.
 
 These are the narrowest margins that remain. All were measured at a load of 200 to 300, where the suite itself causes about 100 at most.
 
