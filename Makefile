@@ -60,8 +60,9 @@ fuzz:
 	tools/run-fuzzers $(FUZZ_INPUTS)
 
 unittest = PYTHONPATH=../support python3 -m unittest
+SOAK_RECOVERIES ?= 10000
 soak: all
-	cd tests/fault && TEST_COMPUTE_SECONDS=180 \
+	cd tests/fault && SOAK_RECOVERIES=$(SOAK_RECOVERIES) TEST_COMPUTE_SECONDS=180 \
 	  $(unittest) soak test_processes.OnlyDelay.test_rank_computes
 
 test-1000-nodes: all

@@ -1,4 +1,5 @@
 """`make soak`: over 10,000 recoveries with right answers, and memory and descriptors flat.
+`make soak SOAK_RECOVERIES=100000` asks for more of them, and allows no more growth.
 
 An agent keeps a bounded store of spare buffers, which goes on filling slowly for a long time. To
 tell that from a leak, malloc is told to map every block of a page or more by itself. The heap then
@@ -15,8 +16,10 @@ import processes
 from job_test import KIB, MIB
 from recorded_job import FaultTest
 
-WINDOWS, STEPS_EACH = 12, 1000
-HEAP_GROWTH = 128 * KIB  # 13 bytes for each recovery
+RECOVERIES = int(os.environ.get("SOAK_RECOVERIES", 10_000))
+WINDOWS, STEPS_EACH = 12, RECOVERIES // 10
+SECONDS_BETWEEN_LOOKS = STEPS_EACH / 2000  # each look reads a record, which grows with the run
+HEAP_GROWTH = 128 * KIB  # 13 bytes for each of 10,000 recoveries
 TOTAL_GROWTH = 4 * MIB  # the bound on spare buffers, from docs/links.md
 SMALL_OBJECTS_ONLY = {"MALLOC_MMAP_THRESHOLD_": "4096", "MALLOC_TRIM_THRESHOLD_": "0",
                       "MALLOC_TOP_PAD_": "0"}
@@ -47,7 +50,7 @@ def watch_window(job, pids):
         for key in ((measure, pid) for measure in ALLOWED_GROWTH for pid in pids):
             value = key[0](key[1])
             least[key] = min(least.get(key, value), value)
-        time.sleep(0.5)
+        time.sleep(SECONDS_BETWEEN_LOOKS)
     totals = {measure.__name__: sum(least[measure, pid] for pid in pids)
               for measure in ALLOWED_GROWTH}
     print(f"step {job.steps()}: {totals}", flush=True)
@@ -55,7 +58,7 @@ def watch_window(job, pids):
 
 
 class Soak(FaultTest):
-    def test_ten_thousand_recoveries(self):
+    def test_many_recoveries(self):
         with mock.patch.dict(os.environ, SMALL_OBJECTS_ONLY):
             job = self.busy_job("--step-ms", 5)
         pids = job.all_pids()
@@ -64,4 +67,4 @@ class Soak(FaultTest):
             growth, pid = max((last[measure, pid] - first[measure, pid], pid) for pid in pids)
             print(f"{measure.__name__} grew by at most {growth}", flush=True)
             self.assertLessEqual(growth, allowed, f"{measure.__name__} of {pid}")
-        self.assertGreaterEqual(self.assert_only_delay(job)["recoveries"], 10_000)
+        self.assertGreaterEqual(self.assert_only_delay(job)["recoveries"], RECOVERIES)
