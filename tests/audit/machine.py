@@ -82,11 +82,7 @@ class Machine:
             "--report",
             self.folder / "report.json",
             *job.options,
-            Path(build) / "tests/audit_client",
-            self.folder,
-            job.program,
-            job.seconds,
-            job.quirk,
+            *self.program(Path(build), job),
         ]
         with open(self.folder / "output", "w") as output:
             self.launcher = subprocess.Popen(
@@ -97,6 +93,9 @@ class Machine:
                 env=os.environ | ({"SLUICE_SECRET": secret} if secret else {}),
                 start_new_session=True,
             )
+
+    def program(self, build, job):
+        return (build / "tests/audit_client", self.folder, job.program, job.seconds, job.quirk)
 
     def own_boot_id(self):
         """Machines with the same one take themselves for one host, whose cores they must share."""

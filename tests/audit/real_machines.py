@@ -9,7 +9,9 @@ import sys
 import time
 from pathlib import Path
 
+import member
 import results
+import unattended
 import verdict
 from machine import KIB, Job, Machine
 from summary import summarize_machine
@@ -62,6 +64,15 @@ def parse_fault(text):
     return name, {"kind": kind, "at": float(at), **({"seconds": float(rest[0])} if rest else {})}
 
 
+def judge(machines, faults):
+    try:
+        judged = verdict.Verdict(sorted(machines, key=lambda each: each["id"]), faults)
+    except ValueError as error:  # a pause that overran, for example
+        return verdict.outcome_of_hang(f"not judged: {error}")
+    unattended.judge(judged)
+    return judged.outcome()
+
+
 def check(arguments):
     runs = collections.defaultdict(list)
     for path in arguments.folder.rglob("*.json.xz"):
@@ -72,8 +83,11 @@ def check(arguments):
     outcomes = {}
     for name in sorted(runs, key=lambda name: runs[name][0]["began"]):
         faults = [fault for run_name, fault in arguments.fault if run_name == name]
-        outcomes[name] = verdict.Verdict(runs[name], faults).outcome()
+        outcomes[name] = judge(runs[name], faults)
         print(results.describe(name, outcomes[name]))
+    sites = {(each["id"], json.dumps(each.get("site"))) for run in runs.values() for each in run}
+    for site, count in collections.Counter(site for _, site in sites if site != "null").items():
+        print(f"{count} machines: {site}")
     print("\n" + results.table(outcomes))
     sys.exit(any(outcome["complaints"] for outcome in outcomes.values()))
 
@@ -101,6 +115,15 @@ def main():
         metavar="MACHINE:TARGET:WAIT[:SECONDS]",
         help="kill that machine's rank, agent or machine, or pause it for SECONDS",
     )
+
+    command = commands.add_parser("pass", help="one machine's part in many jobs and their faults")
+    command.set_defaults(action=unattended.play)
+    member.add_arguments(command)
+    command.add_argument("--passes", type=int, default=1, help="each takes 150 s")
+    command.add_argument(
+        "--within", type=float, metavar="SECONDS", help="end by then, come what may"
+    )
+    command.add_argument("--keep-records", type=Path, metavar="FOLDER", help="the ranks' own")
 
     command = commands.add_parser("pack", help="boil this machine's records down to one small file")
     command.set_defaults(action=pack)

@@ -15,6 +15,7 @@ UNNUMBERED = -1
 PERIOD = 4
 STEPS_IN_DETAIL = 2  # a step ends in an allreduce, so no rank is more than one ahead of another
 MOST_COMPLAINTS = 5
+LONG_STEP_SECONDS = 1
 
 Arrival = collections.namedtuple(
     "Arrival", "lane posted wanted_source wanted_tag source tag number"
@@ -61,6 +62,7 @@ class RankReader:
             "stalled": 0,
             "withdrawing": {},  # for each lane, the latest send that may have been cancelled
             "longest_step": 0,
+            "long_steps": [],  # the start and the end of each
             "counts": collections.Counter(),
             "balance": [0],  # for each step, hashes of messages sent less those received
             "detail": collections.deque([[]], maxlen=STEPS_IN_DETAIL),
@@ -86,6 +88,8 @@ class RankReader:
         summary["longest_step"] = max(
             summary["longest_step"], float(time) - times.get("step", math.inf)
         )
+        if float(time) - times.get("step", math.inf) > LONG_STEP_SECONDS:
+            summary["long_steps"].append((times["step"], float(time)))
         times.setdefault("first step", float(time))
         times["step"] = float(time)
         summary["step"] = int(step)
@@ -203,7 +207,7 @@ class RankReader:
     def read(self, lines):
         for line in lines:
             kind, *fields = line.split()
-            if kind in ("crash", "finalizing", "finalized", "exit"):
+            if kind in ("agreed", "crash", "finalizing", "finalized", "exit"):
                 self.summary["times"][kind] = float(fields[0])
             else:
                 getattr(self, "on_" + kind)(*fields)

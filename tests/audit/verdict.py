@@ -21,6 +21,7 @@ LOADS = {
     "absent-chatter": 24 * MIB,
     "chatter-threads": 48 * MIB,
     "assembly": 8 * MIB,
+    "assembly-apart": 8 * MIB,
 }
 CONNECTIONS_OF_A_RANK = 24
 MOST_STRANGERS = 256

@@ -15,12 +15,16 @@ namespace {
 
 constexpr int kShortSums = 40;
 constexpr int kBlockLengths[] = {1, 300, 5000, 33'000, 70'001};
+constexpr int kLongestBlock = std::ranges::max(kBlockLengths);
+constexpr int kLongestFileOfOneRank = 4 * kMiB;
 
 // One block of equal length to each of some ranks and from each of others, all of them recorded.
 class Blocks {
  public:
-  Blocks(const char* name, int step, const std::vector<int>& destinations, std::vector<int> sources)
-      : length(kBlockLengths[scramble(step, name[0]) % std::size(kBlockLengths)]),
+  Blocks(const char* name, int step, const std::vector<int>& destinations, std::vector<int> sources,
+         int longest = kLongestBlock)
+      : length(
+            std::min(longest, kBlockLengths[scramble(step, name[0]) % std::size(kBlockLengths)])),
         in(sources.size() * length),
         name_(name),
         sources_(std::move(sources)) {
@@ -53,7 +57,7 @@ bool is_on_small_side(int rank) { return rank % 3 == 0; }
 
 class Assembly {
  public:
-  Assembly();
+  explicit Assembly(bool shares_files);
   void run(int step);
 
  private:
@@ -67,13 +71,14 @@ class Assembly {
   MPI_Comm both_sides_ = MPI_COMM_NULL;
   MPI_Comm graph_ = MPI_COMM_NULL;
   MPI_File file_ = MPI_FILE_NULL;
+  int longest_in_file_ = kLongestBlock;
   std::vector<int> everyone_ = std::vector<int>(world.size);
   std::vector<int> other_side_;
   std::vector<int> ahead_;
   std::vector<int> behind_;
 };
 
-Assembly::Assembly() {
+Assembly::Assembly(bool shares_files) {
   std::iota(everyone_.begin(), everyone_.end(), 0);
   CHECKED(MPI_Comm_split, MPI_COMM_WORLD, world.rank % 5 == 1, 0, &uneven_);
 
@@ -97,6 +102,12 @@ Assembly::Assembly() {
   MPI_Info_set(hints, "romio_cb_read", "enable");
   MPI_Info_set(hints, "romio_cb_write", "enable");
   MPI_Info_set(hints, "cb_buffer_size", "500000");
+  if (!shares_files) {
+    // The one rank that reads and writes for all others is then the only one to open the file.
+    MPI_Info_set(hints, "cb_nodes", "1");
+    MPI_Info_set(hints, "romio_no_indep_rw", "true");
+    longest_in_file_ = kLongestFileOfOneRank / world.size / world.size;
+  }
   CHECKED(MPI_File_open, MPI_COMM_WORLD, path_in_folder("../matrix").c_str(),
           MPI_MODE_CREATE | MPI_MODE_RDWR, hints, &file_);
   MPI_Info_free(&hints);
@@ -152,7 +163,7 @@ void Assembly::follow_edges(int step) {
 // Each rank writes a column of blocks and reads a row. On the file system of one host, a barrier
 // between the two is enough.
 void Assembly::transpose_through_file(int step) {
-  Blocks blocks("file", step, everyone_, everyone_);
+  Blocks blocks("file", step, everyone_, everyone_, longest_in_file_);
   const int row = world.size * blocks.length;
   MPI_Datatype column;
   MPI_Type_vector(world.size, blocks.length, row, MPI_BYTE, &column);
@@ -183,7 +194,11 @@ void Assembly::run(int step) {
 }  // namespace
 
 Sideline make_assembly() {
-  return [assembly = new Assembly](int step) { assembly->run(step); };
+  return [assembly = new Assembly(/*shares_files=*/true)](int step) { assembly->run(step); };
+}
+
+Sideline make_assembly_apart() {
+  return [assembly = new Assembly(/*shares_files=*/false)](int step) { assembly->run(step); };
 }
 
 }  // namespace audit

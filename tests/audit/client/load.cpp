@@ -211,6 +211,7 @@ void run_load(double seconds, const std::string& quirk, const Sideline& sideline
     bursts.broadcast(collector, step % 6 ? 1000 : kLargestHalo);
     await_helpers();
     stop = world.rank == 0 && step > kQuirkStep && (now() > end || flag_is_up("stop"));
+    stop = stop || flag_is_up("time-is-up");
     CHECKED(MPI_Allreduce, MPI_IN_PLACE, &stop, 1, MPI_INT, MPI_MAX, MPI_COMM_WORLD);
     if (stop && quirk == "deadlock") {
       record("stuck");

@@ -17,6 +17,14 @@ void dawdle_if(bool wanted) {
   if (wanted && raise_flag("dawdling")) sleep_for(13);
 }
 
+// Machines that were started at about the same time all learn when the last of them got here.
+void agree_on_time() {
+  record_step(1);
+  double latest = now();
+  CHECKED(MPI_Allreduce, MPI_IN_PLACE, &latest, 1, MPI_DOUBLE, MPI_MAX, MPI_COMM_WORLD);
+  record("agreed %.4f", latest);
+}
+
 void start(const std::string& program) {
   int level = MPI_THREAD_SINGLE;
   if (program.ends_with("threads")) {
@@ -77,12 +85,14 @@ int main(int argc, char** argv) {
       {"last-long-words", run_last_long_words},
       {"feeding", run_feeding},
       {"handover", run_handover},
+      {"agree-on-time", agree_on_time},
       {"tableau", run_tableau},
       {"deadlock", run_deadlock}};
   const std::map<std::string, Sideline (*)()> loads = {{"load", [] { return Sideline(); }},
                                                        {"jumble", make_jumble},
                                                        {"threads", make_threads},
                                                        {"assembly", make_assembly},
+                                                       {"assembly-apart", make_assembly_apart},
                                                        {"chatter", make_chatter},
                                                        {"roaming-chatter", make_roaming_chatter},
                                                        {"absent-chatter", make_absent_chatter},

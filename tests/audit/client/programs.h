@@ -13,10 +13,12 @@ Sideline make_chatter();
 Sideline make_roaming_chatter();  // has new partners in every step
 Sideline make_absent_chatter();   // uses flags, so its ranks must share a host
 Sideline make_chatter_threads();
-Sideline make_assembly();  // uses a file, so its ranks must share a host
+Sideline make_assembly();        // uses a file, so its ranks must share a host
+Sideline make_assembly_apart();  // only rank 0 touches the file, so they need not
 
 // Time steps like the main job's, until `seconds` have passed or the flag "stop" is up. One rank
-// shows the `quirk`, if it is one of those in load.cpp, in its twentieth step.
+// shows the `quirk`, if it is one of those in load.cpp, in its twentieth step. Only the
+// flag "time-is-up" ends the load before that step.
 void run_load(double seconds, const std::string& quirk, const Sideline& sideline);
 
 // In corners.cpp. These use flags, so their ranks must share a host.
