@@ -292,7 +292,7 @@ That reviewer made the tightenings of D1, D5, S7, S10 and V1, and two changes to
 | H2 | The audit's `many-patterns` polls until it finds its message, where it gave up after 8 s. **Only the 60 s for the whole job now limit it.** The unit tests of `polling_test.cpp` still limit the number of round trips, without a clock | Not yet reviewed. |
 | H3 | The audit judges a pause by the length that it was meant to have. A pause of 9.5 s that a late harness made 10 s long used to crash the checker, and must now be survived | Not yet reviewed. |
 | H4 | The fault tests that wait for a failed job's processes to end know them by their start times too, as in 16 | Not yet reviewed. |
-| H5 | Three tests of `test_shortcuts.py` that count datagrams run with the machine to themselves. No assertion changed | Not yet reviewed. |
+| H5 | Seven tests of `test_shortcuts.py` that count datagrams or limit the time of a step run with the machine to themselves. No assertion changed | Not yet reviewed. |
 | H6 | Each job of libfabric's test of memory gets 400 s instead of 120 s before it is taken to hang. Its workload and its limit on memory are unchanged | Not yet reviewed. |
 
 ## The reviewers' own changes

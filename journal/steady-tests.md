@@ -73,7 +73,8 @@ A virtual machine sometimes stands still as a whole. To imitate that, we stopped
   the ids of a dead job to vanish could end up waiting for another test's process. We found this by reading. Shortly afterwards the old
   `cut_while_nothing_is_sent` failed under ASan in just that way: every rank had been told and had finalized, yet one id stayed alive for 45 s. We did not see whose it was.
 - **The counts of datagrams follow the load.** The sleeping rank's test allows 100 repeats. It saw 0 at a load of 120, and 92 under ASan at a load of over 200.
-  It now runs alone, with two others of its kind.
+  Other tests of shortcuts demand 3,000 steps in 40 s, to show that a step does not wait 20 ms for a repeat. They took 3 to 9 s beside the
+  release suite, but one failed under ASan at a load of over 300. All seven of these tests now have the machine to themselves.
 - libfabric's test of memory took 107 s for its two jobs beside cold compilers, with a limit of 120 s for each.
 
 One failure was of our own making. A machine that should have stayed frozen woke up in 7 runs. When the shell that had started our runs in the background
@@ -84,12 +85,12 @@ These are the narrowest margins that remain. All were measured at a load of 200 
 | Test | Worst seen | Limit |
 |---|---|---|
 | a recovery goes on without a frozen machine | 4.0 s | 7.5 s |
-| 3,000 steps without datagrams, under ASan | 37 s, where a whole test took 4 s beside the rest of the release suite | 40 s |
 | ten steps of relayed collectives, under ASan | 18 s, and once over 60 s when confined to 8 of the crowded cores | 60 s |
 | the lateness of the harness at the end of a pause of 9.5 s, without injected stalls | 0.03 s | about 1.1 s |
 | overflows in each step of the recorded job | 0.92 | 0.25 |
 
-The simulator and the models use no clock and fixed seeds. The fuzzers have fixed seeds too, but their runs differ all the same, because two
+The simulator and the models use fixed seeds and no clock. A planted bug must draw its complaint among the first 30 failing seeds, and
+several workers always run at least those. With one worker, all 38 drew it among the first five. The fuzzers have fixed seeds too, but their runs differ all the same, because two
 processes share a corpus and some comparisons involve addresses. So a run can find a real fault that the run before it missed.
 
 ## What still rests on time

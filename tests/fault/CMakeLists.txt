@@ -18,11 +18,16 @@ sluice_job_tests(fence OnTheNetwork 1)
 sluice_job_tests(shortcuts OnLoopback 2)
 sluice_job_tests(shortcuts OnTheNetwork 3)
 sluice_job_tests(shortcuts UnderOverflow 4)
-# These count datagrams, and a datagram is repeated whenever its receiver waits 20 ms for a core.
+# These count datagrams, or demand steps that are shorter than the 20 ms after which a datagram is
+# repeated. On a crowded host a rank may wait that long for a core.
 set_tests_properties(
   fault.shortcuts.OnLoopback.a_sleeping_rank_is_woken_by_its_datagram
   fault.shortcuts.OnLoopback.a_collector_takes_one_of_three_feeders_from_its_agent
   fault.shortcuts.OnTheNetwork.a_calm_network_carries_nearly_every_sum
+  fault.shortcuts.OnTheNetwork.a_firewall_blocks_them_from_the_start
+  fault.shortcuts.OnTheNetwork.a_firewall_blocks_them_later
+  fault.shortcuts.OnTheNetwork.a_stranger_sends_garbage_replays_and_forgeries
+  fault.shortcuts.OnTheNetwork.loss_duplication_reordering_corruption_and_resets
   PROPERTIES PROCESSORS ${whole_machine} LABELS whole_machine COST 0)
 sluice_job_tests(large_messages OnlyDelay 2)
 sluice_job_tests(large_messages BehindAFirewall 2)
