@@ -5,6 +5,9 @@
 #ifdef SLUICE_HAS_IPSEC_MB
 #include <intel-ipsec-mb.h>
 #endif
+#if __has_include(<valgrind/memcheck.h>)
+#include <valgrind/memcheck.h>
+#endif
 
 #include <atomic>
 #include <memory>
@@ -18,6 +21,17 @@ namespace {
 
 const unsigned char* raw(const void* bytes) { return static_cast<const unsigned char*>(bytes); }
 unsigned char* raw(void* bytes) { return static_cast<unsigned char*>(bytes); }
+
+// valgrind takes every GMAC from OpenSSL's AVX code for uninitialised, whatever the input, and
+// would blame the program that it is checking. Without valgrind this is a few instructions with no
+// effect.
+template <class Tag>
+Tag vouched_for(Tag tag) {
+#ifdef VALGRIND_MAKE_MEM_DEFINED
+  VALGRIND_MAKE_MEM_DEFINED(tag.data(), tag.size());
+#endif
+  return tag;
+}
 
 struct FreeContext {
   void operator()(EVP_MAC_CTX* context) const {
@@ -74,7 +88,7 @@ Tag openssl_tag(const OpenSslUse& openssl, EVP_MAC_CTX* context, const Key& key,
   SLUICE_CHECK(openssl->init(context, raw(key.data()), key.size(), settings));
   SLUICE_CHECK(openssl->update(context, raw(message.data()), message.size()));
   SLUICE_CHECK(openssl->finish(context, raw(tag.data()), &tag_bytes, tag.size()));
-  return tag;
+  return vouched_for(tag);
 }
 
 bool has_stateless_gmac() {
@@ -95,7 +109,7 @@ FrameTag stateless_gmac(const Key& key, const Nonce& nonce, ConstBytes message) 
   SLUICE_CHECK(openssl.add_to_gcm(gcm.get(), raw(message.data()), message.size()) == 0);
   FrameTag tag;
   openssl.finish_gcm(gcm.get(), raw(tag.data()), tag.size());
-  return tag;
+  return vouched_for(tag);
 }
 
 #ifdef SLUICE_HAS_IPSEC_MB
