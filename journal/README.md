@@ -59,6 +59,7 @@ The *starting design* is the sketch on paper from which the project began.
 | [files](files.md) | MPI-IO by linking ROMIO, and what it does when a disk fills |
 | [pmix](pmix.md) | why a process of its own speaks PMIx for each rank |
 | [other-launchers](other-launchers.md) | running under srun and MPICH's mpiexec |
+| [users-day](users-day.md) | time namespaces, `ulimit`, valgrind's false reports, and a quota that starves a heartbeat |
 
 | Speed | |
 |---|---|

@@ -16,6 +16,7 @@
 #include "os/mapping.h"
 #include "os/scheduling.h"
 #include "os/spin.h"
+#include "os/time_namespace.h"
 #include "protocol/common/datagram.h"
 #include "protocol/common/rdma_key.h"
 
@@ -63,7 +64,8 @@ shm::MachineFacts facts_of(const AgentSetup& setup) {
           .rdma_key = setup.job.bulk.uses_libfabric ? rdma::key_for_tags(setup.key) : link::Key{},
           .grace = setup.grace,
           .agent_is_supervised = setup.is_supervised,
-          .broker_name = SocketExchange::make_name()};
+          .broker_name = SocketExchange::make_name(),
+          .clock_offset = os::time_namespace_offset()};
 }
 
 }  // namespace
@@ -71,6 +73,7 @@ shm::MachineFacts facts_of(const AgentSetup& setup) {
 struct Agent::Parts {
   Parts(AgentSetup setup, os::EventLoop& event_loop)
       : loop(event_loop),
+        all_have_called_init(!setup.rank_pids.empty()),
         segment_fd(shm::Segment::create(facts_of(setup))),
         segment(segment_fd.get()),
         bell(os::checked(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "eventfd")),
@@ -166,14 +169,25 @@ struct Agent::Parts {
     }
   }
 
+  bool is_in_init(RankId rank) const {
+    const shm::RankBoard& board = segment.board(rank - segment.first_rank());
+    return board.phase.load() == shm::RankPhase::kStarting &&
+           (all_have_called_init || board.pid.load() != 0);
+  }
+
   void on_rank_gone(RankId rank, int exit_code, std::string_view how) {
     const Time now = os::now();
     segment.machine().has_news.store(true);  // its last words come first
     ranks.read_news(machine, now);
+    // With no exit code, a rank that failed in MPI_Init would pass for one that never called it.
+    if (exit_code == 0 && is_in_init(rank)) {
+      return machine.on_rank_exited(rank, 1, "ended during MPI_Init", now);
+    }
     machine.on_rank_exited(rank, exit_code, how, now);
   }
 
   os::EventLoop& loop;
+  const bool all_have_called_init;  // under another launcher, that is how they came to us
   os::FileDescriptor segment_fd;
   shm::Segment segment;
   os::FileDescriptor bell;

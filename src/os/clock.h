@@ -4,7 +4,11 @@
 
 namespace sluice::os {
 
-// Monotonic, and the same for all processes of a machine. Setting the date does not move it.
-inline Time now() { return std::chrono::steady_clock::now(); }
+// How far this process's monotonic clock is ahead of its agent's. It is zero unless they are in
+// different time namespaces. MPI_Init sets it once, before the library has any threads.
+inline constinit Duration clock_lead{};
+
+// Monotonic, and the same for an agent and its ranks. Setting the date does not move it.
+inline Time now() { return std::chrono::steady_clock::now() - clock_lead; }
 
 }  // namespace sluice::os

@@ -9,6 +9,8 @@
 #include <cstdlib>
 #include <filesystem>
 
+#include "os/resource_limits.h"
+
 namespace sluice::os {
 namespace {
 
@@ -37,7 +39,11 @@ Mapping::Mapping(std::size_t bytes) {
   const std::size_t guard = whole_pages(1);
   void* area = mmap(nullptr, bytes + 2 * guard, PROT_NONE,
                     MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
-  checked(area == MAP_FAILED ? -1 : 0, "mapping memory");
+  if (area == MAP_FAILED) {
+    const int error = errno;
+    require_address_space(bytes + 2 * guard, "this process");
+    throw std::system_error(error, std::generic_category(), "mapping memory");
+  }
   bytes_ = {static_cast<std::byte*>(area) + guard, bytes};
 }
 

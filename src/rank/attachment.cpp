@@ -5,8 +5,11 @@
 #include <sys/eventfd.h>
 
 #include "os/clock.h"
+#include "os/resource_limits.h"
+#include "os/time_namespace.h"
 #include "pmi/application_number.h"
 #include "pmi/client.h"
+#include "rank/loose_binding.h"
 
 namespace sluice {
 namespace {
@@ -24,6 +27,21 @@ os::FileDescriptor inherited(const char* variable) {
   }
   fcntl(fd, F_SETFD, FD_CLOEXEC);
   return os::FileDescriptor(fd);
+}
+
+// The whole need is checked first. Otherwise the user would learn of it one mapping at a time.
+shm::Segment map_segment(int fd) {
+  constexpr std::size_t kThreads = 2;  // the watchdog and the progress thread
+  os::require_address_space(
+      shm::Segment::bytes_that_a_rank_maps(fd) + kThreads * os::thread_stack_bytes(), "this rank");
+  return shm::Segment(fd);
+}
+
+// A rank and its agent compare heartbeats and other times through shared memory. The kernel states
+// both offsets exactly, which two readings of the clocks could not.
+void adopt_agents_clock(const shm::MachineFacts& facts) {
+  if (!facts.clock_offset) return;
+  os::clock_lead = os::time_namespace_offset().value_or(*facts.clock_offset) - *facts.clock_offset;
 }
 
 }  // namespace
@@ -45,7 +63,7 @@ Attachment Attachment::from_environment() {
 }
 
 Attachment::Attachment(Admission admission)
-    : segment_(admission.segment.get()),
+    : segment_(map_segment(admission.segment.get())),
       index_(admission.id - segment_.first_rank()),
       agent_bell_(std::move(admission.agent_bell)),
       agent_line_(std::move(admission.agent_line)),
@@ -59,6 +77,9 @@ Attachment::Attachment(Admission admission)
     throw std::runtime_error(
         "each rank can run one MPI program only; use one `sluice run` for each");
   }
+  // The library's threads, which start next, depend on both.
+  adopt_agents_clock(facts());
+  unbind_for_openmp(facts().bound_to);
 }
 
 int Attachment::world_rank() const {

@@ -3,9 +3,11 @@
 #pragma once
 
 #include <csignal>
+#include <system_error>
 #include <thread>
 
 #include "os/cpu_set.h"
+#include "os/resource_limits.h"
 #include "os/scheduling.h"
 #include "shm/segment.h"
 
@@ -42,12 +44,16 @@ template <class Body>
 std::thread start_library_thread(const char* name, std::initializer_list<int> allowed,
                                  const os::CpuSet& cpus, Body body) {
   const BlockedSignals blocked(allowed);
-  return std::thread([name, cpus, body] {
-    cpus.confine_calling_thread();
-    pthread_setname_np(pthread_self(), name);
-    os::prefer_prompt_wakeups();
-    body();
-  });
+  try {
+    return std::thread([name, cpus, body] {
+      cpus.confine_calling_thread();
+      pthread_setname_np(pthread_self(), name);
+      os::prefer_prompt_wakeups();
+      body();
+    });
+  } catch (const std::system_error& error) {
+    os::fail_to_make_thread(error.code().value());
+  }
 }
 
 }  // namespace sluice

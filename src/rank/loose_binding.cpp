@@ -15,12 +15,23 @@ constexpr Duration kLossesCountFor = 50ms;
 constexpr Duration kShortestAbsence = 50ms;
 constexpr Duration kLongestAbsence = 2s;
 
+bool is_default_binding(const os::CpuSet& cpus) {
+  const char* const given = std::getenv(shm::kLooseBindingVariable);
+  return given && cpus.list() == given;
+}
+
 }  // namespace
 
-LooseBinding::LooseBinding(const os::CpuSet& machine) : machine_(machine) {
-  const char* const given = std::getenv(shm::kLooseBindingVariable);
-  is_loose_ = given && own_.list() == given;
+void unbind_for_openmp(const os::CpuSet& machine) {
+  const char* const threads = std::getenv("OMP_NUM_THREADS");
+  const os::CpuSet own = os::CpuSet::allowed_to();
+  if (threads && std::strtol(threads, nullptr, 10) > own.size() && is_default_binding(own)) {
+    machine.confine_calling_thread();
+  }
 }
+
+LooseBinding::LooseBinding(const os::CpuSet& machine)
+    : machine_(machine), is_loose_(is_default_binding(own_)) {}
 
 void LooseBinding::reconsider(Time now) {
   if (now >= return_at_) {

@@ -16,6 +16,11 @@
 
 namespace sluice {
 
+// `sluice run` does not bind ranks that will have OpenMP threads, but it cannot see what a wrapper
+// script sets. So MPI_Init gives up a default binding that is too narrow for OMP_NUM_THREADS.
+// Threads that the caller starts later inherit all of the `machine`'s processors.
+void unbind_for_openmp(const os::CpuSet& machine);
+
 // Each thread that spins has its own, and calls before_spin() and after_spin() around every spin.
 class LooseBinding {
  public:

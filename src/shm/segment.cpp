@@ -45,10 +45,12 @@ std::string damage_to(std::string_view what) {
 
 os::FileDescriptor Segment::create(const MachineFacts& facts) {
   os::FileDescriptor fd = os::create_shared_memory(Offsets(facts).end);
-  const os::Mapping memory = os::Mapping::shared(fd.get());
-  auto& agent = *reinterpret_cast<AgentBoard*>(memory.bytes().data());
-  agent.layout_version = kLayoutVersion;
-  agent.facts = facts;
+  {  // two mappings at once would need twice the address space
+    const os::Mapping memory = os::Mapping::shared(fd.get());
+    auto& agent = *reinterpret_cast<AgentBoard*>(memory.bytes().data());
+    agent.layout_version = kLayoutVersion;
+    agent.facts = facts;
+  }
   // All else starts as zeroes.
   const Segment segment(fd.get());
   for (std::int32_t index = 0; index < segment.rank_count(); ++index) {
@@ -58,6 +60,15 @@ os::FileDescriptor Segment::create(const MachineFacts& facts) {
     segment.outbox(index).initialize();
   }
   return fd;
+}
+
+std::size_t Segment::bytes_that_a_rank_maps(int fd) {
+  AgentBoard agent{};
+  if (pread(fd, &agent, sizeof agent, 0) != sizeof agent ||
+      agent.layout_version != kLayoutVersion) {
+    return 0;
+  }
+  return Offsets(agent.facts).end + agent.facts.job.pool_bytes + agent.facts.job.send_limit_bytes;
 }
 
 Segment::Segment(int fd) : memory_(os::Mapping::shared(fd)) {

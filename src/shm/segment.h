@@ -23,6 +23,7 @@
 // tests/e2e/test_wakeups.py runs jobs without them.
 #pragma once
 
+#include <optional>
 #include <string>
 
 #include "os/cpu_set.h"
@@ -71,9 +72,10 @@ struct MachineFacts {
   os::CpuSet bound_to;  // the processors of all the ranks, if `sluice run` has bound them
   ShortcutFacts shortcuts;
   link::Key rdma_key{};
-  Duration grace{};                  // a rank that has lost its agent ends itself after this
-  bool agent_is_supervised = false;  // if not, a rank tells the user that the agent has failed
-  SocketName broker_name{};          // see broker_line.h
+  Duration grace{};                      // a rank that has lost its agent ends itself after this
+  bool agent_is_supervised = false;      // if not, a rank tells the user that the agent has failed
+  SocketName broker_name{};              // see broker_line.h
+  std::optional<Duration> clock_offset;  // the agent's os::time_namespace_offset()
 };
 
 // A message for the user. It has one writer, who then stores an atomic word that publishes it.
@@ -251,6 +253,9 @@ std::string damage_to(std::string_view what);
 class Segment {
  public:
   static os::FileDescriptor create(const MachineFacts& facts);
+  // The size of the segment, a pool and a send area together, found without mapping any of them.
+  // It is 0 if the descriptor cannot be read, as with System V memory.
+  static std::size_t bytes_that_a_rank_maps(int fd);
   explicit Segment(int fd);
 
   // For a rank, once it has mapped the segment.

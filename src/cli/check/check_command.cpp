@@ -16,6 +16,7 @@
 #include "launch/run.h"
 #include "os/exit_status.h"
 #include "os/file_descriptor.h"
+#include "os/resource_limits.h"
 
 namespace sluice::cli {
 namespace {
@@ -60,7 +61,7 @@ RunRequest job_of_two_ranks(const std::vector<std::string>& arguments, bool join
 // Running a job ends the process that does it, so a child must.
 int exit_code_of_job(const RunOptions& options) {
   std::signal(SIGCHLD, SIG_DFL);  // were it ignored, there would be no exit status to wait for
-  const pid_t child = os::checked(fork(), "starting the job");
+  const pid_t child = os::make_process();
   if (child == 0) {
     prctl(PR_SET_PDEATHSIG, SIGINT);
     run_job(options);

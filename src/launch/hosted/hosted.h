@@ -11,7 +11,7 @@
 #include <functional>
 
 #include "launch/run_options.h"
-#include "os/file_descriptor.h"
+#include "os/resource_limits.h"
 
 namespace sluice::launch {
 
@@ -37,7 +37,7 @@ void leave_rank(const char* name, Report report) {
   sigset_t all;
   sigfillset(&all);
   sigprocmask(SIG_SETMASK, &all, nullptr);
-  if (const pid_t child = os::checked(fork(), "making a process"); child != 0) {
+  if (const pid_t child = os::make_process(); child != 0) {
     report(child);
     _exit(0);
   }

@@ -10,6 +10,7 @@
 #include "os/clock.h"
 #include "os/exit_status.h"
 #include "os/host_name.h"
+#include "os/resource_limits.h"
 
 namespace sluice::launch {
 namespace {
@@ -98,7 +99,7 @@ class LocalLauncher {
         listener = listen_on(loopback_address());
         board_.addresses()[node] = local_address(listener.get());
       }
-      const pid_t agent = os::checked(fork(), "starting an agent");
+      const pid_t agent = os::make_process();
       if (agent == 0) become_agent(launch_, board_, node, std::move(listener));
       agents_[agent] = node;
     }

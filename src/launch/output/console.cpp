@@ -12,6 +12,7 @@
 #include "launch/output/forwarder.h"
 #include "launch/process/signals.h"
 #include "os/clock.h"
+#include "os/resource_limits.h"
 
 namespace sluice::launch {
 namespace {
@@ -37,7 +38,7 @@ Console::Console() : error_sink_(sinks_[output_and_error_are_one_file() ? 0 : 1]
               "making a socket");
   intake_ = os::FileDescriptor(ends[0]);
   os::FileDescriptor far_end(ends[1]);
-  forwarder_ = os::checked(fork(), "making a process");
+  forwarder_ = os::make_process();
   if (forwarder_ == 0) become_forwarder(std::move(far_end));
 }
 

@@ -15,6 +15,7 @@
 #include "os/event_loop.h"
 #include "os/exit_status.h"
 #include "os/local_socket.h"
+#include "os/resource_limits.h"
 
 namespace sluice::launch {
 namespace {
@@ -41,7 +42,7 @@ class Forwarder {
         // A successor would not wait for the end of a line that we have begun.
         for (const int pipe : prompting_pipes()) let_prompt_finish(pipe);
         prompts_.clear();
-        if (os::checked(fork(), "making a process") == 0) {
+        if (os::make_process() == 0) {
           prctl(PR_SET_PDEATHSIG, SIGKILL);
           return std::move(intake_);
         }

@@ -3,6 +3,8 @@
 
 #include <functional>
 #include <future>
+#include <memory>
+#include <system_error>
 #include <thread>
 #include <utility>
 
@@ -22,14 +24,18 @@ class Errands {
 
   // The threads are detached, because our processes end with _exit and may leave one blocked.
   void add(std::function<void()> errand) {
-    std::promise<void> done;
-    std::future<void> earlier = std::exchange(latest_, done.get_future());
-    std::thread([errand = std::move(errand), earlier = std::move(earlier),
-                 done = std::move(done)]() mutable {
+    const auto done = std::make_shared<std::promise<void>>();
+    const std::shared_future<void> earlier = std::exchange(latest_, done->get_future());
+    const auto run = [errand = std::move(errand), earlier, done] {
       if (earlier.valid()) earlier.wait();
       errand();
-      done.set_value();
-    }).detach();
+      done->set_value();
+    };
+    try {
+      std::thread(run).detach();
+    } catch (const std::system_error&) {
+      run();  // the errand may well be to say that the user has run out of threads
+    }
   }
 
   bool are_done_within(Duration timeout) const {

@@ -4,6 +4,7 @@
 
 #include "launch/process/file_limit.h"
 #include "os/argument_list.h"
+#include "os/resource_limits.h"
 
 namespace sluice::launch {
 namespace {
@@ -61,7 +62,7 @@ pid_t spawn_rank(const Program& program, const RankStreams& streams,
 
   // Not vfork or posix_spawn, which wait for the exec. On a slow file server that can take longer
   // than an agent may be silent.
-  const pid_t child = os::checked(fork(), "making a process");
+  const pid_t child = os::make_process();
   if (child == 0) become_rank(plan, exec_error);
   return child;
 }

@@ -3,6 +3,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <chrono>
 #include <cstdio>
 #include <cstdlib>
 #include <ctime>
@@ -14,7 +15,6 @@
 #include "mpi/objects/info.h"
 #include "mpi/objects/request/request.h"
 #include "mpi/text.h"
-#include "os/clock.h"
 #include "os/host_name.h"
 
 namespace sluice::mpi {
@@ -112,7 +112,10 @@ SLUICE_MPI(Get_processor_name)(char* name, int* length) {
   });
 }
 
-SLUICE_MPI_RETURNING(double, Wtime)() { return in_seconds(os::now().time_since_epoch()); }
+// Not os::now(), which MPI_Init may shift.
+SLUICE_MPI_RETURNING(double, Wtime)() {
+  return in_seconds(std::chrono::steady_clock::now().time_since_epoch());
+}
 
 SLUICE_MPI_RETURNING(double, Wtick)() {
   timespec resolution{};

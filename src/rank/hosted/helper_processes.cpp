@@ -15,6 +15,7 @@
 #include <vector>
 
 #include "os/argument_list.h"
+#include "os/resource_limits.h"
 #include "pmi/meeting.h"
 
 namespace sluice {
@@ -81,7 +82,7 @@ os::FileDescriptor start_helper(const char* command, int socket_type,
       posix_spawn(&child, path.c_str(), &actions, nullptr, os::pointers_to(arguments).data(),
                   os::pointers_to(environment).data());
   posix_spawn_file_actions_destroy(&actions);
-  if (error != 0) throw std::system_error(error, std::generic_category(), "cannot run " + path);
+  if (error != 0) os::fail_to_make_process(error, "cannot run " + path);
   // It forks and exits at once, so that the program has no child that it does not know of.
   TEMP_FAILURE_RETRY(waitpid(child, nullptr, 0));
   return ours;

@@ -4,8 +4,10 @@ Each scenario runs habits.c on one machine and on three, with a pool that must o
 With DAY_MPI=mpich or DAY_MPI=openmpi, the same scenarios run under that library instead.
 """
 
+import itertools
 import json
 import os
+import re
 import shutil
 import signal
 import subprocess
@@ -15,11 +17,13 @@ import unittest
 from pathlib import Path
 
 import processes
-from job_test import BUILD, JobTest, scratch_folder
+from job_test import BUILD, HYDRA, JobTest, scratch_folder
 
 LIBRARY = os.environ.get("DAY_MPI", "sluice")
 PATIENCE = 120  # seconds; only a hang takes this long
 NOBODY = ["setpriv", "--reuid", 65534, "--regid", 65534, "--clear-groups"]
+UNUSED_USERS = itertools.count(1_000_000 + 100 * os.getpid())
+only_sluice = unittest.skipUnless(LIBRARY == "sluice", "it reads Sluice's messages")
 needs_root = unittest.skipUnless(os.geteuid() == 0, "needs root")
 
 
@@ -28,8 +32,21 @@ def with_mount(*arguments):
     return ["unshare", "--mount", "sh", "-c", f'mount {" ".join(arguments)} && exec "$@"', "sh"]
 
 
+def with_clock_at(seconds):
+    """A time namespace whose monotonic clock is that far ahead of the kernel's own.
+
+    The shell is there because `unshare` stops when its child does, which the launcher would see."""
+    return ["unshare", "--time", "--monotonic", seconds, "--fork", "sh", "-c", '"$@"; exit', "sh"]
+
+
 def on_cores(count):
     return ["taskset", "-c", ",".join(map(str, sorted(os.sched_getaffinity(0))[:count]))]
+
+
+def as_a_user_without_processes():
+    """`ulimit -u` counts all of a user's processes, even dead ones that nobody has waited for."""
+    user = next(UNUSED_USERS)
+    return ["setpriv", "--reuid", user, "--regid", user, "--clear-groups"]
 
 
 class Job:
@@ -99,6 +116,15 @@ class Day(JobTest):
         for job in self.jobs(*habits, **surroundings):
             self.assert_right(job)
 
+    def failure_of(self, job):
+        self.assertNotEqual(job.process.wait(PATIENCE), 0)
+        return "\n".join(job.lines())
+
+    def under_mpiexec(self, around=(), wrapper=()):
+        """Sluice's library under MPICH's launcher."""
+        return Job([*around, *HYDRA, "-hosts", "a,b", "-genv", "LD_LIBRARY_PATH", self.home / "lib",
+                    "-n", 4, *wrapper, self.home / "habits"], 4, self.scratch)
+
     # What the program does
 
     def test_child_processes(self):
@@ -124,11 +150,79 @@ class Day(JobTest):
         self.assert_survives("two-threads", ranks=3,
                              around=[*on_cores(3), "env", "OMP_NUM_THREADS=2"])
 
+    @unittest.skipIf(len(os.sched_getaffinity(0)) < 6, "needs six cores")
+    def test_nor_are_they_if_only_a_wrapper_asks_for_them(self):
+        self.assert_survives("two-threads", around=[*on_cores(6), "env", "-u", "OMP_NUM_THREADS"],
+                             wrapper=["env", "OMP_NUM_THREADS=2"])
+
     # Where it runs
 
     def test_low_limits(self):
         self.assert_survives(around=["prlimit", "--nofile=128", "--memlock=0", "--stack=524288",
                                      "--as=1073741824"])
+
+    @only_sluice
+    def test_too_little_address_space_is_named_with_the_size_that_would_do(self):
+        run = [self.home / "bin" / "sluice", "run", "-n", 4]
+
+        def limited(mib):
+            return ["prlimit", f"--as={mib << 20}"]
+
+        for job in (self.under_mpiexec(wrapper=limited(80)),
+                    Job([*run, *limited(80), self.home / "habits"], 4, self.scratch)):
+            output = self.failure_of(job)
+            self.assertRegex(output, r"needs at least \d+ MiB .* `ulimit -v` allows 80 MiB")
+            self.assertNotIn("without calling", output)
+        enough = int(re.search(r"at least (\d+)", output)[1]) + 8  # the program allocates too
+        job = Job([*run, *limited(enough), self.home / "habits"], 4, self.scratch)
+        self.assertEqual(job.process.wait(PATIENCE), 0, job.lines())
+
+    @only_sluice
+    @needs_root
+    def test_too_few_processes_are_named_wherever_they_run_out(self):
+        for limit in range(1, 16):  # six ranks have 18 threads
+            around = [*as_a_user_without_processes(), "prlimit", f"--nproc={limit}"]
+            self.assertIn(f"`ulimit -u` ({limit})", self.failure_of(next(self.jobs(around=around))))
+
+    @only_sluice
+    @needs_root
+    def test_a_rank_that_cannot_start_a_thread_is_not_said_to_have_skipped_mpi_init(self):
+        script = 'test $PMI_RANK != 2 || set -- prlimit --nproc=1 "$@"; exec "$@"'
+        output = self.failure_of(self.under_mpiexec(around=as_a_user_without_processes(),
+                                                    wrapper=["sh", "-c", script, "sh"]))
+        self.assertIn("`ulimit -u` (1)", output)
+        self.assertIn("rank 2 ended during MPI_Init", output)
+
+    @needs_root
+    def test_ranks_whose_clocks_are_far_ahead_of_their_launchers(self):
+        self.assert_survives(wrapper=with_clock_at(100_000))
+
+    @needs_root
+    def test_ranks_whose_clocks_are_far_behind_wait_for_longer_than_the_silence_limit(self):
+        jobs = list(self.jobs("wait", around=with_clock_at(100_000), wrapper=with_clock_at(0)))
+        for job in jobs:
+            job.waiting_ranks()
+        time.sleep(12)
+        for job in jobs:
+            job.go_on()
+            self.assert_right(job)
+
+    @only_sluice
+    @needs_root
+    def test_a_stopped_rank_is_noticed_whatever_its_clock_says(self):
+        jobs = [job for launchers, ranks in ((0, 100_000), (100_000, 0))
+                for job in self.jobs("wait", around=with_clock_at(launchers),
+                                     wrapper=with_clock_at(ranks), options=["--grace", 1])]
+        victims = [job.waiting_ranks()[0] for job in jobs]
+        ranks = [processes.environment(pid)["SLUICE_RANK"] for pid in victims]
+        time.sleep(12)  # so that a healthy rank would be blamed first, if any were
+        stopped_at = time.monotonic()
+        processes.send_signal(victims, signal.SIGSTOP)
+        for job in jobs:
+            job.go_on()
+        for job, rank in zip(jobs, ranks):
+            self.assertIn(f"rank {rank} has been stopped", self.failure_of(job))
+            self.assertTrue(9.5 < time.monotonic() - stopped_at < 30)
 
     def test_one_core_for_everything(self):
         self.assert_survives(around=on_cores(1), ranks=3)
@@ -162,12 +256,31 @@ class Day(JobTest):
     def test_strace(self):
         self.assert_survives(wrapper=["strace", "-f", "-o", "/dev/null"])
 
+    def test_valgrind_finds_nothing(self):
+        self.assert_survives(wrapper=["valgrind", "--quiet", "--error-exitcode=7"], ranks=3)
+
     @needs_root
     def test_gdb_attaches_to_a_rank(self):
         for job in self.jobs("wait", options=["--silence-limit", "off"]):
             gdb = subprocess.run(["gdb", "-batch", "-p", str(job.waiting_ranks()[0]),
                                   "-ex", "thread apply all backtrace"], capture_output=True, text=True)
             self.assertIn("wait_for_test", gdb.stdout, gdb.stderr)
+            job.go_on()
+            self.assert_right(job)
+
+    @only_sluice
+    @needs_root
+    def test_housekeeping_in_the_middle_of_a_job(self):
+        """The host is renamed, and Sluice, the program and the temporary folder are deleted."""
+        own_files = ["unshare", "--mount", "--uts", "sh", "-c", """
+            mount -t tmpfs tmpfs /mnt && cp -a "$0"/* /mnt &&
+            mkdir /mnt/tmp && TMPDIR=/mnt/tmp exec "$@" """, self.home]
+        for nodes in ([], ["--local-nodes", 3]):
+            job = Job([*own_files, "/mnt/bin/sluice", "run", "--pool", "64K", "--report", "report.json",
+                       *nodes, "-n", 6, "/mnt/habits", "wait"], 6, self.scratch)
+            subprocess.run(["nsenter", "--target", str(job.waiting_ranks()[0]), "--mount", "--uts",
+                            "sh", "-c", "hostname renamed && test -e /mnt/habits && rm -r /mnt/*"],
+                           check=True)
             job.go_on()
             self.assert_right(job)
 

@@ -1,0 +1,25 @@
+// The kernel reports `ulimit -v` only as "Cannot allocate memory", and `ulimit -u` as "Resource
+// temporarily unavailable". These functions name the limit, and say how much is needed.
+#pragma once
+
+#include <sys/types.h>
+
+#include <cstddef>
+#include <string>
+
+namespace sluice::os {
+
+// Throws std::system_error if `ulimit -v` leaves this process no room for that many more bytes.
+void require_address_space(std::size_t bytes, const std::string& doing);
+
+// The address space that a new thread takes.
+std::size_t thread_stack_bytes();
+
+// Throws the std::system_error for a thread or a process that could not be made.
+[[noreturn]] void fail_to_make_thread(int error);
+[[noreturn]] void fail_to_make_process(int error, const std::string& doing);
+
+// fork(), which throws in that way.
+pid_t make_process();
+
+}  // namespace sluice::os
