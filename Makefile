@@ -4,7 +4,7 @@
 tests = test-release test-asan test-tsan
 compilations = compile-release compile-asan compile-tsan
 .PHONY: all packages demo deb clean test $(tests) $(compilations) lint sim fuzz soak audit test-1000-nodes \
-        test-rdma bench
+        test-rdma audit-guests bench
 
 all: packages
 	@cmake --preset release > /dev/null
@@ -78,6 +78,11 @@ audit: all
 	@tools/install-packages test audit
 	tests/audit/audit.py
 	cd tests/audit/day && PYTHONPATH=../../support python3 -m unittest test_day
+
+audit-guests: all
+	@tools/install-packages test rdma
+	@tools/unpack-guest-kernel
+	cd tests/audit/day && PYTHONPATH=../../support:../../rdma python3 -m unittest -v test_guests
 
 # For example: make bench BENCH_OPTIONS='--quick main-16-tcp'
 bench: all
