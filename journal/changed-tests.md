@@ -284,7 +284,7 @@ That reviewer made the tightenings of D1, D5, S7, S10 and V1, and two changes to
 
 ## Changes to the fault tests for a host that stalls
 
-[steady-tests.md](steady-tests.md#the-fault-tests-on-a-host-that-stalls) says why. H1 and H2 had been seen to fail, under injected stalls and heavy overload.
+[steady-tests.md](steady-tests.md#the-fault-tests-on-a-host-that-stalls) says why. H1, H2, H5, H6 and probably H4 had been seen to fail, under injected stalls or heavy overload.
 
 | | Change | Verdict |
 |---|---|---|

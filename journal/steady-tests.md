@@ -75,7 +75,8 @@ A virtual machine sometimes stands still as a whole. To imitate that, we stopped
 - **The counts of datagrams follow the load.** The sleeping rank's test allows 100 repeats. It saw 0 at a load of 120, and 92 under ASan at a load of over 200.
   Other tests of shortcuts demand 3,000 steps in 40 s, to show that a step does not wait 20 ms for a repeat. They took 3 to 9 s beside the
   release suite, but one failed under ASan at a load of over 300. All seven of these tests now have the machine to themselves.
-- libfabric's test of memory took 107 s for its two jobs beside cold compilers, with a limit of 120 s for each.
+- libfabric's test of memory took 107 s for its two jobs beside cold compilers, with a limit of 120 s for each. At a load of over 200 it then missed that
+  limit. It was only slow: three such jobs ended after 76 to 125 s, and no message fell back on TCP. Each now gets 400 s.
 
 One failure was of our own making. A machine that should have stayed frozen woke up in 7 runs. When the shell that had started our runs in the background
 ended, the kernel sent SIGCONT to its orphaned process group. Start such runs with `setsid`.
@@ -85,7 +86,7 @@ These are the narrowest margins that remain. All were measured at a load of 200 
 | Test | Worst seen | Limit |
 |---|---|---|
 | a recovery goes on without a frozen machine | 4.0 s | 7.5 s |
-| ten steps of relayed collectives, under ASan | 18 s, and once over 60 s when confined to 8 of the crowded cores | 60 s |
+| ten steps of the collectives, under ASan | 37 s, and once over 60 s when confined to 8 of the crowded cores | 60 s |
 | the lateness of the harness at the end of a pause of 9.5 s, without injected stalls | 0.03 s | about 1.1 s |
 | overflows in each step of the recorded job | 0.92 | 0.25 |
 
