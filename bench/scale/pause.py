@@ -4,6 +4,7 @@ import contextlib
 import os
 import re
 import signal
+import time
 from pathlib import Path
 
 
@@ -31,16 +32,16 @@ class Pause:
         cues = re.findall(r"^cue (\d+)\n", output, re.MULTILINE)
         if len(cues) > self.cues_taken and not self.paused:
             self.cues_taken = len(cues)
-            self.begin(int(cues[-1]), now)
+            self.begin(int(cues[-1]))
 
-    def begin(self, rank, now):
+    def begin(self, rank):
         """A machine's ranks are the children of its agent."""
         parent_of = parents()
         if agent := parent_of.get(rank):
             ranks = {pid for pid, parent in parent_of.items() if parent == agent}
             self.paused = {agent, *ranks, self.launcher or agent}
-            self.ends_at = now + self.seconds
             self.signal(signal.SIGSTOP)
+            self.ends_at = time.time() + self.seconds  # finding the processes may have taken long
 
     def end(self):
         self.signal(signal.SIGCONT)

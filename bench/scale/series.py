@@ -7,6 +7,7 @@ import os
 import signal
 import sys
 import time
+from dataclasses import replace
 from pathlib import Path
 
 import cases
@@ -41,6 +42,8 @@ def parse_options():
     add("--mpich-env", action="append", default=[], metavar="NAME=VALUE")
     add("--length", type=float, default=1, help="multiplies all steps and time limits")
     add("--lateness", type=float, default=1, help="raise it if the pools do not overflow")
+    add("--patience", type=float, default=0, metavar="SECONDS",
+        help="on slow machines: take no case to have hung before it has been silent for so long")
     add("--hold-seconds", type=float, default=45)
     add("--first-join", type=float, default=310, metavar="SECONDS",
         help="how long the first case may take to start")
@@ -96,7 +99,8 @@ def make_plan(options):
     """The wanted cases, each with its port."""
     series = {"full": cases.full_series, "recovery": cases.recovery_series,
               "speed": cases.speed_series}[options.series](options)
-    everything = [case.shortened(options.length) for case in series]
+    everything = [replace(case.shortened(options.length), patience=max(case.patience, options.patience))
+                  for case in series]
     everything.insert(1, cases.hold(options.machines, options.ranks, options.lateness,
                                     options.hold_seconds))
     stride = 4 if "%d" in options.host_format else options.machines + 2

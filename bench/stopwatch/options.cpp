@@ -28,7 +28,8 @@ Options parse_options(int argc, char** argv) {
   app.add_flag("--ranks-wait", options.ranks_wait, "The other ranks sleep instead of computing");
   app.add_option("--cue", options.cued_machines,
                  "In round K the Kth of these machines prints a process id ahead of the burst, "
-                 "so that a script can pause that machine across the overflow")
+                 "so that a script can pause that machine across the overflow. "
+                 "The round lasts until that process has had SIGCONT, or for 30 s more")
       ->delimiter(',');
   app.add_flag("--progress", options.progress, "Print the number of each round");
   parse_or_exit(app, argc, argv);

@@ -2,6 +2,8 @@
 
 #include <unistd.h>
 
+#include <atomic>
+#include <csignal>
 #include <limits>
 
 #include "common/payload.h"
@@ -14,6 +16,17 @@ constexpr int kLandedTag = 1;
 constexpr int kFirstBurstTag = 2;
 constexpr int kBurstTags = 30'000;  // MPI promises tags up to 32,767
 constexpr double kNever = std::numeric_limits<double>::infinity();
+constexpr double kLongestWaitForPauseMs = 30'000;
+
+std::atomic<bool> awaits_pause = false;
+
+// The script that takes the cue may be slow, and must not find that the job is already over.
+void give_cue() {
+  awaits_pause = true;
+  std::signal(SIGCONT, [](int) { awaits_pause = false; });
+  fmt::print("cue {}\n", getpid());
+  std::fflush(stdout);
+}
 
 Group ranks_on_this_machine(const Group& world) {
   MPI_Comm comm = MPI_COMM_NULL;
@@ -132,13 +145,14 @@ MachineLog::Round Rounds::play(int round) const {
                   options_.cued_machines[round] == machines_.rank;
   Rally rally(pair_, options_.turn_ms);
   while (!rally.is_over()) {
-    rally.take_turn(keeps_the_log() && now_ms() >= end_at);
     if (owes_cue && now_ms() >= cue_at) {
-      fmt::print("cue {}\n", getpid());
-      std::fflush(stdout);
+      give_cue();
       owes_cue = false;
     }
+    const double extra_ms = owes_cue || awaits_pause ? kLongestWaitForPauseMs : 0;
+    rally.take_turn(keeps_the_log() && now_ms() >= end_at + extra_ms);
   }
+  awaits_pause = false;
   return {.first_send = kNever, .gaps = rally.finish()};
 }
 

@@ -11,6 +11,7 @@ from job_test import BUILD, SLUICE, SOURCE
 
 SCALE = SOURCE / "bench/scale"
 MACHINES = 3
+PATIENCE = ("--patience", "150")  # under TSan on a busy host, a storm's step can take half a minute
 
 
 def main_job(*options):
@@ -23,9 +24,9 @@ class Series(unittest.TestCase):
     def test_results_become_tables(self):
         with tempfile.TemporaryDirectory() as folder:
             results = Path(folder) / "results.jsonl"
-            subprocess.run([sys.executable, SCALE / "series.py", "--build", BUILD, "--local",
+            subprocess.run([sys.executable, SCALE / "series.py", "--build", BUILD, "--local", *PATIENCE,
                             "--machines", str(MACHINES), "--length", "0.01", "--output", folder,
-                            "startup", "incast-prefilled", "storm", "plain"], check=True, timeout=200)
+                            "startup", "incast-prefilled", "storm", "plain"], check=True, timeout=400)
             kinds = [json.loads(line)["kind"] for line in results.read_text().splitlines()]
             tables = subprocess.check_output([sys.executable, SCALE / "tables.py", results], text=True)
         self.assertEqual(kinds, ["startup", "incast-prefilled", "storm", "plain"])
@@ -36,10 +37,10 @@ class Series(unittest.TestCase):
         with tempfile.TemporaryDirectory() as folder:
             results = Path(folder) / "results.jsonl"
             lines = subprocess.check_output(
-                [sys.executable, SCALE / "series.py", "--series", "recovery", "--build", BUILD,
+                [sys.executable, SCALE / "series.py", "--series", "recovery", "--build", BUILD, *PATIENCE,
                  "--old-build", BUILD, "--rules", "default,old", "--local", "--machines", str(MACHINES),
                  "--length", "0.01", "--turns", "2", "--paused", "1", "--pause-seconds", "2",
-                 "--output", folder, "incast", "paused-*-default"], text=True, timeout=200)
+                 "--output", folder, "incast", "paused-*-default"], text=True, timeout=400)
             records = [json.loads(line) for line in results.read_text().splitlines()]
             tables = subprocess.check_output([sys.executable, SCALE / "tables.py", results], text=True)
         self.assertEqual([record["rule"] for record in records], ["default", "old"] * 2 + ["default"])

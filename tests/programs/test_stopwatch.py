@@ -11,7 +11,8 @@ from job_test import BUILD, SLUICE, SOURCE, JobTest
 
 MACHINES, RANKS_EACH = 6, 3
 PAUSED = (1, 2)  # more than a recovery may fence
-PAUSE_S = 3
+# The cue comes 3 s before the burst, and the pause ends 3 s after it. Either may be late on a busy host.
+PAUSE_S = 6
 
 
 class Stopwatch(JobTest):
@@ -41,7 +42,7 @@ class Stopwatch(JobTest):
         self.assertEqual(self.compare().returncode, 0)
 
     def test_a_long_stop_is_seen_and_bounds_the_report(self):
-        job = self.start("1M", "--rounds", "1", "--lead-ms", "2000", "--late-ms", "1000", "--cue", "1")
+        job = self.start("1M", "--rounds", "1", "--lead-ms", "6000", "--late-ms", "3000", "--cue", "1")
         self.assertRegex(job.stdout.readline(), r"^cue \d+$")
         ranks = [pid for pid in processes.descendants(job.pid)
                  if int(processes.environment(pid).get("SLUICE_RANK", -1)) // RANKS_EACH in PAUSED]
