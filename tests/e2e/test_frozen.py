@@ -1,11 +1,17 @@
 """A frozen machine delays only its own messages, and those that it relays."""
 
+import os
+import random
 import signal
 import subprocess
 import time
 
 import processes
-from job_test import KIB, JobTest, sluice_run
+from job_test import KIB, SANITIZED, JobTest, sluice_run
+
+# How long the others may take while a machine is frozen. A sanitizer on a busy host can make a
+# thousand round trips outlast the default silence limit, so those builds get a higher one.
+SECONDS, SILENCE_LIMIT = (60, "2m") if SANITIZED else (8, None)
 
 
 class FreezingTest(JobTest):
@@ -29,9 +35,14 @@ class FrozenSender(FreezingTest):
         cut_off = cut_off or frozen
         for flag in self.scratch.iterdir():
             flag.unlink()
+        # Ranks that each have a core spin while they wait, which is slow on a host that is busy.
+        cores = sorted(os.sched_getaffinity(0))
+        fewer_than_ranks = random.sample(cores, min(len(cores), ranks - 1))
         job = subprocess.Popen(
             sluice_run("e2e_frozen", scene, order, cut_off.start, cut_off.stop, ranks=ranks,
-                       local_nodes=nodes, pool=pool), cwd=self.scratch, stdin=subprocess.DEVNULL)
+                       local_nodes=nodes, pool=pool, silence_limit=SILENCE_LIMIT),
+            cwd=self.scratch, stdin=subprocess.DEVNULL,
+            preexec_fn=lambda: os.sched_setaffinity(0, fewer_than_ranks))
         self.await_all("ready", ranks)
         if scene == "posted" or before_overflow:
             # The requests for credit are then answered only after the freeze.
@@ -44,7 +55,8 @@ class FrozenSender(FreezingTest):
         time.sleep(0.5 if before_overflow else 0)
         (self.scratch / "collect").touch()
         try:
-            processes.wait_until(lambda: self.raised("heard-the-others"), 8, "the others' messages")
+            processes.wait_until(lambda: self.raised("heard-the-others"), SECONDS,
+                                 "the others' messages")
         finally:
             self.signal_agents(frozen, signal.SIGCONT)
             self.assertEqual(job.wait(60), 0)
