@@ -12,7 +12,7 @@ import uuid
 from pathlib import Path
 
 import processes
-from job_test import SANITIZERS, SLUICE, free_port, scratch_folder
+from job_test import HYDRA, SANITIZERS, SLUICE, free_port, scratch_folder
 
 HERE = Path(__file__).resolve().parent
 SECRET = "open-sesame-7f3a"
@@ -29,6 +29,12 @@ def subject():
     flags = [f"-fsanitize={SANITIZERS}"] if SANITIZERS else []
     subprocess.run(["mpicc.mpich", *flags, HERE / "subject.c", "-o", program], check=True)
     return program
+
+
+@functools.cache
+def endless_input():
+    """A pipe whose other end stays open and silent."""
+    return os.pipe()[0]
 
 
 def wait_until(condition, what):
@@ -108,6 +114,9 @@ class LaunchTest(unittest.TestCase):
     def start_command(self, *command, env=None, **streams):
         inherited = {k: v for k, v in os.environ.items() if not k.startswith("SLUICE_")}
         environment = {**inherited, "LAUNCH_TEST_TAG": self.tag, **(env or {})}
+        if command[0] == HYDRA[0]:
+            # It passes the end of its input on, and dies of SIGPIPE if the ranks have ended by then.
+            streams.setdefault("stdin", endless_input())
         self.runs.append(Run(command, environment, self.directory, **streams))
         return self.runs[-1]
 

@@ -1,6 +1,7 @@
 """Jobs that Open MPI's mpirun starts, on pretend hosts that are all this one."""
 
 import os
+import re
 import unittest
 
 import hosted
@@ -16,9 +17,16 @@ host=$1; shift
 exec unshare --uts sh -c "hostname $host; $*"
 """
 
+# mpirun prints this when its login command has begun to run before mpirun itself has run again.
+OWN_WARNING = r"(?m)^\[\S+\] plm:rsh: Warning: setpgid\(\d+,\d+\) failed in parent with errno=.*\n"
+
 
 @unittest.skipUnless(os.geteuid() == 0, "only root can name a host")
 class SeveralHosts(pmix.Pmix, LaunchTest):
+    def assert_succeeds(self, *runs):
+        for run in runs:
+            self.assertEqual((run.code, re.sub(OWN_WARNING, "", run.err)), (0, ""))
+
     def launch(self, hosts, *command, env):
         login = self.directory / "login"
         login.write_text(LOGIN)
