@@ -2,6 +2,11 @@
 # Those in special/ are run in ways of their own, most by test_library.py.
 set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR})
 
+set(seconds 120)
+if(SLUICE_SANITIZE)
+  set(seconds 240)
+endif()
+
 function(add_mpi_program source)
   cmake_path(GET source STEM name)
   add_executable(mpi_test_${name} ${source})
@@ -13,7 +18,7 @@ endfunction()
 
 function(add_mpi_test name)
   add_test(NAME mpi.${name} COMMAND ${CMAKE_BINARY_DIR}/bin/sluice run ${ARGN})
-  set_tests_properties(mpi.${name} PROPERTIES TIMEOUT 120 PROCESSORS 4)
+  set_tests_properties(mpi.${name} PROPERTIES TIMEOUT ${seconds} PROCESSORS 4)
 endfunction()
 
 file(GLOB programs CONFIGURE_DEPENDS *.c)
@@ -28,7 +33,7 @@ foreach(source ${programs})
   # Here the world's ranks are not in the order of the machines, which differ in size.
   add_test(NAME mpi.${name}.scattered
            COMMAND mpiexec.hydra -launcher fork -iface lo -hosts a:1,b:1,c:3 -n 7 ${program})
-  set_tests_properties(mpi.${name}.scattered PROPERTIES TIMEOUT 120 PROCESSORS 4
+  set_tests_properties(mpi.${name}.scattered PROPERTIES TIMEOUT ${seconds} PROCESSORS 4
                        ENVIRONMENT SLUICE_POOL=16K)
 
   # A sanitized library cannot be loaded by a program that is not.

@@ -29,8 +29,13 @@ static void check_composition(const Map* maps, int count, int sources, MPI_Op op
   for (int i = 0; i < count; ++i) {
     Map expected = map_from(sources - 1, i);
     for (int source = sources - 2; source >= 0; --source) {
-      const Map earlier = map_from(source, i);
-      MPI_Reduce_local(&earlier, &expected, 1, map_type, op);
+      Map earlier = map_from(source, i);
+      /* A million calls of the library would take TSan most of the test's time limit. */
+      if (i < 4000) {
+        MPI_Reduce_local(&earlier, &expected, 1, map_type, op);
+      } else {
+        compose(&earlier, &expected, &(int){1}, &map_type);
+      }
     }
     CHECK(memcmp(&maps[i], &expected, sizeof expected) == 0);
   }

@@ -11,6 +11,7 @@ import processes
 from job_test import SLUICE, JobTest, sluice_run
 
 PATIENCE = 90  # seconds; only a hang takes this long
+WAITING = "waiting in MPI_Recv to receive from rank 0"
 
 
 def sluice(*arguments, **how):

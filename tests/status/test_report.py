@@ -11,7 +11,7 @@ import urllib.request
 
 import processes
 from job_test import SOURCE, free_port
-from scene import PATIENCE, SceneTest, sluice
+from scene import PATIENCE, WAITING, SceneTest, counts, sluice
 
 FLOOD_BYTES = 100 * 8000
 PROMTOOL = shutil.which("promtool") or SOURCE / "build/tools/promtool"  # by tools/unpack-promtool
@@ -22,6 +22,7 @@ class Report(SceneTest):
         self.flag("flood")
         self.start("late-collector", ranks=6, local_nodes=6, tree_radix=2, pool="128K",
                    recovery="global", **options)
+        self.status_when(lambda status: counts(status).get(WAITING) == 5)  # all has been sent
         return self.status_when(lambda status: status["recoveries"] > 0 and any(
             any(rank["peak_bytes"]) for rank in status["pool_history"]["collectors"]))
 

@@ -11,9 +11,8 @@ from pathlib import Path
 
 import processes
 from job_test import SLUICE, free_port
-from scene import PATIENCE, SceneTest, counts, sluice
+from scene import PATIENCE, WAITING, SceneTest, counts, sluice
 
-WAITING = "waiting in MPI_Recv to receive from rank 0"
 AT_LIMIT = "at the send limit, waiting in MPI_Send to send to rank 0"
 SMALL = {"pool": "128K", "send_limit": "64K"}
 

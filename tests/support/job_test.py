@@ -35,9 +35,10 @@ def scratch_folder(add_cleanup):
 
 def free_port():
     """Below the ephemeral range, so that no outgoing connection takes it meanwhile. Other tests
-    run at the same time, so this process also claims a name for the port until it exits."""
+    run at the same time, so this process also claims a name for the port until it exits. A job's
+    machines listen on the ports just above the one where they join, so we leave room for those."""
     while True:
-        port = random.SystemRandom().randrange(20000, 30000)
+        port = random.SystemRandom().randrange(20000, 30000, 16)
         with socket.socket() as probe, socket.socket(socket.AF_UNIX) as claim:
             try:
                 claim.bind(f"\0sluice-test-port-{port}")
@@ -71,6 +72,7 @@ class JobTest(unittest.TestCase):
     def run_job(self, program, *arguments, ranks, nodes=1, pool=64 * MIB, send_limit=16 * MIB,
                 seconds=120, files=None):
         """Runs a job that must succeed, in a fresh folder. Returns its report, with "output"."""
+        seconds *= 2 if SANITIZED else 1
         folder = Path(tempfile.mkdtemp(dir=self.scratch))
         for name, text in (files or {}).items():
             (folder / name).write_text(text)

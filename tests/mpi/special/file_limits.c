@@ -50,6 +50,11 @@ static void crash(const char* name, int is_blocking) {
   MPI_Offset bytes;
   MPI_Comm_set_errhandler(WORLD, MPI_ERRORS_RETURN);
   CHECK(open_file(name) == MPI_SUCCESS);
+  /* The others must have returned from their open, or the crash would fail that instead. */
+  if (rank != 3) MPI_Send(NULL, 0, MPI_INT, 3, 0, WORLD);
+  for (int other = 0; rank == 3 && other < 3; ++other) {
+    MPI_Recv(NULL, 0, MPI_INT, other, 0, WORLD, MPI_STATUS_IGNORE);
+  }
   if (rank == 3) usleep(200000), raise(SIGKILL);
   int code = is_blocking ? MPI_File_write_at_all(file, rank, "x", 1, MPI_CHAR, MPI_STATUS_IGNORE)
                          : MPI_File_iwrite_at_all(file, rank, "x", 1, MPI_CHAR, &request);
