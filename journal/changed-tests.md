@@ -295,6 +295,23 @@ That reviewer made the tightenings of D1, D5, S7, S10 and V1, and two changes to
 | H5 | Seven tests of `test_shortcuts.py` that count datagrams or limit the time of a step run with the machine to themselves. No assertion changed | Not yet reviewed. |
 | H6 | Each job of libfabric's test of memory gets 400 s instead of 120 s before it is taken to hang. Its workload and its limit on memory are unchanged | Not yet reviewed. |
 
+## Changes to the other tests for a crowded host
+
+[steady-tests.md](steady-tests.md#the-other-tests-on-a-crowded-host) says why. All but L7 to L10 had been seen to fail under heavy overload.
+
+| | Change | Verdict |
+|---|---|---|
+| L1 | `FrozenSender`'s jobs get fewer cores than they have ranks, so these tests no longer see ranks that spin. The release build keeps its 8 s. **The sanitizers get 60 s,** with a silence limit of two minutes, and the machine stays frozen throughout | Not yet reviewed. |
+| L2 | The stopwatch's long stop has 3 s instead of 1 s between the cue and the burst, the collector is late by 3 s instead of 1 s, and the pause lasts 6 s instead of 3. No assertion changed | Not yet reviewed. |
+| L3 | The series' tests allow a case 150 s without output instead of 25 to 60, and 400 s in all instead of 200. A cued round of the stopwatch lasts until its pause has ended. No assertion changed | Not yet reviewed. |
+| L4 | Under a sanitizer, the limits after which a job is taken to hang are doubled: those of `run_job`, and ctest's in `mpi/` and `e2e/`. ScaLAPACK's jobs get 240 s, as BLACS's do, instead of 120 | Not yet reviewed. |
+| L5 | In the launch tests, MPICH's `mpiexec` reads an open pipe instead of `/dev/null`, and one warning of Open MPI's `mpirun` about its own `setpgid` is ignored | Not yet reviewed. |
+| L6 | `reduction_user_operators` computes its expected values with `MPI_Reduce_local` for the first 4,000 items, and calls the operation itself for the rest. Every item is still compared | Not yet reviewed. |
+| L7 | `ClosedJoin`'s cut ends when the three notices have appeared, instead of after 17 s. They must appear within 25 s, before the second round of notices is due | Not yet reviewed. |
+| L8 | In `file_limits`, the rank that crashes first hears from each of the others that its open has returned | Not yet reviewed. |
+| L9 | The tests of the report wait until both senders have sent everything | Not yet reviewed. |
+| L10 | The ports that tests choose are 16 apart | Not yet reviewed. |
+
 ## The reviewers' own changes
 
 Someone who wrote none of them checked N9, N10 and the changes below, by reading alone. None is less strict than before, and none hides

@@ -94,11 +94,38 @@ The simulator and the models use fixed seeds and no clock. A planted bug must dr
 several workers always run at least those. With one worker, all 38 drew it among the first five. The fuzzers have fixed seeds too, but their runs differ all the same, because two
 processes share a corpus and some comparisons involve addresses. So a run can find a real fault that the run before it missed.
 
+## The other tests on a crowded host
+
+We ran the tests outside `fault/`, `libfabric/` and `audit/` about 1,500 times in all three builds, with 4 to 16 at once on four
+cores of a host whose load was 100 to 400. Some runs had all their processes stopped for up to 0.5 s at a time. In others we stopped one process
+at a time, chosen at random, which is better at finding a sleep that stands in for a condition. No failure was a wrong answer of the runtime.
+
+- **A test with 32 ranks had a rank on every core,** because the host has 32. Its ranks were therefore bound, and spun while they waited, on cores that
+  other tests were using. The test of a fenced sender then missed its 8 s in two runs of the whole suite. We first suspected that the collector was waiting for the frozen
+  machine after all. But it was just as slow with nobody frozen. At a load of 210, the collection took 0.9 to 1.7 s as it was, 0.4 to 0.8 s with `--bind-to none`,
+  and 0.2 to 0.3 s on 31 cores, where waiting ranks sleep. These jobs now get fewer cores than they have ranks. Confining tests to a few cores hides this kind of slowness, so run them unconfined too.
+- **The series could pause a machine after the job was over.** It had 0.8 s from the stopwatch's cue to notice it and read all of `/proc`, and missed that in two runs. It also counted the
+  reading as part of the pause. Both were faults of the benchmark. A cued round now lasts until the pause has ended.
+- **MPICH's `mpiexec` can die of SIGPIPE.** It passes the end of its standard input on to a helper, which is gone if the ranks have ended already. The ranks' message is then lost.
+  We first guessed that it had killed the rank for closing its socket, but delaying the rank changed nothing. Delaying `mpiexec` did it once in 119 tries. The launch tests now give it an input that never ends.
+- **Open MPI's `mpirun` warns about `setpgid`** when its login command is quicker than itself. A test that demands an empty standard error now ignores that one line.
+- **One test spent 97 s of processor time under TSan,** nearly all in computing the expected values through the library, an item at a time. It now takes 19 s.
+- Several jobs were taken to hang under a sanitizer, when they ran ten or more times slower than usual. Those limits are now doubled. The release build keeps its own.
+
+Four more were found by reading. A job's machines listen just above the port where they join, which another test might have been given. The crash in the test of a collective
+write could come before a slow rank had left `MPI_File_open`. The tests of the report could let the collector start before both senders had sent. And a cut of 17 s left only 2 s
+for a job to start, if it was to print the notice that is due after 15 s.
+
+Stopping processes is a poor imitation of a stall for `srun` and `mpirun`, which announce each SIGCONT and pass it on. We ran those under load only.
+
 ## What still rests on time
 
 Some tests cannot be freed of time, because the behaviour that they check is defined by it. A process that stood still for
 half a second or more at the wrong moment could fail these: the advice tests whose senders block, the limit of five recoveries in a
 sustained flood, and the tests that demand that no large message passes through an agent. None failed in these runs.
+
+The status of 1,000 machines must come within 2 s, of which 1.35 s are its own timers. That test has the host to itself, but a stall of over 0.6 s could fail it.
+So could one of 0.4 s between the two SIGTERMs that must count as one, which are sent 10 ms apart.
 
 ## The length of `make test`
 
