@@ -122,3 +122,17 @@ There are two problems: another thread may be inside OpenSSL when the cleanup be
 
 One gap remains: if a rank's very first tag is made by another thread in the instant in which OpenSSL is cleaning up, our function is registered too late.
 None of this has run on ARM. The tests call the function that ARM would use.
+
+## Three cases that a review of that change found
+
+| The case | What happened | Now |
+|---|---|---|
+| A thread leaves a tag by `longjmp`, and another one exits | The cleanup waited for ever. | It sleeps for 5 s at most. The limit also covers a signal handler that calls `exit`, so the count for each thread has gone. |
+| OpenSSL was built without its deprecated functions | A tag after the cleanup aborted the rank. | On x86 Intel's library stands in. Elsewhere the rank knows from the start that it cannot make tags to the end, and leaves its traffic to the agent. |
+| OpenSSL is configured to offer no GMAC | The AES from tables was used all the time, and for RDMA with a key that lasts the whole job. | On x86 Intel's library does the work. Elsewhere the rank leaves its traffic to the agent, and an agent with that configuration stops at its start. |
+
+The last two reached x86 only because RDMA had a GMAC function of its own, which always used OpenSSL. There is now one function, with a nonce. RDMA's key comes
+from libsodium's HMAC, so OpenSSL is needed for nothing but speed on x86. Each case has a unit test, and each of those failed before.
+
+We looked for a design with no shared state at all. A private, static OpenSSL would give every rank the start-up cost that loading it on demand avoids. A library
+context of our own would probably outlive the cleanup, but OpenSSL does not promise that. We tried neither.

@@ -38,7 +38,7 @@ void RemotePath::commit_to_outbox(const PacketHeader& header) {
 }
 
 std::optional<DatagramAddress> RemotePath::datagram_address() {
-  if (std::exchange(may_open_socket_, false)) {
+  if (std::exchange(may_open_socket_, false) && link::can_make_tags()) {
     try {
       link::prepare_cryptography();
       socket_ = std::make_unique<DatagramSocket>(attachment_);

@@ -7,7 +7,7 @@
 namespace sluice::rdma {
 
 inline link::Key key_for_tags(const link::Key& job_key) {
-  return link::openssl_hmac(job_key, std::as_bytes(std::span("sluice rdma tags")));
+  return link::hmac(job_key, std::as_bytes(std::span("sluice rdma tags")));
 }
 
 }  // namespace sluice::rdma

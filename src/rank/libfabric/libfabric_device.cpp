@@ -61,8 +61,10 @@ void require_registered(int result) {
 
 std::unique_ptr<LibfabricDevice> LibfabricDevice::open_if_wanted(const Attachment& attachment) {
   if (!attachment.facts().job.bulk.uses_libfabric) return nullptr;
-  if (!link::has_openssl_gmac()) {
-    throw Unusable("cannot load OpenSSL's libcrypto to check reads; install it, or use --bulk tcp");
+  if (!link::can_make_tags()) {
+    throw Unusable(
+        "needs the GMAC of OpenSSL's libcrypto to check reads; install that library and let it "
+        "offer GMAC, or use --bulk tcp");
   }
   const ProgramsHandlers handlers;
   return std::make_unique<LibfabricDevice>(attachment);

@@ -80,10 +80,9 @@ EVP_MAC_CTX* gmac_context(const OpenSslUse& openssl) {
   return own.context.get();
 }
 
-template <class Tag = FrameTag>
-Tag openssl_tag(const OpenSslUse& openssl, EVP_MAC_CTX* context, const Key& key,
-                const OSSL_PARAM* settings, ConstBytes message) {
-  Tag tag;
+FrameTag openssl_tag(const OpenSslUse& openssl, EVP_MAC_CTX* context, const Key& key,
+                     const OSSL_PARAM* settings, ConstBytes message) {
+  FrameTag tag;
   std::size_t tag_bytes = 0;
   SLUICE_CHECK(openssl->init(context, raw(key.data()), key.size(), settings));
   SLUICE_CHECK(openssl->update(context, raw(message.data()), message.size()));
@@ -96,7 +95,8 @@ bool has_stateless_gmac() {
   return openssl && openssl->expand_aes_key && openssl->encrypt_aes_block;
 }
 
-// Only for when there is no context, because this AES does not use the processor's instructions.
+// This AES works from tables, so its timing depends on the key. It is therefore used only while the
+// process or thread is ending, and only where Intel's library cannot stand in.
 FrameTag stateless_gmac(const Key& key, const Nonce& nonce, ConstBytes message) {
   SLUICE_CHECK(has_stateless_gmac());
   const OpenSsl& openssl = *load_openssl();
@@ -113,8 +113,6 @@ FrameTag stateless_gmac(const Key& key, const Nonce& nonce, ConstBytes message) 
 }
 
 #ifdef SLUICE_HAS_IPSEC_MB
-constexpr std::array<unsigned char, 12> kZeroNonce{};
-
 struct IntelGcm {
   aes_gcm_pre_t expand_key;
   aes_gcm_enc_dec_t seal;
@@ -143,14 +141,14 @@ void prepare_cryptography() {
   tags_many_short_messages.store(load_openssl() != nullptr);
   poly1305(Key{}, std::array<std::byte, kKiB>{});
   gmac(Key{}, Key{});
-  has_openssl_gmac();
+  has_portable_gmac();
 }
 
 bool can_make_tags() {
 #ifdef SLUICE_HAS_IPSEC_MB
   if (intel_gcm()) return true;
 #endif
-  return load_openssl() != nullptr;
+  return has_portable_gmac();
 }
 
 FrameTag poly1305(const Key& key, ConstBytes message) {
@@ -167,7 +165,7 @@ FrameTag poly1305(const Key& key, ConstBytes message) {
   return tag;
 }
 
-FrameTag gmac(const Key& key, ConstBytes message) {
+FrameTag gmac(const Key& key, ConstBytes message, Nonce nonce) {
 #ifdef SLUICE_HAS_IPSEC_MB
   // Where both multiply 128 bits at a time, OpenSSL starts later and then runs a third faster.
   constexpr std::size_t kLongMessageBytes = 32 * kKiB;
@@ -178,37 +176,35 @@ FrameTag gmac(const Key& key, ConstBytes message) {
     gcm_context_data context;
     FrameTag tag;
     gcm->expand_key(key.data(), &expanded);
-    gcm->seal(&expanded, &context, nullptr, nullptr, 0, kZeroNonce.data(), raw(message.data()),
+    gcm->seal(&expanded, &context, nullptr, nullptr, 0, raw(nonce.data()), raw(message.data()),
               message.size(), raw(tag.data()), tag.size());
     return tag;
   }
 #endif
-  return portable_gmac(key, message);
+  return portable_gmac(key, message, nonce);
 }
 
-FrameTag portable_gmac(const Key& key, ConstBytes message) {
-  return openssl_gmac(key, {}, message);
-}
-
-FrameTag openssl_gmac(const Key& key, Nonce nonce, ConstBytes message) {
+FrameTag portable_gmac(const Key& key, ConstBytes message, Nonce nonce) {
+  const OpenSslUse openssl;
+  if (!openssl || thread_is_ending) return stateless_gmac(key, nonce, message);
+  EVP_MAC_CTX* const context = gmac_context(openssl);
+  SLUICE_CHECK(context != nullptr);
   const OSSL_PARAM settings[] = {OSSL_PARAM_octet_string("iv", nonce.data(), nonce.size()),
                                  OSSL_PARAM_END};
-  const OpenSslUse openssl;
-  EVP_MAC_CTX* const context = gmac_context(openssl);
-  return context ? openssl_tag(openssl, context, key, settings, message)
-                 : stateless_gmac(key, nonce, message);
+  return openssl_tag(openssl, context, key, settings, message);
 }
 
-bool has_openssl_gmac() { return gmac_context(OpenSslUse()) || has_stateless_gmac(); }
-
-Key openssl_hmac(const Key& key, ConstBytes message) {
+bool has_portable_gmac() {
   const OpenSslUse openssl;
-  const MacContext context = openssl ? new_context(openssl, "HMAC") : nullptr;
-  SLUICE_CHECK(context != nullptr);
-  char digest[] = "SHA256";
-  const OSSL_PARAM settings[] = {OSSL_PARAM_utf8_string("digest", digest, sizeof digest - 1),
-                                 OSSL_PARAM_END};
-  return openssl_tag<Key>(openssl, context.get(), key, settings, message);
+  return has_stateless_gmac() && (!openssl || thread_is_ending || gmac_context(openssl));
+}
+
+Key hmac(const Key& key, ConstBytes message) {
+  Key derived;
+  static_assert(sizeof key == crypto_auth_hmacsha256_KEYBYTES &&
+                sizeof derived == crypto_auth_hmacsha256_BYTES);
+  crypto_auth_hmacsha256(raw(derived.data()), raw(message.data()), message.size(), raw(key.data()));
+  return derived;
 }
 
 }  // namespace sluice::link

@@ -16,20 +16,20 @@ using FrameTag = std::array<std::byte, kTagBytes>;
 
 // Readies the cryptographic libraries, so that the first frame does not pay for it.
 void prepare_cryptography();
-// A rank calls this instead, which loads OpenSSL only if there is no other GMAC.
+// A rank asks this before it relies on tags. If true, it can make them until its process ends, even
+// in an exit handler. This loads OpenSSL only if there is no other GMAC.
 bool can_make_tags();
 
 FrameTag poly1305(const Key& key, ConstBytes message);
 
-// AES-256-GMAC with a nonce of zeros.
-FrameTag gmac(const Key& key, ConstBytes message);
+// AES-256-GMAC. A key that is used more than once needs another nonce each time.
+FrameTag gmac(const Key& key, ConstBytes message, Nonce nonce = {});
 // OpenSSL's. gmac() uses it where Intel's library is missing, or is slower on this processor.
-FrameTag portable_gmac(const Key& key, ConstBytes message);
-// The same for a key that is used many times, each time with another nonce.
-FrameTag openssl_gmac(const Key& key, Nonce nonce, ConstBytes message);
-// Whether those two work on this machine. If so, they also do in an exit handler.
-bool has_openssl_gmac();
-// HMAC-SHA-256, which derives such a key.
-Key openssl_hmac(const Key& key, ConstBytes message);
+FrameTag portable_gmac(const Key& key, ConstBytes message, Nonce nonce = {});
+// What can_make_tags() comes to where Intel's library is missing.
+bool has_portable_gmac();
+
+// HMAC-SHA-256, which derives a key for one purpose from another.
+Key hmac(const Key& key, ConstBytes message);
 
 }  // namespace sluice::link

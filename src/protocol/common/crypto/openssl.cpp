@@ -2,28 +2,30 @@
 
 #include <dlfcn.h>
 #include <pthread.h>
-#include <sched.h>
 
 #include <atomic>
 #include <optional>
 #include <string>
+#include <thread>
 
 namespace sluice::link {
 namespace {
 
 std::atomic<bool> is_cleaning_up = false;
 std::atomic<int> uses = 0;
-thread_local int own_uses = 0;
 
-// OpenSSL calls this before it frees anything. This thread's own uses will never end: there are
-// some only if a signal handler has called exit() in the middle of a tag.
+// OpenSSL calls this before it frees anything. A use takes microseconds, but it never ends if a
+// signal handler has called exit() or longjmp() in the middle of it, so the wait has a limit.
 void await_the_last_use() {
+  constexpr int kMostNaps = 500;
   is_cleaning_up.store(true);
-  while (uses.load() > own_uses) sched_yield();
+  for (int nap = 0; nap < kMostNaps && uses.load() > 0; ++nap) {
+    std::this_thread::sleep_for(std::chrono::milliseconds(10));
+  }
 }
 
 // Only the thread that forked lives on in a child.
-void forget_other_threads() { uses.store(own_uses); }
+void forget_other_threads() { uses.store(0); }
 
 std::optional<OpenSsl> load() {
   const std::string name = "libcrypto.so." + std::to_string(OPENSSL_SHLIB_VERSION);
@@ -61,19 +63,15 @@ std::optional<OpenSsl> load() {
 }  // namespace
 
 const OpenSsl* load_openssl() {
-  static const std::optional<OpenSsl> kOpenSsl = load();
-  return kOpenSsl ? &*kOpenSsl : nullptr;
+  static std::optional<OpenSsl> openssl = load();  // not const, so that tests can remove a function
+  return openssl ? &*openssl : nullptr;
 }
 
 OpenSslUse::OpenSslUse() : openssl_(load_openssl()) {
-  ++own_uses;
   uses.fetch_add(1);  // either the cleanup sees this, or this thread sees the cleanup
   if (is_cleaning_up.load()) openssl_ = nullptr;
 }
 
-OpenSslUse::~OpenSslUse() {
-  uses.fetch_sub(1);
-  --own_uses;
-}
+OpenSslUse::~OpenSslUse() { uses.fetch_sub(1); }
 
 }  // namespace sluice::link

@@ -38,8 +38,8 @@ struct OpenSsl {
 // Null if this machine lacks the library.
 const OpenSsl* load_openssl();
 
-// Holds OpenSSL's cleanup back for as long as it lives. It is false if the library is missing or
-// has begun to clean up. Its contexts must then be left alone, and not even be freed.
+// Holds OpenSSL's cleanup back while it lives, for up to 5 s. It is false if the library is missing
+// or has begun to clean up. Its contexts must then be left alone, and not even be freed.
 class OpenSslUse {
  public:
   OpenSslUse();

@@ -28,6 +28,9 @@ TEST(FrameTags, BothImplementationsOfGmacAgreeAtAnyLengthAndAlignment) {
     fill(key, random);
     const ConstBytes message = ConstBytes(data).subspan(random() % 64, bytes);
     ASSERT_EQ(gmac(key, message), portable_gmac(key, message)) << bytes;
+    Nonce nonce;
+    fill(nonce, random);
+    ASSERT_EQ(gmac(key, message, nonce), portable_gmac(key, message, nonce)) << bytes;
   }
 }
 
@@ -56,12 +59,19 @@ Function programs_own(const char* name) {
   return reinterpret_cast<Function>(dlsym(dlopen(library.c_str(), RTLD_NOW), name));
 }
 
+void start_openssl_as_the_program() {
+  programs_own<decltype(&OPENSSL_init_crypto)>("OPENSSL_init_crypto")(OPENSSL_INIT_LOAD_CONFIG,
+                                                                      nullptr);
+}
+
+constexpr Key kKey{std::byte{2}};
+constexpr Nonce kNonce{std::byte{3}};
+constexpr std::array<std::byte, 40 * kKiB> kMessage{std::byte{1}};
+
 // One of each kind for which OpenSSL is used. portable_gmac() is all that there is on ARM.
 std::array<FrameTag, 4> sample_tags() {
-  static const std::array<std::byte, 40 * kKiB> kMessage{std::byte{1}};
-  const Key key{std::byte{2}};
-  return {poly1305(key, ConstBytes(kMessage).first(kKiB)), gmac(key, kMessage),
-          portable_gmac(key, kMessage), openssl_gmac(key, {std::byte{3}}, kMessage)};
+  return {poly1305(kKey, ConstBytes(kMessage).first(kKiB)), gmac(kKey, kMessage),
+          portable_gmac(kKey, kMessage), portable_gmac(kKey, kMessage, kNonce)};
 }
 
 // Exit handlers run in reverse order, so this one runs after OpenSSL's own. Meanwhile another
@@ -77,8 +87,7 @@ void exit_while_making_tags() {
     other->join();
     _exit(sample_tags() == expected ? 0 : 1);
   });
-  programs_own<decltype(&OPENSSL_init_crypto)>("OPENSSL_init_crypto")(OPENSSL_INIT_LOAD_CONFIG,
-                                                                      nullptr);
+  start_openssl_as_the_program();
   prepare_cryptography();
   expected = sample_tags();
   other = new std::thread([] {
@@ -96,8 +105,7 @@ TEST(FrameTags, StayTheSameWhenTheProgramsOpenSslCleansUpAtExit) {
 }
 
 void make_the_first_tags_after_cleanup() {
-  programs_own<decltype(&OPENSSL_init_crypto)>("OPENSSL_init_crypto")(OPENSSL_INIT_LOAD_CONFIG,
-                                                                      nullptr);
+  start_openssl_as_the_program();
   programs_own<decltype(&OPENSSL_cleanup)>("OPENSSL_cleanup")();
   prepare_cryptography();
   const auto tags = sample_tags();
@@ -107,6 +115,54 @@ void make_the_first_tags_after_cleanup() {
 TEST(FrameTags, CanBeMadeForTheFirstTimeAfterOpenSslHasCleanedUp) {
   GTEST_FLAG_SET(death_test_style, "threadsafe");
   EXPECT_EXIT(make_the_first_tags_after_cleanup(), testing::ExitedWithCode(0), "");
+}
+
+// The thread is gone without having ended its use, as after a longjmp() out of a signal handler.
+void exit_after_an_unfinished_tag() {
+  alarm(60);
+  start_openssl_as_the_program();
+  std::thread([] {
+    alignas(OpenSslUse) std::byte place[sizeof(OpenSslUse)];
+    if (!*new (place) OpenSslUse) _exit(1);
+  }).join();
+  programs_own<decltype(&OPENSSL_cleanup)>("OPENSSL_cleanup")();
+  _exit(0);
+}
+
+TEST(FrameTags, OneThatIsNeverFinishedDoesNotKeepTheProgramFromExiting) {
+  GTEST_FLAG_SET(death_test_style, "threadsafe");
+  EXPECT_EXIT(exit_after_an_unfinished_tag(), testing::ExitedWithCode(0), "");
+}
+
+// A rank that is told that it cannot make tags leaves its traffic to the agent. One that is told
+// that it can must be able to until the very end.
+void make_tags_without_the_deprecated_aes() {
+  start_openssl_as_the_program();
+  const_cast<OpenSsl*>(load_openssl())->encrypt_aes_block = nullptr;
+  if (has_portable_gmac()) _exit(1);
+  if (!can_make_tags()) _exit(0);
+  const FrameTag expected = portable_gmac(kKey, kMessage, kNonce);
+  programs_own<decltype(&OPENSSL_cleanup)>("OPENSSL_cleanup")();
+  _exit(gmac(kKey, kMessage, kNonce) == expected ? 0 : 2);
+}
+
+TEST(FrameTags, AreMadeToTheEndOrNotAtAllIfOpenSslLacksItsDeprecatedFunctions) {
+  GTEST_FLAG_SET(death_test_style, "threadsafe");
+  EXPECT_EXIT(make_tags_without_the_deprecated_aes(), testing::ExitedWithCode(0), "");
+}
+
+void make_tags_while_openssl_offers_no_gmac() {
+  start_openssl_as_the_program();
+  programs_own<decltype(&EVP_set_default_properties)>("EVP_set_default_properties")(
+      nullptr, "provider=nonesuch");
+  const_cast<OpenSsl*>(load_openssl())->encrypt_aes_block = [](auto...) { _exit(1); };
+  if (can_make_tags()) gmac(kKey, kMessage, kNonce);
+  _exit(has_portable_gmac() ? 2 : 0);
+}
+
+TEST(FrameTags, DoNotComeFromTablesJustBecauseOpenSslOffersNoGmac) {
+  GTEST_FLAG_SET(death_test_style, "threadsafe");
+  EXPECT_EXIT(make_tags_while_openssl_offers_no_gmac(), testing::ExitedWithCode(0), "");
 }
 
 }  // namespace

@@ -85,16 +85,15 @@ bool Exposer::expose_next() {
   }
   // The tag comes first, so that a page fault in the buffer reaches the program's handler.
   const std::uint64_t tag_number = tags_made_++;
-  const std::optional<link::FrameTag> tag =
-      tag_of_piece(config_.key, self_, tag_number, piece.bytes);
+  const link::FrameTag tag = tag_of_piece(config_.key, self_, tag_number, piece.bytes);
   const std::optional<Region> region =
-      tag ? config_.device->expose(place - places_.begin(), piece.peer, piece.bytes) : std::nullopt;
+      config_.device->expose(place - places_.begin(), piece.peer, piece.bytes);
   if (!region) {
     SLUICE_MARK("rdma: a piece could not be registered");
     piece = piece.refusal();
     return true;
   }
-  *place = Exposure{piece, ExposedPiece{*region, tag_number, *tag}};
+  *place = Exposure{piece, ExposedPiece{*region, tag_number, tag}};
   ++places_taken_;
   requests_.pop_front();
   return true;

@@ -26,14 +26,13 @@ static_assert(std::has_unique_object_representations_v<ExposedPiece>, "padding w
 
 // The links are not encrypted, so no key may cross them. All ranks of a job therefore share one,
 // and the sender's rank and count make each nonce unique.
-inline std::optional<link::FrameTag> tag_of_piece(const link::Key& key, RankId sender,
-                                                  std::uint64_t tag_number, ConstBytes piece) {
-  if (!link::has_openssl_gmac()) return std::nullopt;
+inline link::FrameTag tag_of_piece(const link::Key& key, RankId sender, std::uint64_t tag_number,
+                                   ConstBytes piece) {
   link::Nonce nonce;
   static_assert(sizeof nonce == sizeof sender + sizeof tag_number);
   std::memcpy(nonce.data(), &sender, sizeof sender);
   std::memcpy(nonce.data() + sizeof sender, &tag_number, sizeof tag_number);
-  return link::openssl_gmac(key, nonce, piece);
+  return link::gmac(key, piece, nonce);
 }
 
 }  // namespace sluice::rdma
