@@ -325,3 +325,9 @@ a fault. The further question was whether a sound system could now fail by chanc
 | R4 | D5: with cores to spare, the library's threads may use them all (e08730b) | **The demand is right, but the test as committed there has a race.** It finds the threads by name and demands two, as soon as the ranks are ready. The progress thread names itself when it first runs, and `MPI_Init` does not wait for that. The older `check_machines_cores` has the same race. Both should wait until the name `sluice` appears. A thread sets its processors before its name, so nothing else need change. Both now do, with the same assertions. |
 | R5 | V1: at least 80% of the bytes must be read through libfabric (e08730b) | **Stricter, but not certain to pass.** The share depends on how often the host stalls a guest, and 80% rests on one run. The line has since passed once, at ab6e140. It belongs to `make test-rdma`, and not to `make test`. |
 | R6 | T2: the test reports a skip for other providers, and two unit tests count the drops (26cb9e2) | **Sound.** Both default providers still run. A job is repeated only if it succeeded and fell back, never because an assertion failed. To fail by chance, the test needs a stall of 1 s in each of ten jobs. The unit tests use a simulated clock. |
+
+## After `sluice check` became stricter
+
+| | Change | Verdict |
+|---|---|---|
+| K1 | `sluice check` on TCP now fails if over 16 MB went through the agents, which a stall of 1 s on the host can cause. Three tests (`launch/test_check.py`, `launch/test_slurm.py` and `packaging`) demanded that it exits with 0. They now demand that some bytes went by TCP, which is all that 0 used to mean, and that the exit code agrees with the printed figures. None had failed | Not yet checked by anyone else. |

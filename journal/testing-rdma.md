@@ -62,5 +62,9 @@ Falling back to TCP makes a broken fabric look like a slow one, so users need a 
 of two ranks and then reads its report. We did not write a separate tool that calls libfabric, because that could pass where a real job
 fails, for example on the limit for locked memory. The program that it runs is the ping-pong and the stream of our benchmarks.
 
+At first the check of the TCP path passed if any byte had gone from rank to rank. So it passed behind a firewall that let only one of the machines dial.
+It now fails if more than 16 MB went through the agents; a sound run on loopback sends 2.1 MB that way. We chose an amount and not a share, because the
+streams run for a fixed time, so a slow fallback has a small share of the bytes however long it lasts.
+
 It checks one path in each run. To compare with TCP in one command would take two jobs on one port, and the second machine could then
 call the first job while that is still ending.

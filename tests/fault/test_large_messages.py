@@ -9,7 +9,7 @@ from signal import SIGKILL
 
 import processes
 import stranger
-from job_test import JobTest, sluice_run
+from job_test import SLUICE, JobTest, sluice_run
 from network import Network, address
 from recorded_job import (CLIENT, DEEP, FATAL_S, JOIN_PORT, MACHINES, ONLY_DELAY_S, NetworkTest,
                           machine_named, stop_for, strike)
@@ -132,6 +132,21 @@ class BehindAFirewall(JobTest):
         self.start("changing-partners")
         self.assertEqual(self.finish()["bulk_bytes"]["tcp"], 0)
         self.assertLess(float((self.scratch / "fastest").read_text()), 0.9)
+
+    def test_sluice_check_fails_if_only_one_direction_can_connect(self):
+        self.network = Network(2, mtu=60_000)
+        self.network.drop_ranks_dials_from(1)
+        environment = {**os.environ, "SLUICE_SECRET": secrets.token_hex(16)}
+        first, second = [
+            subprocess.Popen([*self.network.on(machine), SLUICE, "check", "--node-id", str(machine),
+                              "--join", f"{address(0)}:{JOIN_PORT}"],
+                             env=environment, text=True, stdin=subprocess.DEVNULL,
+                             stdout=subprocess.PIPE, stderr=subprocess.STDOUT)
+            for machine in self.network.machines]
+        second.communicate(timeout=120)
+        output, _ = first.communicate(timeout=120)
+        self.assertEqual((first.returncode, second.returncode), (1, 0))
+        self.assertRegex(output, "Every byte was right.*\nsluice: .*firewall")
 
     def test_a_forgotten_connection_is_closed_before_a_message_needs_it(self):
         self.network = Network(2, mtu=60_000)

@@ -12,7 +12,7 @@ import uuid
 from pathlib import Path
 
 import processes
-from job_test import HYDRA, SANITIZERS, SLUICE, free_port, scratch_folder
+from job_test import HYDRA, SANITIZERS, SLUICE, exit_code_of_tcp_check, free_port, scratch_folder
 
 HERE = Path(__file__).resolve().parent
 SECRET = "open-sesame-7f3a"
@@ -141,6 +141,11 @@ class LaunchTest(unittest.TestCase):
     def assert_succeeds(self, *runs):
         for run in runs:
             self.assertEqual((run.code, run.err), (0, ""))
+
+    def assert_verdict_follows_the_figures(self, check):
+        self.assertEqual(check.code, exit_code_of_tcp_check(check.out), check.err)
+        if check.code == 0:
+            self.assert_succeeds(check)
 
     def assert_sums(self, runs, ranks):
         self.assert_succeeds(*runs)

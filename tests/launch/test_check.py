@@ -20,7 +20,8 @@ class Check(LaunchTest):
         return [float(number) for number in re.findall(r"\d+\.\d", verdict)]
 
     def test_tcp_is_the_default(self):
-        self.assert_succeeds(run := self.check())
+        run = self.check()
+        self.assert_verdict_follows_the_figures(run)
         by_libfabric, by_tcp, _ = self.megabytes(run)
         self.assertEqual(by_libfabric, 0)
         self.assertGreater(by_tcp, 0)

@@ -62,7 +62,7 @@ class Slurm(hosted.Running, slurm.SlurmTest):
 
     def test_sluice_check_takes_two_nodes_of_its_allocation(self):
         run = self.start_command("salloc", "--quiet", "-N", 3, SLUICE, "check")
-        self.assert_succeeds(run)
+        self.assert_verdict_follows_the_figures(run)
         self.assertEqual(len(run.lines("Every byte was right")), 1, run.out)
 
     def test_mpiexec_lines_in_an_allocation(self):

@@ -6,7 +6,7 @@ import subprocess
 import unittest
 from pathlib import Path
 
-from job_test import BUILD, HYDRA, SOURCE, scratch_folder
+from job_test import BUILD, HYDRA, SOURCE, exit_code_of_tcp_check, scratch_folder
 
 HERE = Path(__file__).resolve().parent
 HELLO = HERE / "project" / "hello.c"
@@ -103,7 +103,10 @@ class Package(Scratch):
         self.assert_runs_mpichs_programs(self.root / "usr")
 
     def test_it_has_the_program_that_sluice_check_runs(self):
-        self.assertIn("Every byte was right", run(self.root / "usr/bin/sluice", "check"))
+        check = subprocess.run([self.root / "usr/bin/sluice", "check"], text=True, timeout=300,
+                               stdin=subprocess.DEVNULL, capture_output=True, check=False)
+        self.assertIn("Every byte was right", check.stdout, check.stderr)
+        self.assertEqual(check.returncode, exit_code_of_tcp_check(check.stdout), check.stderr)
 
     def test_it_has_romio_and_its_licence(self):
         self.assertIn("University of Chicago", (self.root / "usr/share/doc/sluice/copyright.romio").read_text())

@@ -3,6 +3,7 @@
 import json
 import os
 import random
+import re
 import shutil
 import signal
 import socket
@@ -61,6 +62,14 @@ def sluice_run(program, *arguments, **options):
 def overflows(report):
     """The tests also run under SLUICE_RECOVERY=local, where an overflow stops nobody else."""
     return report["recoveries" if report["recovery"] != "local" else "overflow_episodes"]
+
+
+def exit_code_of_tcp_check(output):
+    """What `sluice check` must return, given the figures that it printed. If a busy host holds a
+    rank up for 1 s, the data rightly falls back on the agents, and the check rightly says so."""
+    by_tcp, by_agents = re.search(r"([\d.]+) by TCP and ([\d.]+) through the agents", output).groups()
+    assert float(by_tcp) > 0, output
+    return 1 if float(by_agents) > 16 else 0
 
 
 class JobTest(unittest.TestCase):

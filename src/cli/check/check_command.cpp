@@ -89,11 +89,13 @@ void judge_paths(const Json& report, bool wants_libfabric) {
         "some reads through libfabric failed or got no answer, so the times above are not the "
         "fabric's; run this again with FI_LOG_LEVEL=warn to see what the provider says");
   }
-  // A rank connects to a peer only once that has sent it some data through the agents.
-  if (!wants_libfabric && by_tcp == 0) {
+  // A rank connects to a peer only once that has sent it 1 MiB through the agents. The test sends
+  // at least 36 MiB each way, so it exceeds this limit if even one direction has no connection.
+  constexpr std::uint64_t kMostBytesBeforeConnecting = 16'000'000;
+  if (by_agent > kMostBytesBeforeConnecting) {
     throw LaunchError(
-        "the ranks could not use connections of their own; let the firewall pass new "
-        "connections to the links' port in both directions");
+        "the ranks could not make or keep connections of their own, so the times above are partly "
+        "the agents'; let the firewall pass new connections to the links' port in both directions");
   }
 }
 
