@@ -98,6 +98,12 @@ But two ranks that exchange in step would each send before that acknowledgement 
 **Design 3,** in which a waiting rank does the agent's work, was not built. The agent's state would have to be in shared memory, under a
 lock that a rank holds while it can be stopped, killed or waiting for a page. Design 1 gives the agent that rank's core without this.
 
+**The packet numbers first had 32 bits,** like those of the links, and the simulator started them just before their wrap-around. That tests
+counters that are close to each other, and a review found a case where they are not. If a datagram is lost and no later one arrives, as behind a firewall,
+its serial stays new while the packets go on through the agents. A stranger who had seen it could send it 2^31 packets later, which is 36 minutes at
+a million a second. Its acknowledgement then seemed to lie in the future and failed the job, or its packet was delivered a second time. Two unit tests showed both.
+The numbers now have 64 bits, which costs 8 bytes in each datagram.
+
 ## The last microseconds
 
 A profile of a node's first rank showed a third of its time in `sched_yield`, so I guessed that yielding less would help. It did not.

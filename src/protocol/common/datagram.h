@@ -12,16 +12,17 @@ struct DatagramHeader {
   std::uint32_t recovery_phase = 0;
 
   // The place of its packet among all that the source has sent to the receiver, and how many of
-  // the earlier ones were given to the agents.
-  std::uint32_t number = 0;
-  std::uint32_t carried = 0;
+  // the earlier ones were given to the agents. These and `accepted` must never wrap around: a
+  // stranger could keep a datagram that was lost, and send it again hours later.
+  std::uint64_t number = 0;
+  std::uint64_t carried = 0;
 
   // What the source has seen of the opposite direction.
+  std::uint64_t accepted = 0;  // the number of the next packet that it expects
   std::uint64_t heard = 0;     // the highest serial
   std::uint32_t missed = 0;    // how many below that it has not seen
-  std::uint32_t accepted = 0;  // the number of the next packet that it expects
 
-  std::uint64_t wants_answer = 0;
+  std::uint32_t wants_answer = 0;
 };
 static_assert(std::has_unique_object_representations_v<DatagramHeader>);
 

@@ -1,14 +1,13 @@
 #include "protocol/rank/shortcut/arrivals.h"
 
 #include "base/mark.h"
-#include "base/wrapping.h"
 #include "protocol/common/encoding.h"
 
 namespace sluice {
 
 void Arrivals::on_carried(PacketHeader header, ConstBytes payload, PacketSink sink) {
   const std::uint8_t repeat = std::exchange(header.repeat, 0);
-  const std::uint32_t lead = repeat == 0 ? 0 : (accepted_ - repeat) % kRepeatBit;
+  const std::uint64_t lead = repeat == 0 ? 0 : (accepted_ - repeat) % kRepeatBit;
   require_of_peer(lead <= kMostUnacknowledged, "repeat of a packet that is not due");
   ++carried_;
   if (lead == 0) {
@@ -31,11 +30,11 @@ void Arrivals::on_datagram(const DatagramHeader& header, ConstBytes packet,
 }
 
 bool Arrivals::settle(const DatagramHeader& header, ConstBytes packet, PacketSink sink) {
-  if (precedes(header.number, accepted_)) {
+  if (header.number < accepted_) {
     SLUICE_MARK("shortcut: a datagram came after its repeat");
     return true;
   }
-  if (header.number != accepted_ || precedes(carried_, header.carried)) return false;
+  if (header.number != accepted_ || carried_ < header.carried) return false;
   ++accepted_;
   const auto packet_header = take_value<PacketHeader>(packet);
   require_of_peer(packet_header.source == header.source, "packet in another rank's name");

@@ -28,7 +28,7 @@ class Arrivals {
   void on_datagram(const DatagramHeader& header, ConstBytes packet, std::size_t window_bytes,
                    PacketSink sink);
 
-  std::uint32_t accepted() const { return accepted_; }
+  std::uint64_t accepted() const { return accepted_; }
 
  private:
   struct Early {
@@ -40,8 +40,8 @@ class Arrivals {
   bool settle(const DatagramHeader& header, ConstBytes packet, PacketSink sink);
   void settle_early(PacketSink sink);
 
-  std::uint32_t accepted_;
-  std::uint32_t carried_;
+  std::uint64_t accepted_;
+  std::uint64_t carried_;
   std::deque<Early> early_;
   std::size_t early_bytes_ = 0;
 };

@@ -84,15 +84,15 @@ void Shortcut::commit(const PacketHeader& header) {
   }
 }
 
-bool Shortcut::transmit(Bytes datagram, std::uint32_t number, bool wants_answer) {
+bool Shortcut::transmit(Bytes datagram, std::uint64_t number, bool wants_answer) {
   const DatagramHeader header{.serial = serial_ + 1,
                               .source = self_,
                               .recovery_phase = wire_.recovery_phase(),
                               .number = number,
                               .carried = carried_,
+                              .accepted = arrivals_.accepted(),
                               .heard = heard_,
                               .missed = missed_,
-                              .accepted = arrivals_.accepted(),
                               .wants_answer = wants_answer};
   if (header.recovery_phase % 2 == 1) {
     SLUICE_MARK("shortcut: unused during a stop");
@@ -233,10 +233,10 @@ void Shortcut::answer_if_due(std::size_t packet_bytes) {
 }
 
 void Shortcut::on_news(const DatagramHeader& header) {
-  require_of_peer(header.heard <= serial_ && !precedes(next_number_, header.accepted),
+  require_of_peer(header.heard <= serial_ && header.accepted <= next_number_,
                   "acknowledgement of a datagram that was never sent");
   heard_by_peer_ = header.heard;
-  while (!copies_.empty() && precedes(copies_.front().number, header.accepted)) {
+  while (!copies_.empty() && copies_.front().number < header.accepted) {
     drop_oldest_copy();
   }
   if (!precedes(missed_by_peer_, header.missed)) return;

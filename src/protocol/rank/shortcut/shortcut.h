@@ -64,7 +64,7 @@ class Shortcut {
  private:
   struct Copy {
     std::vector<std::byte> datagram;
-    std::uint32_t number = 0;
+    std::uint64_t number = 0;
     std::uint64_t serial = 0;  // 0 if it was never sent as a datagram
     Time made_at{};
 
@@ -74,7 +74,7 @@ class Shortcut {
   bool can_send_datagrams() const { return is_active_ && own_address_ && peer_address_; }
   bool is_open() const;
   bool has_room_for(std::size_t payload_bytes) const;
-  bool transmit(Bytes datagram, std::uint32_t number, bool wants_answer);
+  bool transmit(Bytes datagram, std::uint64_t number, bool wants_answer);
   void carry(const PacketHeader& header);
   void drop_oldest_copy();
   void send_setup();
@@ -96,8 +96,8 @@ class Shortcut {
   std::optional<DatagramAddress> peer_address_;  // once we have
 
   // Sending.
-  std::uint32_t next_number_;
-  std::uint32_t carried_;
+  std::uint64_t next_number_;
+  std::uint64_t carried_;
   std::uint64_t serial_ = 0;
   std::optional<Copy> reserved_;
   std::deque<Copy> copies_;
