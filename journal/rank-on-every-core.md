@@ -156,6 +156,11 @@ against 565 with a firm binding, probably because ranks left their cores while t
 In a noisier sitting the two bindings then tied, at 721 and 753 µs. The price is in short runs beside a busy loop: over 200 steps, 1,549 and 1,287 µs
 against 1,159 and 1,024 unbound.
 
+**The progress thread does not leave with its rank.** A review pointed out that it stays on the busy core, where it may be preempted while it holds
+the engine's mutex. We tried moving it and the socket watchers along with the rank. With 8 ranks as 2 nodes on 8 cores, beside one busy loop, 800 steps with
+halos of 1 MiB took 4.32 s (2.87 to 4.54) against 4.33 s (3.16 to 4.64) before, in six alternating runs. With the default halos, 2,500 steps took
+2.4 s (2.4 to 3.7) against 2.9 s (2.4 to 3.5). Neither gain is outside the spread, so we did not keep a list of threads for it.
+
 **The recovery's early gain did not last.** Its median was 0.5 ms with design 1, 1.5 ms with the shortcuts and the new recovery, and 3.4 ms with the
 longer spin. I guessed that the agent missed the core of the sleeping collector, and let it use the first rank's core again, moving off only when that
 rank needs it. That gave 2.9 ms. The likelier cause is an agent that has yielded to a rank which then computes for a whole slice. It is not cured.
