@@ -282,6 +282,12 @@ That reviewer made the tightenings of D1, D5, S7, S10 and V1, and two changes to
 |---|---|---|
 | C1 | Five planted bugs patch lines that [were rewritten](channel-states.md): `accepted_behind_rejected`, `no_notice`, `rejected_message_dropped`, `resent_out_of_order` and `stale_number_cancelled`. Each now names the new line and plants the same fault. None had failed, and no `caught:` line changed | **As strict,** by reading. Each patch has the same effect as before, and must draw the same complaint. |
 
+## A change made when datagrams began to travel in fragments
+
+| | Change | Verdict |
+|---|---|---|
+| F1 | Five scenarios of the audit failed because `meddler.py` crashed. It captured a whole train of fragments from a virtual link, and could not send on a frame that was longer than the MTU. It now splits the train as a network card would, and plays its tricks on each fragment. No assertion changed | Not yet reviewed. |
+
 ## Changes to the fault tests for a host that stalls
 
 [steady-tests.md](steady-tests.md#the-fault-tests-on-a-host-that-stalls) says why. H1, H2, H5, H6 and probably H4 had been seen to fail, under injected stalls or heavy overload.

@@ -1,9 +1,12 @@
 #include "rank/datagram_socket.h"
 
+#include <netinet/udp.h>
 #include <poll.h>
 #include <sys/epoll.h>
 #include <sys/socket.h>
 #include <sys/timerfd.h>
+
+#include <cstring>
 
 #include "os/clock.h"
 
@@ -22,21 +25,34 @@ void set_option(int fd, int level, int name, int value) {
   os::checked(setsockopt(fd, level, name, &value, sizeof value), "setsockopt");
 }
 
+// If the kernel has merged several datagrams into one read, the length of each but the last.
+std::optional<std::size_t> merged_length(const msghdr& message) {
+  const cmsghdr* const note = CMSG_FIRSTHDR(&message);
+  if (!note || note->cmsg_level != SOL_UDP || note->cmsg_type != UDP_GRO) return std::nullopt;
+  int length = 0;
+  std::memcpy(&length, CMSG_DATA(note), sizeof length);
+  return length > 0 ? std::optional<std::size_t>(length) : std::nullopt;
+}
+
 }  // namespace
 
 DatagramSocket::DatagramSocket(const Attachment& attachment)
-    : timer_(keep(timerfd_create(CLOCK_MONOTONIC, TFD_CLOEXEC), "timerfd_create")),
+    : self_(attachment.rank()),
+      timer_(keep(timerfd_create(CLOCK_MONOTONIC, TFD_CLOEXEC), "timerfd_create")),
       epoll_(keep(epoll_create1(EPOLL_CLOEXEC), "epoll_create1")),
       received_(kMaxPayload) {
   os::SocketAddress address = attachment.facts().shortcuts.interface;
   socket_ =
       keep(socket(address.any.sa_family, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0), "socket");
   const int fd = socket_.get();
-  // Many networks drop fragments, or pass them slowly. A longer packet goes through the agents.
+  // Many networks drop IP's fragments, or pass them slowly, so we make our own: see fragments.h.
   set_option(fd, IPPROTO_IP, IP_MTU_DISCOVER, IP_PMTUDISC_DO);
   if (address.any.sa_family == AF_INET6) {
     set_option(fd, IPPROTO_IPV6, IPV6_MTU_DISCOVER, IPV6_PMTUDISC_DO);
   }
+  // A kernel that refuses this delivers the fragments one at a time.
+  const int on = 1;
+  setsockopt(fd, SOL_UDP, UDP_GRO, &on, sizeof on);
   set_option(fd, SOL_SOCKET, SO_RCVBUF, kWantedBufferBytes);
   int buffer_bytes = 0;
   socklen_t length = sizeof buffer_bytes;
@@ -57,19 +73,58 @@ DatagramSocket::DatagramSocket(const Attachment& attachment)
 
 ShortcutWire::Sent DatagramSocket::send(const os::SocketAddress& address, ConstBytes datagram) {
   if (is_broken_.load()) return ShortcutWire::Sent::kNo;
-  if (sendto(socket_.get(), datagram.data(), datagram.size(), 0, &address.any, address.length()) >=
-      0) {
-    return ShortcutWire::Sent::kYes;
+  if (datagram.size() < shortest_refused_) {
+    const ssize_t sent =
+        sendto(socket_.get(), datagram.data(), datagram.size(), 0, &address.any, address.length());
+    if (sent >= 0) return ShortcutWire::Sent::kYes;
+    if (errno != EMSGSIZE) return ShortcutWire::Sent::kNo;
+    shortest_refused_ = datagram.size();
   }
-  return errno == EMSGSIZE ? ShortcutWire::Sent::kTooLong : ShortcutWire::Sent::kNo;
+  if (send_in_fragments(address, datagram)) return ShortcutWire::Sent::kYes;
+  // The kernel or the device cannot send a train, or even a fragment is too long for the path.
+  const bool cannot_work = errno == EMSGSIZE || errno == EINVAL || errno == EIO;
+  return cannot_work ? ShortcutWire::Sent::kTooLong : ShortcutWire::Sent::kNo;
 }
 
-std::optional<ConstBytes> DatagramSocket::receive() {
-  if (is_broken_.load()) return std::nullopt;
-  const ssize_t bytes = recv(socket_.get(), received_.data(), received_.size(), 0);
-  if (bytes >= 0) return ConstBytes(received_).first(bytes);
-  if (errno == EBADF) is_broken_.store(true);
-  return std::nullopt;
+bool DatagramSocket::send_in_fragments(const os::SocketAddress& address, ConstBytes datagram) {
+  cut_into_fragments(self_, datagram, train_);
+  const std::uint16_t fragment_bytes = kFragmentBytes;
+  alignas(cmsghdr) std::array<std::byte, CMSG_SPACE(sizeof fragment_bytes)> control{};
+  iovec train{train_.data(), train_.size()};
+  const msghdr message{.msg_name = const_cast<sockaddr*>(&address.any),
+                       .msg_namelen = address.length(),
+                       .msg_iov = &train,
+                       .msg_iovlen = 1,
+                       .msg_control = control.data(),
+                       .msg_controllen = control.size()};
+  cmsghdr* const request = CMSG_FIRSTHDR(&message);
+  request->cmsg_len = CMSG_LEN(sizeof fragment_bytes);
+  request->cmsg_level = SOL_UDP;
+  request->cmsg_type = UDP_SEGMENT;
+  std::memcpy(CMSG_DATA(request), &fragment_bytes, sizeof fragment_bytes);
+  return sendmsg(socket_.get(), &message, 0) >= 0;
+}
+
+bool DatagramSocket::receive(FunctionRef<void(ConstBytes)> sink) {
+  if (is_broken_.load()) return false;
+  alignas(cmsghdr) std::array<std::byte, CMSG_SPACE(sizeof(int))> control{};
+  iovec buffer{received_.data(), received_.size()};
+  msghdr message{.msg_iov = &buffer,
+                 .msg_iovlen = 1,
+                 .msg_control = control.data(),
+                 .msg_controllen = control.size()};
+  const ssize_t bytes = recvmsg(socket_.get(), &message, 0);
+  if (bytes < 0) {
+    if (errno == EBADF) is_broken_.store(true);
+    return false;
+  }
+  const std::size_t stride = merged_length(message).value_or(bytes);
+  for (ConstBytes rest = ConstBytes(received_).first(bytes); !rest.empty();) {
+    const ConstBytes one = rest.first(std::min(stride, rest.size()));
+    rest = rest.subspan(one.size());
+    if (const std::optional<ConstBytes> datagram = joiner_.take(one)) sink(*datagram);
+  }
+  return true;
 }
 
 // Looking does no harm to a file that has taken the socket's number, so that is not checked here.

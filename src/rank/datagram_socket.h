@@ -6,7 +6,7 @@
 
 #include "os/kept_descriptor.h"
 #include "os/socket_address.h"
-#include "protocol/rank/shortcut/shortcut_wire.h"
+#include "protocol/rank/shortcut/fragments.h"
 #include "rank/socket_watcher.h"
 
 namespace sluice {
@@ -22,8 +22,9 @@ class DatagramSocket {
   std::size_t buffer_bytes() const { return buffer_bytes_; }
 
   ShortcutWire::Sent send(const os::SocketAddress& address, ConstBytes datagram);
-  // Valid until the next call.
-  std::optional<ConstBytes> receive();
+  // Reads once, and gives `sink` each whole datagram that this yields, so that none is left where
+  // has_datagram() and the watcher would miss it. False if the socket was empty.
+  bool receive(FunctionRef<void(ConstBytes)> sink);
   // Wakes the rank at this time or before it. It may also do so in vain.
   void wake_by(Time deadline);
   // After the rank has been woken, and before it looks at the socket's deadline again.
@@ -35,12 +36,18 @@ class DatagramSocket {
   int thread_count() const { return watcher_->is_running() ? 1 : 0; }
 
  private:
+  bool send_in_fragments(const os::SocketAddress& address, ConstBytes datagram);
+
+  RankId self_;
   os::KeptDescriptor socket_;
   os::KeptDescriptor timer_;
   os::KeptDescriptor epoll_;
   std::uint16_t port_ = 0;
   std::size_t buffer_bytes_ = 0;
+  std::size_t shortest_refused_ = kLongestDatagram + 1;  // as too long for some path
+  std::vector<std::byte> train_;
   std::vector<std::byte> received_;
+  FragmentJoiner joiner_;
   Time timer_is_set_for_ = kNever;
   std::atomic<bool> is_watched_ = false;
   std::atomic<bool> is_broken_ = false;

@@ -66,10 +66,9 @@ bool RemotePath::read_datagrams(FunctionRef<bool()> has_enough, PacketSink sink)
   constexpr int kMostAtOnce = 64;
   int datagrams = 0;
   for (; socket_ && datagrams < kMostAtOnce && !has_enough(); ++datagrams) {
-    const std::optional<ConstBytes> datagram = socket_->receive();
-    may_have_datagram_ = datagram.has_value();
-    if (!datagram) break;
-    shortcuts_.on_datagram(*datagram, sink);
+    may_have_datagram_ =
+        socket_->receive([&](ConstBytes datagram) { shortcuts_.on_datagram(datagram, sink); });
+    if (!may_have_datagram_) break;
   }
   return datagrams > 0;
 }

@@ -6,6 +6,7 @@ Each datagram meets one of the tricks, chosen at random. The last line printed i
 """
 
 import ctypes
+import fcntl
 import heapq
 import random
 import select
@@ -17,6 +18,7 @@ import time
 from eavesdropper import ALL_PROTOCOLS, ETHERNET_HEADER
 
 IP_HEADER, UDP_HEADER = 20, 8
+FRAGMENT = 1232  # from docs/protocol-details.md
 MOST_REMEMBERED = 5000
 # Classic BPF: load the IP header's protocol, and keep the packet if that is 17.
 ONLY_UDP = b"".join(
@@ -33,6 +35,8 @@ class Meddler:
         self.tap.setsockopt(  # SO_ATTACH_FILTER
             socket.SOL_SOCKET, 26, struct.pack("HP", len(ONLY_UDP) // 8, ctypes.addressof(program))
         )
+        answer = fcntl.ioctl(self.tap, 0x8921, struct.pack("16s24x", b"port0"))  # SIOCGIFMTU
+        self.longest = struct.unpack_from("16xi", answer)[0] - IP_HEADER - UDP_HEADER
         self.dice = random.Random(1)
         self.hardware, self.seen, self.waiting = {}, [], []
 
@@ -85,14 +89,18 @@ class Meddler:
         self.send(source, to, payload)
 
     def capture(self):
+        """A virtual link passes a train of fragments whole, where a wire has them one by one."""
         frame, (_, _, direction, *_) = self.tap.recvfrom(1 << 16)
         packet = frame[ETHERNET_HEADER:]
         if direction == socket.PACKET_OUTGOING or (packet[0], packet[9]) != (0x45, 17):
-            return None
+            return []
         addresses = packet[12:16], packet[16:20]
         self.hardware |= zip(addresses, (frame[6:12], frame[:6]))
         source, to = zip(addresses, struct.unpack_from("!HH", packet, IP_HEADER))
-        return source, to, packet[IP_HEADER + UDP_HEADER :]
+        payload = packet[IP_HEADER + UDP_HEADER :]
+        if len(payload) <= self.longest:
+            return [(source, to, payload)]
+        return [(source, to, payload[at : at + FRAGMENT]) for at in range(0, len(payload), FRAGMENT)]
 
     def run(self, seconds, tricks):
         end, count = time.time() + seconds, 0
@@ -100,7 +108,7 @@ class Meddler:
             while self.waiting and self.waiting[0][0] <= time.time():
                 self.transmit(*heapq.heappop(self.waiting)[1:])
             ready = select.select([self.tap], [], [], 0.001)[0]
-            if ready and (datagram := self.capture()):
+            for datagram in self.capture() if ready else ():
                 count += 1
                 if len(self.seen) == MOST_REMEMBERED:
                     self.seen.pop(self.dice.randrange(MOST_REMEMBERED))

@@ -26,6 +26,7 @@ set_tests_properties(
   fault.shortcuts.OnTheNetwork.a_calm_network_carries_nearly_every_sum
   fault.shortcuts.OnTheNetwork.a_firewall_blocks_them_from_the_start
   fault.shortcuts.OnTheNetwork.a_firewall_blocks_them_later
+  fault.shortcuts.OnTheNetwork.messages_longer_than_the_mtu_travel_in_fragments
   fault.shortcuts.OnTheNetwork.a_stranger_sends_garbage_replays_and_forgeries
   fault.shortcuts.OnTheNetwork.loss_duplication_reordering_corruption_and_resets
   PROPERTIES PROCESSORS ${whole_machine} LABELS whole_machine COST 0)

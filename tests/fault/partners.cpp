@@ -44,6 +44,19 @@ void RunUntilFinished(bool with_halos) {
   }
 }
 
+// Nearly all of these messages are longer than an Ethernet's MTU.
+void SwapLongHalosUntilFinished() {
+  constexpr int kHaloBytes = 4000;
+  const std::array neighbours{(Rank() + 1) % Size(), (Rank() + Size() - 1) % Size()};
+  Stream halos(1);
+  for (int step = 1; step % 100 != 0 || !SumSaysStop(step, IsRaised("finish")); ++step) {
+    for (const int neighbour : neighbours) halos.StartSend(neighbour, kHaloBytes);
+    for (const int neighbour : neighbours) halos.Receive(neighbour, kHaloBytes);
+    halos.FinishSends();
+    if (Rank() == 0 && step % 1000 == 0) std::printf("step %d\n", step);
+  }
+}
+
 void RunMixedSteps() {
   Stream halos(1);
   for (int step = 0; step < 1000; ++step) {
@@ -103,6 +116,10 @@ int main(int argc, char** argv) {
   const std::string scene = argv[1];
   if (scene == "feeders") {
     FeedACollector();
+    return Finish();
+  }
+  if (scene == "long-halos") {
+    SwapLongHalosUntilFinished();
     return Finish();
   }
   for (int step = 0; step < kWarmUpSteps; ++step) SumSaysStop(step, false);

@@ -103,6 +103,12 @@ class OnTheNetwork(JobTest):
         self.assertGreater(report["shortcut_packets"], report["messages_delivered"] / 2)
         self.assertLess(report["shortcut_repeats"], report["shortcut_packets"] / 10)
 
+    def test_messages_longer_than_the_mtu_travel_in_fragments(self):
+        self.start("long-halos")
+        report = self.finish()
+        self.assertGreater(report["shortcut_packets"] - report["shortcut_repeats"],
+                           report["messages_delivered"] / 10)
+
     def test_a_firewall_blocks_them_from_the_start(self):
         self.network.block_datagrams()
         self.start("mixed")
