@@ -318,6 +318,16 @@ That reviewer made the tightenings of D1, D5, S7, S10 and V1, and two changes to
 | L9 | The tests of the report wait until both senders have sent everything | Not yet reviewed. |
 | L10 | The ports that tests choose are 16 apart | Not yet reviewed. |
 
+## Changes made when a collector began to invite every feeder
+
+No test had failed by chance. These asserted the old rule, that one feeder in three is invited. Nobody else has checked them yet.
+
+| Test | Change |
+|---|---|
+| `shortcuts.OnLoopback`, one of three feeders | It now demands that feeders use datagrams, with no upper bound. What bounds them now is the number of places, and a new unit test asserts exactly which feeders get one. |
+| `shortcuts.OnLoopback`, two feeders stay with the agents | Two feeders are now invited. It is replaced by the same job with results of under 4 KiB, which must still send no datagram. |
+| the simulator's scenarios | They no longer draw the share of feeders to invite. Two thirds of them already invited all. No other draw has moved. |
+
 ## The reviewers' own changes
 
 Someone who wrote none of them checked N9, N10 and the changes below, by reading alone. None is less strict than before, and none hides

@@ -15,7 +15,9 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr int kWantedBufferBytes = 1 * kMiB;  // the kernel doubles it, or gives less
+// The kernel doubles it, or gives less. A peer whose burst exceeds its share loses its shortcut for
+// a while, and the peers with the largest bursts are the ones that relieve the agents most.
+constexpr int kWantedBufferBytes = 4 * kMiB;
 
 os::KeptDescriptor keep(int fd, const char* what) {
   return os::KeptDescriptor(os::FileDescriptor(os::checked(fd, what)));

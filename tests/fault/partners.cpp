@@ -75,20 +75,19 @@ void TakeTurnsSleeping() {
 
 // No two ranks send to each other. Rank 0 collects from all but rank 1, which passes on its word
 // that the next step may begin.
-void FeedACollector() {
-  constexpr int kResultBytes = 8000;
+void FeedACollector(int result_bytes) {
   Stream results(1);
   Stream words(2);
   for (int step = 0; step < 500; ++step) {
     if (Rank() == 0) {
       words.StartSend(1, 8);
-      for (int feeder = 2; feeder < Size(); ++feeder) results.Receive(feeder, kResultBytes);
+      for (int feeder = 2; feeder < Size(); ++feeder) results.Receive(feeder, result_bytes);
     } else if (Rank() == 1) {
       words.Receive(0, 8);
       for (int feeder = 2; feeder < Size(); ++feeder) words.StartSend(feeder, 8);
     } else {
       words.Receive(1, 8);
-      results.StartSend(0, kResultBytes);
+      results.StartSend(0, result_bytes);
     }
     words.FinishSends();
     results.FinishSends();
@@ -114,8 +113,8 @@ int main(int argc, char** argv) {
   int provided = 0;
   MPI_Init_thread(&argc, &argv, MPI_THREAD_MULTIPLE, &provided);
   const std::string scene = argv[1];
-  if (scene == "feeders") {
-    FeedACollector();
+  if (scene == "feeders" || scene == "short-feeders") {
+    FeedACollector(scene == "feeders" ? 8000 : 4000);
     return Finish();
   }
   if (scene == "long-halos") {

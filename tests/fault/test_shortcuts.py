@@ -29,20 +29,20 @@ class OnLoopback(JobTest):
         self.assertGreater(report["shortcut_packets"], 1000)
         self.assertLess(report["shortcut_repeats"], 100)
 
-    def packets_past_the_agents(self, ranks):
+    def packets_past_the_agents(self, scene, ranks):
         """With a rank on every core, so that no agent has one."""
         cores = os.sched_getaffinity(0)
         self.addCleanup(os.sched_setaffinity, 0, cores)
         os.sched_setaffinity(0, sorted(cores)[:ranks])
-        return self.run_job("partners", "feeders", ranks=ranks, nodes=ranks)["shortcut_packets"]
-
-    @needs_cores(5)
-    def test_a_collector_takes_one_of_three_feeders_from_its_agent(self):
-        self.assertIn(self.packets_past_the_agents(ranks=5), range(1, 500))
+        return self.run_job("partners", scene, ranks=ranks, nodes=ranks)["shortcut_packets"]
 
     @needs_cores(4)
-    def test_two_feeders_stay_with_the_agents(self):
-        self.assertEqual(self.packets_past_the_agents(ranks=4), 0)
+    def test_a_collector_takes_feeders_from_its_agent(self):
+        self.assertGreater(self.packets_past_the_agents("feeders", ranks=4), 0)
+
+    @needs_cores(4)
+    def test_short_results_stay_with_the_agents(self):
+        self.assertEqual(self.packets_past_the_agents("short-feeders", ranks=4), 0)
 
     def test_they_can_be_switched_off(self):
         self.enterContext(unittest.mock.patch.dict(os.environ, SLUICE_SHORTCUTS="off"))

@@ -231,7 +231,6 @@ void choose_shortcuts(Scenario& scenario, Random random) {
   ShortcutLimits& limits = scenario.datagrams.limits;
   limits.messages_to_feed = random.one_of<std::uint8_t>({1, 1, 2});
   limits.shortest_feed = 0;
-  limits.feeders_per_invitation = random.one_of<std::uint32_t>({1, 1, 2});
 }
 
 }  // namespace

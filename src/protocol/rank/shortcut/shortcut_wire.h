@@ -18,11 +18,10 @@ struct DatagramAddress {
 struct ShortcutLimits {
   // Two ranks must each have sent the other this many small messages.
   std::uint8_t messages_to_qualify = 16;
-  // A peer that only sends counts as a feeder after this many messages of at least this length, and
-  // one feeder in so many is invited. Shorter messages cost less in the agents' batches.
+  // A peer that only sends counts as a feeder after this many messages of at least this length.
+  // Shorter messages cost less in the agents' batches.
   std::uint8_t messages_to_feed = 32;
   std::size_t shortest_feed = 4 * kKiB;
-  std::uint32_t feeders_per_invitation = 3;
   std::size_t longest_payload = 32 * kKiB;
   // With how many peers a rank exchanges datagrams at a time. One that has been sent nothing for
   // `idle_after` gives its place to another.

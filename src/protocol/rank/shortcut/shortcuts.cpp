@@ -48,9 +48,7 @@ void Shortcuts::count_received(const PacketHeader& header) {
       header.amount > limits.longest_payload) {
     return;
   }
-  if (++tally.fed == limits.messages_to_feed && !is_mutual(header.source)) {
-    tally.is_chosen_feeder = ++feeders_ % limits.feeders_per_invitation == 0;
-  }
+  ++tally.fed;
 }
 
 bool Shortcuts::is_mutual(RankId peer) const {
@@ -61,7 +59,7 @@ bool Shortcuts::is_mutual(RankId peer) const {
 // Once true it stays so, since from its invitation on a Shortcut must number every packet.
 bool Shortcuts::qualifies(RankId peer) const {
   const Tally& tally = tallies_[peer];
-  if (is_mutual(peer) || tally.is_chosen_feeder) return true;
+  if (is_mutual(peer) || tally.fed == config_.limits.messages_to_feed) return true;
   return tally.sent == config_.limits.messages_to_qualify && by_peer_[peer] &&
          by_peer_[peer]->is_invited();
 }

@@ -6,7 +6,8 @@
 //
 // An agent without a core of its own also limits a collector: it receives every result for it,
 // while the collector mostly waits. So a rank that many peers keep sending longer messages, its
-// *feeders*, invites some of them to one-way shortcuts. It and its agent then share the intake.
+// *feeders*, invites the first few to one-way shortcuts. Those tend to be the ones that send most.
+// Its agent takes in the results of all the others, so the two share the intake.
 //
 // Nothing rests on a datagram's arrival. The sender keeps a copy until it is acknowledged, and at
 // any doubt repeats it through the agents, whose path remains the reliable one. This class sits
@@ -55,7 +56,6 @@ class Shortcuts {
     std::uint8_t sent = 0;
     std::uint8_t received = 0;
     std::uint8_t fed = 0;  // the longer ones among those received
-    bool is_chosen_feeder = false;
   };
 
   void count(const PacketHeader& header, std::uint8_t& messages) const;
@@ -71,7 +71,6 @@ class Shortcuts {
   std::vector<Tally> tallies_;
   std::vector<std::unique_ptr<Shortcut>> by_peer_;
   std::vector<Shortcut*> active_;
-  std::uint32_t feeders_ = 0;
 };
 
 }  // namespace sluice

@@ -1,4 +1,5 @@
-// Which envelopes may travel as datagrams, and what becomes of a datagram that is very late.
+// Which envelopes may travel as datagrams, which peers are invited to send them, and what becomes
+// of a datagram that is very late.
 #include <gtest/gtest.h>
 
 #include <cstring>
@@ -12,10 +13,9 @@ using Blob = std::vector<std::byte>;
 
 // One of two ranks. Whatever it sends waits until deliver_to() is called.
 struct End final : ShortcutWire {
+  explicit End(const ShortcutConfig& config) : self(config.self), shortcuts(config, *this) {}
   explicit End(RankId rank, std::uint32_t packets_before = 0)
-      : self(rank),
-        shortcuts({.self = rank, .ranks = 2, .limits = {.counter_origin = packets_before}}, *this) {
-  }
+      : End({.self = rank, .ranks = 2, .limits = {.counter_origin = packets_before}}) {}
 
   std::optional<Bytes> reserve_in_outbox(std::size_t bytes) override {
     reserved.resize(bytes);
@@ -112,6 +112,31 @@ TEST(Shortcuts, CarryTheEnvelopesOfCollectivesButNotThoseThatMustWakeAProgram) {
   EXPECT_FALSE(first.outbox.back().first.has(kCollectiveLane));
   first.deliver_to(second);
   EXPECT_EQ(second.received, 52);
+}
+
+TEST(Shortcuts, ACollectorInvitesItsFirstFeedersAndLeavesTheRestToItsAgent) {
+  constexpr RankId kRanks = 40;
+  const ShortcutLimits limits;
+  End collector({.self = 0, .ranks = kRanks, .invites_feeders = true});
+  const auto feed_and_acknowledge = [&](RankId feeder, int messages, std::size_t bytes) {
+    const PacketHeader result{.kind = PacketKind::kMessage, .source = feeder, .amount = bytes};
+    for (int i = 0; i < messages; ++i) {
+      collector.shortcuts.on_carried(result, Blob(bytes), [](const PacketHeader&, ConstBytes) {});
+    }
+    collector.shortcuts.reserve(feeder, 0);
+    collector.shortcuts.commit({.kind = PacketKind::kAck, .destination = feeder});
+  };
+  feed_and_acknowledge(1, limits.messages_to_feed - 1, limits.shortest_feed);
+  feed_and_acknowledge(2, limits.messages_to_feed, limits.shortest_feed - 1);
+  std::vector<RankId> first_feeders, invited;
+  for (RankId feeder = 3; feeder < kRanks; ++feeder) {
+    feed_and_acknowledge(feeder, limits.messages_to_feed, limits.shortest_feed);
+    if (first_feeders.size() < limits.most_active) first_feeders.push_back(feeder);
+  }
+  for (const auto& [header, payload] : collector.outbox) {
+    if (header.kind == PacketKind::kShortcutSetup) invited.push_back(header.destination);
+  }
+  EXPECT_EQ(invited, first_feeders);
 }
 
 }  // namespace
