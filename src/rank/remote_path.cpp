@@ -9,8 +9,7 @@ RemotePath::RemotePath(const Attachment& attachment)
       shortcuts_({.self = attachment.rank(),
                   .ranks = attachment.facts().job.shape.ranks,
                   .key = attachment.facts().shortcuts.key,
-                  .are_allowed = attachment.facts().shortcuts.are_allowed,
-                  .invites_feeders = attachment.facts().cores == shm::CoreSupply::kForRanks},
+                  .are_allowed = attachment.facts().shortcuts.are_allowed},
                  *this),
       may_open_socket_(attachment.facts().shortcuts.are_allowed) {}
 

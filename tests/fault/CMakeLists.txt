@@ -23,6 +23,7 @@ sluice_job_tests(shortcuts UnderOverflow 4)
 set_tests_properties(
   fault.shortcuts.OnLoopback.a_sleeping_rank_is_woken_by_its_datagram
   fault.shortcuts.OnLoopback.a_collector_takes_feeders_from_its_agent
+  fault.shortcuts.OnLoopback.it_does_so_although_the_agents_have_cores
   fault.shortcuts.OnTheNetwork.a_calm_network_carries_nearly_every_sum
   fault.shortcuts.OnTheNetwork.a_firewall_blocks_them_from_the_start
   fault.shortcuts.OnTheNetwork.a_firewall_blocks_them_later

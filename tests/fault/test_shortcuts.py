@@ -40,6 +40,11 @@ class OnLoopback(JobTest):
     def test_a_collector_takes_feeders_from_its_agent(self):
         self.assertGreater(self.packets_past_the_agents("feeders", ranks=4), 0)
 
+    @needs_cores(8)
+    def test_it_does_so_although_the_agents_have_cores(self):
+        report = self.run_job("partners", "feeders", ranks=4, nodes=4)
+        self.assertGreater(report["shortcut_packets"], 0)
+
     @needs_cores(4)
     def test_short_results_stay_with_the_agents(self):
         self.assertEqual(self.packets_past_the_agents("short-feeders", ranks=4), 0)

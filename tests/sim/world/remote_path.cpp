@@ -26,8 +26,7 @@ ShortcutConfig RemotePath::config() const {
           .key = shortcut_key(host_.machine().config().key),
           .limits = scenario_.limits,
           // Of the ranks without a socket, half know that from the start and half fail to open it.
-          .are_allowed = has_socket_ || self_ % 2 == 0,
-          .invites_feeders = true};
+          .are_allowed = has_socket_ || self_ % 2 == 0};
 }
 
 std::optional<Bytes> RemotePath::reserve(RankId destination, std::size_t payload_bytes) {

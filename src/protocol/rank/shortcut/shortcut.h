@@ -18,7 +18,6 @@ struct ShortcutConfig {
   ShortcutLimits limits{};
   // If not, this rank keeps no record of its peers, and ignores their invitations.
   bool are_allowed = true;
-  bool invites_feeders = false;  // see shortcuts.h
 };
 
 struct ShortcutCounters {

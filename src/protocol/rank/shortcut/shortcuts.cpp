@@ -43,9 +43,8 @@ void Shortcuts::count_received(const PacketHeader& header) {
   const ShortcutLimits& limits = config_.limits;
   Tally& tally = tallies_[header.source];
   count(header, tally.received);
-  if (!config_.invites_feeders || tally.fed == limits.messages_to_feed ||
-      header.kind != PacketKind::kMessage || header.amount < limits.shortest_feed ||
-      header.amount > limits.longest_payload) {
+  if (tally.fed == limits.messages_to_feed || header.kind != PacketKind::kMessage ||
+      header.amount < limits.shortest_feed || header.amount > limits.longest_payload) {
     return;
   }
   ++tally.fed;

@@ -4,10 +4,10 @@
 // two of them have no core. That is most of the time of a dot product or a halo exchange. So two
 // ranks that keep sending each other small messages open a *shortcut*.
 //
-// An agent without a core of its own also limits a collector: it receives every result for it,
-// while the collector mostly waits. So a rank that many peers keep sending longer messages, its
-// *feeders*, invites the first few to one-way shortcuts. Those tend to be the ones that send most.
-// Its agent takes in the results of all the others, so the two share the intake.
+// One agent also limits a collector: it receives every result for it, while the collector mostly
+// waits. So a rank that many peers keep sending longer messages, its *feeders*, invites the first
+// few to one-way shortcuts. Those tend to be the ones that send most. Its agent takes in the
+// results of all the others, so the two share the intake.
 //
 // Nothing rests on a datagram's arrival. The sender keeps a copy until it is acknowledged, and at
 // any doubt repeats it through the agents, whose path remains the reliable one. This class sits

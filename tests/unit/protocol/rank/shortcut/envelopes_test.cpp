@@ -117,7 +117,7 @@ TEST(Shortcuts, CarryTheEnvelopesOfCollectivesButNotThoseThatMustWakeAProgram) {
 TEST(Shortcuts, ACollectorInvitesItsFirstFeedersAndLeavesTheRestToItsAgent) {
   constexpr RankId kRanks = 40;
   const ShortcutLimits limits;
-  End collector({.self = 0, .ranks = kRanks, .invites_feeders = true});
+  End collector({.self = 0, .ranks = kRanks});
   const auto feed_and_acknowledge = [&](RankId feeder, int messages, std::size_t bytes) {
     const PacketHeader result{.kind = PacketKind::kMessage, .source = feeder, .amount = bytes};
     for (int i = 0; i < messages; ++i) {
