@@ -69,6 +69,7 @@ The *starting design* is the sketch on paper from which the project began.
 | [lost-wake-ups](lost-wake-ups.md) | running jobs without the timers that would hide one; a counter that wrapped |
 | [rank-on-every-core](rank-on-every-core.md) | small messages when the agent has no core; binding |
 | [sharing-the-intake](sharing-the-intake.md) | a trace of the light main job; a collector and its agent side by side; couriers in an allreduce |
+| [feeders-and-fragments](feeders-and-fragments.md) | which feeders a collector invites; datagrams that are longer than the MTU |
 | [latency](latency.md) | the cost of one message; epoll or io_uring |
 | [large-messages](large-messages.md) | one copy or two, and streaming between machines |
 | [connections](connections.md) | large messages from rank to rank; draining them; collectives that use them |
