@@ -67,8 +67,8 @@ with a header of 16 bytes each. The protocol above is unchanged: the tag covers 
 Alone, this took the light main job with an MTU of 1,500 from 925 (916 to 928) to 675 (624 to 692). With `UDP_GRO` off it took 681 (653 to 722). Loopback passes a train whole, which flatters it,
 so the last table also has a row in which the kernel had to send every packet singly, for TCP too.
 
-**None of this has run on a real network.** There, halos and results that used to travel by TCP now leave as bursts of UDP, whose only congestion control is the window and a second's pause after a loss.
-One lost fragment of up to 28 holds its message up for as much as 20 ms. `--shortcuts off` avoids that.
+Halos and results that used to travel by TCP now leave as bursts of UDP, whose only congestion control is the window and a second's pause after a loss.
+One lost fragment of up to 28 holds its message up for as much as 20 ms. So we also [tried it on a real network](#on-four-real-machines), with and without loss.
 
 ## The result
 
@@ -102,6 +102,24 @@ The last two rows may show the cost of `recvmsg` in place of `recv`. The allredu
 
 With an overflow in every step, 32 ranks as 4 nodes, the step took 105 ms before and 106 after, and 2.6% of the bytes were resent in both. The median recovery took 1.0 ms in both.
 The longest of each of four runs took 1.3 to 2.1 ms before and **1.2 to 4.5 ms after.** With 16 as 16 the longest took 2.9 to 3.8 ms and 3.3 to 4.2. Such a flood repeats about three times as many datagrams as before.
+
+## On four real machines
+
+These were virtual machines of four cores each, with a rank on every core, an MTU of 1,500 bytes and a round trip of 2 ms or more. The builds before and after
+the three changes took turns, for 2.5 s each, and every byte was checked. A cell lists the mean step of each turn, in ms. We ran neither a peer nor netfloor beside them.
+
+| | before | after | speed ratio in each turn |
+|---|---|---|---|
+| light main job | 7.4, 6.8, 7.5, 8.8 | 6.6, 6.3, 6.4, 8.5 | 1.14, 1.08, 1.17, 1.04 |
+| main job with four times the results | 14.4, 14.8, 14.5, 15.9 | 13.8, 13.8, 14.4, 14.8 | 1.04, 1.07, 1.01, 1.07 |
+| light main job, one packet in 1,000 lost | 15.5, 13.4, 14.4 | 16.7, 16.3, 16.2 | **0.93, 0.82, 0.89** |
+| four times the results, with that loss | 34.4, 32.1, 32.6 | 33.3, 32.4, 38.6 | 1.03, 0.99, **0.84** |
+
+So the gain survives a real network, though it is smaller, and loss turns it into a cost. Such a loss doubles the step of either build, so a cluster that has it
+needs mending anyway. We kept the changes for that reason.
+
+A review left one doubt that we have not measured. The socket's send buffer is the kernel's default of 208 KiB, which is less than one window. Behind a slow network card, a long
+burst can be refused, and its shortcut then pauses for a second.
 
 ## What lost
 

@@ -28,6 +28,7 @@ set_tests_properties(
   fault.shortcuts.OnTheNetwork.a_firewall_blocks_them_from_the_start
   fault.shortcuts.OnTheNetwork.a_firewall_blocks_them_later
   fault.shortcuts.OnTheNetwork.messages_longer_than_the_mtu_travel_in_fragments
+  fault.shortcuts.OnTheNetwork.fragments_that_arrive_as_one_read_are_told_apart
   fault.shortcuts.OnTheNetwork.a_stranger_sends_garbage_replays_and_forgeries
   fault.shortcuts.OnTheNetwork.loss_duplication_reordering_corruption_and_resets
   PROPERTIES PROCESSORS ${whole_machine} LABELS whole_machine COST 0)

@@ -114,6 +114,10 @@ class OnTheNetwork(JobTest):
         self.assertGreater(report["shortcut_packets"] - report["shortcut_repeats"],
                            report["messages_delivered"] / 10)
 
+    def test_fragments_that_arrive_as_one_read_are_told_apart(self):
+        self.network.pass_bundles_whole()
+        self.test_messages_longer_than_the_mtu_travel_in_fragments()
+
     def test_a_firewall_blocks_them_from_the_start(self):
         self.network.block_datagrams()
         self.start("mixed")

@@ -73,6 +73,11 @@ class Network:
         """What to put before a command to run it on a machine."""
         return ["nsenter", f"--net=/proc/{self.holders[machine].pid}/ns/net"]
 
+    def pass_bundles_whole(self):
+        """Receivers then get many packets at once, as from a network card that merges them."""
+        for machine in self.machines:
+            run(*self.on(machine), "ip", "link", "set", "eth0", "gso_max_segs", "65535")
+
     def _nft(self, script):
         return run("nft", "-f", "-", script=script + "\n")
 
