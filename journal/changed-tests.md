@@ -286,7 +286,7 @@ That reviewer made the tightenings of D1, D5, S7, S10 and V1, and two changes to
 
 | | Change | Verdict |
 |---|---|---|
-| F1 | Five scenarios of the audit failed because `meddler.py` crashed. It captured a whole train of fragments from a virtual link, and could not send on a frame that was longer than the MTU. It now splits the train as a network card would, and plays its tricks on each fragment. No assertion changed | Not yet reviewed. |
+| F1 | Five scenarios of the audit failed because `meddler.py` crashed. It captured a whole train of fragments from a virtual link, and could not send on a frame that was longer than the MTU. It now splits the train as a network card would, and plays its tricks on each fragment. No assertion changed | **Sound.** The tool crashed before anything was judged. A datagram that fits the MTU meets the same tricks as before, and a fragment can now be lost or altered by itself, which is harder. |
 
 ## Changes to the fault tests for a host that stalls
 
@@ -294,12 +294,12 @@ That reviewer made the tightenings of D1, D5, S7, S10 and V1, and two changes to
 
 | | Change | Verdict |
 |---|---|---|
-| H1 | The cuts of 11.5 s that must be fatal now last longer by any time for which the whole host stands still (over 0.35 s at once). These are the five tests whose names end in `cut_too_long`, `cut_while_nothing_is_sent`, `a_cut_is_fatal_although_the_links_were_idle`, and the audit's long cuts. On a host that does not stall, the kernel still ends the cut after exactly 11.5 s. The 30 s still count from its start | Not yet reviewed. |
-| H2 | The audit's `many-patterns` polls until it finds its message, where it gave up after 8 s. **Only the 60 s for the whole job now limit it.** The unit tests of `polling_test.cpp` still limit the number of round trips, without a clock | Not yet reviewed. |
-| H3 | The audit judges a pause by the length that it was meant to have. A pause of 9.5 s that a late harness made 10 s long used to crash the checker, and must now be survived | Not yet reviewed. |
-| H4 | The fault tests that wait for a failed job's processes to end know them by their start times too, as in 16 | Not yet reviewed. |
-| H5 | Seven tests of `test_shortcuts.py` that count datagrams or limit the time of a step run with the machine to themselves. No assertion changed | Not yet reviewed. |
-| H6 | Each job of libfabric's test of memory gets 400 s instead of 120 s before it is taken to hang. Its workload and its limit on memory are unchanged | Not yet reviewed. |
+| H1 | The cuts of 11.5 s that must be fatal now last longer by any time for which the whole host stands still (over 0.35 s at once). These are the five tests whose names end in `cut_too_long`, `cut_while_nothing_is_sent`, `a_cut_is_fatal_although_the_links_were_idle`, and the audit's long cuts. On a host that does not stall, the kernel still ends the cut after exactly 11.5 s. The 30 s still count from its start | **The old tests were true to P6, and it was P6 that said too much; it is corrected, and one exact cut is restored.** A machine that sleeps across the limit cannot tell 9.5 s from 11.5 s, so "always fatal" cannot be kept. But the runtime also leaves out short pauses in mid-cut, where it could tell. That is a choice, and the README now names the exception. Against that promise the new tests are as strict but for one gap: they also lengthen the cut if only the test's own process was held up. So `a_cut_is_fatal_although_the_links_were_idle` again cuts for exactly 11.5 s, as the simulator does. |
+| H2 | The audit's `many-patterns` polls until it finds its message, where it gave up after 8 s. **Only the 60 s for the whole job now limit it.** The unit tests of `polling_test.cpp` still limit the number of round trips, without a clock | **Too loose; restored.** The 8 s had found [a real fault](../docs/audit.md#findings), number 14, which only made polling slow, and the unit tests have no clock to see that. `many-patterns` has its 8 s again. In `make test` it has the machine to itself, and the form without a limit runs among the other tests as `many-patterns-patiently`. Only `make audit` now holds the 8 s beside other jobs. |
+| H3 | The audit judges a pause by the length that it was meant to have. A pause of 9.5 s that a late harness made 10 s long used to crash the checker, and must now be survived | **Sound.** The old checker crashed and judged nothing. A pause that overran must now be survived, which is more than P6 asks. A fatal pause is judged as before. Only a pause that overran by 2 s would be judged wrongly, and the checker would then complain of a sound job. |
+| H4 | The fault tests that wait for a failed job's processes to end know them by their start times too, as in 16 | **As strict.** A process that stays keeps its start time. One whose start was never noted raises an error, and is not taken for dead. |
+| H5 | Seven tests of `test_shortcuts.py` that count datagrams or limit the time of a step run with the machine to themselves. No assertion changed | **Sound, with a remainder.** These limits are there to show that a step does not wait for a repeat, which a quiet host shows best. Two newer tests have joined them, for the same reason. Faults of datagrams on a busy host are left to `UnderOverflow` and the audit, which still share it. |
+| H6 | Each job of libfabric's test of memory gets 400 s instead of 120 s before it is taken to hang. Its workload and its limit on memory are unchanged | **Right for memory, but it removed the only limit on libfabric's pace; added.** 120 s allowed 8 ms for each round of eight reads, and 400 s allow 27 ms, which would hide a wait for a timer, as in 17. A new test, `Pace`, has a tenth of the transfers and a tenth of the old limit, and the machine to itself. For the test of memory the 400 s are only a guard against hangs, and no promise rests on them. |
 
 ## Changes to the other tests for a crowded host
 
@@ -307,26 +307,26 @@ That reviewer made the tightenings of D1, D5, S7, S10 and V1, and two changes to
 
 | | Change | Verdict |
 |---|---|---|
-| L1 | `FrozenSender`'s jobs get fewer cores than they have ranks, so these tests no longer see ranks that spin. The release build keeps its 8 s. **The sanitizers get 60 s,** with a silence limit of two minutes, and the machine stays frozen throughout | Not yet reviewed. |
-| L2 | The stopwatch's long stop has 3 s instead of 1 s between the cue and the burst, the collector is late by 3 s instead of 1 s, and the pause lasts 6 s instead of 3. No assertion changed | Not yet reviewed. |
-| L3 | The series' tests allow a case 150 s without output instead of 25 to 60, and 400 s in all instead of 200. A cued round of the stopwatch lasts until its pause has ended. No assertion changed | Not yet reviewed. |
-| L4 | Under a sanitizer, the limits after which a job is taken to hang are doubled: those of `run_job`, and ctest's in `mpi/` and `e2e/`. ScaLAPACK's jobs get 240 s, as BLACS's do, instead of 120 | Not yet reviewed. |
-| L5 | In the launch tests, MPICH's `mpiexec` reads an open pipe instead of `/dev/null`, and one warning of Open MPI's `mpirun` about its own `setpgid` is ignored | Not yet reviewed. |
-| L6 | `reduction_user_operators` computes its expected values with `MPI_Reduce_local` for the first 4,000 items, and calls the operation itself for the rest. Every item is still compared | Not yet reviewed. |
-| L7 | `ClosedJoin`'s cut ends when the three notices have appeared, instead of after 17 s. They must appear within 25 s, before the second round of notices is due | Not yet reviewed. |
-| L8 | In `file_limits`, the rank that crashes first hears from each of the others that its open has returned | Not yet reviewed. |
-| L9 | The tests of the report wait until both senders have sent everything | Not yet reviewed. |
-| L10 | The ports that tests choose are 16 apart | Not yet reviewed. |
+| L1 | `FrozenSender`'s jobs get fewer cores than they have ranks, so these tests no longer see ranks that spin. The release build keeps its 8 s. **The sanitizers get 60 s,** with a silence limit of two minutes, and the machine stays frozen throughout | **Too loose; restored beside the new form.** A rank that spins takes other paths through the library, and the old test was right to cover them. `FrozenSenderWithCores` runs the old jobs with the old 8 s, and has the machine to itself. **The sanitizers' 60 s are sound:** the machine is frozen until the others' messages are in, so any wait for it still fails, and the release build holds the time. The sanitizers run both forms. That spinning ranks are several times slower on a crowded host is the runtime's weakness, and is not cured. |
+| L2 | The stopwatch's long stop has 3 s instead of 1 s between the cue and the burst, the collector is late by 3 s instead of 1 s, and the pause lasts 6 s instead of 3. No assertion changed | **The longer lead is sound, but the longer stop loosened two checks; tightened.** The stop grew from 2 s to 3 s, so a stopwatch that saw only a fifth of it would have passed. It must now prove 750 ms instead of 500, and must catch a report of 600 ms instead of 400. Those are the old shares. |
+| L3 | The series' tests allow a case 150 s without output instead of 25 to 60, and 400 s in all instead of 200. A cued round of the stopwatch lasts until its pause has ended. No assertion changed | **Sound for the sanitizers; restored for the release build.** These limits only guard against hangs, but the reason given was TSan's slowness, and in the release build 25 s of silence would be a fault. The longer round mends a real fault of the benchmark. But a round whose pause never came would have lasted over 2 s too, and passed. In the release build it must now end before its 30 s of waiting are over. |
+| L4 | Under a sanitizer, the limits after which a job is taken to hang are doubled: those of `run_job`, and ctest's in `mpi/` and `e2e/`. ScaLAPACK's jobs get 240 s, as BLACS's do, instead of 120 | **Sound for the sanitizers; ScaLAPACK's limit is restored.** A sanitized job is there to find bad accesses and races, and its limit asserts no promise. The release build runs the same jobs with the old limits. ScaLAPACK's was raised in the release build too, where its tests took 8 to 18 s in a whole run. It has 120 s again, and so 240 under a sanitizer. |
+| L5 | In the launch tests, MPICH's `mpiexec` reads an open pipe instead of `/dev/null`, and one warning of Open MPI's `mpirun` about its own `setpgid` is ignored | **Sound.** Both are races within the other launcher. The pattern matches that one line of `mpirun`'s, and any other output or exit code still fails. |
+| L6 | `reduction_user_operators` computes its expected values with `MPI_Reduce_local` for the first 4,000 items, and calls the operation itself for the rest. Every item is still compared | **As strict.** The collectives get the same vectors, and their expected values now depend less on the library. The calls of `MPI_Reduce_local` that were dropped each had one item, like the thousands that remain. |
+| L7 | `ClosedJoin`'s cut ends when the three notices have appeared, instead of after 17 s. They must appear within 25 s, before the second round of notices is due | **Too loose; restored.** A notice that came 9 s late would have passed, and the join had to outlast a cut of only 15 s. The old test had never failed, even under overload. |
+| L8 | In `file_limits`, the rank that crashes first hears from each of the others that its open has returned | **Sound.** The test is of a crash during the write, and that is now certain. No check changed. |
+| L9 | The tests of the report wait until both senders have sent everything | **Sound.** The checks always took for granted that both senders had sent everything. None changed. |
+| L10 | The ports that tests choose are 16 apart | **Sound.** It changes no job and no check. |
 
 ## Changes made when a collector began to invite every feeder
 
-No test had failed by chance. These asserted the old rule, that one feeder in three is invited. Nobody else has checked them yet.
+No test had failed by chance. These asserted the old rule, that one feeder in three is invited.
 
-| Test | Change |
-|---|---|
-| `shortcuts.OnLoopback`, one of three feeders | It now demands that feeders use datagrams, with no upper bound. What bounds them now is the number of places, and a new unit test asserts exactly which feeders get one. |
-| `shortcuts.OnLoopback`, two feeders stay with the agents | Two feeders are now invited. It is replaced by the same job with results of under 4 KiB, which must still send no datagram. |
-| the simulator's scenarios | They no longer draw the share of feeders to invite. Two thirds of them already invited all. No other draw has moved. |
+| Test | Change | Verdict |
+|---|---|---|
+| `shortcuts.OnLoopback`, one of three feeders | It now demands that feeders use datagrams, with no upper bound. What bounds them now is the number of places, and a new unit test asserts exactly which feeders get one. | **Sound.** The upper bound stated the old rule. The lower one is unchanged, and the unit test is more exact than a count of packets was. |
+| `shortcuts.OnLoopback`, two feeders stay with the agents | Two feeders are now invited. It is replaced by the same job with results of under 4 KiB, which must still send no datagram. | **Sound.** It still shows that a collector does not invite everyone who sends. The unit test holds the length and the count to the byte and the message. |
+| the simulator's scenarios | They no longer draw the share of feeders to invite. Two thirds of them already invited all. No other draw has moved. | **Sound.** The setting is gone from the runtime, and its draw was the last of its stream. Half of the seeds have only one or two places, so some feeders still go uninvited. |
 
 ## The reviewers' own changes
 
@@ -346,4 +346,16 @@ a fault. The further question was whether a sound system could now fail by chanc
 
 | | Change | Verdict |
 |---|---|---|
-| K1 | `sluice check` on TCP now fails if over 16 MB went through the agents, which a stall of 1 s on the host can cause. Three tests (`launch/test_check.py`, `launch/test_slurm.py` and `packaging`) demanded that it exits with 0. They now demand that some bytes went by TCP, which is all that 0 used to mean, and that the exit code agrees with the printed figures. None had failed | Not yet checked by anyone else. |
+| K1 | `sluice check` on TCP now fails if over 16 MB went through the agents, which a stall of 1 s on the host can cause. Three tests (`launch/test_check.py`, `launch/test_slurm.py` and `packaging`) demanded that it exits with 0. They now demand that some bytes went by TCP, which is all that 0 used to mean, and that the exit code agrees with the printed figures. None had failed | **As strict as the old tests were, but none demanded that the command ever approves; added.** A runtime that always fell back on the agents would have passed all three. A new test in `e2e/test_large.py` has the machine to itself, and demands 0 and no complaint. |
+
+## Other changes from 781be85 to a4fbd52
+
+The reviewer of F1, H1 to H6, L1 to L10, K1 and the feeders' tests wrote none of them, and read every other change to the older tests in this range.
+
+| | Change | Verdict |
+|---|---|---|
+| M1 | The two tests of idle processor time have the machine to themselves, after they measured 1.09% and 1.08% beside compilers (578f56b) | **Sound, with a remainder.** The limit and the workload are unchanged, and a process that polls or wakes too often fails on a quiet host too. But the failure was a true measurement: beside compilers on a virtual machine, an idle agent can be charged a little over 1%. |
+| M2 | The unit tests of tags call `portable_gmac` with a nonce, where they called `openssl_gmac` (07187e0) | **As strict.** The two functions became one. The implementations are now also compared with random nonces. |
+| M3 | The soak's length can be set, and its looks are spaced to match (6de093f) | **As strict.** The default gives the old steps, the old 0.5 s and the old limits. |
+| M4 | On real machines, a run that the checker cannot judge no longer ends the check of all runs (5ff4046) | **As strict.** That run counts as a complaint, so the check still fails. |
+| M5 | The audit's `assembly` can run without a shared file system, with shorter blocks, and a load stops when a flag says that time is up (5ff4046) | **No older scenario changed.** Only the new programs for real machines use either. |

@@ -118,6 +118,23 @@ for a job to start, if it was to print the notice that is due after 15 s.
 
 Stopping processes is a poor imitation of a stall for `srun` and `mpirun`, which announce each SIGCONT and pass it on. We ran those under load only.
 
+## What the review put back
+
+[A reviewer](changed-tests.md#changes-to-the-fault-tests-for-a-host-that-stalls) found that several of these changes would hide a runtime that is slow, or
+had dropped a case. The loads that prompted them were two to four times what the suite causes. So the old demands are back, and a host that overloaded can fail them.
+
+| Test | Demands again | Can fail a sound runtime if |
+|---|---|---|
+| `a_cut_is_fatal_although_the_links_were_idle` | that a cut of exactly 11.5 s is fatal | the host stalls for 0.6 s during the cut |
+| the audit's `many-patterns` | its message within 8 s | each of about 10,000 round trips waits for a core |
+| libfabric's `Pace` | the old pace of the test of memory | each round of reads waits for a core |
+| `FrozenSenderWithCores` | the others' messages within 8 s, with ranks that spin | other programs keep those ranks' cores busy |
+| `sluice_check_approves_of_a_sound_path` | an exit code of 0 | a rank stands still for 1 s |
+| `ClosedJoin` | the notices within a cut of 17 s | a job takes over 2 s to start |
+| the series and ScaLAPACK, in the release build | their old guards against hangs | they run several times slower than beside the rest of the suite |
+
+The second to the fifth have the machine to themselves, which adds about 17 s to `make test`.
+
 ## What still rests on time
 
 Some tests cannot be freed of time, because the behaviour that they check is defined by it. A process that stood still for

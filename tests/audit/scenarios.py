@@ -144,6 +144,7 @@ CORNERS = {
         Job(ranks=4, machines=2, program="flood", pool=64 * MIB, send_limit=16 * MIB)
     ),
     "many-patterns": Scenario(Job(ranks=4, program="many-patterns")),
+    "many-patterns-patiently": Scenario(Job(ranks=4, program="many-patterns-patiently")),
     "stopped-receiver": Scenario(
         Job(ranks=4, machines=2, program="stopped-receiver", send_limit=16 * MIB)
     ),

@@ -21,7 +21,7 @@ class Promises(unittest.TestCase):
             "starvation-probing",
             "starvation-matching",
             "deep-backlog",
-            "many-patterns",
+            "many-patterns-patiently",
             "buffering",
             "buffering-strict",
             "flood",
@@ -53,3 +53,8 @@ class Promises(unittest.TestCase):
         if not network.is_possible() or len(os.sched_getaffinity(0)) < 2:
             self.skipTest("these need network namespaces, and two cores for a machine")
         self.assert_kept("libfabric-net-half-a-read", "libfabric-rxm-half-a-read")
+
+
+class InTime(unittest.TestCase):
+    def test_polling_finds_its_message(self):
+        self.assertTrue(audit(["many-patterns"], jobs=1))

@@ -29,20 +29,23 @@ class FreezingTest(JobTest):
 
 
 class FrozenSender(FreezingTest):
+    def cores_for(self, ranks):
+        """Ranks that each have a core spin while they wait, which is slow on a host that is busy."""
+        cores = sorted(os.sched_getaffinity(0))
+        return random.sample(cores, min(len(cores), ranks - 1))
+
     def collect(self, scene, order, ranks, nodes, frozen, cut_off=None, pool=256 * KIB,
                 before_overflow=False):
         """Freezes the agents of the ranks `frozen`, after which `cut_off` cannot reach rank 0."""
         cut_off = cut_off or frozen
         for flag in self.scratch.iterdir():
             flag.unlink()
-        # Ranks that each have a core spin while they wait, which is slow on a host that is busy.
-        cores = sorted(os.sched_getaffinity(0))
-        fewer_than_ranks = random.sample(cores, min(len(cores), ranks - 1))
+        cores = self.cores_for(ranks)
         job = subprocess.Popen(
             sluice_run("e2e_frozen", scene, order, cut_off.start, cut_off.stop, ranks=ranks,
                        local_nodes=nodes, pool=pool, silence_limit=SILENCE_LIMIT),
             cwd=self.scratch, stdin=subprocess.DEVNULL,
-            preexec_fn=lambda: os.sched_setaffinity(0, fewer_than_ranks))
+            preexec_fn=lambda: os.sched_setaffinity(0, cores))
         self.await_all("ready", ranks)
         if scene == "posted" or before_overflow:
             # The requests for credit are then answered only after the freeze.
@@ -87,6 +90,16 @@ class FrozenSender(FreezingTest):
 
     def test_having_offered_a_message(self):
         self.collect("clogged", "any", ranks=24, nodes=3, frozen=range(8, 16))
+
+
+class FrozenSenderWithCores(FrozenSender):
+    """The same jobs, for those in which every rank can have a core, and so spins."""
+
+    def cores_for(self, ranks):
+        cores = os.sched_getaffinity(0)
+        if len(cores) < ranks:
+            self.skipTest("FrozenSender has run this job just so")
+        return cores
 
 
 class FrozenRelay(FreezingTest):

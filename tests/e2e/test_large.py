@@ -1,6 +1,8 @@
 """Large messages arrive whole where the kernel forbids reading them from their sender (P1)."""
 
-from job_test import JobTest
+import subprocess
+
+from job_test import SLUICE, JobTest
 
 
 class Fallback(JobTest):
@@ -9,3 +11,11 @@ class Fallback(JobTest):
             for nodes in (1, 2):
                 with self.subTest(mode=mode, nodes=nodes):
                     self.run_job("e2e_large", mode, ranks=6, nodes=nodes, seconds=60)
+
+
+class Check(JobTest):
+    def test_sluice_check_approves_of_a_sound_path(self):
+        """The other tests of this command share the host, and so must accept a fallback."""
+        check = subprocess.run([SLUICE, "check"], cwd=self.scratch, text=True, timeout=120,
+                               stdin=subprocess.DEVNULL, capture_output=True, check=False)
+        self.assertEqual((check.returncode, check.stderr), (0, ""), check.stdout)

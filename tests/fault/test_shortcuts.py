@@ -156,9 +156,10 @@ class OnTheNetwork(JobTest):
         self.finish()
 
     def test_a_cut_is_fatal_although_the_links_were_idle(self):
+        """This cut is never made longer, so a host that stalls for 0.6 s can fail the test."""
         self.start("sums")
         deadline = time.monotonic() + 30
-        self.network.cut_while_awake([1], FATAL_S, others=[2])
+        self.network.cut([1], FATAL_S, others=[2])
         self.assertNotIn(0, [each.wait(deadline - time.monotonic()) for each in self.launchers])
         self.assertIn("job-fatal error", self.log())
 

@@ -69,16 +69,12 @@ class ClosedLink(ColdNetwork):
 class ClosedJoin(ColdNetwork):
     def test_the_join_says_whom_it_waits_for(self):
         subject()
-        self.network.cut([2], 600)
+        self.network.cut([2], 17)
         runs, hosted_job = self.join(7000), self.hydra()
-        notices = ((runs[0], "the join waits for machine 2"), (runs[2], "waits for machine 0"),
-                   (hosted_job, "the join waits for machine 2"))
-        # They are due after 15 s, and again after 30.
-        processes.wait_until(lambda: all(words in run.err for run, words in notices), 25,
-                             "the first notices")
-        self.network.end_cuts()
         for each in (runs, [hosted_job]):
             self.assert_ran(each)
+            self.assertIn("the join waits for machine 2", each[0].err)
+        self.assertIn("waits for machine 0", runs[2].err)
 
 
 class SlowGreeting(LaunchTest):

@@ -12,7 +12,8 @@ sluice_job_tests(libfabric Reads 2)
 sluice_job_tests(libfabric MainJob 4)
 sluice_job_tests(libfabric Processes 4)
 sluice_job_tests(libfabric OnTheNetwork 4)
-if(NOT SLUICE_SANITIZE)  # a sanitizer holds on to memory that has been freed
+if(NOT SLUICE_SANITIZE)  # a sanitizer is slow, and holds on to memory that has been freed
+  sluice_job_tests(libfabric Pace ${whole_machine})
   sluice_job_tests(libfabric Memory 4)
   set_tests_properties(libfabric.libfabric.Memory.flat_over_100000_transfers
                        PROPERTIES TIMEOUT 900 COST ${starts_first})

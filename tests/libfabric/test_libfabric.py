@@ -165,6 +165,13 @@ class Reads(LibfabricTest):
         (self.scratch / "concealed").unlink()
 
 
+class Pace(LibfabricTest):
+    @for_each_provider
+    def test_10000_transfers_within_12_seconds(self):
+        """Reads that each waited for a timer would still be right, but would not end in time."""
+        self.scene("many", 10_000, seconds=12)
+
+
 class Memory(LibfabricTest):
     @for_each_provider
     def test_flat_over_100000_transfers(self):

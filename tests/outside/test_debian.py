@@ -70,8 +70,7 @@ LARGER_INPUTS = {
 
 class ScaLapack(JobTest):
     def factorize(self, tester, input_name, text, passes, prefix=(), **options):
-        report = self.run_job(*prefix, TESTERS / tester, ranks=4, files={input_name: text},
-                              seconds=240, **options)
+        report = self.run_job(*prefix, TESTERS / tester, ranks=4, files={input_name: text}, **options)
         self.assertRegex(report["output"], rf"\b{passes} tests completed and passed")
         self.assertRegex(report["output"], r"\b0 tests completed and failed")
         return report

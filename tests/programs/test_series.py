@@ -7,11 +7,12 @@ import tempfile
 import unittest
 from pathlib import Path
 
-from job_test import BUILD, SLUICE, SOURCE
+from job_test import BUILD, SANITIZED, SLUICE, SOURCE
 
 SCALE = SOURCE / "bench/scale"
 MACHINES = 3
-PATIENCE = ("--patience", "150")  # under TSan on a busy host, a storm's step can take half a minute
+# Under TSan on a busy host, a storm's step can take half a minute.
+PATIENCE, SECONDS = (("--patience", "150"), 400) if SANITIZED else ((), 200)
 
 
 def main_job(*options):
@@ -26,7 +27,7 @@ class Series(unittest.TestCase):
             results = Path(folder) / "results.jsonl"
             subprocess.run([sys.executable, SCALE / "series.py", "--build", BUILD, "--local", *PATIENCE,
                             "--machines", str(MACHINES), "--length", "0.01", "--output", folder,
-                            "startup", "incast-prefilled", "storm", "plain"], check=True, timeout=400)
+                            "startup", "incast-prefilled", "storm", "plain"], check=True, timeout=SECONDS)
             kinds = [json.loads(line)["kind"] for line in results.read_text().splitlines()]
             tables = subprocess.check_output([sys.executable, SCALE / "tables.py", results], text=True)
         self.assertEqual(kinds, ["startup", "incast-prefilled", "storm", "plain"])
@@ -40,12 +41,14 @@ class Series(unittest.TestCase):
                 [sys.executable, SCALE / "series.py", "--series", "recovery", "--build", BUILD, *PATIENCE,
                  "--old-build", BUILD, "--rules", "default,old", "--local", "--machines", str(MACHINES),
                  "--length", "0.01", "--turns", "2", "--paused", "1", "--pause-seconds", "2",
-                 "--output", folder, "incast", "paused-*-default"], text=True, timeout=400)
+                 "--output", folder, "incast", "paused-*-default"], text=True, timeout=SECONDS)
             records = [json.loads(line) for line in results.read_text().splitlines()]
             tables = subprocess.check_output([sys.executable, SCALE / "tables.py", results], text=True)
         self.assertEqual([record["rule"] for record in records], ["default", "old"] * 2 + ["default"])
         self.assertGreater(records[-1]["stopwatch"]["freezes_per_machine_minute"], 0)
         self.assertGreater(records[-1]["stopwatch"]["seconds"], 2)
+        if not SANITIZED:  # a round whose pause never comes waits for it for 30 s
+            self.assertLess(records[-1]["stopwatch"]["seconds"], 30)
         self.assertRegex(lines, r"all 2 of incast-3 old: \d+ recoveries")
         self.assertRegex(tables, r"\| incast \| 3 \| old \|")
         self.assertRegex(tables, r"Timed from outside(.|\n)*\| paused \| 3 \| default \| 1 \|")

@@ -52,7 +52,7 @@ class Stopwatch(JobTest):
         processes.send_signal(paused, signal.SIGCONT)
 
         [seen] = self.rounds_of(job)
-        self.assertGreater(seen["running"]["at_least_ms"], 500)
+        self.assertGreater(seen["running"]["at_least_ms"], 750)
         self.assertGreater(seen["strict"]["end_to_end_ms"], seen["strict"]["at_least_ms"])
         # A paused machine stops only once it has woken, and so need not overlap with the other one.
         self.assertGreaterEqual(round(seen["common_instant_share"] * MACHINES), MACHINES - len(PAUSED))
@@ -60,7 +60,7 @@ class Stopwatch(JobTest):
         self.assertEqual(honest.returncode, 0, honest.stdout + honest.stderr)
 
         def shorten(report):
-            report["latest_recoveries"] = [each | {"began_ms": 0, "total_ms": 400, "strict_ms": 400}
+            report["latest_recoveries"] = [each | {"began_ms": 0, "total_ms": 600, "strict_ms": 600}
                                            for each in report["latest_recoveries"]]
 
         for doctor, verdict in ((shorten, "BELOW"),

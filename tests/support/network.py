@@ -109,9 +109,6 @@ class Network:
                 print(f"the host stalled for {gap:.2f} s, so the cut lasts that much longer")
                 self.cut(side, end - last, alone=True, **directions)
 
-    def end_cuts(self):
-        self._nft("flush set bridge faults cuts")
-
     def drop_long_packets(self, seconds):
         """Everywhere, so that handshakes pass and data does not. The kernel times it exactly."""
         senders = ", ".join(f"{address(machine)} timeout {seconds * 1000:.0f}ms"

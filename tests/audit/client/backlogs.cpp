@@ -2,6 +2,8 @@
 #include <signal.h>
 #include <unistd.h>
 
+#include <cmath>
+
 #include "lane.h"
 #include "programs.h"
 #include "record.h"
@@ -14,12 +16,36 @@ constexpr double kPatienceSeconds = 8;
 void barrier() { CHECKED(MPI_Barrier, MPI_COMM_WORLD); }
 
 // One of the tags has a message, which waits at its sender. Finding it takes a random number of
-// round trips, about as many as there are tags, so the only limit is that the job must end.
-void poll_in_turn(Lane& lane, int tags, bool matching) {
-  for (bool found = false; !found;) {
+// round trips, about as many as there are tags.
+void poll_in_turn(Lane& lane, int tags, bool matching, double seconds) {
+  bool found = false;
+  for (const double end = now() + seconds; !found && now() < end;) {
     for (int tag = 0; !found && tag < tags; ++tag) {
       found = (matching ? lane.poll_and_match({.tag = tag}) : lane.poll_and_receive({.tag = tag}))
                   .has_value();
+    }
+  }
+  record_fact("P2", "polling_found_its_message", found, 1, 1);
+  if (!found) lane.receive({});
+}
+
+void poll_many_patterns(double seconds) {
+  constexpr int kClogging = 100;
+  Lane lane("polled", kSmallestMessage);
+  Lane clog("clog", 4 * kKiB);
+  int step = 0;
+  for (const int tags : {300, 10'000}) {
+    for (const bool matching : {false, true}) {
+      record_step(++step);
+      for (int i = 0; world.rank != 0 && i < kClogging; ++i) {
+        clog.send(0, 0, 4 * kKiB, Mode::kNonblocking);
+      }
+      barrier();
+      if (world.rank == world.size - 1) lane.send(0, tags / 2, kSmallestMessage);
+      if (world.rank == 0) poll_in_turn(lane, tags, matching, seconds);
+      for (int i = 0; world.rank == 0 && i < kClogging * (world.size - 1); ++i) clog.receive({});
+      clog.wait_for_all();
+      barrier();
     }
   }
 }
@@ -84,26 +110,9 @@ void starve_by_probing(bool matching, int flood_length, int quiet_length) {
 void run_probing_starvation() { starve_by_probing(false, kSmallestMessage, 64 * kKiB); }
 void run_matching_starvation() { starve_by_probing(true, 4000, kSmallestMessage); }
 
-void run_many_patterns() {
-  constexpr int kClogging = 100;
-  Lane lane("polled", kSmallestMessage);
-  Lane clog("clog", 4 * kKiB);
-  int step = 0;
-  for (const int tags : {300, 10'000}) {
-    for (const bool matching : {false, true}) {
-      record_step(++step);
-      for (int i = 0; world.rank != 0 && i < kClogging; ++i) {
-        clog.send(0, 0, 4 * kKiB, Mode::kNonblocking);
-      }
-      barrier();
-      if (world.rank == world.size - 1) lane.send(0, tags / 2, kSmallestMessage);
-      if (world.rank == 0) poll_in_turn(lane, tags, matching);
-      for (int i = 0; world.rank == 0 && i < kClogging * (world.size - 1); ++i) clog.receive({});
-      clog.wait_for_all();
-      barrier();
-    }
-  }
-}
+void run_many_patterns() { poll_many_patterns(kPatienceSeconds); }
+// On a crowded host each round trip waits for a core, so the only limit is that the job must end.
+void run_many_patterns_patiently() { poll_many_patterns(INFINITY); }
 
 // Sends return while their receiver, or their own agent, is stopped. Then the senders stay outside
 // MPI until all has arrived.

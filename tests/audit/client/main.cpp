@@ -78,6 +78,7 @@ int main(int argc, char** argv) {
       {"probing", run_probing_starvation},
       {"matching", run_matching_starvation},
       {"many-patterns", run_many_patterns},
+      {"many-patterns-patiently", run_many_patterns_patiently},
       {"stopped-receiver", run_stopped_receiver},
       {"bystanders", run_bystanders},
       {"clogging-bystanders", run_clogging_bystanders},

@@ -34,6 +34,7 @@ void run_bad_arguments();
 void run_probing_starvation();
 void run_matching_starvation();
 void run_many_patterns();
+void run_many_patterns_patiently();
 void run_stopped_receiver();
 
 // In chatter.cpp. These use a path for the last time just after it has failed.
