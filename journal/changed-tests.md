@@ -359,3 +359,9 @@ The reviewer of F1, H1 to H6, L1 to L10, K1 and the feeders' tests wrote none of
 | M3 | The soak's length can be set, and its looks are spaced to match (6de093f) | **As strict.** The default gives the old steps, the old 0.5 s and the old limits. |
 | M4 | On real machines, a run that the checker cannot judge no longer ends the check of all runs (5ff4046) | **As strict.** That run counts as a complaint, so the check still fails. |
 | M5 | The audit's `assembly` can run without a shared file system, with shorter blocks, and a load stops when a flag says that time is up (5ff4046) | **No older scenario changed.** Only the new programs for real machines use either. |
+
+## A fuzzer that ran out of its own memory
+
+| | Change | Verdict |
+|---|---|---|
+| Z1 | `bulk_fuzzer` ran out of memory after about 300,000 inputs. It tampers with a stream by repeating a part of it, and had found that doing so again and again doubles its own copy of the stream. It now repeats nothing in a stream that already exceeds 64 KiB | Not yet reviewed. |

@@ -128,3 +128,18 @@ before the next proof would look like one of 11.5 s. The trickle now ends in a v
 
 **Left open.** Someone who delays genuine frames more and more builds up a stock of them, and can play it out
 after their sender has died. Telling that from a slow path would take an echo of the receiver's clock in each frame.
+
+## A welcome that was read before the old connection
+
+**Problem.** One simulated seed in several million, 1948223, failed a job although no pause was longer than 9.5 s. Two machines were paused in turn, four times,
+and were never awake together for 32 s. Their connection was sound throughout. But each had dialled the other while it was silent. On waking, a machine found both
+a welcome and the peer's last frames waiting, and happened to read the welcome first. It closed the old connection unread, and the new one could carry nothing until the
+peer woke up again. That happened twice. The peer then gave up waiting and exited, and the word that the job had ended went with it.
+
+We had believed that the peer's frames always come first, since it writes them before its welcome. That is the order on the wire, but nothing makes it the order of reading.
+
+**Options.** The agent could read established connections before the others, but then the protocol would rest on an order that each event loop has to keep. Or the
+link can put the decision off.
+
+**Choice.** A dialer that still has a connection notes the welcome, and answers it at the end of the turn. If the old connection has spoken by then, it stays.
+`MachinesThatAreNeverAwakeTogetherKeepTheirConnection` failed before this change. A link that really needs a new connection still needs both machines in turn.

@@ -40,6 +40,8 @@ void tamper(Container& bytes, FuzzedDataProvider& input) {
       bytes.erase(at, end);
       break;
     default:
+      // Each repeat can double the stream, so a few dozen would use up the fuzzer's own memory.
+      if (bytes.size() > 64 * kKiB) break;
       const Blob repeated(at, end);
       bytes.insert(end, repeated.begin(), repeated.end());
   }

@@ -75,6 +75,7 @@ class Link {
   void on_dial_refused(Time now);
   bool recognises(const Greeting& from_peer) const;
   bool on_hello(const Greeting& hello, Time now);
+  bool has_connection() const { return connection_ != nullptr; }
   bool has_working_connection(Time now) const;
   // The peer has answered a dial, although the link keeps the connection that it has.
   void on_needless_welcome(Time now);

@@ -193,6 +193,7 @@ bool LinkSet::drop_a_stranger(Time now) {
 
 void LinkSet::advance(Time now) {
   parts_->observe(now);
+  parts_->handshaker.answer_welcomes(now);
   parts_->handshaker.expire(now);
   parts_->first_dials.advance(now);
   parts_->links.advance(now);

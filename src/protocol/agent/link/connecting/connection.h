@@ -38,6 +38,7 @@ struct Connection {
   enum class Stage : std::uint8_t {
     kDialing,          // the dialer's
     kAwaitingWelcome,  // the dialer's
+    kWelcomed,         // the dialer's, until the turn ends, if the link has another connection
     kAwaitingHello,    // the acceptor's
     kAwaitingProof,    // the acceptor's
     kEstablished,

@@ -117,15 +117,35 @@ Handshaker::Outcome Handshaker::on_welcome(Connection& connection, Time now) {
       !connection.link->recognises(transcript.welcome)) {
     return Outcome::kStranger;
   }
-  if (connection.link->has_working_connection(now)) {
-    SLUICE_MARK("link: a slow peer spoke just ahead of its welcome");
-    connection.link->on_needless_welcome(now);
-    return Outcome::kSuperseded;
+  connection.stage = Stage::kWelcomed;
+  // The old connection may hold frames that this turn has yet to read, and closing it would lose
+  // them. The peer would send them again, but only if it is still awake.
+  if (links_.touch(connection.link->peer()).has_connection()) {
+    welcomed_.push_back(connection.id);
+  } else {
+    prove(connection, now);
   }
-  // The link writes this, together with its first frames.
-  connection.outgoing.push(transcript.derive(key, Purpose::kProof));
-  establish(connection, now);
   return Outcome::kGoesOn;
+}
+
+void Handshaker::answer_welcomes(Time now) {
+  for (const ConnectionId id : std::exchange(welcomed_, {})) {
+    Connection* const connection = context_.connections.find(id);
+    if (!connection || connection->stage != Stage::kWelcomed) continue;
+    if (connection->link->has_working_connection(now)) {
+      SLUICE_MARK("link: a slow peer spoke just ahead of its welcome");
+      connection->link->on_needless_welcome(now);
+      drop(*connection, false, now);
+    } else {
+      prove(*connection, now);
+    }
+  }
+}
+
+// The link writes the proof, together with its first frames.
+void Handshaker::prove(Connection& connection, Time now) {
+  connection.outgoing.push(connection.transcript.derive(context_.config.key, Purpose::kProof));
+  establish(connection, now);
 }
 
 Handshaker::Outcome Handshaker::on_proof(Connection& connection, const Key& proof, Time now) {
@@ -148,7 +168,7 @@ void Handshaker::establish(Connection& connection, Time now) {
                          transcript.hello.counter_origin);
   const FrameMac acceptors(transcript.derive(key, Purpose::kAcceptorFrames),
                            transcript.welcome.counter_origin);
-  const bool we_dialed = connection.stage == Stage::kAwaitingWelcome;
+  const bool we_dialed = connection.stage == Stage::kWelcomed;
   connection.session = std::make_unique<Connection::Session>(Connection::Session{
       we_dialed ? dialers : acceptors, {context_.buffers, we_dialed ? acceptors : dialers}});
   context_.connections.establish(connection);

@@ -1,6 +1,8 @@
 // Takes each new connection through its handshake, and hands it to its link or drops it.
 #pragma once
 
+#include <vector>
+
 #include "protocol/agent/link/link_table.h"
 
 namespace sluice::link {
@@ -17,6 +19,8 @@ class Handshaker {
   void on_closed(Connection& connection, Time now);
 
   bool drop_oldest_stranger(Time now);
+  // Once the turn has read all connections: replaces an old one only if it has stayed silent.
+  void answer_welcomes(Time now);
   void expire(Time now);
   Time deadline() const;
 
@@ -27,6 +31,7 @@ class Handshaker {
   Outcome on_hello(Connection& connection, Time now);
   Outcome on_welcome(Connection& connection, Time now);
   Outcome on_proof(Connection& connection, const Key& proof, Time now);
+  void prove(Connection& connection, Time now);
   void establish(Connection& connection, Time now);
   void sign(Transcript& transcript, Greeting& own, Purpose purpose);
   void send(Connection& connection, ConstBytes message);
@@ -35,6 +40,7 @@ class Handshaker {
   Context& context_;
   LinkTable& links_;
   std::uint64_t incarnation_ = 0;
+  std::vector<ConnectionId> welcomed_;
 };
 
 }  // namespace sluice::link

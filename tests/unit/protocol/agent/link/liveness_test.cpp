@@ -117,6 +117,27 @@ TEST(LinkLiveness, PausesThatOverlapDoNotAddUp) {
   });
 }
 
+// A new connection would be of no use, since its handshake needs both machines in turn.
+TEST(LinkLiveness, MachinesThatAreNeverAwakeTogetherKeepTheirConnection) {
+  for (const bool reads_newest_first : {false, true}) {
+    FakeNetwork network;
+    network.reads_newest_first = reads_newest_first;
+    network.open_both(LinkWatch::kAlways);
+    network.run(1s);
+    for (int turn = 0; turn < 12; ++turn) {
+      FakeNetwork::Host& awake = turn % 2 == 0 ? *network.a : *network.b;
+      FakeNetwork::Host& paused = turn % 2 == 0 ? *network.b : *network.a;
+      awake.is_paused = false;
+      paused.is_paused = true;
+      awake.send(100);
+      network.run(8s);
+      ASSERT_TRUE(awake.got_all_from(paused)) << turn;
+    }
+    EXPECT_FALSE(network.lost_anything());
+    EXPECT_EQ(network.a->links.counters().reconnects, 0u);
+  }
+}
+
 TEST(LinkLiveness, AHandshakeOutlivesTheMachinesOwnPause) {
   FakeNetwork network;
   network.a->links.open(1, LinkWatch::kAlways);
