@@ -364,4 +364,4 @@ The reviewer of F1, H1 to H6, L1 to L10, K1 and the feeders' tests wrote none of
 
 | | Change | Verdict |
 |---|---|---|
-| Z1 | `bulk_fuzzer` ran out of memory after about 300,000 inputs. It tampers with a stream by repeating a part of it, and had found that doing so again and again doubles its own copy of the stream. It now repeats nothing in a stream that already exceeds 64 KiB | Not yet reviewed. |
+| Z1 | `bulk_fuzzer` ran out of memory after about 300,000 inputs. It tampers with a stream by repeating a part of it, and had found that doing so again and again doubles its own copy of the stream. It now repeats nothing in a stream that already exceeds 64 KiB | **As strict**, says a reviewer who did not write it. The memory was the fuzzer's: both saved inputs still take the old fuzzer past 2 GB, and at least 95% of the live heap was allocated in its `tamper`. The new one passes both in 2 ms and 34 MB. No check, limit or seed has changed. A sender has at most 600 bytes in flight here, so any genuine bytes can still be repeated a hundred times over. A longer stream could show nothing more, since the reader has fixed buffers and stops at the first frame that is not authentic. |
