@@ -142,4 +142,5 @@ We had believed that the peer's frames always come first, since it writes them b
 link can put the decision off.
 
 **Choice.** A dialer that still has a connection notes the welcome, and answers it at the end of the turn. If the old connection has spoken by then, it stays.
-`MachinesThatAreNeverAwakeTogetherKeepTheirConnection` failed before this change. A link that really needs a new connection still needs both machines in turn.
+`MachinesThatAreNeverAwakeTogetherKeepTheirConnection` failed before this change. A link that really needs a new connection still needs both machines in turn. And a turn
+that does not get to the old connection, because over 128 are ready or its first frame is incomplete, still replaces it.
