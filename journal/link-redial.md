@@ -144,3 +144,12 @@ link can put the decision off.
 **Choice.** A dialer that still has a connection notes the welcome, and answers it at the end of the turn. If the old connection has spoken by then, it stays.
 `MachinesThatAreNeverAwakeTogetherKeepTheirConnection` failed before this change. A link that really needs a new connection still needs both machines in turn. And a turn
 that does not get to the old connection, because over 128 are ready or its first frame is incomplete, still replaces it.
+
+## A link that rested in the middle of a frame
+
+**Problem.** Seed 2974098 failed a healthy job. One end of a direct link had released it, and so closed it after a short time without a record. The other end
+was still sending a frame, on a path so slow that the frame took longer than that time. It dialled again and sent the frame from its start, with the same result,
+until the link was given up after 15 s. With the real timer of 300 ms, that takes a path of under 1 MB/s.
+
+**Choice.** A link does not rest while it holds part of a frame. Counting each arrival of bytes as use would not do, because the next bytes can be a whole round trip
+or a retransmission away. `AReleasedLinkDoesNotRestInTheMiddleOfASlowFrame` failed before this change.

@@ -332,6 +332,8 @@ bool Link::needs_connection() const {
 }
 
 Time Link::rest_due() const {
+  // The peer would send that frame again from its start, and on a slow path never get further.
+  if (connection_ && connection_->session->reader.unfinished_bytes() > 0) return kNever;
   const bool is_done = need_ == Need::kOver && !needs_connection() && unacknowledged_bytes_ == 0;
   return is_done && !is_resting_ ? last_used_ + context_.config.rest_after : kNever;
 }

@@ -216,6 +216,23 @@ TEST(LinkLiveness, SilenceOnALinkNotInUseCountsFromItsNextRecord) {
   });
 }
 
+TEST(LinkLiveness, AReleasedLinkDoesNotRestInTheMiddleOfASlowFrame) {
+  FakeNetwork network;
+  LinkConfig config = FakeNetwork::config_of(1);
+  config.rest_after = 300ms;
+  network.restart(config);
+  network.delay = 10ms;
+  network.window = kKiB;  // so the frame takes over half a second
+  network.a->links.open_for_now(1);
+  network.b->links.open_for_now(0);
+  network.run(1s);
+  network.b->links.release(0);
+  network.a->send(60'000);
+  network.run(30s);
+  EXPECT_TRUE(network.b->got_all_from(*network.a));
+  EXPECT_FALSE(network.lost_anything());
+}
+
 TEST(LinkLiveness, OneEndCanAskForHeartbeats) {
   at_every_phase(LinkWatch::kWhileInUse, [](FakeNetwork& network) {
     network.run(5s);
