@@ -2,6 +2,7 @@
 
 import signal
 
+from fragments import FRAGMENTS
 from libfabric import LIBFABRIC
 from machine import KIB, Job
 from newer_paths import NEWER_PATHS
@@ -208,4 +209,4 @@ OBSERVED = {
 SCENARIOS = (
     PATHS | STRANGERS | ONLY_DELAY | FATAL | HOSTED | OBSERVED | JUMBLES | PLACEMENTS | CORNERS
 )
-SCENARIOS |= NEWER_PATHS | LIBFABRIC
+SCENARIOS |= NEWER_PATHS | FRAGMENTS | LIBFABRIC
