@@ -5,10 +5,12 @@ wire each fragment has a fate of its own, and the receiver's kernel may merge ne
 read, even if they belong to different datagrams. These scenarios make the links behave so.
 """
 
+import contextlib
 import dataclasses
 import re
 import signal
 import subprocess
+import time
 
 import scripts
 from machine import KIB
@@ -30,7 +32,7 @@ from paths import (
 )
 from scripts import LONG, SHORT, cut, kill, pause, reset
 
-# 18 feeders on other machines want the collector's 12 places, and nearly every result is too long.
+# 18 feeders on other machines want the collector's 12 places, and results are of 4 to 8 KiB.
 CROWDED = chatter(program="feeding", ranks=20, machines=10)
 OVERFLOWING = dataclasses.replace(CROWDED, pool=100 * KIB)
 
@@ -60,20 +62,40 @@ def lay_wire(stage, wire):
             helper(host, "offloads.py", "merge", "eth0").check_returncode()
 
 
-def sees_fragments(stage, wire):
-    """Waits until the last machine has got another 100 packets of the wire's own kind."""
+@contextlib.contextmanager
+def counting(stage, length):
+    """Yields a function that tells the packets and bytes that have reached the last machine."""
     host = stage.network.hosts[stage.job.machines - 1]
 
     def counted():
         command = [*host.prefix, "nft", "list table ip fragments"]
-        return int(re.search(r"packets (\d+)", subprocess.check_output(command, text=True))[1])
+        listing = subprocess.check_output(command, text=True)
+        return tuple(map(int, re.search(r"packets (\d+) bytes (\d+)", listing).groups()))
 
-    host.nft(COUNTER % LENGTHS[wire])
-    stage.wait_until(lambda: counted() >= 100, f"no fragments came over the {wire} wire")
+    host.nft(COUNTER % length)
+    yield counted
     host.nft("delete table ip fragments")
 
 
-def in_fragments(wire, *actions, job=CROWDED, fatal=False, proof=None):
+def sees_fragments(stage, wire):
+    with counting(stage, LENGTHS[wire]) as counted:
+        stage.wait_until(lambda: counted()[0] >= 100, f"no fragments came over the {wire} wire")
+
+
+def fragments_are_joined(stage):
+    """If they never were, the agents would carry every result, and no message would tell. But each
+    of the 12 shortcuts would close for a second after one step's results, of about 12 KB."""
+
+    def is_a_busy_second():
+        began = time.time()
+        with counting(stage, "> 1200") as counted:
+            time.sleep(1)
+            return counted()[1] / (time.time() - began) > 600_000
+
+    stage.wait_until(is_a_busy_second, "no shortcut stayed open for long datagrams")
+
+
+def in_fragments(wire, *actions, job=CROWDED, fatal=False):
     """Fragments must be in use before the faults, and again after them if the job survives."""
 
     def in_use(stage):
@@ -81,7 +103,7 @@ def in_fragments(wire, *actions, job=CROWDED, fatal=False, proof=None):
 
     first = (lambda stage: lay_wire(stage, wire), in_use)
     last = () if fatal else (goes_on, in_use)
-    return on_paths(*first, *actions, *last, job=job, figures=("datagrams",), proof=proof)
+    return on_paths(*first, *actions, *last, job=job, figures=("datagrams",))
 
 
 def on_the_wire(seconds, *rules):
@@ -106,23 +128,14 @@ def with_clock_at(offset, scenario):
     return dataclasses.replace(scenario, script=script)
 
 
-def mostly_joined(report):
-    """If fragments were never joined, the agents would carry them all and no message would tell."""
-    return report["shortcut_repeats"] < report["shortcut_packets"] / 2
-
-
-def some_repeated(report):
-    return report["shortcut_repeats"] > 0
-
-
 SPOIL = on_the_wire(2, LOSE_SOME, LOSE_TAILS, ALTER % 128, ALTER % 160, ALTER % 1664)
 FRAGMENTS = {
     **{
-        f"fragments-{wire}": in_fragments(wire, wait(3), proof=mostly_joined)
+        f"fragments-{wire}": in_fragments(wire, wait(3), fragments_are_joined)
         for wire in ("whole", "single", "merged")
     },
-    "fragments-spoiled": in_fragments("single", SPOIL, proof=some_repeated),
-    "fragments-merged-spoiled": in_fragments("merged", SPOIL, proof=some_repeated),
+    "fragments-spoiled": in_fragments("single", SPOIL),
+    "fragments-merged-spoiled": in_fragments("merged", SPOIL),
     "fragments-meddled": in_fragments(
         "single", meddle(6, *["forward"] * 30, *EVERY_TRICK, "hold", "lose"), job=OVERFLOWING
     ),
