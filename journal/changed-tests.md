@@ -365,3 +365,12 @@ The reviewer of F1, H1 to H6, L1 to L10, K1 and the feeders' tests wrote none of
 | | Change | Verdict |
 |---|---|---|
 | Z1 | `bulk_fuzzer` ran out of memory after about 300,000 inputs. It tampers with a stream by repeating a part of it, and had found that doing so again and again doubles its own copy of the stream. It now repeats nothing in a stream that already exceeds 64 KiB | **As strict**, says a reviewer who did not write it. The memory was the fuzzer's: both saved inputs still take the old fuzzer past 2 GB, and at least 95% of the live heap was allocated in its `tamper`. The new one passes both in 2 ms and 34 MB. No check, limit or seed has changed. A sender has at most 600 bytes in flight here, so any genuine bytes can still be repeated a hundred times over. A longer stream could show nothing more, since the reader has fixed buffers and stops at the first frame that is not authentic. |
+
+## The audit's check that fragments are joined
+
+The agents deliver whatever a shortcut loses, so a job gets every message even if its fragments are never joined. The verdicts are by a reviewer who did not write these scenarios.
+
+| | Change | Verdict |
+|---|---|---|
+| J1 | The three calm `fragments-*` scenarios required that under half of all datagrams were repeated, and that missed a planted bug. They now wait for a second in which 600 KB of long packets reach the collector's machine (7659381) | **Sound, and stricter.** A loss closes a shortcut for a second, so a broken one repeats little and carries little. On an overloaded host a healthy job carried 0.9 to 3.4 MB in each of 11 seconds. With every long packet dropped just behind the counter, it carried at most 0.2 MB in each of 120. One good second in 60 is enough, so the check finds joining that is broken, and not joining that fails now and then. |
+| J2 | The same commit stopped requiring a repeated datagram in `fragments-spoiled` and `fragments-merged-spoiled` | **Nothing is lost, but a gap remains.** Two calm jobs repeated over 800 datagrams each, so that requirement held without any fault. Neither version proves that the rules which spoil fragments matched a packet. A counter on each rule would. |
