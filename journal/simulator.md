@@ -100,3 +100,18 @@ Withdrawals now go first, and a grant or an ask waits while one is queued. That 
 replies make more messages known to the receiver. The seed fails without this change and passes with it. Two
 cases in `sender_test.cpp` hold the order of the packets, because the seeds seldom reach it: with the next change
 to the programs, 100,000 passed without the fix. The spin model leaves cancelling out.
+
+## Five million seeds
+
+Until then no run had gone beyond the first million. Five of the next four million failed, and none of them gave a wrong answer.
+
+Two were faults of the links that killed a healthy job: [a welcome that was read before the old connection](link-redial.md#a-welcome-that-was-read-before-the-old-connection),
+and [a link that rested in the middle of a frame](link-redial.md#a-link-that-rested-in-the-middle-of-a-frame). Each now has a unit test, since one seed in millions is no protection.
+We first took the former for the known limit on pauses that take turns. It was the trace that showed a sound connection being thrown away.
+
+The other three [still fail](../docs/reliability.md#1-the-simulator). To tell a delay from a hang, we built the checker once with longer limits, and all three passed.
+Seed 2759284 looked like a lost wake-up, because one machine stayed stopped for 0.9 s. Tracing its link's reads and writes showed bytes moving all the time.
+The resume was queued behind 54 KB that had been written during the recovery, and we have not looked into which records those were. Two things could mend these seeds:
+
+- The checker could count a link's bytes as activity. But heartbeats are bytes too, and the short limit is there so that they cannot hide a lost wake-up.
+- A machine that learns late that the start is over could keep the start's deadline, where now it counts all silences afresh. That would shorten only the ending of a job that never ran.
