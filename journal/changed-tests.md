@@ -294,7 +294,7 @@ That reviewer made the tightenings of D1, D5, S7, S10 and V1, and two changes to
 
 | | Change | Verdict |
 |---|---|---|
-| H1 | The cuts of 11.5 s that must be fatal now last longer by any time for which the whole host stands still (over 0.35 s at once). These are the five tests whose names end in `cut_too_long`, `cut_while_nothing_is_sent`, `a_cut_is_fatal_although_the_links_were_idle`, and the audit's long cuts. On a host that does not stall, the kernel still ends the cut after exactly 11.5 s. The 30 s still count from its start | **The old tests were true to P6, and it was P6 that said too much; it is corrected, and one exact cut is restored.** A machine that sleeps across the limit cannot tell 9.5 s from 11.5 s, so "always fatal" cannot be kept. But the runtime also leaves out short pauses in mid-cut, where it could tell. That is a choice, and the README now names the exception. Against that promise the new tests are as strict but for one gap: they also lengthen the cut if only the test's own process was held up. So `a_cut_is_fatal_although_the_links_were_idle` again cuts for exactly 11.5 s, as the simulator does. |
+| H1 | The cuts of 11.5 s that must be fatal now last longer by any time for which the whole host stands still (over 0.35 s at once). These are the five tests whose names end in `cut_too_long`, `cut_while_nothing_is_sent`, `a_cut_is_fatal_although_the_links_were_idle`, and the audit's long cuts. On a host that does not stall, the kernel still ends the cut after exactly 11.5 s. The 30 s still count from its start | **The old tests were true to P6, and it was P6 that said too much; it is corrected, and one exact cut is restored.** A machine that sleeps across the limit cannot tell 9.5 s from 11.5 s, so "always fatal" cannot be kept. But the runtime also leaves out short pauses in mid-cut, where it could tell. That is a choice, and the README now names the exception. Against that promise the new tests are as strict but for one gap: they also lengthen the cut if only the test's own process was held up. So `a_cut_is_fatal_although_the_links_were_idle` again cuts for exactly 11.5 s, as the simulator does. **Later the change was undone in all of these tests,** since the fault is the runtime's. |
 | H2 | The audit's `many-patterns` polls until it finds its message, where it gave up after 8 s. **Only the 60 s for the whole job now limit it.** The unit tests of `polling_test.cpp` still limit the number of round trips, without a clock | **Too loose; restored.** The 8 s had found [a real fault](../docs/audit.md#findings), number 14, which only made polling slow, and the unit tests have no clock to see that. `many-patterns` has its 8 s again. In `make test` it has the machine to itself, and the form without a limit runs among the other tests as `many-patterns-patiently`. Only `make audit` now holds the 8 s beside other jobs. |
 | H3 | The audit judges a pause by the length that it was meant to have. A pause of 9.5 s that a late harness made 10 s long used to crash the checker, and must now be survived | **Sound.** The old checker crashed and judged nothing. A pause that overran must now be survived, which is more than P6 asks. A fatal pause is judged as before. Only a pause that overran by 2 s would be judged wrongly, and the checker would then complain of a sound job. |
 | H4 | The fault tests that wait for a failed job's processes to end know them by their start times too, as in 16 | **As strict.** A process that stays keeps its start time. One whose start was never noted raises an error, and is not taken for dead. |

@@ -65,7 +65,8 @@ A virtual machine sometimes stands still as a whole. To imitate that, we stopped
   of 0.4 s or more as a peer's silence, so stalls of 0.6 s in all move the verdict past the end of the cut. We first took this for a
   fault of the runtime. But a machine that sleeps from 9.4 s to 11.6 s cannot know whether the cut ended at 9.5 s or at 11.5 s, and it
   must survive the former. Leaving out less of a short pause would only have moved the threshold, and would have made a sound job likelier to fail.
-  So the limit is now [documented](../docs/limits.md), and the tests extend the cut by the time that the host stood still. All 16 runs then passed under harder stalls.
+  So the limit is now [documented](../docs/limits.md), and for a while the tests extended the cut by the time that the host stood still. All 16 runs then passed under harder stalls.
+  **We have taken that out again,** because it changed a fault test's timing to suit the runtime. Every fatal cut lasts exactly 11.5 s, and the runtime can still fail these tests on a host that stalls.
 - **`many-patterns` missed its 8 s** in 2 of 6 runs. [Polling 10,000 tags](polling-many-patterns.md) succeeds by chance, after about 10,000 round
   trips on average, and on a crowded host each of those waits for a core. The limit thus tested luck and speed. The fault that the scenario was written for
   made the message unreachable in any time, and so is still caught.
@@ -125,7 +126,7 @@ had dropped a case. The loads that prompted them were two to four times what the
 
 | Test | Demands again | Can fail a sound runtime if |
 |---|---|---|
-| `a_cut_is_fatal_although_the_links_were_idle` | that a cut of exactly 11.5 s is fatal | the host stalls for 0.6 s during the cut |
+| every test of a cut that is just too long | that a cut of exactly 11.5 s is fatal | the host stalls for 0.6 s during the cut |
 | the audit's `many-patterns` | its message within 8 s | each of about 10,000 round trips waits for a core |
 | libfabric's `Pace` | the old pace of the test of memory | each round of reads waits for a core |
 | `FrozenSenderWithCores` | the others' messages within 8 s, with ranks that spin | other programs keep those ranks' cores busy |

@@ -125,15 +125,13 @@ class Network:
     def address(number):
         return f"192.0.2.{number + 1}"
 
-    def cut(self, senders, receivers, seconds, both_ways, again=False):
-        """The kernel itself ends the cut, so it is exact however busy this machine is. With
-        `again`, a cut that has been made before is timed afresh."""
+    def cut(self, senders, receivers, seconds, both_ways):
+        """The kernel itself ends the cut, so it is exact however busy this machine is."""
         pairs = list(itertools.product(senders, receivers))
         pairs += [pair[::-1] for pair in pairs] if both_ways else []
         timeout = f"timeout {round(seconds * 1000)}ms" if seconds else ""
         elements = ", ".join(f'"port{one}" . "port{other}" {timeout}' for one, other in pairs)
-        verbs = ("add", "delete", "add") if again else ("add",)
-        self.switch.nft("".join(f"{v} element bridge audit cut {{ {elements} }}\n" for v in verbs))
+        self.switch.nft(f"add element bridge audit cut {{ {elements} }}")
 
     def spoil(self, rule, seconds):
         self.switch.nft(f"add rule bridge audit spoil {rule}")

@@ -12,13 +12,12 @@ import observer
 from machine import Machine
 from network import Network
 from summary import summarize_machine
-from verdict import FATAL_SECONDS, Verdict
+from verdict import Verdict
 
 BUILD = Path(os.environ.get("TEST_BUILD_DIR", Path(__file__).resolve().parents[2] / "build"))
 PORT = 7000
 JOIN = f"{Network.address(0)}:{PORT}"
 PATIENCE_SECONDS = 60
-STALL_SECONDS = 0.35  # a little less than what an agent takes for a pause of its own
 
 
 class Stage:
@@ -82,19 +81,7 @@ class Stage:
         began = time.time()
         self.network.cut(senders, receivers, seconds, both_ways)
         self.machines[0].note(kind="cut", at=began, **({"seconds": seconds} if seconds else {}))
-        if seconds != FATAL_SECONDS:
-            return time.sleep(seconds or 0)
-        # Machines do not count their own pauses as silence, and a stall of this host pauses them
-        # all. The cut is made longer by as much, so that they are awake for the promised time.
-        looked, left = began, seconds + time.time() - began
-        while left > 0:
-            time.sleep(0.02)
-            away = time.time() - looked
-            looked += away
-            if away > STALL_SECONDS:
-                self.network.cut(senders, receivers, max(left, 0.001), both_ways, again=True)
-            else:
-                left -= away
+        time.sleep(seconds or 0)
 
     def spoil(self, rule, seconds):
         lasting = {"seconds": seconds} if seconds else {}

@@ -83,5 +83,5 @@ class Fatal(Collectives):
     def test_cut_too_long(self):
         job = self.busy_job()
         at = time.time()
-        self.network.cut_while_awake([MACHINE], FATAL_S)
+        self.network.cut([MACHINE], FATAL_S)
         self.assert_fatal(job, at, [], machine_named(MACHINE), range(MACHINES))

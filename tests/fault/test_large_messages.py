@@ -177,5 +177,5 @@ class Fatal(LargeHalos):
     def test_cut_too_long(self):
         job = self.busy_job("--step-ms", 1)
         at = time.time()
-        self.network.cut_while_awake([MACHINE], FATAL_S)
+        self.network.cut([MACHINE], FATAL_S)
         self.assert_fatal(job, at, [], machine_named(MACHINE), range(MACHINES))

@@ -20,8 +20,7 @@ class Fatal(NetworkTest):
         """Nobody dies, so every rank on both sides must be told."""
         job = self.busy_job(**layout or {})
         at = time.time()
-        cut = self.network.cut if seconds == FOR_GOOD_S else self.network.cut_while_awake
-        cut(side, seconds, **directions)
+        self.network.cut(side, seconds, **directions)
         self.assert_fatal(job, at, [], machine_named(r"\d+"), range(MACHINES))
         for machine in range(MACHINES):
             self.assertRegex(job.log(machine), machine_named(*side), "blames the wrong link")
@@ -64,7 +63,7 @@ class Fatal(NetworkTest):
         processes.wait_until(lambda: job.steps() == 20, 60, "a rank to start computing")
         time.sleep(2)
         at = time.time()
-        self.network.cut_while_awake([MACHINE], FATAL_S)
+        self.network.cut([MACHINE], FATAL_S)
         self.assert_fatal(job, at, [], machine_named(MACHINE))
 
     def test_rank_killed(self):

@@ -156,7 +156,7 @@ class OnTheNetwork(JobTest):
         self.finish()
 
     def test_a_cut_is_fatal_although_the_links_were_idle(self):
-        """This cut is never made longer, so a host that stalls for 0.6 s can fail the test."""
+        """A host that stalls for 0.6 s during the cut can fail this test, as it can any fatal cut."""
         self.start("sums")
         deadline = time.monotonic() + 30
         self.network.cut([1], FATAL_S, others=[2])

@@ -6,7 +6,6 @@ Nothing here can reach a real network, and all of it vanishes with the test's pr
 import ctypes
 import os
 import subprocess
-import time
 import unittest
 from pathlib import Path
 
@@ -15,7 +14,6 @@ import processes
 CLONE_NEWUSER, CLONE_NEWNET = 0x10000000, 0x40000000
 HUB = "192.0.2.254"  # the test's own address, from which it plays the stranger
 IS_REAL_ROOT = os.geteuid() == 0
-STALL_S = 0.35  # a little less than what an agent takes for a pause of its own
 os.environ["PATH"] += ":/usr/sbin:/sbin"
 
 
@@ -81,33 +79,14 @@ class Network:
     def _nft(self, script):
         return run("nft", "-f", "-", script=script + "\n")
 
-    def cut(self, side, seconds, outward=True, inward=True, others=None, alone=False):
-        """Drops packets between `side` and the others. The kernel times the cut exactly. With
-        `alone`, it takes the place of all earlier cuts, without a gap."""
+    def cut(self, side, seconds, outward=True, inward=True, others=None):
+        """Drops packets between `side` and the others. The kernel times the cut exactly."""
         pairs = [(inside, outside) for inside in side for outside in others or self.machines
                  if outside not in side]
         pairs = pairs * outward + [pair[::-1] for pair in pairs] * inward
         elements = ", ".join(f"{address(source)} . {address(target)} timeout {seconds * 1000:.0f}ms"
                              for source, target in pairs)
-        self._nft("flush set bridge faults cuts\n" * alone +
-                  f"add element bridge faults cuts {{ {elements} }}")
-
-    def cut_while_awake(self, side, seconds, **directions):
-        """A cut that the machines are awake to see for so long. Returns when it is over.
-
-        A machine does not count its own pauses as a peer's silence. So if the whole host stalls,
-        which pauses every machine and this process too, the cut goes on for that much longer."""
-        last = time.monotonic()
-        self.cut(side, seconds, **directions)
-        end = time.monotonic() + seconds
-        while last < end:
-            time.sleep(0.02)
-            gap = time.monotonic() - last
-            last += gap
-            if gap > STALL_S:
-                end += gap
-                print(f"the host stalled for {gap:.2f} s, so the cut lasts that much longer")
-                self.cut(side, end - last, alone=True, **directions)
+        self._nft(f"add element bridge faults cuts {{ {elements} }}")
 
     def drop_long_packets(self, seconds):
         """Everywhere, so that handshakes pass and data does not. The kernel times it exactly."""
