@@ -4,6 +4,7 @@ set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/tests)
 
 add_subdirectory(launch)
 add_subdirectory(mpi)
+add_subdirectory(files)
 add_subdirectory(unit)
 add_subdirectory(sim)
 if(NOT SLUICE_SANITIZE)

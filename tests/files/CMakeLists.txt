@@ -1,0 +1,25 @@
+file(GLOB sources CONFIGURE_DEPENDS model/*.cpp plan/*.cpp play/*.cpp)
+sluice_test_program(random_files random_files.cpp ${sources})
+target_link_libraries(random_files PRIVATE CLI11::CLI11)
+
+# add_random_test(NAME FIRST_SEED SEEDS PROCESSORS [OPTION_OF_SLUICE_RUN...] [ARGUMENTS ...])
+function(add_random_test name first_seed seeds processors)
+  cmake_parse_arguments(program "" "" ARGUMENTS ${ARGN})
+  if(SLUICE_SANITIZE)
+    math(EXPR seeds "${seeds} / 10")
+  endif()
+  add_test(NAME files.random.${name}
+           COMMAND ${CMAKE_BINARY_DIR}/bin/sluice run ${program_UNPARSED_ARGUMENTS}
+                   $<TARGET_FILE:random_files> --first-seed ${first_seed} --seeds ${seeds}
+                   ${program_ARGUMENTS})
+  set_tests_properties(files.random.${name} PROPERTIES TIMEOUT 300 PROCESSORS ${processors}
+                       COST ${starts_early})
+endfunction()
+
+add_random_test(one_rank 100000 5000 1 -n 1)
+add_random_test(two_ranks 200000 2500 2 -n 2)
+add_random_test(one_node 300000 1500 4 -n 4)
+add_random_test(nodes_small_pool 400000 1000 4 -n 3 --local-nodes 3 --pool 16K)
+add_random_test(uneven_nodes_small_pool 500000 500 4 -n 5 --local-nodes 2 --pool 16K)
+# The others keep their file in memory, where a sync costs nothing.
+add_random_test(on_disk 600000 30 2 -n 3 ARGUMENTS --folder ${CMAKE_CURRENT_BINARY_DIR})
