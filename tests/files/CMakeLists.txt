@@ -23,3 +23,11 @@ add_random_test(nodes_small_pool 400000 1000 4 -n 3 --local-nodes 3 --pool 16K)
 add_random_test(uneven_nodes_small_pool 500000 500 4 -n 5 --local-nodes 2 --pool 16K)
 # The others keep their file in memory, where a sync costs nothing.
 add_random_test(on_disk 600000 30 2 -n 3 ARGUMENTS --folder ${CMAKE_CURRENT_BINARY_DIR})
+
+sluice_test_program(known_cases known_cases.cpp)
+foreach(case pending_collective_writes pending_collective_reads hindexed_of_one_element_subarray
+             external32_with_a_derived_memory_type external32_with_a_derived_file_type)
+  add_test(NAME files.known.${case}
+           COMMAND ${CMAKE_BINARY_DIR}/bin/sluice run -n 1 $<TARGET_FILE:known_cases> ${case})
+  set_tests_properties(files.known.${case} PROPERTIES TIMEOUT 60)
+endforeach()
