@@ -3,6 +3,7 @@ sluice_test_program(recording_client client/main.cpp client/record.cpp client/re
 target_link_libraries(recording_client PRIVATE CLI11::CLI11)
 sluice_test_program(puppet puppet.cpp)
 sluice_test_program(partners partners.cpp)
+sluice_test_program(file_writers file_writers.cpp)
 
 # These mostly wait.
 sluice_job_tests(checker DoctoredRecords 1)
@@ -37,6 +38,8 @@ sluice_job_tests(large_messages BehindAFirewall 2)
 sluice_job_tests(large_messages Fatal 1)
 sluice_job_tests(collectives OnlyDelay 3)
 sluice_job_tests(collectives Fatal 3)
+sluice_job_tests(file_locks OnlyDelay 1)
+sluice_job_tests(file_locks Fatal 1)
 sluice_job_tests(strangers OnTheNetwork 2)
 sluice_job_tests(strangers OnThisMachine 1)
 if(NOT SLUICE_SANITIZE)  # a sanitizer must be the first library loaded
