@@ -6,6 +6,7 @@
 #include <cstdio>
 #include <cstdlib>
 #include <filesystem>
+#include <numeric>
 
 #include "files/plan/planner.h"
 
@@ -63,7 +64,7 @@ void print(Int seed, const std::vector<Step>& steps) {
 }
 
 void play(Int seed, const std::vector<Step>& steps, int rank, const std::string& folder) {
-  Player player(folder + "/data");
+  Player player(folder + "/data", rank);
   alarm(kSecondsUntilHung);
   try {
     for (size_t i = 0; i < steps.size(); ++i) {
@@ -75,12 +76,21 @@ void play(Int seed, const std::vector<Step>& steps, int rank, const std::string&
     // A library may keep files of its own there, but not after the close.
     if (rank == 0 && !std::filesystem::is_empty(folder))
       throw Disagreement("a file is left in the folder");
+    expect_success(MPI_Barrier(MPI_COMM_WORLD));
   } catch (const std::exception& error) {
     std::fprintf(stderr, "%s    %s\n", whereabouts, error.what());
     std::error_code ignored;
     std::filesystem::remove_all(folder, ignored);
     MPI_Abort(MPI_COMM_WORLD, 1);
   }
+}
+
+// For every other seed, the file's ranks are not in the order of the world's.
+int rank_in_file(Int seed, int rank, int ranks) {
+  std::vector<int> order(ranks);
+  std::iota(order.begin(), order.end(), 0);
+  if (seed % 2) Random(seed).shuffle(order);
+  return order[rank];
 }
 
 void run(const Options& options) {
@@ -94,9 +104,8 @@ void run(const Options& options) {
     std::snprintf(whereabouts, sizeof whereabouts, "seed %ld, while it was planned\n", seed);
     const std::vector<Step> steps = Planner(seed, ranks, options.features).plan();
     if (options.print && rank == 0) print(seed, steps);
-    play(seed, steps, rank, folder);
+    play(seed, steps, rank_in_file(seed, rank, ranks), folder);
   }
-  expect_success(MPI_Barrier(MPI_COMM_WORLD));
   if (rank != 0) return;
   std::filesystem::remove(folder);
   std::printf("%ld sequences on %d ranks agree with the model\n", options.seeds, ranks);

@@ -22,8 +22,8 @@ void for_each_run(const Buffer& buffer, auto visit) {
   }
 }
 
-// Reverses the bytes of each number, of which a complex element has two. A long loses its upper
-// half.
+// Reverses the bytes of each number, of which a complex element has two. A long or a wchar_t loses
+// its upper half.
 void swap_element(Basic basic, const std::uint8_t* from, std::uint8_t* to) {
   const Int size = size_of(basic, Representation::kExternal32);
   const Int number = basic == Basic::kDoubleComplex ? size / 2 : size;
@@ -32,8 +32,9 @@ void swap_element(Basic basic, const std::uint8_t* from, std::uint8_t* to) {
 }
 
 void fill_upper_half(Basic basic, std::uint8_t* element) {
-  if (basic != Basic::kLong && basic != Basic::kUnsignedLong) return;
-  std::memset(element + 4, basic == Basic::kLong && element[3] >= 0x80 ? 0xff : 0, 4);
+  const Int kept = size_of(basic, Representation::kExternal32);
+  const bool negative = basic == Basic::kLong && element[kept - 1] >= 0x80;
+  std::fill(element + kept, element + size_of(basic, kNative), negative ? 0xff : 0);
 }
 
 }  // namespace
@@ -75,7 +76,7 @@ bool Buffer::overlaps_itself() const {
          places.end();
 }
 
-void Buffer::narrow_longs() {
+void Buffer::narrow_values() {
   for_each_run(*this, [&](Run run) {
     const Int size = size_of(run.basic, kNative);
     for (Int i = 0; i < run.count; ++i) fill_upper_half(run.basic, &bytes[run.offset + i * size]);

@@ -36,8 +36,8 @@ struct Buffer {
   Int elements() const { return count * type->in_memory().elements; }
   bool overlaps_itself() const;
 
-  // Gives every long a value that external32 can hold.
-  void narrow_longs();
+  // Gives every long and wchar_t a value that external32 can hold.
+  void narrow_values();
   Bytes pack(Representation representation) const;
   // Stores the elements that are whole in `data`.
   void unpack(const Bytes& data, Representation representation);

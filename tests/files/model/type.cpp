@@ -11,11 +11,10 @@ struct BasicFacts {
 };
 
 const BasicFacts& facts_of(Basic basic) {
-  static constexpr BasicFacts kFacts[] = {{"byte", 1, 1, 1},      {"char", 1, 1, 1},
-                                          {"short", 2, 2, 2},     {"int", 4, 4, 4},
-                                          {"long", 8, 8, 4},      {"unsigned_long", 8, 8, 4},
-                                          {"long_long", 8, 8, 8}, {"float", 4, 4, 4},
-                                          {"double", 8, 8, 8},    {"double_complex", 16, 8, 16}};
+  static constexpr BasicFacts kFacts[] = {
+      {"byte", 1, 1, 1},  {"char", 1, 1, 1},   {"wchar", 4, 4, 2},           {"short", 2, 2, 2},
+      {"int", 4, 4, 4},   {"long", 8, 8, 4},   {"unsigned_long", 8, 8, 4},   {"long_long", 8, 8, 8},
+      {"float", 4, 4, 4}, {"double", 8, 8, 8}, {"double_complex", 16, 8, 16}};
   static_assert(sizeof(long) == 8);
   return kFacts[static_cast<int>(basic)];
 }
@@ -245,6 +244,7 @@ std::string Type::text() const {
       "struct",  "subarray",   "darray",        "resized",
       "dup"};
   if (constructor == Constructor::kBasic) return facts_of(basic).name;
+  if (is_predefined_pair) return facts_of(basic).name + std::string("_int");
   std::string result = kNames[static_cast<int>(constructor)];
   result += (large_count_form ? "_c(" : "(") + arguments_text(*this);
   for (size_t i = 0; i < parts.size(); ++i) result += (i ? ", " : "") + parts[i]->text();
@@ -254,6 +254,15 @@ std::string Type::text() const {
 TypePtr share(Type type) { return std::make_shared<const Type>(std::move(type)); }
 
 TypePtr basic_type(Basic basic) { return share({.basic = basic}); }
+
+TypePtr pair_with_int(Basic first) {
+  return share({.constructor = Constructor::kStruct,
+                .basic = first,
+                .parts = {basic_type(first), basic_type(Basic::kInt)},
+                .lengths = {1, 1},
+                .displacements = {0, std::max<Int>(facts_of(first).native_size, 4)},
+                .is_predefined_pair = true});
+}
 
 TypePtr contiguous(Int count, TypePtr part) {
   return share(

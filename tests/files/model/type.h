@@ -17,6 +17,7 @@ enum class Representation { kNative, kExternal32 };
 enum class Basic {
   kByte,
   kChar,
+  kWchar,
   kShort,
   kInt,
   kLong,
@@ -93,6 +94,7 @@ struct Type {
   Int process = 0;
   Int lower = 0, extent = 0;
   bool large_count_form = false;
+  bool is_predefined_pair = false;  // a struct that is MPI_SHORT_INT or MPI_DOUBLE_INT
 
   // In a file, a type is what the same calls would make on a machine with the file's sizes.
   const Layout& layout(Representation representation) const;
@@ -104,6 +106,7 @@ struct Type {
 
 TypePtr share(Type type);
 TypePtr basic_type(Basic basic);
+TypePtr pair_with_int(Basic first);
 TypePtr contiguous(Int count, TypePtr part);
 TypePtr resized(TypePtr part, Int lower, Int extent);
 

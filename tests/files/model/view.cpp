@@ -20,7 +20,7 @@ bool intersect(const Spans& a, const Spans& b) {
 bool is_legal_file_type(const Type& type, Representation representation, bool read_only) {
   const Layout& layout = type.layout(representation);
   if (layout.extent() <= 0) return layout.size == 0 && layout.extent() == 0;
-  Int end = 0, last_element = -1;
+  Int end = 0, last_element = 0;
   for (Int tile : {0, 1}) {
     for (const Run& run : layout.runs) {
       const Int offset = tile * layout.extent() + run.offset;

@@ -53,7 +53,7 @@ void Planner::erroneous_view() {
       wrong.file_type = cells({-1, 1});
       break;
     case 2:
-      wrong.displacement = -7;
+      wrong.displacement = -(Int{1} << 33);
       break;
     default:
       wrong.representation_name = "unheard_of";

@@ -15,6 +15,12 @@ std::string text_of(const Hints& hints) {
 
 std::vector<Step> Planner::plan() && {
   scale_.large = random_.one_in(100);
+  scale_.far = random_.one_in(20);
+  if (scale_.far) {
+    const Int base = (Int{1} << 32) - random_.below(scale_.largest_file() / 16);
+    add(kAllRanks, "count bytes from " + to_string(base),
+        [base](Player& player) { player.base = base; });
+  }
   open(true);
   for (Int calls = random_.between(4, scale_.large ? 12 : 40); calls > 0; --calls) add_any_call();
   close();
@@ -59,7 +65,7 @@ void Planner::open(bool first) {
     mode_ |= mode;
     text += name;
   };
-  if (first && can_write() && features_.end_of_file && random_.one_in(3)) {
+  if (first && can_write() && !scale_.far && features_.end_of_file && random_.one_in(3)) {
     add_mode(MPI_MODE_CREATE, " CREATE");
     if (random_.one_in(2)) add_mode(MPI_MODE_EXCL, " EXCL");
   } else if (first) {
@@ -72,16 +78,14 @@ void Planner::open(bool first) {
   if (random_.one_in(5)) add_mode(MPI_MODE_APPEND, " APPEND");
   barrier();
   const Hints hints = random_hints();
-  add(kAllRanks, "open(" + text + ")" + text_of(hints), [mode = mode_, hints](Player& player) {
-    expect_success(
-        MPI_File_open(MPI_COMM_WORLD, player.path.c_str(), mode, Info(hints), &player.file));
-  });
+  add(kAllRanks, "open(" + text + ")" + text_of(hints),
+      [mode = mode_, hints](Player& player) { player.open(mode, hints); });
   atomic_ = false;
   views_ = {std::vector<View>(ranks_)};
   shared_pointer_ = mode_ & MPI_MODE_APPEND ? contents_.size() : 0;
   pointers_.assign(ranks_, shared_pointer_);
   accesses_.synchronise(contents_.size());
-  if (!random_.one_in(mode_ & MPI_MODE_APPEND ? 2 : 8)) set_view();
+  if (scale_.far || !random_.one_in(mode_ & MPI_MODE_APPEND ? 2 : 8)) set_view();
 }
 
 void Planner::close() {
@@ -112,11 +116,11 @@ void Planner::set_size() {
       random_.one_in(8)
           ? 0
           : random_.below(std::min(contents_.size() * 3 / 2 + 100, scale_.largest_file()));
-  const bool preallocates = random_.one_in(3);
+  const bool preallocates = !scale_.far && random_.one_in(3);
   add(kAllRanks, (preallocates ? "preallocate(" : "set_size(") + to_string(size) + ")",
       [=](Player& player) {
-        expect_success(
-            (preallocates ? MPI_File_preallocate : MPI_File_set_size)(player.file, size));
+        expect_success((preallocates ? MPI_File_preallocate : MPI_File_set_size)(
+            player.file, player.base + size));
       });
   contents_.resize(preallocates ? std::max(size, contents_.size()) : size);
   synchronise();

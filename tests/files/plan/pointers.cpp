@@ -8,11 +8,13 @@ namespace {
 
 using std::to_string;
 
-std::function<void(Player&)> expect_answer(Int expected, auto question) {
+enum class Unit { kEtypes, kBytes };
+
+std::function<void(Player&)> expect_answer(Int expected, auto question, Unit unit = Unit::kEtypes) {
   return [=](Player& player) {
     MPI_Offset answer = -1;
     expect_success(question(player.file, &answer));
-    expect_equal("the answer", answer, expected);
+    expect_equal("the answer", answer, expected + (unit == Unit::kBytes ? player.base : 0));
   };
 }
 
@@ -55,17 +57,20 @@ void Planner::ask() {
   switch (random_.below(8)) {
     case 0:
       admit({Access::to_size(rank)});
-      return add(rank, "get_size", expect_answer(contents_.size(), MPI_File_get_size));
+      return add(rank, "get_size",
+                 expect_answer(contents_.size(), MPI_File_get_size, Unit::kBytes));
     case 1:
       return add(rank, "get_view", [seen](Player& player) { player.check_view(seen); });
     case 2: {
       if (seen.empty()) return;
       const Int offset = random_.one_in(4) ? random_.below(Int{1} << 33) : random_offset(seen);
-      return add(
-          rank, "get_byte_offset(" + to_string(offset) + ")",
-          expect_answer(seen.byte_offset(offset), [offset](MPI_File file, MPI_Offset* answer) {
-            return MPI_File_get_byte_offset(file, offset, answer);
-          }));
+      return add(rank, "get_byte_offset(" + to_string(offset) + ")",
+                 expect_answer(
+                     seen.byte_offset(offset),
+                     [offset](MPI_File file, MPI_Offset* answer) {
+                       return MPI_File_get_byte_offset(file, offset, answer);
+                     },
+                     Unit::kBytes));
     }
     case 3: {
       TypeMaker maker{.random = random_,

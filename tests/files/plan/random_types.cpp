@@ -18,8 +18,8 @@ Int round_up(Int value, Int grain) { return -round_down(-value, grain); }
 
 Basic random_basic(Random& random) {
   using enum Basic;
-  return random.pick({kByte, kChar, kShort, kInt, kInt, kLong, kLong, kUnsignedLong, kLongLong,
-                      kFloat, kDouble, kDoubleComplex});
+  return random.pick({kByte, kChar, kWchar, kShort, kInt, kInt, kLong, kLong, kUnsignedLong,
+                      kLongLong, kFloat, kDouble, kDoubleComplex});
 }
 
 TypePtr TypeMaker::make(Int depth) {

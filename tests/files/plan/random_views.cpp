@@ -118,14 +118,16 @@ void distribute(Views& views, const TypeMaker& maker) {
   }
 }
 
-std::vector<TypePtr> memory_leaves(Random& random, Scale scale, const View& view) {
+std::vector<TypePtr> memory_leaves(Random& random, Scale scale, const View& view, bool odd) {
   const std::vector<Run>& fields = view.etype->in_memory().runs;
   const bool uniform =
       std::ranges::all_of(fields, [&](Run run) { return run.basic == fields[0].basic; });
   std::vector<TypePtr> leaves;
   for (int i = 0; i < 2; ++i) {
     TypePtr leaf;
-    if (matches_any_type(view)) {
+    if (matches_any_type(view) && odd && random.one_in(4)) {
+      leaf = pair_with_int(random.pick({Basic::kShort, Basic::kDouble}));
+    } else if (matches_any_type(view)) {
       leaf = basic_type(random_basic(random));
     } else if (uniform && !random.one_in(8)) {
       leaf = basic_type(fields[0].basic);
@@ -158,6 +160,9 @@ Views random_views(Random& random, const Features& features, Scale scale, int ra
                   .ascending = true,
                   .may_overlap = read_only && features.odd_types && random.one_in(2),
                   .odd = features.odd_types};
+  if (matches_any_type(common) && !maker.may_overlap && random.one_in(2)) {
+    maker.leaves = {enlarged(random, scale, basic_type(random_basic(random)))};
+  }
   common.file_type = random_file_type(maker, false);
 
   const Int arrangement = random.below(6);
@@ -182,7 +187,7 @@ Buffer random_buffer(Random& random, const Features& features, Scale scale, cons
   for (;;) {
     TypeMaker maker{.random = random,
                     .representation = kNative,
-                    .leaves = memory_leaves(random, scale, view),
+                    .leaves = memory_leaves(random, scale, view, features.odd_types),
                     .grain = random.pick({1, 4, 8, 8}),
                     .may_overlap = may_overlap && random.one_in(8),
                     .odd = features.odd_types};

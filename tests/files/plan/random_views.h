@@ -17,6 +17,7 @@ struct Views {
 // A large sequence moves megabytes, so the leaves of its types are blocks of kilobytes.
 struct Scale {
   bool large = false;
+  bool far = false;  // all happens around the file's byte 2^32; see Player::base
   Int largest_file() const { return large ? 8 << 20 : 16 << 10; }
 };
 

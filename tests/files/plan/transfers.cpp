@@ -95,7 +95,7 @@ void Planner::fill(Transfer& transfer) {
   Buffer& buffer = transfer.buffer;
   buffer.bytes = random_.bytes(buffer.room);
   if (transfer.form.writes && view(transfer.rank).representation() == Representation::kExternal32)
-    buffer.narrow_longs();
+    buffer.narrow_values();
   transfer.large_count_form = random_.one_in(6);
   transfer.from_bottom = features_.odd_types && random_.one_in(10);
   transfer.frees_type_early = transfer.form.timing != Timing::kBlocking && random_.one_in(2);

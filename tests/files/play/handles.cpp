@@ -7,9 +7,14 @@
 namespace files {
 namespace {
 
-const MPI_Datatype kBasics[] = {
-    MPI_BYTE,          MPI_CHAR,      MPI_SHORT, MPI_INT,    MPI_LONG,
-    MPI_UNSIGNED_LONG, MPI_LONG_LONG, MPI_FLOAT, MPI_DOUBLE, MPI_C_DOUBLE_COMPLEX};
+const MPI_Datatype kBasics[] = {MPI_BYTE,  MPI_CHAR,   MPI_WCHAR,           MPI_SHORT,
+                                MPI_INT,   MPI_LONG,   MPI_UNSIGNED_LONG,   MPI_LONG_LONG,
+                                MPI_FLOAT, MPI_DOUBLE, MPI_C_DOUBLE_COMPLEX};
+
+bool is_predefined(MPI_Datatype handle) {
+  return handle == MPI_SHORT_INT || handle == MPI_DOUBLE_INT ||
+         std::ranges::find(kBasics, handle) != std::end(kBasics);
+}
 
 // A list of numbers as an argument of whichever width the function takes. It is never null.
 class Array {
@@ -99,6 +104,7 @@ int construct(const Type& type, const std::vector<MPI_Datatype>& parts, MPI_Data
 
 MPI_Datatype build(const Type& type) {
   if (type.constructor == Constructor::kBasic) return kBasics[static_cast<int>(type.basic)];
+  if (type.is_predefined_pair) return type.basic == Basic::kShort ? MPI_SHORT_INT : MPI_DOUBLE_INT;
   std::vector<MPI_Datatype> parts;
   parts.reserve(type.parts.size());
   for (const TypePtr& part : type.parts) parts.push_back(build(*part));
@@ -125,7 +131,7 @@ void expect_equal(const char* what, Int got, Int expected) {
 }
 
 Datatype::Datatype(const Type& type) : handle_(build(type)) {
-  if (type.constructor != Constructor::kBasic) expect_success(MPI_Type_commit(&handle_));
+  if (!is_predefined(handle_)) expect_success(MPI_Type_commit(&handle_));
 }
 
 Datatype::Datatype(const Type& type, Int count, const void* address) {
@@ -138,7 +144,7 @@ Datatype::Datatype(const Type& type, Int count, const void* address) {
 }
 
 void Datatype::release(MPI_Datatype handle) {
-  if (std::ranges::find(kBasics, handle) == std::end(kBasics)) MPI_Type_free(&handle);
+  if (!is_predefined(handle)) MPI_Type_free(&handle);
 }
 
 Info::Info(const Hints& hints) {

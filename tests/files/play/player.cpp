@@ -14,8 +14,15 @@ void expect_error(int code, int error_class) {
   if (error_class != MPI_SUCCESS) expect_equal("the error's class", got, error_class);
 }
 
+void Player::open(int mode, const Hints& hints) {
+  MPI_Comm group = MPI_COMM_NULL;
+  expect_success(MPI_Comm_split(MPI_COMM_WORLD, 0, rank_, &group));
+  expect_success(MPI_File_open(group, path.c_str(), mode, Info(hints), &file));
+  expect_success(MPI_Comm_free(&group));
+}
+
 int Player::set_view(const View& view, const Hints& hints) {
-  return MPI_File_set_view(file, view.displacement, Datatype(*view.etype),
+  return MPI_File_set_view(file, base + view.displacement, Datatype(*view.etype),
                            Datatype(*view.file_type), view.representation_name.c_str(),
                            Info(hints));
 }
@@ -25,7 +32,7 @@ void Player::check_view(const View& view) {
   MPI_Datatype etype = MPI_DATATYPE_NULL, file_type = MPI_DATATYPE_NULL;
   char name[MPI_MAX_DATAREP_STRING + 1] = "";
   expect_success(MPI_File_get_view(file, &displacement, &etype, &file_type, name));
-  expect_equal("the displacement", displacement, view.displacement);
+  expect_equal("the displacement", displacement, base + view.displacement);
   if (name != view.representation_name)
     throw Disagreement(std::string("the representation is ") + name);
   for (auto [handle, type] : {std::pair(etype, view.etype), std::pair(file_type, view.file_type)}) {
@@ -99,14 +106,18 @@ void Player::expect_refusal(const Transfer& transfer, int error_class) {
 
 void Player::create_file(const Bytes& bytes) const {
   std::ofstream stream(path, std::ios::binary);
-  stream.write(reinterpret_cast<const char*>(bytes.data()), bytes.size());
+  stream.seekp(base).write(reinterpret_cast<const char*>(bytes.data()), bytes.size());
   if (!stream.flush()) throw std::runtime_error("cannot write " + path);
+  std::filesystem::resize_file(path, base + bytes.size());
 }
 
 Contents Player::read_file() const {
-  Bytes bytes(std::filesystem::file_size(path));
+  const Int size = std::filesystem::file_size(path) - base;
+  if (size < 0 || size > 1 << 30)
+    throw Disagreement("the file's size is " + std::to_string(base + size));
+  Bytes bytes(size);
   std::ifstream stream(path, std::ios::binary);
-  if (!stream.read(reinterpret_cast<char*>(bytes.data()), bytes.size()))
+  if (!stream.seekg(base).read(reinterpret_cast<char*>(bytes.data()), bytes.size()))
     throw std::runtime_error("cannot read " + path);
   return Contents(std::move(bytes));
 }

@@ -14,8 +14,9 @@ enum class Completion { kWait, kTest, kWaitall, kTestall, kWaitany, kWaitsome };
 
 class Player {
  public:
-  explicit Player(std::string file_path) : path(std::move(file_path)) {}
+  Player(std::string file_path, int rank) : path(std::move(file_path)), rank_(rank) {}
 
+  void open(int mode, const Hints& hints);
   int set_view(const View& view, const Hints& hints);
   void check_view(const View& view);
 
@@ -31,10 +32,12 @@ class Player {
 
   const std::string path;
   MPI_File file = MPI_FILE_NULL;
+  Int base = 0;  // the model's byte 0 is this byte of the file, which is a hole up to there
 
  private:
   void complete_together(const std::vector<int>& numbers, Completion how);
 
+  const int rank_;  // in the file's group
   std::map<int, RunningTransfer> running_;
 };
 
