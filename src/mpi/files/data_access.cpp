@@ -1,188 +1,152 @@
-// Reading and writing files, in all of MPI's forms.
-#include <array>
-#include <climits>
+// Reading and writing files, in all of MPI's forms. Each first settles its offset, moving a file
+// pointer if it uses one, so the order in which pending calls are carried out does not matter.
+#include <variant>
 
-#include "base/scoped_value.h"
 #include "mpi/entry.h"
 #include "mpi/files/file_request.h"
 #include "mpi/files/romio/library.h"
+#include "mpi/objects/request/status.h"
 
 namespace sluice::mpi {
 namespace {
 
-// The program's count and type, as ROMIO can take them. Its own large-count functions end the
-// process if a count does not fit an int, so then it gets one item of a type that spans them all.
-struct Items {
-  Items(MPI_Count given_count, MPI_Datatype given_type) : type(Datatype::committed(given_type)) {
-    check_count(given_count);
-    if (given_count <= INT_MAX) {
-      count = static_cast<int>(given_count);
-      return;
-    }
-    constexpr int kChunk = 1 << 30;
-    if (given_count / kChunk > INT_MAX) fail(MPI_ERR_COUNT, "count {} is too large", given_count);
-    const ScopedValue unwinding(errors_unwind, true);
-    const int rest = static_cast<int>(given_count % kChunk);
-    const std::array lengths = {static_cast<int>(given_count / kChunk), rest};
-    const std::array<MPI_Aint, 2> places = {0, (given_count - rest) * type->extent()};
-    std::array parts = {MPI_DATATYPE_NULL, given_type};
-    MPI_Datatype whole = MPI_DATATYPE_NULL;
-    PMPI_Type_contiguous(kChunk, given_type, parts.data());
-    PMPI_Type_create_struct(2, lengths.data(), places.data(), parts.data(), &whole);
-    PMPI_Type_commit(&whole);
-    type = Datatype::from(whole);
-    PMPI_Type_free(parts.data());
-    type->take_from_program(whole, MPI_ERR_TYPE);
-  }
+enum class Pointer : std::uint8_t { kOwn, kShared };
 
-  int count = 1;
-  Ref<Datatype> type;
+struct Access {
+  MPI_File file;
+  Direction direction;
+  Party party;
+  std::variant<MPI_Offset, Pointer> place;
+  const void* data;
+  MPI_Count count;
+  MPI_Datatype type;
 };
 
-// `transfer` calls ROMIO with a count, a type, and the call's last argument.
-using Blocking = FunctionRef<int(int, MPI_Datatype, MPI_Status*)>;
-using Nonblocking = FunctionRef<int(int, MPI_Datatype, MPI_Request*)>;
-// With no offset, it uses the file pointer.
-using Collective = std::function<int(std::optional<MPI_Offset>, int, MPI_Datatype, MPI_Request*)>;
+MPI_Offset reserve_shared(OpenFile& file, MPI_Offset units) {
+  MPI_Offset offset = 0;
+  file.run(Party::kOneRank, [&] { return advance_shared_pointer(file.handle, units, &offset); });
+  return offset;
+}
 
-int access(const char* function, MPI_File file, Party party, MPI_Count count, MPI_Datatype type,
-           MPI_Status* status, Blocking transfer) {
-  return enter_file(function, file, [&] {
-    const std::shared_ptr<OpenFile> open = OpenFile::from(file);
-    const Items items(count, type);
-    open->run(party, [&] {
-      return transfer(items.count, items.type->handle(), status ? status : MPI_STATUS_IGNORE);
-    });
+// The last rank moves the pointer for all, once they have all arrived.
+MPI_Offset reserve_in_rank_order(OpenFile& file, MPI_Offset units) {
+  MPI_Offset up_to_here = 0;
+  MPI_Offset first = 0;
+  file.run(Party::kAllRanks, [&] {
+    const int last = file.ranks->size() - 1;
+    int code = MPI_SUCCESS;
+    PMPI_Scan(&units, &up_to_here, 1, MPI_OFFSET, MPI_SUM, file.ranks->handle());
+    if (file.ranks->rank() == last) code = advance_shared_pointer(file.handle, up_to_here, &first);
+    PMPI_Bcast(&first, 1, MPI_OFFSET, last, file.ranks->handle());
+    PMPI_Bcast(&code, 1, MPI_INT, last, file.ranks->handle());
+    return code;
+  });
+  return first + up_to_here - units;
+}
+
+Transfer prepare(OpenFile& file, const Access& access) {
+  Transfer transfer(file, access.direction, access.data, access.count, access.type);
+  const Pointer* pointer = std::get_if<Pointer>(&access.place);
+  if (pointer && *pointer == Pointer::kShared) {
+    const auto reserve = access.party == Party::kOneRank ? reserve_shared : reserve_in_rank_order;
+    transfer.place_at(reserve(file, transfer.units()));
+    return transfer;
+  }
+  file.check_not_sequential();
+  transfer.place_at(pointer ? file.pointer.fetch_add(transfer.units())
+                            : std::get<MPI_Offset>(access.place));
+  return transfer;
+}
+
+std::uint64_t carry_out(OpenFile& file, const Access& access) {
+  Transfer transfer = prepare(file, access);
+  file.run(access.party, [&] { return transfer.start(access.party, nullptr); });
+  return transfer.finish();
+}
+
+int enter_access(const char* function, const Access& access, MPI_Status* status) {
+  return enter_file(function, access.file, [&] {
+    const std::uint64_t bytes = carry_out(*OpenFile::from(access.file), access);
+    if (is_wanted(status)) set_outcome(*status, bytes, false);
   });
 }
 
-// For independent calls, which start at once.
-int access(const char* function, MPI_File file, Party party, MPI_Count count, MPI_Datatype type,
-           MPI_Request* request, Nonblocking transfer) {
-  return enter_file(function, file, [&] {
-    const std::shared_ptr<OpenFile> open = OpenFile::from(file);
-    const Items items(count, type);
+int enter_access(const char* function, const Access& access, MPI_Request* request) {
+  return enter_file(function, access.file, [&] {
+    const std::shared_ptr<OpenFile> file = OpenFile::from(access.file);
     required(request, "request") = MPI_REQUEST_NULL;
-    *request = start_file_request(function + 1, open, party, items.type, [&](MPI_Request* inner) {
-      return transfer(items.count, items.type->handle(), inner);
-    });
+    *request = start_file_request(function + 1, file, access.party, prepare(*file, access));
   });
 }
 
-// Moves the file pointer past the items, and returns where it was.
-MPI_Offset reserve_at_pointer(OpenFile& file, const Items& items) {
-  MPI_Offset position = 0;
-  file.run(Party::kOneRank, [&] {
-    const int code = SLUICE_ROMIO(File_get_position)(file.handle, &position);
-    if (code != MPI_SUCCESS) return code;
-    const auto units = static_cast<MPI_Offset>(items.count * items.type->size() / file.unit_bytes);
-    return SLUICE_ROMIO(File_seek)(file.handle, position + units, MPI_SEEK_SET);
+// A split collective call does all its work in its first half.
+int begin_split(const char* function, const Access& access) {
+  return enter_file(function, access.file, [&] {
+    const std::shared_ptr<OpenFile> file = OpenFile::from(access.file);
+    if (file->bytes_of_split_call) fail(MPI_ERR_IO, "a split collective call has not been ended");
+    file->bytes_of_split_call = carry_out(*file, access);
   });
-  return position;
 }
 
-// The call may have to wait its turn, but the file pointer must move now.
-int start_collective(const char* function, MPI_File file, std::optional<MPI_Offset> offset,
-                     MPI_Count count, MPI_Datatype type, MPI_Request* request,
-                     const Collective& transfer) {
+int end_split(const char* function, MPI_File file, MPI_Status* status) {
   return enter_file(function, file, [&] {
-    const std::shared_ptr<OpenFile> open = OpenFile::from(file);
-    const Items items(count, type);
-    required(request, "request") = MPI_REQUEST_NULL;
-    if (!offset && has_pending_collectives(*open)) offset = reserve_at_pointer(*open, items);
-    *request = start_file_request(
-        function + 1, open, Party::kAllRanks, items.type, [=](MPI_Request* inner) {
-          return transfer(offset, items.count, items.type->handle(), inner);
-        });
+    const auto bytes = std::exchange(OpenFile::from(file)->bytes_of_split_call, std::nullopt);
+    if (!bytes) fail(MPI_ERR_IO, "no split collective call has begun");
+    if (is_wanted(status)) set_outcome(*status, *bytes, false);
   });
 }
 
 }  // namespace
 
+#define SLUICE_ACCESS(direction, party, place) \
+  Access { file, Direction::direction, Party::party, place, data, count, type }
+
 // `Last` is the type of the function's status or request.
-#define SLUICE_AT_POINTER(name, Data, Last, party)                                                \
+#define SLUICE_AT_POINTER(name, Data, direction, Last, party, pointer)                            \
   SLUICE_MPI_AND_C(name, (MPI_File file, Data data, Count count, MPI_Datatype type, Last last), { \
-    return access(__func__, file, Party::party, count, type, last,                                \
-                  [&](int n, MPI_Datatype item, Last end) {                                       \
-                    return SLUICE_ROMIO(name)(file, data, n, item, end);                          \
-                  });                                                                             \
+    return enter_access(__func__, SLUICE_ACCESS(direction, party, Pointer::pointer), last);       \
   })
 
-#define SLUICE_AT_OFFSET(name, Data, Last, party)                                                 \
-  SLUICE_MPI_AND_C(                                                                               \
-      name,                                                                                       \
-      (MPI_File file, MPI_Offset offset, Data data, Count count, MPI_Datatype type, Last last), { \
-        return access(__func__, file, Party::party, count, type, last,                            \
-                      [&](int n, MPI_Datatype item, Last end) {                                   \
-                        return SLUICE_ROMIO(name)(file, offset, data, n, item, end);              \
-                      });                                                                         \
-      })
+#define SLUICE_AT_OFFSET(name, Data, direction, Last, party)                                    \
+  SLUICE_MPI_AND_C(                                                                             \
+      name,                                                                                     \
+      (MPI_File file, MPI_Offset offset, Data data, Count count, MPI_Datatype type, Last last), \
+      { return enter_access(__func__, SLUICE_ACCESS(direction, party, offset), last); })
 
-#define SLUICE_COLLECTIVE_TRANSFER(at_pointer, at_offset)                              \
-  [=](std::optional<MPI_Offset> place, int n, MPI_Datatype item, MPI_Request* inner) { \
-    return place ? SLUICE_ROMIO(at_offset)(file, *place, data, n, item, inner)         \
-                 : SLUICE_ROMIO(at_pointer)(file, data, n, item, inner);               \
+#define SLUICE_END(name, Data)                                 \
+  SLUICE_MPI(name)(MPI_File file, Data, MPI_Status * status) { \
+    return end_split(__func__, file, status);                  \
   }
 
-#define SLUICE_START_COLLECTIVE(at_pointer, at_offset, Data)                                     \
-  SLUICE_MPI_AND_C(                                                                              \
-      at_pointer,                                                                                \
-      (MPI_File file, Data data, Count count, MPI_Datatype type, MPI_Request * request), {       \
-        return start_collective(__func__, file, std::nullopt, count, type, request,              \
-                                SLUICE_COLLECTIVE_TRANSFER(at_pointer, at_offset));              \
-      })                                                                                         \
-  SLUICE_MPI_AND_C(at_offset,                                                                    \
-                   (MPI_File file, MPI_Offset offset, Data data, Count count, MPI_Datatype type, \
-                    MPI_Request * request),                                                      \
-                   {                                                                             \
-                     return start_collective(__func__, file, offset, count, type, request,       \
-                                             SLUICE_COLLECTIVE_TRANSFER(at_pointer, at_offset)); \
-                   })
+#define SLUICE_SPLIT_AT_POINTER(name, Data, direction, pointer)                                \
+  SLUICE_MPI_AND_C(name##_begin, (MPI_File file, Data data, Count count, MPI_Datatype type), { \
+    return begin_split(__func__, SLUICE_ACCESS(direction, kAllRanks, Pointer::pointer));       \
+  })                                                                                           \
+  SLUICE_END(name##_end, Data)
 
-// ROMIO does all the work of a split collective call in its first half.
-#define SLUICE_BEGIN_AT_POINTER(name, Data)                                            \
-  SLUICE_MPI_AND_C(name, (MPI_File file, Data data, Count count, MPI_Datatype type), { \
-    return access(__func__, file, Party::kAllRanks, count, type, MPI_STATUS_IGNORE,    \
-                  [&](int n, MPI_Datatype item, MPI_Status*) {                         \
-                    return SLUICE_ROMIO(name)(file, data, n, item);                    \
-                  });                                                                  \
-  })
+#define SLUICE_SPLIT_AT_OFFSET(name, Data, direction)                                              \
+  SLUICE_MPI_AND_C(name##_begin,                                                                   \
+                   (MPI_File file, MPI_Offset offset, Data data, Count count, MPI_Datatype type),  \
+                   { return begin_split(__func__, SLUICE_ACCESS(direction, kAllRanks, offset)); }) \
+  SLUICE_END(name##_end, Data)
 
-#define SLUICE_BEGIN_AT_OFFSET(name, Data)                                                   \
-  SLUICE_MPI_AND_C(                                                                          \
-      name, (MPI_File file, MPI_Offset offset, Data data, Count count, MPI_Datatype type), { \
-        return access(__func__, file, Party::kAllRanks, count, type, MPI_STATUS_IGNORE,      \
-                      [&](int n, MPI_Datatype item, MPI_Status*) {                           \
-                        return SLUICE_ROMIO(name)(file, offset, data, n, item);              \
-                      });                                                                    \
-      })
+#define SLUICE_DATA_ACCESS(verb, Data, direction)                                            \
+  SLUICE_AT_POINTER(File_##verb, Data, direction, MPI_Status*, kOneRank, kOwn)               \
+  SLUICE_AT_POINTER(File_##verb##_shared, Data, direction, MPI_Status*, kOneRank, kShared)   \
+  SLUICE_AT_POINTER(File_##verb##_all, Data, direction, MPI_Status*, kAllRanks, kOwn)        \
+  SLUICE_AT_POINTER(File_##verb##_ordered, Data, direction, MPI_Status*, kAllRanks, kShared) \
+  SLUICE_AT_POINTER(File_i##verb, Data, direction, MPI_Request*, kOneRank, kOwn)             \
+  SLUICE_AT_POINTER(File_i##verb##_shared, Data, direction, MPI_Request*, kOneRank, kShared) \
+  SLUICE_AT_POINTER(File_i##verb##_all, Data, direction, MPI_Request*, kAllRanks, kOwn)      \
+  SLUICE_AT_OFFSET(File_##verb##_at, Data, direction, MPI_Status*, kOneRank)                 \
+  SLUICE_AT_OFFSET(File_##verb##_at_all, Data, direction, MPI_Status*, kAllRanks)            \
+  SLUICE_AT_OFFSET(File_i##verb##_at, Data, direction, MPI_Request*, kOneRank)               \
+  SLUICE_AT_OFFSET(File_i##verb##_at_all, Data, direction, MPI_Request*, kAllRanks)          \
+  SLUICE_SPLIT_AT_POINTER(File_##verb##_all, Data, direction, kOwn)                          \
+  SLUICE_SPLIT_AT_POINTER(File_##verb##_ordered, Data, direction, kShared)                   \
+  SLUICE_SPLIT_AT_OFFSET(File_##verb##_at_all, Data, direction)
 
-#define SLUICE_END(name, Data)                                                    \
-  SLUICE_MPI(name)(MPI_File file, Data data, MPI_Status * status) {               \
-    return pass_to_romio(__func__, file, Party::kOneRank, [&] {                   \
-      return SLUICE_ROMIO(name)(file, data, status ? status : MPI_STATUS_IGNORE); \
-    });                                                                           \
-  }
-
-#define SLUICE_DATA_ACCESS(verb, Data)                                     \
-  SLUICE_AT_POINTER(File_##verb, Data, MPI_Status*, kOneRank)              \
-  SLUICE_AT_POINTER(File_##verb##_shared, Data, MPI_Status*, kOneRank)     \
-  SLUICE_AT_POINTER(File_##verb##_all, Data, MPI_Status*, kAllRanks)       \
-  SLUICE_AT_POINTER(File_##verb##_ordered, Data, MPI_Status*, kAllRanks)   \
-  SLUICE_AT_POINTER(File_i##verb, Data, MPI_Request*, kOneRank)            \
-  SLUICE_AT_POINTER(File_i##verb##_shared, Data, MPI_Request*, kOneRank)   \
-  SLUICE_START_COLLECTIVE(File_i##verb##_all, File_i##verb##_at_all, Data) \
-  SLUICE_AT_OFFSET(File_##verb##_at, Data, MPI_Status*, kOneRank)          \
-  SLUICE_AT_OFFSET(File_##verb##_at_all, Data, MPI_Status*, kAllRanks)     \
-  SLUICE_AT_OFFSET(File_i##verb##_at, Data, MPI_Request*, kOneRank)        \
-  SLUICE_BEGIN_AT_POINTER(File_##verb##_all_begin, Data)                   \
-  SLUICE_BEGIN_AT_POINTER(File_##verb##_ordered_begin, Data)               \
-  SLUICE_BEGIN_AT_OFFSET(File_##verb##_at_all_begin, Data)                 \
-  SLUICE_END(File_##verb##_all_end, Data)                                  \
-  SLUICE_END(File_##verb##_ordered_end, Data)                              \
-  SLUICE_END(File_##verb##_at_all_end, Data)
-
-SLUICE_DATA_ACCESS(read, void*)
-SLUICE_DATA_ACCESS(write, const void*)
+SLUICE_DATA_ACCESS(read, void*, kRead)
+SLUICE_DATA_ACCESS(write, const void*, kWrite)
 
 }  // namespace sluice::mpi

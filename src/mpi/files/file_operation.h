@@ -9,6 +9,7 @@
 
 #include <mutex>
 #include <string>
+#include <vector>
 
 #include "base/function_ref.h"
 
@@ -37,6 +38,11 @@ class FileOperation {
   // An errno, or 0. The first one counts.
   void note_system_error(int system_error);
   int system_error() const { return system_error_; }
+
+  bool romio_holds_lock = false;
+  bool is_collective_write = false;
+  // What such a write has last read, and is about to write back with the new data in it.
+  std::vector<char> background;
 
  private:
   std::string file_name_;

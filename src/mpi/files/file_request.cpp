@@ -6,6 +6,7 @@
 #include "base/scoped_value.h"
 #include "mpi/entry.h"
 #include "mpi/objects/request/request.h"
+#include "mpi/objects/request/status.h"
 
 namespace sluice::mpi {
 namespace {
@@ -13,21 +14,22 @@ namespace {
 // ROMIO's lock guards all of this, until `is_done` is set.
 struct FileRequest {
   void start_now() {
-    operation.run([&] { return start(&romios_request); });
-    start = nullptr;
+    operation.run([&] { return transfer.start(party, &romios_request); });
+    is_started = true;
     if (operation.was_refused()) operation.check();
   }
 
   void advance() {
     try {
-      if (start) start_now();
+      if (!is_started) start_now();
       int is_complete = 0;
-      operation.run([&] { return PMPI_Test(&romios_request, &is_complete, &status); });
+      operation.run([&] { return PMPI_Test(&romios_request, &is_complete, MPI_STATUS_IGNORE); });
       if (!is_complete) return;
       if (party == Party::kAllRanks && operation.system_error() != 0) {
         file->unshared_error = operation.system_error();
       }
       operation.check();
+      bytes = transfer.finish();
     } catch (const std::exception&) {
       code = code_of_current_exception(name);
     }
@@ -37,12 +39,12 @@ struct FileRequest {
   const char* name;
   std::shared_ptr<OpenFile> file;
   Party party;
-  Ref<Datatype> type;
-  StartInRomio start;  // empty once it has been called
+  Transfer transfer;
+  bool is_started = false;
   FileOperation operation{file->name};
   MPI_Request romios_request = MPI_REQUEST_NULL;
   MPI_Request programs_request = MPI_REQUEST_NULL;
-  MPI_Status status{};
+  std::uint64_t bytes = 0;
   int code = MPI_SUCCESS;
   bool is_done = false;
 };
@@ -86,7 +88,7 @@ int query(void* state, MPI_Status* status) {
   if (request.code != MPI_SUCCESS) {
     return request.file->error_handler.get()->invoke_for_file(request.file->handle, request.code);
   }
-  *status = request.status;
+  set_outcome(*status, request.bytes, false);
   return MPI_SUCCESS;
 }
 
@@ -110,9 +112,9 @@ int poll_drain(void* state, MPI_Status* /*status*/) {
 }  // namespace
 
 MPI_Request start_file_request(const char* name, std::shared_ptr<OpenFile> file, Party party,
-                               Ref<Datatype> type, StartInRomio start) {
+                               Transfer transfer) {
   std::unique_ptr<FileRequest> request(
-      new FileRequest{name, std::move(file), party, std::move(type), std::move(start)});
+      new FileRequest{name, std::move(file), party, std::move(transfer)});
   const std::lock_guard lock(romio_mutex());
   if (party == Party::kOneRank || !has_pending_collectives(*request->file)) request->start_now();
 

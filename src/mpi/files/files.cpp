@@ -1,8 +1,8 @@
-// Opening and closing files, their settings and positions, and their error handlers.
+// Opening and closing files, their settings, and their error handlers.
 #include "mpi/entry.h"
-#include "mpi/files/file_request.h"
+#include "mpi/files/later_hints.h"
+#include "mpi/files/open_file.h"
 #include "mpi/files/romio/library.h"
-#include "mpi/objects/datatype/datatype.h"
 
 namespace sluice::mpi {
 namespace {
@@ -24,8 +24,10 @@ std::shared_ptr<OpenFile> owner_of_handler(MPI_File file) {
 SLUICE_MPI(File_open)(MPI_Comm comm, const char* name, int mode, MPI_Info info, MPI_File* file) {
   return enter_file(__func__, MPI_FILE_NULL, [&] {
     required(file, "file") = MPI_FILE_NULL;
-    run_by_name(name, [&] { return SLUICE_ROMIO(File_open)(comm, name, mode, info, file); });
-    OpenFile::add(*file, name, comm);
+    // ROMIO would refuse our explicit offsets in a sequential file. It refuses this mode itself.
+    const int romios_mode = mode & MPI_MODE_RDWR ? mode : mode & ~MPI_MODE_SEQUENTIAL;
+    run_by_name(name, [&] { return SLUICE_ROMIO(File_open)(comm, name, romios_mode, info, file); });
+    OpenFile::add(*file, name, mode, comm);
   });
 }
 
@@ -45,18 +47,8 @@ SLUICE_MPI(File_delete)(const char* name, MPI_Info info) {
   });
 }
 
-SLUICE_MPI(File_set_view)
-(MPI_File file, MPI_Offset start, MPI_Datatype unit, MPI_Datatype tile, const char* representation,
- MPI_Info info) {
-  return enter_file(__func__, file, [&] {
-    const std::shared_ptr<OpenFile> open = OpenFile::from(file);
-    // None should be pending, but MPICH lets that pass, and they were started with the old view.
-    finish_pending_collectives(*open);
-    open->run(Party::kOneRank, [&] {
-      return SLUICE_ROMIO(File_set_view)(file, start, unit, tile, representation, info);
-    });
-    open->unit_bytes = std::max<std::uint64_t>(Datatype::from(unit).size(), 1);
-  });
+SLUICE_MPI(File_get_amode)(MPI_File file, int* mode) {
+  return enter_file(__func__, file, [&] { required(mode, "mode") = OpenFile::from(file)->mode; });
 }
 
 #define SLUICE_REGISTER_DATAREP(function, Conversion)                                              \
@@ -85,28 +77,14 @@ SLUICE_PASS_ON(File_set_size, kOneRank, (MPI_File file, MPI_Offset size), (file,
 SLUICE_PASS_ON(File_preallocate, kAllRanks, (MPI_File file, MPI_Offset size), (file, size))
 SLUICE_PASS_ON(File_get_size, kOneRank, (MPI_File file, MPI_Offset* size), (file, size))
 SLUICE_PASS_ON(File_get_group, kOneRank, (MPI_File file, MPI_Group* group), (file, group))
-SLUICE_PASS_ON(File_get_amode, kOneRank, (MPI_File file, int* mode), (file, mode))
-SLUICE_PASS_ON(File_set_info, kOneRank, (MPI_File file, MPI_Info info), (file, info))
+SLUICE_PASS_ON(File_set_info, kOneRank,
+    (MPI_File file, MPI_Info info), (file, LaterHints(info).handle()))
 SLUICE_PASS_ON(File_get_info, kOneRank, (MPI_File file, MPI_Info* info), (file, info))
 SLUICE_PASS_ON(File_set_atomicity, kOneRank, (MPI_File file, int flag), (file, flag))
 SLUICE_PASS_ON(File_get_atomicity, kOneRank, (MPI_File file, int* flag), (file, flag))
 SLUICE_PASS_ON(File_sync, kOneRank, (MPI_File file), (file))
-SLUICE_PASS_ON(File_get_view, kOneRank,
-    (MPI_File file, MPI_Offset* start, MPI_Datatype* unit, MPI_Datatype* tile, char* representation),
-    (file, start, unit, tile, representation))
-SLUICE_PASS_ON(File_get_type_extent, kOneRank,
-    (MPI_File file, MPI_Datatype type, MPI_Aint* extent), (file, type, extent))
-SLUICE_PASS_ON(File_get_type_extent_c, kOneRank,
-    (MPI_File file, MPI_Datatype type, MPI_Count* extent), (file, type, extent))
-SLUICE_PASS_ON(File_seek, kOneRank,
-    (MPI_File file, MPI_Offset offset, int whence), (file, offset, whence))
-SLUICE_PASS_ON(File_seek_shared, kAllRanks,
-    (MPI_File file, MPI_Offset offset, int whence), (file, offset, whence))
-SLUICE_PASS_ON(File_get_position, kOneRank, (MPI_File file, MPI_Offset* offset), (file, offset))
 SLUICE_PASS_ON(File_get_position_shared, kOneRank,
     (MPI_File file, MPI_Offset* offset), (file, offset))
-SLUICE_PASS_ON(File_get_byte_offset, kOneRank,
-    (MPI_File file, MPI_Offset offset, MPI_Offset* bytes), (file, offset, bytes))
 // clang-format on
 
 SLUICE_MPI_RETURNING(MPI_Fint, File_c2f)(MPI_File file) {

@@ -55,12 +55,17 @@ std::shared_ptr<OpenFile> OpenFile::from(MPI_File handle) {
   fail(MPI_ERR_FILE, "{} is not an open file", static_cast<void*>(handle));
 }
 
-void OpenFile::add(MPI_File handle, std::string name, MPI_Comm opened_on) {
+void OpenFile::add(MPI_File handle, std::string name, int mode, MPI_Comm opened_on) {
   auto file = std::make_shared<OpenFile>();
   file->handle = handle;
   file->name = std::move(name);
   file->error_handler.set(find(MPI_FILE_NULL)->error_handler.get());
   file->ranks = private_copy_of(opened_on);
+  file->mode = mode;
+  file->view.set(std::make_shared<View>(0, MPI_BYTE, MPI_BYTE, "native", false));
+  MPI_Offset position = 0;  // which MPI_MODE_APPEND has moved
+  file->run(Party::kOneRank, [&] { return SLUICE_ROMIO(File_get_position)(handle, &position); });
+  file->pointer = position;
   const std::lock_guard lock(registry().mutex);
   registry().files[handle] = std::move(file);
 }
@@ -79,6 +84,12 @@ void OpenFile::run(Party party, FunctionRef<int()> work) {
     operation.share_system_error(ranks->handle());
   }
   operation.check();
+}
+
+void OpenFile::check_not_sequential() const {
+  if (mode & MPI_MODE_SEQUENTIAL) {
+    fail(MPI_ERR_UNSUPPORTED_OPERATION, "{}: it was opened for sequential access", name);
+  }
 }
 
 int enter_file(const char* pmpi_name, MPI_File handle, FunctionRef<void()> body) {

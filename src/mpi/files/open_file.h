@@ -3,10 +3,12 @@
 
 #include <atomic>
 #include <memory>
+#include <optional>
 #include <string>
 
 #include "base/function_ref.h"
 #include "mpi/files/file_operation.h"
+#include "mpi/files/view.h"
 #include "mpi/objects/communicator/communicator.h"
 
 namespace sluice::mpi {
@@ -19,11 +21,13 @@ struct OpenFile {
   static std::shared_ptr<OpenFile> find(MPI_File handle);
   static std::shared_ptr<OpenFile> from(MPI_File handle);
   // Collective, once ROMIO has opened it.
-  static void add(MPI_File handle, std::string name, MPI_Comm opened_on);
+  static void add(MPI_File handle, std::string name, int mode, MPI_Comm opened_on);
   static void remove(MPI_File handle);
 
   // Runs a blocking call of ROMIO's, and fails if that did.
   void run(Party party, FunctionRef<int()> work);
+  // For the calls that a file opened with MPI_MODE_SEQUENTIAL refuses.
+  void check_not_sequential() const;
 
   MPI_File handle = MPI_FILE_NULL;
   std::string name;
@@ -31,7 +35,10 @@ struct OpenFile {
   // The ranks that opened it. This communicator's errors return, so the file's requests belong to
   // it: their errors are for the file's handler alone.
   Ref<Communicator> ranks;
-  std::uint64_t unit_bytes = 1;  // of the view's elementary type, in which positions are counted
+  int mode = 0;
+  Guarded<std::shared_ptr<const View>> view;
+  std::atomic<MPI_Offset> pointer = 0;               // the rank's own, in the view's units
+  std::optional<std::uint64_t> bytes_of_split_call;  // between its two halves
   // The errno with which a nonblocking collective call failed on this rank, perhaps while it was
   // writing other ranks' data. They learn of it in the next blocking collective call.
   std::atomic<int> unshared_error = 0;

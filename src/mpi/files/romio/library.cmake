@@ -1,5 +1,5 @@
 # MPI-IO is ROMIO's, taken as compiled objects from the system's static MPICH. They are linked, with
-# no code of ours, into lib/libsluice-romio.so, which libmpich loads at the first file call.
+# shared_pointer.c, into lib/libsluice-romio.so, which libmpich loads at the first file call.
 set(romio_version 4.0.2) # imports.cpp stands in for this version's private interface
 find_library(SLUICE_MPICH_ARCHIVE NAMES libmpich.a DOC "MPICH's static library, for its ROMIO")
 find_file(SLUICE_MPICH_LICENCE copyright PATHS /usr/share/doc/libmpich-dev NO_DEFAULT_PATH
@@ -42,7 +42,7 @@ add_custom_command(OUTPUT ${folder}/romio.o DEPENDS ${SLUICE_MPICH_ARCHIVE} ${re
                    COMMAND ${CMAKE_LINKER} -r ${members} -o all.o
                    COMMAND ${CMAKE_OBJCOPY} --strip-debug --redefine-syms=${renames} all.o romio.o
                    WORKING_DIRECTORY ${folder} COMMENT "Taking ROMIO from MPICH ${romio_version}")
-add_library(sluice-romio MODULE ${folder}/romio.o)
+add_library(sluice-romio MODULE ${folder}/romio.o ${CMAKE_CURRENT_LIST_DIR}/shared_pointer.c)
 target_link_libraries(sluice-romio PRIVATE mpich)
 # ROMIO's calls to its own file functions must not come back to ours, which have the same names.
 target_link_options(sluice-romio PRIVATE LINKER:-Bsymbolic)

@@ -42,4 +42,12 @@ void* find_in_romio(const char* name) {
   return address;
 }
 
+int advance_shared_pointer(MPI_File file, MPI_Offset units, MPI_Offset* before) {
+  using Advance = void(MPI_File, MPI_Offset, MPI_Offset*, int*);
+  static auto* const advance = reinterpret_cast<Advance*>(find_in_romio("MPIR_Romio_shared_fp"));
+  int code = MPI_SUCCESS;
+  advance(file, units, before, &code);
+  return code;
+}
+
 }  // namespace sluice::mpi

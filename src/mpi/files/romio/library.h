@@ -9,6 +9,10 @@ namespace sluice::mpi {
 // Fails with MPI_ERR_UNSUPPORTED_OPERATION if there is no such library.
 void* find_in_romio(const char* name);
 
+// Adds to the shared file pointer, and gives its old value. Returns ROMIO's code. Call it only
+// within FileOperation::run().
+int advance_shared_pointer(MPI_File file, MPI_Offset units, MPI_Offset* before);
+
 }  // namespace sluice::mpi
 
 // ROMIO's own MPI_name. Call it only within FileOperation::run().
