@@ -6,10 +6,6 @@ install(TARGETS sluice RUNTIME DESTINATION ${home}/bin)
 install(TARGETS mpich LIBRARY DESTINATION ${home}/lib)
 install(TARGETS path_check RUNTIME DESTINATION ${home}/libexec)
 set_target_properties(path_check PROPERTIES INSTALL_RPATH "$ORIGIN/../lib")
-if(TARGET sluice-romio)
-  install(TARGETS sluice-romio LIBRARY DESTINATION ${home}/lib)
-  install(FILES ${SLUICE_MPICH_LICENCE} DESTINATION share/doc/sluice RENAME copyright.romio)
-endif()
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/include DESTINATION ${home})
 
 # Relative, so that an installed tree can be moved.

@@ -25,7 +25,6 @@ int code_of_current_exception(const char* name) {
 }
 
 int raise_current_exception(const char* name, MPI_Comm comm) {
-  if (errors_unwind) throw;
   int code = MPI_SUCCESS;
   try {
     throw;

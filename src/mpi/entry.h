@@ -58,10 +58,6 @@ void store_or_undefined(Count& variable, std::uint64_t value) {
   variable = std::in_range<Count>(value) ? static_cast<Count>(value) : MPI_UNDEFINED;
 }
 
-// Set while the library is itself the caller of MPI functions, on behalf of a file call. Their
-// errors are then thrown on to that call, and not given to a handler.
-inline constinit thread_local bool errors_unwind = false;
-
 // The error code for the exception being handled. The name is that of the MPI function.
 [[gnu::cold]] int code_of_current_exception(const char* name);
 

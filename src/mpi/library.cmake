@@ -17,8 +17,6 @@ if(NOT SLUICE_SANITIZE)
   target_link_options(mpich PRIVATE LINKER:--no-undefined)
 endif()
 
-include(${CMAKE_CURRENT_LIST_DIR}/files/romio/library.cmake)
-
 # Debian calls MPICH's library libmpich, and everyone else calls it libmpi.
 file(MAKE_DIRECTORY ${CMAKE_LIBRARY_OUTPUT_DIRECTORY})
 foreach(link libmpi.so.12 libmpi.so)

@@ -13,6 +13,8 @@
 namespace sluice {
 namespace {
 
+constinit thread_local bool is_background_thread = false;
+
 void sleep_until(Time deadline, os::Doorbell& bell, os::Doorbell::Ticket ticket) {
   if (deadline == kNever) return bell.sleep(ticket);
   bell.sleep(ticket, std::max(deadline - os::now(), Duration{}));
@@ -50,6 +52,11 @@ Engine::Engine(const Attachment& attachment)
                 port_) {}
 
 Engine::~Engine() = default;
+
+void Engine::BackgroundThread::run(FunctionRef<void()> body) {
+  is_background_thread = true;
+  body();
+}
 
 std::unique_ptr<libfabric::LibfabricDevice> Engine::open_rdma() const {
   try {
@@ -180,7 +187,7 @@ bool Engine::read_socket(FunctionRef<bool()> has_enough) {
 // Returns whether there has been progress, here or before.
 bool Engine::send_what_is_due(bool progressed) {
   progressed |= pump();
-  while (tasks_.has_unfinished() && tasks_.run(on_progress_thread_)) {
+  while (tasks_.has_unfinished() && tasks_.run(on_progress_thread_ || is_background_thread)) {
     pump();
     publish_tasks();
     progressed = true;
@@ -299,7 +306,7 @@ bool Engine::idle(FunctionRef<int()> receives_missing) {
   ++idle_threads_;
   mutex().unlock();
   bool has_datagram = false;
-  if (shares_core) {
+  if (shares_core || is_background_thread) {
     sleep();
   } else {
     has_datagram = spin_then_sleep(attachment_, socket, has_news, sleep);
@@ -324,6 +331,7 @@ void Engine::publish_status() {
                                     .endpoint = endpoint_.status(idle_threads_ > 0),
                                     .pool_peak_bytes = endpoint_.take_recent_pool_peak(),
                                     .waiting_threads = idle_threads_,
+                                    .background_threads = background_threads_.load(),
                                     .socket_watchers = connections_.thread_count() +
                                                        (rdma_ ? rdma_->thread_count() : 0) +
                                                        (socket ? socket->thread_count() : 0),

@@ -2,13 +2,14 @@
 // it: it feeds it the packets that arrive, lets it send, and puts the program's threads to sleep
 // until their requests are complete.
 //
-// Three kinds of thread come here, and one mutex keeps them apart:
+// Four kinds of thread come here, and one mutex keeps them apart:
 //
 //  - A thread of the program calls enter_call(), then any of start(), wait() and test(), and then
 //    leave_call(). It holds the mutex throughout, except while wait() spins or sleeps.
+//  - A background thread, such as that of a nonblocking file call, does the same. But it never
+//    spins, and never runs the program's code.
 //  - The progress thread takes the mutex and calls serve(), when a peer needs this rank and no
-//  thread
-//    is in a call.
+//    thread is in a call.
 //  - The watchdog only ever tries the mutex. It calls the functions that say "without the mutex".
 //
 // has_failed(), hold_back_failure() and abort() need no mutex either. Everything else does.
@@ -38,6 +39,19 @@ class Engine {
  public:
   explicit Engine(const Attachment& attachment);
   ~Engine();
+
+  // Counts a background thread for as long as it exists. It needs no mutex.
+  class BackgroundThread {
+   public:
+    explicit BackgroundThread(Engine& engine) : engine_(engine) { ++engine_.background_threads_; }
+    BackgroundThread(const BackgroundThread&) = delete;
+    ~BackgroundThread() { --engine_.background_threads_; }
+    // To be called on that thread.
+    static void run(FunctionRef<void()> body);
+
+   private:
+    Engine& engine_;
+  };
 
   os::CallLock& mutex() { return mutex_; }
   Endpoint& endpoint() { return endpoint_; }
@@ -120,6 +134,7 @@ class Engine {
   // One thread's progress may complete the request of another that is waiting without the mutex. So
   // while there are such threads, each piece of progress is counted, and wakes them.
   int idle_threads_ = 0;
+  std::atomic<int> background_threads_ = 0;
   std::atomic<std::uint32_t> progress_count_ = 0;
 };
 

@@ -6,6 +6,7 @@
 #include <cstdlib>
 
 #include "pmi/client.h"
+#include "rank/library_thread.h"
 #include "rank/progress_thread.h"
 #include "rank/watchdog.h"
 
@@ -61,6 +62,14 @@ std::string Runtime::failure() const { return parts_->attachment.segment().failu
 void Runtime::expect_calls_from_any_thread() {
   const std::lock_guard lock(parts_->engine.mutex());
   parts_->engine.publisher().expect_calls_from_any_thread();
+}
+
+std::thread Runtime::start_background_thread(const char* name, std::function<void()> body) {
+  // It is counted before it starts, or a caller that waits for it might be taken for blocked.
+  const auto counted = std::make_shared<Engine::BackgroundThread>(parts_->engine);
+  return start_library_thread(name, {SIGSEGV, SIGBUS},
+                              cpus_for_moving_data(parts_->attachment.facts()),
+                              [counted, body = std::move(body)] { counted->run(body); });
 }
 
 bool Runtime::finalize() {

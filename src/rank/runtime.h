@@ -10,8 +10,10 @@
 // between calls.
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <string>
+#include <thread>
 
 #include "base/function_ref.h"
 #include "protocol/rank/endpoint.h"
@@ -41,6 +43,10 @@ class Runtime {
 
   // MPI_THREAD_MULTIPLE: the rank is then not blocked while any of its threads is outside a wait.
   void expect_calls_from_any_thread();
+
+  // For work that both waits for a disk and sends messages, and so cannot be a Task. The thread may
+  // make Calls, in which it never runs the program's code. Join it before finalize().
+  std::thread start_background_thread(const char* name, std::function<void()> body);
 
   // Serves the other ranks until all have called it. False if the job fails.
   bool finalize();

@@ -25,10 +25,10 @@ Activity StatusPublisher::activity_in(const Look& look) const {
   const bool is_still = !has_called && !look.has_unread_news && !look.endpoint.has_work &&
                         look.endpoint.packets_sent == last_.endpoint.packets_sent &&
                         look.endpoint.packets_received == last_.endpoint.packets_received;
-  return is_still && (!any_thread_may_call_ ||
-                      program_threads() - look.socket_watchers == look.waiting_threads)
-             ? Activity::kBlocked
-             : Activity::kWaiting;
+  if (!is_still) return Activity::kWaiting;
+  const int possible_callers =
+      any_thread_may_call_ ? program_threads() - look.socket_watchers : 1 + look.background_threads;
+  return look.waiting_threads == possible_callers ? Activity::kBlocked : Activity::kWaiting;
 }
 
 RankStatus StatusPublisher::status_from(const Look& look) {

@@ -18,7 +18,8 @@ class StatusPublisher {
     EndpointStatus endpoint;
     std::uint64_t pool_peak_bytes = 0;  // since the last look
     int waiting_threads = 0;
-    int socket_watchers = 0;  // threads of ours that are not always there
+    int background_threads = 0;  // they make calls, and are among those that may be waiting
+    int socket_watchers = 0;     // threads of ours that are not always there
     bool is_in_call = false;
     bool has_unread_news = false;
   };

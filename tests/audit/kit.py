@@ -13,7 +13,6 @@ HERE = Path(__file__).resolve().parent
 BUILT = (
     "bin/sluice",
     "lib/libmpich.so.12",
-    "lib/libsluice-romio.so",
     "tests/audit_client",
     "bench/main_job",
 )

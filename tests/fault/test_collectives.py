@@ -10,7 +10,7 @@ from recorded_job import (DEEP, FATAL_S, MACHINES, ONLY_DELAY_S, RANKS_EACH, Net
                           machine_named, ranks_of, stop_for, strike)
 
 MACHINE, RANK = 5, 15
-WRITER = 0  # ROMIO has this rank read and write for others
+WRITER = 0  # an aggregator, which reads and writes for others
 ERROR_CLASS_OTHER = 15
 # The last rank of each of the first seven machines waits in one of the calls.
 PARKED_IN = {RANKS_EACH * (machine + 1) - 1: Call(Call.INTER_ALLTOALL + machine)

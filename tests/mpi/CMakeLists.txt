@@ -46,7 +46,7 @@ foreach(source ${programs})
   endif()
 endforeach()
 
-# ROMIO's driver for NFS makes other system calls, and locks the file around them.
+# On NFS, every access locks its range of the file.
 add_mpi_test(files.nfs_driver -n 4 --local-nodes 2 --pool 16K ${CMAKE_CURRENT_BINARY_DIR}/files)
 set_tests_properties(mpi.files.nfs_driver PROPERTIES ENVIRONMENT ROMIO_FSTYPE_FORCE=nfs:)
 

@@ -275,9 +275,8 @@ static void a_full_disk_fails_every_form_of_write(void) {
   CHECK_CLASS(MPI_ERR_NO_SPACE,
               MPI_File_write_at_all(file, 0, out, kShare, MPI_INT, MPI_STATUS_IGNORE));
   SUCCEEDS(MPI_File_iwrite_at_all(file, 0, out, kShare, MPI_INT, &request));
-  const int waited = class_of(MPI_Wait(&request, MPI_STATUS_IGNORE));
-  CHECK(waited == MPI_ERR_NO_SPACE || (waited == MPI_SUCCESS && rank != 0));
-  CHECK_CLASS(MPI_ERR_NO_SPACE, MPI_File_close(&file));
+  CHECK_CLASS(MPI_ERR_NO_SPACE, MPI_Wait(&request, MPI_STATUS_IGNORE));
+  SUCCEEDS(MPI_File_close(&file));
   CHECK(file == MPI_FILE_NULL);
   free(out);
 }

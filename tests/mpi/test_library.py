@@ -144,30 +144,6 @@ class Wrappers(InFolder):
 class Files(InFolder):
     PROGRAM = BUILD / "tests/mpi/file_limits"
 
-    def test_romio_needs_nothing_of_mpich_at_run_time(self):
-        dynamic = run("readelf", "-d", BUILD / "lib/libsluice-romio.so").stdout
-        needed = re.findall(r"Shared library: \[(lib(?!\w+san)\w+)", dynamic)
-        self.assertEqual(sorted(needed), ["libc", "libmpich"])
-        self.assertIn("[$ORIGIN]", dynamic)
-
-    def test_without_romio_file_calls_are_unsupported(self):
-        for part in "bin", "lib":
-            shutil.copytree(BUILD / part, self.folder / part, symlinks=True,
-                            ignore=shutil.ignore_patterns("libsluice-romio.so"))
-        run(self.folder / "bin/sluice", "run", "-n", "4", self.PROGRAM, "without-romio",
-            self.folder / "file")
-        self.assertFalse((self.folder / "file").exists())
-
-    def test_the_build_says_when_it_cannot_use_romio(self):
-        (self.folder / "lib_libmpich_la-initinfo.o").write_text("4.1.2\n")
-        members = ["lib_libmpich_la-initinfo.o", "ad_aggregate.o", "open.o", "write_sh.o"]
-        run("touch", *members, cwd=self.folder)
-        run("ar", "rc", "newer.a", *members, cwd=self.folder)
-        for archive, reason in ("newer.a", "is not MPICH 4.0.2"), ("missing.a", "was not found"):
-            warning = run("cmake", "-GNinja", "-S", SOURCE, "-B", self.folder / "build",
-                          f"-DSLUICE_MPICH_ARCHIVE={self.folder / archive}").stderr
-            self.assertRegex(" ".join(warning.split()), f"No MPI-IO: .*{reason}")
-
     @unittest.skipIf(SANITIZED, "it would take minutes")
     def test_a_count_may_exceed_an_int(self):
         sluice_run(4, "--local-nodes", "2", self.PROGRAM, "large-count", self.folder / "file")

@@ -108,8 +108,7 @@ class Package(Scratch):
         self.assertIn("Every byte was right", check.stdout, check.stderr)
         self.assertEqual(check.returncode, exit_code_of_tcp_check(check.stdout), check.stderr)
 
-    def test_it_has_romio_and_its_licence(self):
-        self.assertIn("University of Chicago", (self.root / "usr/share/doc/sluice/copyright.romio").read_text())
+    def test_it_reads_and_writes_files(self):
         program = self.directory / "files"
         run("mpicc.mpich", "-w", SOURCE / "tests/mpi/files.c", "-o", program)
         run(self.root / "usr/bin/sluice", "run", "-n", 4, program)

@@ -1,8 +1,7 @@
-// Making and freeing datatypes.
-#include <algorithm>
-
+// Making and freeing datatypes. A constructor only records its arguments, and shape_of() makes the
+// type from that record.
+#include "mpi/datatypes/recipe_shape.h"
 #include "mpi/entry.h"
-#include "mpi/objects/datatype/type_builder.h"
 
 namespace sluice::mpi {
 namespace {
@@ -16,12 +15,13 @@ class Recorder {
     recipe_.combiner = combiner;
   }
 
-  int note(int value) { return recipe_.integers.emplace_back(value); }
-  MPI_Aint note(MPI_Aint value) { return wide_values_.emplace_back(value); }
-  Datatype& note_type(MPI_Datatype handle) {
-    return *recipe_.types.emplace_back(Datatype::from(handle));
+  void note(int value) { recipe_.integers.push_back(value); }
+  void note(MPI_Aint value) { wide_values_.push_back(value); }
+  void note_type(MPI_Datatype handle) { recipe_.types.emplace_back(Datatype::from(handle)); }
+  void note_count(auto count) {
+    check_count(count);
+    note(count);
   }
-  void note_count(auto count) { check_count(note(count)); }
 
   template <class Value>
   void note(const Value* values, MPI_Count count, const char* what) {
@@ -37,20 +37,15 @@ class Recorder {
 
 template <class Count>
 int create_type(const char* function, int combiner, MPI_Datatype* result,
-                FunctionRef<TypeShape(Recorder&)> describe) {
+                FunctionRef<void(Recorder&)> describe) {
   return enter(function, [&] {
     required(result, "new datatype");
     Recorder arguments(combiner, std::is_same_v<Count, MPI_Count>);
-    TypeShape shape = describe(arguments);
-    *result = Datatype::create(std::move(shape), arguments.finish())->give_to_program();
+    describe(arguments);
+    TypeRecipe recipe = arguments.finish();
+    TypeShape shape = shape_of(recipe, recipe.types, Padding::kNative);
+    *result = Datatype::create(std::move(shape), std::move(recipe))->give_to_program();
   });
-}
-
-// The constructors with an H in their names measure distances in bytes, and the others in items.
-MPI_Aint in_bytes(MPI_Aint distance, int combiner, const Datatype& item) {
-  const bool is_in_bytes = combiner == MPI_COMBINER_HVECTOR || combiner == MPI_COMBINER_HINDEXED ||
-                           combiner == MPI_COMBINER_HINDEXED_BLOCK;
-  return is_in_bytes ? distance : checked_product(distance, item.extent());
 }
 
 template <class Count, class Distance>
@@ -60,10 +55,7 @@ int create_vector(const char* function, int combiner, Count count, Count length,
     arguments.note_count(count);
     arguments.note(length);
     arguments.note(stride);
-    const Datatype& item = arguments.note_type(old);
-    TypeBuilder builder;
-    builder.add(item, length, 0, count, in_bytes(stride, combiner, item));
-    return builder.finish();
+    arguments.note_type(old);
   });
 }
 
@@ -78,39 +70,8 @@ int create_indexed(const char* function, int combiner, Count count, Lengths kind
     arguments.note_count(count);
     arguments.note(lengths, kind == Lengths::kEach ? count : 1, "block lengths");
     arguments.note(displacements, count, "displacements");
-    const Datatype& item = arguments.note_type(old);
-    TypeBuilder builder;
-    for (Count block = 0; block < count; ++block) {
-      builder.add(item, lengths[kind == Lengths::kEach ? block : 0],
-                  in_bytes(displacements[block], combiner, item));
-    }
-    return builder.finish();
+    arguments.note_type(old);
   });
-}
-
-TypeShape array_in_order(int order, const Datatype& item, std::vector<ArraySlice> slices) {
-  if (slices.empty()) fail(MPI_ERR_DIMS, "an array needs a dimension");
-  if (order != MPI_ORDER_C && order != MPI_ORDER_FORTRAN)
-    fail(MPI_ERR_ARG, "{} is not an order", order);
-  if (order == MPI_ORDER_C) std::ranges::reverse(slices);
-  return array_shape(item, slices);
-}
-
-ArraySlice dealt_slice(MPI_Aint size, int distribution, MPI_Aint length, int processes,
-                       int position) {
-  if (size <= 0) fail(MPI_ERR_ARG, "a dimension has size {}", size);
-  if (distribution == MPI_DISTRIBUTE_NONE) {
-    if (processes != 1) fail(MPI_ERR_ARG, "an undistributed dimension has {} processes", processes);
-    return {size, 0, size, size};
-  }
-  const bool is_cyclic = distribution == MPI_DISTRIBUTE_CYCLIC;
-  if (!is_cyclic && distribution != MPI_DISTRIBUTE_BLOCK) {
-    fail(MPI_ERR_ARG, "{} is not a distribution", distribution);
-  }
-  const MPI_Aint least = is_cyclic ? 1 : (size - 1) / processes + 1;
-  if (length == MPI_DISTRIBUTE_DFLT_DARG) length = least;
-  if (length < least) fail(MPI_ERR_ARG, "blocks of {} cannot cover the array", length);
-  return {size, checked_product(position, length), length, checked_product(processes, length)};
 }
 
 template <class Count>
@@ -121,13 +82,8 @@ int create_struct(const char* function, Count count, const Count lengths[],
     arguments.note_count(count);
     arguments.note(lengths, count, "block lengths");
     arguments.note(displacements, count, "displacements");
-    required_array(types, count, "datatypes");
-    TypeBuilder builder;
-    for (Count field = 0; field < count; ++field) {
-      builder.add(arguments.note_type(types[field]), lengths[field], displacements[field]);
-    }
-    builder.pad_like_a_struct();
-    return builder.finish();
+    for (const MPI_Datatype type : required_array(types, count, "datatypes"))
+      arguments.note_type(type);
   });
 }
 
@@ -139,16 +95,8 @@ int create_subarray(const char* function, int dimensions, const Count sizes[],
     arguments.note(dimensions);
     for (const Count* values : {sizes, lengths, starts})
       arguments.note(values, dimensions, "sizes and starts");
-    std::vector<ArraySlice> slices;
-    for (int axis = 0; axis < dimensions; ++axis) {
-      const ArraySlice slice{sizes[axis], starts[axis], lengths[axis], sizes[axis]};
-      if (slice.size <= 0 || slice.start < 0 || slice.length < 0 ||
-          slice.length > slice.size - slice.start) {
-        fail(MPI_ERR_ARG, "the subarray is not inside the array in dimension {}", axis);
-      }
-      slices.push_back(slice);
-    }
-    return array_in_order(arguments.note(order), arguments.note_type(old), std::move(slices));
+    arguments.note(order);
+    arguments.note_type(old);
   });
 }
 
@@ -162,19 +110,8 @@ int create_darray(const char* function, int size, int rank, int dimensions, cons
     for (const int* values : {distributions, lengths, processes}) {
       arguments.note(values, dimensions, "distributions");
     }
-    if (rank < 0 || rank >= size) fail(MPI_ERR_RANK, "rank {} is not below {}", rank, size);
-    std::vector<ArraySlice> slices;
-    int step = size;  // between neighbours along the axis
-    for (int axis = 0; axis < dimensions; ++axis) {
-      const int along = processes[axis];
-      if (along <= 0 || step % along != 0 || (axis == dimensions - 1 && step != along)) {
-        fail(MPI_ERR_ARG, "the grid does not have {} processes", size);
-      }
-      step /= along;
-      slices.push_back(
-          dealt_slice(sizes[axis], distributions[axis], lengths[axis], along, rank / step % along));
-    }
-    return array_in_order(arguments.note(order), arguments.note_type(old), std::move(slices));
+    arguments.note(order);
+    arguments.note_type(old);
   });
 }
 
@@ -183,9 +120,7 @@ int create_darray(const char* function, int size, int rank, int dimensions, cons
 SLUICE_MPI_AND_C(Type_contiguous, (Count count, MPI_Datatype old, MPI_Datatype* result), {
   return create_type<Count>(__func__, MPI_COMBINER_CONTIGUOUS, result, [&](Recorder& arguments) {
     arguments.note_count(count);
-    TypeBuilder builder;
-    builder.add(arguments.note_type(old), count, 0);
-    return builder.finish();
+    arguments.note_type(old);
   });
 })
 
@@ -258,10 +193,7 @@ SLUICE_MPI_AND_C(Type_create_resized,
                                              [&](Recorder& arguments) {
                                                arguments.note(lower_bound);
                                                arguments.note(extent);
-                                               TypeBuilder builder;
-                                               builder.add(arguments.note_type(old), 1, 0);
-                                               builder.set_bounds(lower_bound, extent);
-                                               return builder.finish();
+                                               arguments.note_type(old);
                                              });
                  })
 

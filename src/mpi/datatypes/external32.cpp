@@ -3,8 +3,10 @@
 #include <algorithm>
 #include <array>
 #include <bit>
+#include <map>
 
-#include "base/function_ref.h"
+#include "base/check.h"
+#include "mpi/datatypes/recipe_shape.h"
 #include "mpi/reductions/arithmetic.h"
 #include "mpi/reductions/float_environment.h"
 
@@ -16,14 +18,6 @@ using arithmetic::Quadruple;
 
 static_assert(std::endian::native == std::endian::little);
 static_assert(sizeof(long double) == sizeof(Quadruple));
-
-// How one number is converted. A complex value is two numbers.
-struct Format {
-  std::size_t native_bytes;
-  std::size_t external_bytes;  // if fewer, an integer loses its high bytes
-  bool extends_sign = false;
-  bool is_long_double = false;  // which must become IEEE quadruple precision
-};
 
 Format format_of(const Datatype& basic) {
   // A basic type is aligned to the size of each of its numbers.
@@ -54,22 +48,6 @@ const Datatype* only_basic_type_in(const Datatype& type) {
 // The data is converted this much at a time, so that no copy of all of it is needed.
 using Batch = std::array<std::byte, 4 * kKiB>;
 
-// Goes through `count` items in order. Each visit is for numbers of one format that fit in a Batch.
-void for_each_batch(const Datatype& type, std::uint64_t count,
-                    FunctionRef<void(const Format&, std::size_t native_bytes)> visit) {
-  if (const Datatype* basic = only_basic_type_in(type)) {
-    const Format format = format_of(*basic);
-    const std::uint64_t bytes = count * type.size();
-    for (std::uint64_t done = 0; done < bytes; done += sizeof(Batch)) {
-      visit(format, std::min(sizeof(Batch), bytes - done));
-    }
-    return;
-  }
-  for (std::uint64_t item = 0; item < count; ++item) {
-    for (const auto& part : type.shape().signature) for_each_batch(*part.type, part.count, visit);
-  }
-}
-
 template <class From, class To>
 [[gnu::noinline]] void convert(Bytes numbers) {
   for (std::size_t at = 0; at < numbers.size(); at += sizeof(From)) {
@@ -84,7 +62,27 @@ void convert_in_default_modes(Bytes numbers) {
   convert<From, To>(numbers);
 }
 
+// A type may be a part of another many times over, and is laid out only once.
+Ref<Datatype> layout_of(Datatype& type, std::map<const Datatype*, Ref<Datatype>>& known) {
+  Ref<Datatype>& layout = known[&type];
+  if (layout) return layout;
+  if (!type.is_predefined()) {
+    std::vector<Ref<Datatype>> parts;
+    for (const Ref<Datatype>& part : type.recipe().types) parts.push_back(layout_of(*part, known));
+    return layout = Datatype::create(shape_of(type.recipe(), parts, Padding::kNone));
+  }
+  if (type.size() == 0) return type;  // MPI_LB or MPI_UB
+  const auto bytes = static_cast<MPI_Aint>(size_of(type));
+  return layout = Datatype::create(
+             TypeShape{.map = TypeMap::dense(bytes), .extent = bytes, .true_extent = bytes});
+}
+
 }  // namespace
+
+Ref<Datatype> layout_in_file(Datatype& type) {
+  std::map<const Datatype*, Ref<Datatype>> known;
+  return layout_of(type, known);
+}
 
 std::uint64_t size_of(const Datatype& type) {
   if (type.size() == 0) return 0;
@@ -97,38 +95,88 @@ std::uint64_t size_of(const Datatype& type) {
   return bytes;
 }
 
-void pack(const Datatype& type, const Buffer& data, Bytes packed) {
-  if (data.bytes == 0) return;
-  Batch batch;
-  std::uint64_t offset = 0;
-  std::byte* out = packed.data();
-  for_each_batch(type, data.bytes / type.size(), [&](const Format& format, std::size_t bytes) {
-    const Bytes numbers(batch.data(), bytes);
-    data.read(offset, numbers);
-    offset += bytes;
-    if (format.is_long_double) convert_in_default_modes<long double, Quadruple>(numbers);
-    for (std::size_t at = 0; at < bytes; at += format.native_bytes) {
-      out = std::ranges::reverse_copy(numbers.subspan(at, format.external_bytes), out).out;
-    }
-  });
+Converter::Converter(const Datatype& type, const Buffer& data) : data_(data) {
+  if (data.bytes > 0) nesting_.push_back({&type, data.bytes / type.size()});
 }
 
-void unpack(const Datatype& type, ConstBytes packed, const Buffer& data) {
-  if (data.bytes == 0) return;
-  Batch batch;
-  std::uint64_t offset = 0;
-  for_each_batch(type, data.bytes / type.size(), [&](const Format& format, std::size_t bytes) {
-    const Bytes numbers(batch.data(), bytes);
-    for (std::size_t at = 0; at < bytes; at += format.native_bytes) {
-      const bool is_negative = format.extends_sign && packed.front() >= std::byte{0x80};
-      std::fill_n(&numbers[at], format.native_bytes, is_negative ? std::byte{0xff} : std::byte{0});
-      std::ranges::reverse_copy(packed.first(format.external_bytes), &numbers[at]);
-      packed = packed.subspan(format.external_bytes);
+// Finds the format of the next numbers, and returns how many of them to convert at once.
+std::size_t Converter::whole_numbers_in(std::size_t external_bytes) {
+  while (numbers_left_ == 0) {
+    SLUICE_CHECK(!nesting_.empty());
+    Items& items = nesting_.back();
+    const std::vector<TypeShape::Part>& signature = items.type->shape().signature;
+    if (const Datatype* basic = only_basic_type_in(*items.type)) {
+      format_ = format_of(*basic);
+      numbers_left_ = items.count * items.type->size() / format_.native_bytes;
+      nesting_.pop_back();
+      continue;
     }
-    if (format.is_long_double) convert_in_default_modes<Quadruple, long double>(numbers);
-    data.write(offset, numbers);
-    offset += bytes;
-  });
+    const TypeShape::Part& part = signature[items.part];
+    items.part = (items.part + 1) % signature.size();
+    if (items.part == 0 && --items.count == 0) nesting_.pop_back();
+    nesting_.push_back({&*part.type, part.count});
+  }
+  return std::min({numbers_left_, external_bytes / format_.external_bytes,
+                   sizeof(Batch) / format_.native_bytes});
+}
+
+void Converter::pack_numbers(std::size_t count, std::byte* out) {
+  Batch batch;
+  const Bytes numbers(batch.data(), count * format_.native_bytes);
+  data_.read(done_, numbers);
+  if (format_.is_long_double) convert_in_default_modes<long double, Quadruple>(numbers);
+  for (std::size_t at = 0; at < numbers.size(); at += format_.native_bytes) {
+    out = std::ranges::reverse_copy(numbers.subspan(at, format_.external_bytes), out).out;
+  }
+  done_ += numbers.size();
+  numbers_left_ -= count;
+}
+
+void Converter::unpack_numbers(std::size_t count, const std::byte* in) {
+  Batch batch;
+  const Bytes numbers(batch.data(), count * format_.native_bytes);
+  for (std::size_t at = 0; at < numbers.size(); at += format_.native_bytes) {
+    const bool is_negative = format_.extends_sign && *in >= std::byte{0x80};
+    std::fill_n(&numbers[at], format_.native_bytes, is_negative ? std::byte{0xff} : std::byte{0});
+    std::reverse_copy(in, in + format_.external_bytes, &numbers[at]);
+    in += format_.external_bytes;
+  }
+  if (format_.is_long_double) convert_in_default_modes<Quadruple, long double>(numbers);
+  data_.write(done_, numbers);
+  done_ += numbers.size();
+  numbers_left_ -= count;
+}
+
+void Converter::pack_next(Bytes out) {
+  while (!out.empty()) {
+    const std::size_t count = split_done_ == 0 ? whole_numbers_in(out.size()) : 0;
+    std::size_t bytes = count * format_.external_bytes;
+    if (count > 0) {
+      pack_numbers(count, out.data());
+    } else {
+      if (split_done_ == 0) pack_numbers(1, split_.data());
+      bytes = std::min(out.size(), format_.external_bytes - split_done_);
+      std::copy_n(&split_[split_done_], bytes, out.data());
+      split_done_ = (split_done_ + bytes) % format_.external_bytes;
+    }
+    out = out.subspan(bytes);
+  }
+}
+
+void Converter::unpack_next(ConstBytes in) {
+  while (!in.empty()) {
+    const std::size_t count = split_done_ == 0 ? whole_numbers_in(in.size()) : 0;
+    std::size_t bytes = count * format_.external_bytes;
+    if (count > 0) {
+      unpack_numbers(count, in.data());
+    } else {
+      bytes = std::min(in.size(), format_.external_bytes - split_done_);
+      std::copy_n(in.data(), bytes, &split_[split_done_]);
+      split_done_ = (split_done_ + bytes) % format_.external_bytes;
+      if (split_done_ == 0) unpack_numbers(1, split_.data());
+    }
+    in = in.subspan(bytes);
+  }
 }
 
 }  // namespace sluice::mpi::external32

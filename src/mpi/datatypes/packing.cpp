@@ -40,7 +40,8 @@ int pack_external(const char* function, const char* representation, const void* 
     const Datatype& type = Datatype::committed(datatype);
     const Buffer buffer = type.buffer(data, count);
     const MPI_Count bytes = external_size(representation, count, type);
-    external32::pack(type, buffer, advance(static_cast<std::byte*>(packed), size, position, bytes));
+    external32::Converter(type, buffer)
+        .pack_next(advance(static_cast<std::byte*>(packed), size, position, bytes));
   });
 }
 
@@ -51,8 +52,8 @@ int unpack_external(const char* function, const char* representation, const void
     const Datatype& type = Datatype::committed(datatype);
     const Buffer buffer = type.buffer(data, count);
     const MPI_Count bytes = external_size(representation, count, type);
-    external32::unpack(type, advance(static_cast<const std::byte*>(packed), size, position, bytes),
-                       buffer);
+    external32::Converter(type, buffer)
+        .unpack_next(advance(static_cast<const std::byte*>(packed), size, position, bytes));
   });
 }
 

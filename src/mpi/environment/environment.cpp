@@ -10,6 +10,7 @@
 #include <thread>
 
 #include "mpi/entry.h"
+#include "mpi/files/open_file.h"
 #include "mpi/objects/communicator/communicator.h"
 #include "mpi/objects/datatype/datatype.h"
 #include "mpi/objects/info.h"
@@ -60,6 +61,7 @@ SLUICE_MPI(Finalize)() {
     for (const MPI_Comm comm : {MPI_COMM_SELF, MPI_COMM_WORLD}) {
       Communicator::from(comm).attributes.clear(comm);
     }
+    OpenFile::stop_all_workers(name);
     if (!runtime().finalize()) fail_job();
     this_process.stage = Stage::kFinalized;
     delete std::exchange(this_process.runtime, nullptr);

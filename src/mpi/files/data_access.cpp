@@ -1,152 +1,169 @@
-// Reading and writing files, in all of MPI's forms. Each first settles its offset, moving a file
-// pointer if it uses one, so the order in which pending calls are carried out does not matter.
-#include <variant>
-
+// Reading and writing files, in all of MPI's forms. Every form takes its place in the file, and
+// moves its file pointer, before it returns.
 #include "mpi/entry.h"
 #include "mpi/files/file_request.h"
-#include "mpi/files/romio/library.h"
 #include "mpi/objects/request/status.h"
 
 namespace sluice::mpi {
 namespace {
 
-enum class Pointer : std::uint8_t { kOwn, kShared };
+enum class Start : std::uint8_t { kAtOffset, kAtOwnPointer, kAtSharedPointer };
 
-struct Access {
-  MPI_File file;
+struct Arguments {
   Direction direction;
-  Party party;
-  std::variant<MPI_Offset, Pointer> place;
+  Start start;
+  MPI_Offset offset;
   const void* data;
   MPI_Count count;
   MPI_Datatype type;
 };
 
-MPI_Offset reserve_shared(OpenFile& file, MPI_Offset units) {
-  MPI_Offset offset = 0;
-  file.run(Party::kOneRank, [&] { return advance_shared_pointer(file.handle, units, &offset); });
-  return offset;
-}
-
-// The last rank moves the pointer for all, once they have all arrived.
-MPI_Offset reserve_in_rank_order(OpenFile& file, MPI_Offset units) {
-  MPI_Offset up_to_here = 0;
-  MPI_Offset first = 0;
-  file.run(Party::kAllRanks, [&] {
-    const int last = file.ranks->size() - 1;
-    int code = MPI_SUCCESS;
-    PMPI_Scan(&units, &up_to_here, 1, MPI_OFFSET, MPI_SUM, file.ranks->handle());
-    if (file.ranks->rank() == last) code = advance_shared_pointer(file.handle, up_to_here, &first);
-    PMPI_Bcast(&first, 1, MPI_OFFSET, last, file.ranks->handle());
-    PMPI_Bcast(&code, 1, MPI_INT, last, file.ranks->handle());
-    return code;
-  });
-  return first + up_to_here - units;
-}
-
-Transfer prepare(OpenFile& file, const Access& access) {
-  Transfer transfer(file, access.direction, access.data, access.count, access.type);
-  const Pointer* pointer = std::get_if<Pointer>(&access.place);
-  if (pointer && *pointer == Pointer::kShared) {
-    const auto reserve = access.party == Party::kOneRank ? reserve_shared : reserve_in_rank_order;
-    transfer.place_at(reserve(file, transfer.units()));
-    return transfer;
+// The shared pointer is left to the caller, since how it moves depends on the party.
+Access checked_access(const char* name, OpenFile& file, const Arguments& given) {
+  file.check_allows(given.direction);
+  if (given.start != Start::kAtSharedPointer) file.check_not_sequential();
+  if (file.is_atomic) check_job();  // it may depend on other ranks' locks
+  Access access(name, given.direction, file.place().view, given.data, given.count,
+                Datatype::committed(given.type));
+  if (given.start == Start::kAtOffset) access.place_at(given.offset);
+  if (given.start == Start::kAtOwnPointer) {
+    file.change_place([&](OpenFile::Place& place) {
+      access.place_at(place.position);
+      place.position += access.etypes();
+    });
   }
-  file.check_not_sequential();
-  transfer.place_at(pointer ? file.pointer.fetch_add(transfer.units())
-                            : std::get<MPI_Offset>(access.place));
-  return transfer;
+  return access;
 }
 
-std::uint64_t carry_out(OpenFile& file, const Access& access) {
-  Transfer transfer = prepare(file, access);
-  file.run(access.party, [&] { return transfer.start(access.party, nullptr); });
-  return transfer.finish();
+Access independent_access(const char* name, OpenFile& file, const Arguments& given) {
+  Access access = checked_access(name, file, given);
+  if (given.start == Start::kAtSharedPointer) {
+    access.place_at(file.shared_pointer->advance(name, access.etypes()));
+  }
+  return access;
 }
 
-int enter_access(const char* function, const Access& access, MPI_Status* status) {
-  return enter_file(function, access.file, [&] {
-    const std::uint64_t bytes = carry_out(*OpenFile::from(access.file), access);
-    if (is_wanted(status)) set_outcome(*status, bytes, false);
+// These two return how many bytes of the buffer they have read or written.
+std::uint64_t run_independently(const char* name, OpenFile& file, const Arguments& given) {
+  Access access = independent_access(name, file, given);
+  access.run_alone(file.disk, file.is_atomic);
+  return access.buffer_bytes_done();
+}
+
+std::uint64_t run_collectively(const char* name, OpenFile& file, const Arguments& given) {
+  file.collective_worker.wait_until_idle(name);
+  TeamCall call(name, file.ranks());
+  std::optional<Access> access;
+  call.attempt([&] { access = checked_access(name, file, given); });
+  if (given.start == Start::kAtSharedPointer) {
+    const MPI_Offset position =
+        file.shared_pointer->advance_in_rank_order(call, access ? access->etypes() : 0);
+    call.attempt([&] { access->place_at(position); });
+  }
+  file.two_phase.run(call, access ? &*access : nullptr, file.is_atomic);
+  return access->buffer_bytes_done();
+}
+
+void report(MPI_Status* status, std::uint64_t bytes) {
+  fill(status, MPI_ANY_SOURCE, MPI_ANY_TAG, bytes);
+}
+
+int blocking(const char* function, MPI_File handle, Party party, const Arguments& given,
+             MPI_Status* status) {
+  return enter_file(function, handle, [&](const char* name, OpenFile& file) {
+    report(status, party == Party::kAllRanks ? run_collectively(name, file, given)
+                                             : run_independently(name, file, given));
   });
 }
 
-int enter_access(const char* function, const Access& access, MPI_Request* request) {
-  return enter_file(function, access.file, [&] {
-    const std::shared_ptr<OpenFile> file = OpenFile::from(access.file);
-    required(request, "request") = MPI_REQUEST_NULL;
-    *request = start_file_request(function + 1, file, access.party, prepare(*file, access));
+int nonblocking(const char* function, MPI_File handle, Party party, const Arguments& given,
+                MPI_Request* request) {
+  return enter_file(function, handle, [&](const char* name, OpenFile& file) {
+    TeamCall call(name, file.ranks());
+    std::optional<Access> access;
+    call.attempt([&] {
+      required(request, "request") = MPI_REQUEST_NULL;
+      access = independent_access(name, file, given);
+    });
+    if (!access) {
+      if (party == Party::kAllRanks) start_failed_collective(file, call);
+      throw Error(*call.own_error());
+    }
+    *request = start_file_request(name, file, party, std::move(*access));
   });
 }
 
-// A split collective call does all its work in its first half.
-int begin_split(const char* function, const Access& access) {
-  return enter_file(function, access.file, [&] {
-    const std::shared_ptr<OpenFile> file = OpenFile::from(access.file);
-    if (file->bytes_of_split_call) fail(MPI_ERR_IO, "a split collective call has not been ended");
-    file->bytes_of_split_call = carry_out(*file, access);
+// As MPI allows, the first half of a split collective call does all the work.
+int begin_split(const char* function, MPI_File handle, const Arguments& given) {
+  return enter_file(function, handle, [&](const char* name, OpenFile& file) {
+    if (file.split_call) fail(MPI_ERR_IO, "the file's last split collective call has not ended");
+    file.split_call = run_collectively(name, file, given);
   });
 }
 
-int end_split(const char* function, MPI_File file, MPI_Status* status) {
-  return enter_file(function, file, [&] {
-    const auto bytes = std::exchange(OpenFile::from(file)->bytes_of_split_call, std::nullopt);
-    if (!bytes) fail(MPI_ERR_IO, "no split collective call has begun");
-    if (is_wanted(status)) set_outcome(*status, *bytes, false);
+int end_split(const char* function, MPI_File handle, MPI_Status* status) {
+  return enter_file(function, handle, [&](const char*, OpenFile& file) {
+    if (!file.split_call) fail(MPI_ERR_IO, "no split collective call has begun on the file");
+    report(status, *std::exchange(file.split_call, std::nullopt));
   });
 }
 
 }  // namespace
 
-#define SLUICE_ACCESS(direction, party, place) \
-  Access { file, Direction::direction, Party::party, place, data, count, type }
-
-// `Last` is the type of the function's status or request.
-#define SLUICE_AT_POINTER(name, Data, direction, Last, party, pointer)                            \
+// `run` is blocking or nonblocking, and `Last` is the type of its status or request.
+#define SLUICE_AT_POINTER(name, Data, direction, start, run, party, Last)                         \
   SLUICE_MPI_AND_C(name, (MPI_File file, Data data, Count count, MPI_Datatype type, Last last), { \
-    return enter_access(__func__, SLUICE_ACCESS(direction, party, Pointer::pointer), last);       \
+    return run(__func__, file, Party::party, {direction, Start::start, 0, data, count, type},     \
+               last);                                                                             \
   })
 
-#define SLUICE_AT_OFFSET(name, Data, direction, Last, party)                                    \
-  SLUICE_MPI_AND_C(                                                                             \
-      name,                                                                                     \
-      (MPI_File file, MPI_Offset offset, Data data, Count count, MPI_Datatype type, Last last), \
-      { return enter_access(__func__, SLUICE_ACCESS(direction, party, offset), last); })
+#define SLUICE_AT_OFFSET(name, Data, direction, run, party, Last)                                 \
+  SLUICE_MPI_AND_C(                                                                               \
+      name,                                                                                       \
+      (MPI_File file, MPI_Offset offset, Data data, Count count, MPI_Datatype type, Last last), { \
+        return run(__func__, file, Party::party,                                                  \
+                   {direction, Start::kAtOffset, offset, data, count, type}, last);               \
+      })
 
-#define SLUICE_END(name, Data)                                 \
-  SLUICE_MPI(name)(MPI_File file, Data, MPI_Status * status) { \
-    return end_split(__func__, file, status);                  \
+#define SLUICE_END(name, Data)                                       \
+  SLUICE_MPI(name##_end)(MPI_File file, Data, MPI_Status * status) { \
+    return end_split(__func__, file, status);                        \
   }
 
-#define SLUICE_SPLIT_AT_POINTER(name, Data, direction, pointer)                                \
+#define SLUICE_SPLIT_AT_POINTER(name, Data, direction, start)                                  \
   SLUICE_MPI_AND_C(name##_begin, (MPI_File file, Data data, Count count, MPI_Datatype type), { \
-    return begin_split(__func__, SLUICE_ACCESS(direction, kAllRanks, Pointer::pointer));       \
+    return begin_split(__func__, file, {direction, Start::start, 0, data, count, type});       \
   })                                                                                           \
-  SLUICE_END(name##_end, Data)
+  SLUICE_END(name, Data)
 
 #define SLUICE_SPLIT_AT_OFFSET(name, Data, direction)                                              \
   SLUICE_MPI_AND_C(name##_begin,                                                                   \
                    (MPI_File file, MPI_Offset offset, Data data, Count count, MPI_Datatype type),  \
-                   { return begin_split(__func__, SLUICE_ACCESS(direction, kAllRanks, offset)); }) \
-  SLUICE_END(name##_end, Data)
+                   {                                                                               \
+                     return begin_split(__func__, file,                                            \
+                                        {direction, Start::kAtOffset, offset, data, count, type}); \
+                   })                                                                              \
+  SLUICE_END(name, Data)
 
-#define SLUICE_DATA_ACCESS(verb, Data, direction)                                            \
-  SLUICE_AT_POINTER(File_##verb, Data, direction, MPI_Status*, kOneRank, kOwn)               \
-  SLUICE_AT_POINTER(File_##verb##_shared, Data, direction, MPI_Status*, kOneRank, kShared)   \
-  SLUICE_AT_POINTER(File_##verb##_all, Data, direction, MPI_Status*, kAllRanks, kOwn)        \
-  SLUICE_AT_POINTER(File_##verb##_ordered, Data, direction, MPI_Status*, kAllRanks, kShared) \
-  SLUICE_AT_POINTER(File_i##verb, Data, direction, MPI_Request*, kOneRank, kOwn)             \
-  SLUICE_AT_POINTER(File_i##verb##_shared, Data, direction, MPI_Request*, kOneRank, kShared) \
-  SLUICE_AT_POINTER(File_i##verb##_all, Data, direction, MPI_Request*, kAllRanks, kOwn)      \
-  SLUICE_AT_OFFSET(File_##verb##_at, Data, direction, MPI_Status*, kOneRank)                 \
-  SLUICE_AT_OFFSET(File_##verb##_at_all, Data, direction, MPI_Status*, kAllRanks)            \
-  SLUICE_AT_OFFSET(File_i##verb##_at, Data, direction, MPI_Request*, kOneRank)               \
-  SLUICE_AT_OFFSET(File_i##verb##_at_all, Data, direction, MPI_Request*, kAllRanks)          \
-  SLUICE_SPLIT_AT_POINTER(File_##verb##_all, Data, direction, kOwn)                          \
-  SLUICE_SPLIT_AT_POINTER(File_##verb##_ordered, Data, direction, kShared)                   \
-  SLUICE_SPLIT_AT_OFFSET(File_##verb##_at_all, Data, direction)
+// clang-format off
+#define SLUICE_DATA_ACCESS(verb, Data, way)                                                          \
+  SLUICE_AT_POINTER(File_##verb, Data, way, kAtOwnPointer, blocking, kOneRank, MPI_Status*) \
+  SLUICE_AT_POINTER(File_##verb##_all, Data, way, kAtOwnPointer, blocking, kAllRanks, MPI_Status*) \
+  SLUICE_AT_POINTER(File_##verb##_shared, Data, way, kAtSharedPointer, blocking, kOneRank, MPI_Status*) \
+  SLUICE_AT_POINTER(File_##verb##_ordered, Data, way, kAtSharedPointer, blocking, kAllRanks, MPI_Status*) \
+  SLUICE_AT_POINTER(File_i##verb, Data, way, kAtOwnPointer, nonblocking, kOneRank, MPI_Request*) \
+  SLUICE_AT_POINTER(File_i##verb##_all, Data, way, kAtOwnPointer, nonblocking, kAllRanks, MPI_Request*) \
+  SLUICE_AT_POINTER(File_i##verb##_shared, Data, way, kAtSharedPointer, nonblocking, kOneRank, MPI_Request*) \
+  SLUICE_AT_OFFSET(File_##verb##_at, Data, way, blocking, kOneRank, MPI_Status*) \
+  SLUICE_AT_OFFSET(File_##verb##_at_all, Data, way, blocking, kAllRanks, MPI_Status*) \
+  SLUICE_AT_OFFSET(File_i##verb##_at, Data, way, nonblocking, kOneRank, MPI_Request*) \
+  SLUICE_AT_OFFSET(File_i##verb##_at_all, Data, way, nonblocking, kAllRanks, MPI_Request*) \
+  SLUICE_SPLIT_AT_POINTER(File_##verb##_all, Data, way, kAtOwnPointer) \
+  SLUICE_SPLIT_AT_POINTER(File_##verb##_ordered, Data, way, kAtSharedPointer) \
+  SLUICE_SPLIT_AT_OFFSET(File_##verb##_at_all, Data, way)
+// clang-format on
 
-SLUICE_DATA_ACCESS(read, void*, kRead)
-SLUICE_DATA_ACCESS(write, const void*, kWrite)
+SLUICE_DATA_ACCESS(read, void*, Direction::kRead)
+SLUICE_DATA_ACCESS(write, const void*, Direction::kWrite)
 
 }  // namespace sluice::mpi

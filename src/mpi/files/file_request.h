@@ -1,19 +1,19 @@
-// Nonblocking file calls. ROMIO's request for one moves only when it is tested, and must be tested
-// as part of its FileOperation. So the program gets a polled request of ours, which does that.
-//
-// ROMIO cannot run two collective calls on a file at once. They would share one buffer, and their
-// messages would be matched with each other's. So each is started when the one before has finished.
+// The request of a nonblocking read or write. It is a generalized request, which one of the file's
+// workers completes.
 #pragma once
 
-#include "mpi/files/transfer.h"
+#include "mpi/files/open_file.h"
 
 namespace sluice::mpi {
 
-MPI_Request start_file_request(const char* name, std::shared_ptr<OpenFile> file, Party party,
-                               Transfer transfer);
+// Whether a call is made by all the ranks that opened the file, and so fails on all or none.
+enum class Party : bool { kOneRank, kAllRanks };
 
-bool has_pending_collectives(const OpenFile& file);
-// For a blocking collective call, which has to wait its turn too.
-void finish_pending_collectives(const OpenFile& file);
+// The access has its place in the file already.
+MPI_Request start_file_request(const char* name, OpenFile& file, Party party, Access access);
+
+// For a nonblocking collective call whose arguments this rank has refused. The program gets no
+// request, but the other ranks must still hear of the error.
+void start_failed_collective(OpenFile& file, const TeamCall& call);
 
 }  // namespace sluice::mpi

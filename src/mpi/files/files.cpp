@@ -1,112 +1,143 @@
-// Opening and closing files, their settings, and their error handlers.
+// Opening and closing files, their sizes and settings, and their error handlers.
 #include "mpi/entry.h"
-#include "mpi/files/later_hints.h"
 #include "mpi/files/open_file.h"
-#include "mpi/files/romio/library.h"
 
 namespace sluice::mpi {
 namespace {
 
-// For work that has no open file yet.
-void run_by_name(const char* name, FunctionRef<int()> work) {
-  FileOperation operation(&required(name, "name"));
-  operation.run(work);
-  operation.check();
+// The first rank does it, once every rank's earlier accesses are over and before any later one.
+int change_size(const char* function, MPI_File handle, MPI_Offset size,
+                void (DiskFile::*change)(std::uint64_t)) {
+  return enter_file(function, handle, [&](const char* name, OpenFile& file) {
+    TeamCall call = file.begin_change(name);
+    call.attempt([&] {
+      if (size < 0) fail(MPI_ERR_ARG, "the size {} is negative", size);
+      file.check_allows(Direction::kWrite);
+      file.check_not_sequential();
+    });
+    call.agree_that_all_gave(size, "sizes");
+    if (call.is_first_rank()) call.attempt([&] { (file.disk.*change)(size); });
+    call.agree();
+  });
 }
 
 // MPI_FILE_NULL stands for the files that have yet to be opened.
-std::shared_ptr<OpenFile> owner_of_handler(MPI_File file) {
-  return file == MPI_FILE_NULL ? OpenFile::find(file) : OpenFile::from(file);
+int with_error_handler(const char* function, MPI_File handle,
+                       FunctionRef<void(Guarded<Ref<ErrorHandler>>&)> body) {
+  if (handle == MPI_FILE_NULL) {
+    return enter_without_file(function, [&](const char*) { body(default_file_error_handler()); });
+  }
+  return enter_file(function, handle,
+                    [&](const char*, OpenFile& file) { body(file.error_handler); });
+}
+
+int refuse_representation(const char* function) {
+  return enter_without_file(function, [](const char*) {
+    fail(MPI_ERR_UNSUPPORTED_DATAREP, "Sluice has only native, internal and external32");
+  });
 }
 
 }  // namespace
 
-SLUICE_MPI(File_open)(MPI_Comm comm, const char* name, int mode, MPI_Info info, MPI_File* file) {
-  return enter_file(__func__, MPI_FILE_NULL, [&] {
-    required(file, "file") = MPI_FILE_NULL;
-    // ROMIO would refuse our explicit offsets in a sequential file. It refuses this mode itself.
-    const int romios_mode = mode & MPI_MODE_RDWR ? mode : mode & ~MPI_MODE_SEQUENTIAL;
-    run_by_name(name, [&] { return SLUICE_ROMIO(File_open)(comm, name, romios_mode, info, file); });
-    OpenFile::add(*file, name, mode, comm);
+SLUICE_MPI(File_open)(MPI_Comm comm, const char* name, int mode, MPI_Info info, MPI_File* handle) {
+  return enter_without_file(__func__, [&](const char* call) {
+    required(handle, "file") = MPI_FILE_NULL;
+    *handle = OpenFile::open(call, Communicator::from(comm), name, mode, info);
   });
 }
 
-SLUICE_MPI(File_close)(MPI_File* file) {
-  MPI_File handle = file ? *file : MPI_FILE_NULL;
-  return pass_to_romio(__func__, handle, Party::kAllRanks, [&] {
-    const int code = SLUICE_ROMIO(File_close)(file);
-    // Still under ROMIO's lock, since the next file that it opens may have the same address.
-    if (*file == MPI_FILE_NULL) OpenFile::remove(handle);
-    return code;
-  });
+SLUICE_MPI(File_close)(MPI_File* handle) {
+  return enter_file(__func__, handle ? *handle : MPI_FILE_NULL,
+                    [&](const char* name, OpenFile& file) { file.close(name, *handle); });
 }
 
 SLUICE_MPI(File_delete)(const char* name, MPI_Info info) {
-  return enter_file(__func__, MPI_FILE_NULL, [&] {
-    run_by_name(name, [&] { return SLUICE_ROMIO(File_delete)(name, info); });
+  return enter_without_file(__func__, [&](const char*) {
+    Info::check(info);
+    DiskFile::remove(&required(name, "name"));
   });
 }
 
-SLUICE_MPI(File_get_amode)(MPI_File file, int* mode) {
-  return enter_file(__func__, file, [&] { required(mode, "mode") = OpenFile::from(file)->mode; });
+SLUICE_MPI(File_set_size)(MPI_File handle, MPI_Offset size) {
+  return change_size(__func__, handle, size, &DiskFile::resize);
 }
 
-#define SLUICE_REGISTER_DATAREP(function, Conversion)                                              \
-  SLUICE_MPI(function)                                                                             \
-  (const char* name, Conversion* read, Conversion* write, MPI_Datarep_extent_function* extent,     \
-   void* state) {                                                                                  \
-    return enter_file(__func__, MPI_FILE_NULL, [&] {                                               \
-      run_by_name(name, [&] { return SLUICE_ROMIO(function)(name, read, write, extent, state); }); \
-    });                                                                                            \
-  }
-// NOLINTBEGIN(bugprone-macro-parentheses)
-SLUICE_REGISTER_DATAREP(Register_datarep, MPI_Datarep_conversion_function)
-SLUICE_REGISTER_DATAREP(Register_datarep_c, MPI_Datarep_conversion_function_c)
-// NOLINTEND(bugprone-macro-parentheses)
+SLUICE_MPI(File_preallocate)(MPI_File handle, MPI_Offset size) {
+  return change_size(__func__, handle, size, &DiskFile::reserve);
+}
 
-// Most collective calls here count as one rank's, because they move no data: either they cannot
-// fail in the file system, or ROMIO tells every rank itself. MPI_File_sync does not wait for the
-// other ranks in MPICH, and there are programs that rely on that.
-#define SLUICE_PASS_ON(name, party, parameters, arguments)              \
-  SLUICE_MPI(name) parameters {                                         \
-    return pass_to_romio(__func__, file, Party::party,                  \
-                         [&] { return SLUICE_ROMIO(name) arguments; }); \
-  }
-// clang-format off
-SLUICE_PASS_ON(File_set_size, kOneRank, (MPI_File file, MPI_Offset size), (file, size))
-SLUICE_PASS_ON(File_preallocate, kAllRanks, (MPI_File file, MPI_Offset size), (file, size))
-SLUICE_PASS_ON(File_get_size, kOneRank, (MPI_File file, MPI_Offset* size), (file, size))
-SLUICE_PASS_ON(File_get_group, kOneRank, (MPI_File file, MPI_Group* group), (file, group))
-SLUICE_PASS_ON(File_set_info, kOneRank,
-    (MPI_File file, MPI_Info info), (file, LaterHints(info).handle()))
-SLUICE_PASS_ON(File_get_info, kOneRank, (MPI_File file, MPI_Info* info), (file, info))
-SLUICE_PASS_ON(File_set_atomicity, kOneRank, (MPI_File file, int flag), (file, flag))
-SLUICE_PASS_ON(File_get_atomicity, kOneRank, (MPI_File file, int* flag), (file, flag))
-SLUICE_PASS_ON(File_sync, kOneRank, (MPI_File file), (file))
-SLUICE_PASS_ON(File_get_position_shared, kOneRank,
-    (MPI_File file, MPI_Offset* offset), (file, offset))
-// clang-format on
-
-SLUICE_MPI_RETURNING(MPI_Fint, File_c2f)(MPI_File file) {
-  MPI_Fint number = 0;
-  if (file == MPI_FILE_NULL || !OpenFile::find(file)) return number;
-  pass_to_romio(__func__, file, Party::kOneRank, [&] {
-    number = SLUICE_ROMIO(File_c2f)(file);
-    return MPI_SUCCESS;
+SLUICE_MPI(File_get_size)(MPI_File handle, MPI_Offset* size) {
+  return enter_file(__func__, handle, [&](const char* name, OpenFile& file) {
+    required(size, "size") = static_cast<MPI_Offset>(file.disk.size(name));
   });
-  return number;
+}
+
+// It does not wait for the other ranks in MPICH, and there are programs that rely on that.
+SLUICE_MPI(File_sync)(MPI_File handle) {
+  return enter_file(__func__, handle, [&](const char* name, OpenFile& file) {
+    file.finish_pending_calls(name);
+    file.disk.sync();
+  });
+}
+
+SLUICE_MPI(File_get_group)(MPI_File handle, MPI_Group* group) {
+  return enter_file(__func__, handle, [&](const char*, OpenFile& file) {
+    required(group, "group");
+    *group = file.ranks().group().give_to_program();
+  });
+}
+
+SLUICE_MPI(File_get_amode)(MPI_File handle, int* mode) {
+  return enter_file(__func__, handle,
+                    [&](const char*, OpenFile& file) { required(mode, "mode") = file.mode(); });
+}
+
+SLUICE_MPI(File_set_info)(MPI_File handle, MPI_Info info) {
+  return enter_file(__func__, handle, [&](const char* name, OpenFile& file) {
+    TeamCall call = file.begin_change(name);
+    call.attempt([&] { Info::check(info); });
+    call.agree();
+    file.two_phase.update_hints(call, info);
+  });
+}
+
+SLUICE_MPI(File_get_info)(MPI_File handle, MPI_Info* info) {
+  return enter_file(__func__, handle, [&](const char*, OpenFile& file) {
+    required(info, "info");
+    *info = file.two_phase.hints().as_info(file.ranks())->give_to_program();
+  });
+}
+
+SLUICE_MPI(File_set_atomicity)(MPI_File handle, int flag) {
+  return enter_file(__func__, handle, [&](const char* name, OpenFile& file) {
+    file.begin_change(name).agree_that_all_gave(flag != 0, "flags");
+    file.is_atomic = flag != 0;
+  });
+}
+
+SLUICE_MPI(File_get_atomicity)(MPI_File handle, int* flag) {
+  return enter_file(__func__, handle,
+                    [&](const char*, OpenFile& file) { required(flag, "flag") = file.is_atomic; });
+}
+
+SLUICE_MPI(Register_datarep)
+(const char*, MPI_Datarep_conversion_function*, MPI_Datarep_conversion_function*,
+ MPI_Datarep_extent_function*, void*) {
+  return refuse_representation(__func__);
+}
+
+SLUICE_MPI(Register_datarep_c)
+(const char*, MPI_Datarep_conversion_function_c*, MPI_Datarep_conversion_function_c*,
+ MPI_Datarep_extent_function*, void*) {
+  return refuse_representation(__func__);
+}
+
+SLUICE_MPI_RETURNING(MPI_Fint, File_c2f)(MPI_File handle) {
+  return static_cast<MPI_Fint>(reinterpret_cast<std::intptr_t>(handle));
 }
 
 SLUICE_MPI_RETURNING(MPI_File, File_f2c)(MPI_Fint number) {
-  MPI_File file = MPI_FILE_NULL;
-  if (number == 0) return file;
-  enter_file(__func__, MPI_FILE_NULL, [&] {
-    run_by_name("", [&] {
-      file = SLUICE_ROMIO(File_f2c)(number);
-      return MPI_SUCCESS;
-    });
-  });
-  return file;
+  return reinterpret_cast<MPI_File>(static_cast<std::intptr_t>(number));
 }
 
 SLUICE_MPI(File_create_errhandler)
@@ -117,22 +148,20 @@ SLUICE_MPI(File_create_errhandler)
   });
 }
 
-SLUICE_MPI(File_set_errhandler)(MPI_File file, MPI_Errhandler handler) {
-  return enter_file(__func__, file, [&] {
-    owner_of_handler(file)->error_handler.set(ErrorHandler::for_file(handler));
+SLUICE_MPI(File_set_errhandler)(MPI_File handle, MPI_Errhandler handler) {
+  return with_error_handler(__func__, handle,
+                            [&](auto& kept) { kept.set(ErrorHandler::for_file(handler)); });
+}
+
+SLUICE_MPI(File_get_errhandler)(MPI_File handle, MPI_Errhandler* handler) {
+  return with_error_handler(__func__, handle, [&](auto& kept) {
+    required(handler, "handler") = kept.get()->give_to_program();
   });
 }
 
-SLUICE_MPI(File_get_errhandler)(MPI_File file, MPI_Errhandler* handler) {
-  return enter_file(__func__, file, [&] {
-    required(handler, "handler") = owner_of_handler(file)->error_handler.get()->give_to_program();
-  });
-}
-
-SLUICE_MPI(File_call_errhandler)(MPI_File file, int code) {
-  return enter_file(__func__, file, [&] {
-    owner_of_handler(file)->error_handler.get()->invoke_for_file(file, code);
-  });
+SLUICE_MPI(File_call_errhandler)(MPI_File handle, int code) {
+  return with_error_handler(__func__, handle,
+                            [&](auto& kept) { kept.get()->invoke_for_file(handle, code); });
 }
 
 }  // namespace sluice::mpi

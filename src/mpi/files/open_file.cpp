@@ -1,24 +1,22 @@
 #include "mpi/files/open_file.h"
 
-#include <mutex>
-#include <unordered_map>
+#include <fcntl.h>
 
-#include "base/scoped_value.h"
-#include "mpi/entry.h"
-#include "mpi/files/file_request.h"
-#include "mpi/files/romio/library.h"
+#include <bit>
+#include <map>
+#include <random>
+
+#include "mpi/communicators/communicators.h"
 
 namespace sluice::mpi {
 namespace {
 
+// A handle is a small number, which is also the file's handle in Fortran. None is used twice, so a
+// closed file's is never taken for another's.
 struct Registry {
-  Registry() {
-    auto& no_file = files[MPI_FILE_NULL] = std::make_shared<OpenFile>();
-    no_file->error_handler.set(ErrorHandler::from(MPI_ERRORS_RETURN));
-  }
-
   std::mutex mutex;
-  std::unordered_map<MPI_File, std::shared_ptr<OpenFile>> files;
+  std::map<MPI_File, std::shared_ptr<OpenFile>> files;
+  std::uintptr_t last_number = 0;
 };
 
 Registry& registry() {
@@ -26,21 +24,111 @@ Registry& registry() {
   return instance;
 }
 
-// Not a duplicate, which would call the program's attribute callbacks.
-Ref<Communicator> private_copy_of(MPI_Comm comm) {
-  const ScopedValue unwinding(errors_unwind, true);
-  MPI_Group group = MPI_GROUP_NULL;
-  MPI_Comm copy = MPI_COMM_NULL;
-  PMPI_Comm_group(comm, &group);
-  PMPI_Comm_create(comm, group, &copy);
-  PMPI_Group_free(&group);
-  PMPI_Comm_set_errhandler(copy, MPI_ERRORS_RETURN);
-  Ref<Communicator> kept = Communicator::from(copy);
-  kept->take_from_program(copy, MPI_ERR_COMM);
-  return kept;
+void check_mode(int mode) {
+  const int access = mode & (MPI_MODE_RDONLY | MPI_MODE_WRONLY | MPI_MODE_RDWR);
+  if (!std::has_single_bit(static_cast<unsigned>(access))) {
+    fail(MPI_ERR_AMODE, "the mode needs one of MPI_MODE_RDONLY, MPI_MODE_WRONLY and MPI_MODE_RDWR");
+  }
+  if (access == MPI_MODE_RDONLY && (mode & (MPI_MODE_CREATE | MPI_MODE_EXCL)) != 0) {
+    fail(MPI_ERR_AMODE, "MPI_MODE_RDONLY cannot go with MPI_MODE_CREATE or MPI_MODE_EXCL");
+  }
+  if (access == MPI_MODE_RDWR && (mode & MPI_MODE_SEQUENTIAL) != 0) {
+    fail(MPI_ERR_AMODE, "MPI_MODE_RDWR cannot go with MPI_MODE_SEQUENTIAL");
+  }
+}
+
+int access_flag_for(int mode) {
+  if ((mode & MPI_MODE_RDWR) != 0) return O_RDWR;
+  return (mode & MPI_MODE_WRONLY) != 0 ? O_WRONLY : O_RDONLY;
+}
+
+std::uint64_t random_number() {
+  std::random_device source;
+  return std::uniform_int_distribution<std::uint64_t>()(source);
+}
+
+int run_for_handler(const char* pmpi_name, MPI_File handle, Guarded<Ref<ErrorHandler>>& handler,
+                    FunctionRef<void(const char*)> body) {
+  int code = MPI_SUCCESS;
+  try {
+    body(pmpi_name + 1);
+    return MPI_SUCCESS;
+  } catch (const std::exception&) {
+    code = code_of_current_exception(pmpi_name + 1);
+  }
+  return handler.get()->invoke_for_file(handle, code);
 }
 
 }  // namespace
+
+OpenFile::OpenFile(Ref<Communicator> ranks, std::string_view name, int mode)
+    : disk(name, access_flag_for(mode)), ranks_(std::move(ranks)), mode_(mode) {
+  Datatype& bytes = Datatype::from(MPI_BYTE);
+  place_.view = std::make_shared<FileView>(0, bytes, bytes, "native", true);
+  ranks_->error_handler.set(ErrorHandler::from(MPI_ERRORS_RETURN));
+  error_handler.set(default_file_error_handler().get());
+}
+
+MPI_File OpenFile::open(const char* call, Communicator& parent, const char* name, int mode,
+                        MPI_Info info) {
+  parent.check_intra();
+  // Not a duplicate, which would call the program's attribute callbacks.
+  const auto file = std::make_shared<OpenFile>(derive_communicator(call, parent, parent.group()),
+                                               name ? name : "", mode);
+  TeamCall team(call, file->ranks());
+  team.attempt([&] {
+    required(name, "name");
+    check_mode(mode);
+    Info::check(info);
+  });
+  team.agree_that_all_gave(mode, "modes");
+  file->open_on_all_ranks(team, info);
+
+  const std::lock_guard lock(registry().mutex);
+  file->handle_ = reinterpret_cast<MPI_File>(++registry().last_number);
+  registry().files[file->handle_] = file;
+  return file->handle_;
+}
+
+// Only the first rank creates the file. If the machines have no file system in common, the others
+// then fail, where they would otherwise each write a part of the data to a file of their own.
+void OpenFile::open_on_all_ranks(TeamCall& call, MPI_Info info) {
+  two_phase.update_hints(call, info);
+  std::uint64_t opening = 0;
+  std::uint64_t start = 0;
+  if (call.is_first_rank()) {
+    call.attempt([&] {
+      const int exclusive = has_mode(MPI_MODE_EXCL) ? O_EXCL : 0;
+      disk.open(has_mode(MPI_MODE_CREATE) ? O_CREAT | exclusive : 0);
+      if (has_mode(MPI_MODE_APPEND)) start = disk.size(call.name());
+      opening = random_number();
+    });
+  }
+  const Tally first = call.agree({.most = opening, .sum = start});
+  place_.position = static_cast<MPI_Offset>(first.sum);
+  shared_pointer.emplace(disk, first.most, place_.position);
+  if (two_phase.is_aggregator() || !two_phase.hints().is_only_collective) {
+    call.attempt([&] { disk.open(); });
+  }
+  call.agree();
+}
+
+// The handle is closed even if the file system or the job fails.
+void OpenFile::close(const char* call, MPI_File& handle) {
+  for (Worker* worker : {&collective_worker, &independent_worker}) worker->stop(call);
+  {
+    const std::lock_guard lock(registry().mutex);
+    registry().files.erase(std::exchange(handle, MPI_FILE_NULL));
+  }
+  TeamCall team(call, ranks());
+  team.attempt([&] { disk.close(); });
+  team.agree();
+  team.attempt([&] {
+    shared_pointer->remove_hidden_file();
+    if (has_mode(MPI_MODE_DELETE_ON_CLOSE) && team.is_first_rank()) DiskFile::remove(disk.path());
+  });
+  team.agree();
+}
 
 std::shared_ptr<OpenFile> OpenFile::find(MPI_File handle) {
   const std::lock_guard lock(registry().mutex);
@@ -48,67 +136,72 @@ std::shared_ptr<OpenFile> OpenFile::find(MPI_File handle) {
   return found == registry().files.end() ? nullptr : found->second;
 }
 
-std::shared_ptr<OpenFile> OpenFile::from(MPI_File handle) {
-  std::shared_ptr<OpenFile> file = handle == MPI_FILE_NULL ? nullptr : find(handle);
-  if (file) return file;
-  find_in_romio("PMPI_File_open");  // if ROMIO is missing, that is the better explanation
-  fail(MPI_ERR_FILE, "{} is not an open file", static_cast<void*>(handle));
-}
-
-void OpenFile::add(MPI_File handle, std::string name, int mode, MPI_Comm opened_on) {
-  auto file = std::make_shared<OpenFile>();
-  file->handle = handle;
-  file->name = std::move(name);
-  file->error_handler.set(find(MPI_FILE_NULL)->error_handler.get());
-  file->ranks = private_copy_of(opened_on);
-  file->mode = mode;
-  file->view.set(std::make_shared<View>(0, MPI_BYTE, MPI_BYTE, "native", false));
-  MPI_Offset position = 0;  // which MPI_MODE_APPEND has moved
-  file->run(Party::kOneRank, [&] { return SLUICE_ROMIO(File_get_position)(handle, &position); });
-  file->pointer = position;
-  const std::lock_guard lock(registry().mutex);
-  registry().files[handle] = std::move(file);
-}
-
-void OpenFile::remove(MPI_File handle) {
-  const std::lock_guard lock(registry().mutex);
-  registry().files.erase(handle);
-}
-
-void OpenFile::run(Party party, FunctionRef<int()> work) {
-  if (party == Party::kAllRanks) finish_pending_collectives(*this);
-  FileOperation operation(name);
-  operation.run(work);
-  if (party == Party::kAllRanks) {
-    operation.note_system_error(unshared_error.exchange(0));
-    operation.share_system_error(ranks->handle());
+// No other thread may be in a call by now, so the registry needs no lock.
+void OpenFile::stop_all_workers(const char* call) {
+  for (const auto& [handle, file] : registry().files) {
+    for (Worker* worker : {&file->collective_worker, &file->independent_worker}) worker->stop(call);
   }
-  operation.check();
+}
+
+void OpenFile::check_allows(Direction direction) const {
+  if (direction == Direction::kWrite && has_mode(MPI_MODE_RDONLY)) {
+    fail(MPI_ERR_READ_ONLY, "{} is open for reading only", disk.path());
+  }
+  if (direction == Direction::kRead && has_mode(MPI_MODE_WRONLY)) {
+    fail(MPI_ERR_ACCESS, "{} is open for writing only", disk.path());
+  }
 }
 
 void OpenFile::check_not_sequential() const {
-  if (mode & MPI_MODE_SEQUENTIAL) {
-    fail(MPI_ERR_UNSUPPORTED_OPERATION, "{}: it was opened for sequential access", name);
-  }
+  if (!has_mode(MPI_MODE_SEQUENTIAL)) return;
+  fail(MPI_ERR_UNSUPPORTED_OPERATION, "{} is open with MPI_MODE_SEQUENTIAL", disk.path());
 }
 
-int enter_file(const char* pmpi_name, MPI_File handle, FunctionRef<void()> body) {
+// MPI wants none to be pending in the calls that use this, but MPICH lets that pass.
+void OpenFile::finish_pending_calls(const char* call) {
+  for (Worker* worker : {&collective_worker, &independent_worker}) worker->wait_until_idle(call);
+}
+
+TeamCall OpenFile::begin_change(const char* call) {
+  finish_pending_calls(call);
+  return {call, ranks()};
+}
+
+OpenFile::Place OpenFile::place() const {
+  const std::lock_guard lock(place_mutex_);
+  return place_;
+}
+
+void OpenFile::change_place(FunctionRef<void(Place&)> change) {
+  const Place keeps_the_view = place();  // its types' delete callbacks must not run under the mutex
+  const std::lock_guard lock(place_mutex_);
+  change(place_);
+}
+
+Guarded<Ref<ErrorHandler>>& default_file_error_handler() {
+  static auto& instance = *[] {
+    auto* handler = new Guarded<Ref<ErrorHandler>>;
+    handler->set(ErrorHandler::from(MPI_ERRORS_RETURN));
+    return handler;
+  }();
+  return instance;
+}
+
+int enter_without_file(const char* pmpi_name, FunctionRef<void(const char*)> body) {
   if (!is_running()) return enter(pmpi_name, [] {});
-  std::shared_ptr<OpenFile> file = OpenFile::find(handle);
-  if (!file) file = OpenFile::find(MPI_FILE_NULL);
-  const Ref<ErrorHandler> handler = file->error_handler.get();  // which closing resets
-  int code = MPI_SUCCESS;
-  try {
-    body();
-    return MPI_SUCCESS;
-  } catch (const std::exception&) {
-    code = code_of_current_exception(pmpi_name + 1);
-  }
-  return handler->invoke_for_file(file->handle, code);
+  return run_for_handler(pmpi_name, MPI_FILE_NULL, default_file_error_handler(), body);
 }
 
-int pass_to_romio(const char* pmpi_name, MPI_File handle, Party party, FunctionRef<int()> work) {
-  return enter_file(pmpi_name, handle, [&] { OpenFile::from(handle)->run(party, work); });
+int enter_file(const char* pmpi_name, MPI_File handle,
+               FunctionRef<void(const char*, OpenFile&)> body) {
+  const std::shared_ptr<OpenFile> file = is_running() ? OpenFile::find(handle) : nullptr;
+  if (!file) {
+    return enter_without_file(pmpi_name, [&](const char*) {
+      fail(MPI_ERR_FILE, "{} is not an open file", static_cast<void*>(handle));
+    });
+  }
+  return run_for_handler(pmpi_name, handle, file->error_handler,
+                         [&](const char* name) { body(name, *file); });
 }
 
 }  // namespace sluice::mpi

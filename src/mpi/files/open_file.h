@@ -1,53 +1,77 @@
-// What we keep about a file, beside what ROMIO does. The MPI_File is ROMIO's pointer.
+// What an MPI_File stands for.
+//
+// Any thread may read or write at any time. The view, the hints and the atomic mode change only in
+// collective calls that first wait for everything pending.
 #pragma once
 
-#include <atomic>
-#include <memory>
-#include <optional>
-#include <string>
-
-#include "base/function_ref.h"
-#include "mpi/files/file_operation.h"
-#include "mpi/files/view.h"
-#include "mpi/objects/communicator/communicator.h"
+#include "mpi/files/moving/two_phase.h"
+#include "mpi/files/shared_pointer.h"
+#include "mpi/files/worker.h"
 
 namespace sluice::mpi {
 
-// Whether a call is made by all the ranks that opened the file, and so fails on all or none.
-enum class Party : bool { kOneRank, kAllRanks };
+class OpenFile {
+ public:
+  // Collective.
+  static MPI_File open(const char* call, Communicator& parent, const char* name, int mode,
+                       MPI_Info info);
+  void close(const char* call, MPI_File& handle);
 
-struct OpenFile {
-  // Null if it is not open. MPI_FILE_NULL has an entry, for the default error handler.
+  // Null if it is not open.
   static std::shared_ptr<OpenFile> find(MPI_File handle);
-  static std::shared_ptr<OpenFile> from(MPI_File handle);
-  // Collective, once ROMIO has opened it.
-  static void add(MPI_File handle, std::string name, int mode, MPI_Comm opened_on);
-  static void remove(MPI_File handle);
+  // For MPI_Finalize, in case the program has left files open.
+  static void stop_all_workers(const char* call);
 
-  // Runs a blocking call of ROMIO's, and fails if that did.
-  void run(Party party, FunctionRef<int()> work);
-  // For the calls that a file opened with MPI_MODE_SEQUENTIAL refuses.
+  OpenFile(Ref<Communicator> ranks, std::string_view name, int mode);
+
+  MPI_File handle() const { return handle_; }
+  int mode() const { return mode_; }
+  bool has_mode(int flag) const { return (mode_ & flag) != 0; }
+  void check_allows(Direction direction) const;
   void check_not_sequential() const;
 
-  MPI_File handle = MPI_FILE_NULL;
-  std::string name;
+  // Its errors return, so a file's requests belong to it: theirs are for the file's handler alone.
+  Communicator& ranks() const { return *ranks_; }
+  void finish_pending_calls(const char* call);
+  // Begins a collective call that changes the file or its settings.
+  TeamCall begin_change(const char* call);
+
+  // The individual file pointer counts etypes of the view, so one mutex guards both.
+  struct Place {
+    std::shared_ptr<const FileView> view;
+    MPI_Offset position = 0;
+  };
+  Place place() const;
+  void change_place(FunctionRef<void(Place&)> change);
+
+  DiskFile disk;
+  TwoPhase two_phase{disk};
+  std::optional<SharedPointer> shared_pointer;  // there from the end of open()
+  std::atomic<bool> is_atomic = false;
   Guarded<Ref<ErrorHandler>> error_handler;
-  // The ranks that opened it. This communicator's errors return, so the file's requests belong to
-  // it: their errors are for the file's handler alone.
-  Ref<Communicator> ranks;
-  int mode = 0;
-  Guarded<std::shared_ptr<const View>> view;
-  std::atomic<MPI_Offset> pointer = 0;               // the rank's own, in the view's units
-  std::optional<std::uint64_t> bytes_of_split_call;  // between its two halves
-  // The errno with which a nonblocking collective call failed on this rank, perhaps while it was
-  // writing other ranks' data. They learn of it in the next blocking collective call.
-  std::atomic<int> unshared_error = 0;
+  // The bytes done by a split collective call that has begun and not yet ended.
+  std::optional<std::uint64_t> split_call;
+  // A collective call waits for other ranks, and an independent one must not wait behind it.
+  Worker collective_worker;
+  Worker independent_worker;
+
+ private:
+  void open_on_all_ranks(TeamCall& call, MPI_Info info);
+
+  MPI_File handle_ = MPI_FILE_NULL;
+  Ref<Communicator> ranks_;
+  int mode_;
+  mutable std::mutex place_mutex_;
+  Place place_;
 };
 
-// Like enter(), but errors go to the file's handler, or to the default one if it is not open.
-int enter_file(const char* pmpi_name, MPI_File handle, FunctionRef<void()> body);
+// That of MPI_FILE_NULL, which a file inherits when it is opened.
+Guarded<Ref<ErrorHandler>>& default_file_error_handler();
 
-// For the functions that need nothing but to be passed on.
-int pass_to_romio(const char* pmpi_name, MPI_File handle, Party party, FunctionRef<int()> work);
+// Like enter(), but errors go to the file's handler. The body gets the function's MPI_ name.
+int enter_file(const char* pmpi_name, MPI_File handle,
+               FunctionRef<void(const char*, OpenFile&)> body);
+// For calls that have no open file, whose errors go to the default handler.
+int enter_without_file(const char* pmpi_name, FunctionRef<void(const char*)> body);
 
 }  // namespace sluice::mpi

@@ -17,7 +17,7 @@ class RequestClasses {
   MPIX_Grequest_class add(const Callbacks& callbacks) {
     const std::lock_guard lock(mutex_);
     classes_.push_back(callbacks);
-    return static_cast<int>(classes_.size());  // never 0, which ROMIO takes for "not yet made"
+    return static_cast<int>(classes_.size());  // never 0, which callers take for "not yet made"
   }
   Callbacks find(MPIX_Grequest_class number) {
     const std::lock_guard lock(mutex_);

@@ -235,8 +235,10 @@ SLUICE_MPI(Request_free)(MPI_Request* handle) {
   bool must_wait = false;
   const int code = act_on_requests(__func__, handle, 1, [&](Call& call, Request& request) {
     if (const GeneralizedRequest* generalized = request.generalized()) {
-      must_wait =
-          !request.done() && generalized->early_free() == GeneralizedRequest::EarlyFree::kWaits;
+      if (generalized->freeing() == GeneralizedRequest::Freeing::kRefused) {
+        fail(MPI_ERR_REQUEST, "a collective file call cannot be freed");
+      }
+      must_wait = generalized->freeing() == GeneralizedRequest::Freeing::kWaits;
       if (must_wait) return;
       if (request.done()) to_tell = *generalized;
     }

@@ -10,13 +10,6 @@ static int open_file(const char* name) {
   return MPI_File_open(WORLD, name, MPI_MODE_CREATE | MPI_MODE_RDWR, MPI_INFO_NULL, &file);
 }
 
-static void without_romio(const char* name) {
-  const int code = open_file(name);
-  CHECK(class_of(code) == MPI_ERR_UNSUPPORTED_OPERATION && text_has(code, "MPI_File_open"));
-  CHECK_CLASS(MPI_ERR_UNSUPPORTED_OPERATION, MPI_File_sync(file));
-  CHECK_CLASS(MPI_ERR_UNSUPPORTED_OPERATION, MPI_File_delete(name, MPI_INFO_NULL));
-}
-
 /* Rank 0 moves more than 2^31 items. Memory that is only read needs no pages. */
 static void large_count(const char* name) {
   const MPI_Count large = (1L << 31) + 5, count = rank == 0 ? large : 1;
@@ -70,7 +63,6 @@ static void crash(const char* name, int is_blocking) {
 int main(int count, char** arguments) {
   start_test(MPI_THREAD_SINGLE);
   CHECK(count == 3);
-  if (strcmp(arguments[1], "without-romio") == 0) without_romio(arguments[2]);
   if (strcmp(arguments[1], "large-count") == 0) large_count(arguments[2]);
   if (strcmp(arguments[1], "crash") == 0) crash(arguments[2], 1);
   if (strcmp(arguments[1], "crash-nonblocking") == 0) crash(arguments[2], 0);

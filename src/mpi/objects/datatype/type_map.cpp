@@ -111,51 +111,87 @@ void TypeMap::add(Loop loop) {
   loops_.push_back(std::move(loop));
 }
 
-template <class Direction>
-void TypeMap::copy(std::uintptr_t base, std::uint64_t offset,
-                   typename Direction::Stream stream) const {
+TypeMap::Course TypeMap::course() const {
+  Course whole;
+  const auto step_from = [&](const Course& before, std::int64_t start) {
+    if (start < before.last_end) whole.order = std::max(whole.order, Order::kOverlapping);
+    if (start < before.last_start) whole.order = Order::kAny;
+  };
+  for (const Loop& loop : loops_) {
+    const Course item =
+        loop.item ? loop.item->course() : Course{.last_end = std::int64_t(loop.item_bytes)};
+    whole.order = std::max(whole.order, item.order);
+    if (loop.count > 1) step_from(item, item.first_start + loop.stride);
+    if (loop.stream_offset == 0) {
+      whole.first_start = loop.displacement + item.first_start;
+    } else {
+      step_from(whole, loop.displacement + item.first_start);
+    }
+    const std::int64_t last_item = loop.displacement + std::int64_t(loop.count - 1) * loop.stride;
+    whole.last_start = last_item + item.last_start;
+    whole.last_end = last_item + item.last_end;
+  }
+  return whole;
+}
+
+template <class Visit>
+bool TypeMap::walk(std::uint64_t base, std::uint64_t offset, std::uint64_t bytes,
+                   const Visit& visit) const {
   auto loop = loops_.begin();
   if (offset != 0) loop = std::ranges::upper_bound(loops_, offset, {}, &Loop::stream_offset) - 1;
-  for (offset -= loop->stream_offset; !stream.empty(); ++loop, offset = 0) {
-    const std::uint64_t bytes = std::min(loop->count * loop->item_bytes - offset, stream.size());
-    if (loop->is_run()) {
-      Direction::move(base + loop->displacement + offset, stream.data(), bytes);
-    } else {
-      copy_loop<Direction>(*loop, base, offset, stream.first(bytes));
-    }
-    stream = stream.subspan(bytes);
+  for (offset -= loop->stream_offset; bytes > 0; ++loop, offset = 0) {
+    const std::uint64_t part = std::min(loop->count * loop->item_bytes - offset, bytes);
+    const bool goes_on = loop->is_run()
+                             ? visit(Runs{base + loop->displacement + offset, part, 1, 0})
+                             : walk_loop(*loop, base, offset, part, visit);
+    if (!goes_on) return false;
+    bytes -= part;
   }
+  return true;
+}
+
+template <class Visit>
+bool TypeMap::walk_loop(const Loop& loop, std::uint64_t base, std::uint64_t offset,
+                        std::uint64_t bytes, const Visit& visit) {
+  std::uint64_t item = base + loop.displacement + offset / loop.item_bytes * loop.stride;
+  for (offset %= loop.item_bytes; bytes > 0; offset = 0) {
+    const std::uint64_t part = std::min(loop.item_bytes - offset, bytes);
+    const std::uint64_t items = loop.item || part < loop.item_bytes ? 1 : bytes / part;
+    const bool goes_on = loop.item ? loop.item->walk(item, offset, part, visit)
+                                   : visit(Runs{item + offset, part, items, loop.stride});
+    if (!goes_on) return false;
+    item += items * loop.stride;
+    bytes -= items * part;
+  }
+  return true;
+}
+
+void TypeMap::visit_runs(std::uint64_t base, std::uint64_t offset, std::uint64_t bytes,
+                         FunctionRef<bool(const Runs&)> visit) const {
+  SLUICE_CHECK(offset + bytes <= bytes_);
+  if (bytes > 0) walk(base, offset, bytes, visit);
 }
 
 template <class Direction>
-void TypeMap::copy_loop(const Loop& loop, std::uintptr_t base, std::uint64_t offset,
-                        typename Direction::Stream stream) {
-  std::uintptr_t item = base + loop.displacement + offset / loop.item_bytes * loop.stride;
-  for (offset %= loop.item_bytes; !stream.empty(); offset = 0) {
-    std::uint64_t items = 1;
-    std::uint64_t bytes = std::min(loop.item_bytes - offset, stream.size());
-    if (loop.item) {
-      loop.item->copy<Direction>(item, offset, stream.first(bytes));
-    } else if (bytes < loop.item_bytes) {
-      Direction::move(item + offset, stream.data(), bytes);
-    } else {
-      items = stream.size() / loop.item_bytes;
-      bytes = items * loop.item_bytes;
-      move_runs<Direction>(item, loop.stride, loop.item_bytes, stream.first(bytes));
-    }
-    item += items * loop.stride;
-    stream = stream.subspan(bytes);
-  }
+void TypeMap::copy(const std::byte* base, std::uint64_t offset,
+                   typename Direction::Stream stream) const {
+  SLUICE_CHECK(offset + stream.size() <= bytes_);
+  if (stream.empty()) return;
+  walk(reinterpret_cast<std::uintptr_t>(base), offset, stream.size(), [&](const Runs& runs) {
+    const auto part = stream.first(runs.bytes * runs.count);
+    stream = stream.subspan(part.size());
+    runs.count == 1 ? Direction::move(runs.start, part.data(), runs.bytes)
+                    : move_runs<Direction>(runs.start, runs.stride, runs.bytes, part);
+    return true;
+  });
 }
 
 void TypeMap::gather(const std::byte* base, std::uint64_t offset, Bytes out) const {
-  SLUICE_CHECK(offset + out.size() <= bytes_);
-  if (!out.empty()) copy<Gather>(reinterpret_cast<std::uintptr_t>(base), offset, out);
+  copy<Gather>(base, offset, out);
 }
 
 void TypeMap::scatter(std::byte* base, std::uint64_t offset, ConstBytes in) const {
-  SLUICE_CHECK(offset + in.size() <= bytes_);
-  if (!in.empty()) copy<Scatter>(reinterpret_cast<std::uintptr_t>(base), offset, in);
+  copy<Scatter>(base, offset, in);
 }
 
 }  // namespace sluice::mpi

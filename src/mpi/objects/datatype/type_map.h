@@ -5,9 +5,18 @@
 #include <memory>
 #include <vector>
 
+#include "base/function_ref.h"
 #include "base/types.h"
 
 namespace sluice::mpi {
+
+// Evenly spaced runs of consecutive bytes, in memory or in a file.
+struct Runs {
+  std::uint64_t start;
+  std::uint64_t bytes;  // of each
+  std::uint64_t count;
+  std::int64_t stride;
+};
 
 class TypeMap {
  public:
@@ -22,6 +31,17 @@ class TypeMap {
   // Whether the bytes are one run, in order.
   bool is_dense() const;
 
+  // How each run lies to the one before it in the stream, from the best case to the worst.
+  enum class Order : std::uint8_t {
+    kIncreasing,   // it starts at or after that one's end
+    kOverlapping,  // at or after that one's start
+    kAny,
+  };
+  Order order() const { return course().order; }
+
+  // Visits the runs of a part of the stream, for as long as the visitor returns true.
+  void visit_runs(std::uint64_t base, std::uint64_t offset, std::uint64_t bytes,
+                  FunctionRef<bool(const Runs&)> visit) const;
   // Copy the part of the stream that begins at `offset`.
   void gather(const std::byte* base, std::uint64_t offset, Bytes out) const;
   void scatter(std::byte* base, std::uint64_t offset, ConstBytes in) const;
@@ -38,12 +58,23 @@ class TypeMap {
     bool is_run() const { return count == 1 && !item; }
   };
 
+  struct Course {
+    Order order = Order::kIncreasing;
+    std::int64_t first_start = 0;
+    std::int64_t last_start = 0;
+    std::int64_t last_end = 0;
+  };
+
   void add(Loop loop);
+  Course course() const;
+  template <class Visit>
+  bool walk(std::uint64_t base, std::uint64_t offset, std::uint64_t bytes,
+            const Visit& visit) const;
+  template <class Visit>
+  static bool walk_loop(const Loop& loop, std::uint64_t base, std::uint64_t offset,
+                        std::uint64_t bytes, const Visit& visit);
   template <class Direction>
-  void copy(std::uintptr_t base, std::uint64_t offset, typename Direction::Stream stream) const;
-  template <class Direction>
-  static void copy_loop(const Loop& loop, std::uintptr_t base, std::uint64_t offset,
-                        typename Direction::Stream stream);
+  void copy(const std::byte* base, std::uint64_t offset, typename Direction::Stream stream) const;
 
   std::vector<Loop> loops_;
   std::uint64_t bytes_ = 0;

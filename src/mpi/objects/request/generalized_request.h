@@ -19,18 +19,17 @@ class GeneralizedRequest {
     MPIX_Grequest_poll_function* poll = nullptr;
   };
 
-  // What MPI_Request_free does while the request is pending.
-  enum class EarlyFree : std::uint8_t {
+  // What MPI_Request_free does.
+  enum class Freeing : std::uint8_t {
     kAllowed,  // the program completes it later
-    kWaits,    // only a test or a wait would ever complete it
+    kWaits,    // so that the program hears of its error
     kRefused,  // it is a collective call
   };
 
-  GeneralizedRequest(const Callbacks& callbacks, void* state,
-                     EarlyFree early_free = EarlyFree::kAllowed)
-      : callbacks_(callbacks), state_(state), early_free_(early_free) {}
+  GeneralizedRequest(const Callbacks& callbacks, void* state, Freeing freeing = Freeing::kAllowed)
+      : callbacks_(callbacks), state_(state), freeing_(freeing) {}
 
-  EarlyFree early_free() const { return early_free_; }
+  Freeing freeing() const { return freeing_; }
 
   int query(MPI_Status* status) const;
   int free() const;
@@ -45,7 +44,7 @@ class GeneralizedRequest {
  private:
   Callbacks callbacks_;
   void* state_;
-  EarlyFree early_free_;
+  Freeing freeing_;
 };
 
 // Fails with the code, unless it is MPI_SUCCESS.

@@ -105,10 +105,9 @@ Request& Request::from(Call& /*call*/, MPI_Request handle) {
 
 void Request::release(Call& /*call*/) {
   const bool is_pending = is_active && !done();
-  const bool is_collective =
-      std::holds_alternative<OwnedTask>(work) ||
-      (generalized() && generalized()->early_free() == GeneralizedRequest::EarlyFree::kRefused);
-  if (is_pending && is_collective) fail(MPI_ERR_REQUEST, "a pending collective cannot be freed");
+  if (is_pending && std::holds_alternative<OwnedTask>(work)) {
+    fail(MPI_ERR_REQUEST, "a pending collective cannot be freed");
+  }
   is_held_by_program = false;
   if (!is_pending) return pool().put_back(*this);
   if (!generalized()) pool().put_back_once_done(*this);  // or complete_generalized() does

@@ -1,0 +1,17 @@
+// From the arguments of a datatype's constructor to the datatype's shape.
+#pragma once
+
+#include <span>
+
+#include "mpi/objects/datatype/datatype.h"
+
+namespace sluice::mpi {
+
+// Whether a struct's extent is rounded up to the alignment of its members, as a compiler's is.
+enum class Padding : bool { kNone, kNative };
+
+// `types` stand in for the recipe's own, so that the same recipe can also lay out a type in a file
+// whose numbers have other sizes. Fails if the arguments are invalid.
+TypeShape shape_of(const TypeRecipe& recipe, std::span<const Ref<Datatype>> types, Padding padding);
+
+}  // namespace sluice::mpi

@@ -1,0 +1,83 @@
+// A file as the operating system offers it, with failures as MPI's errors.
+//
+// Every function may wait for the disk, so hold no Call around any. The progress thread then serves
+// the rank's messages, as it does while the program computes. Any thread may call them.
+#pragma once
+
+#include <atomic>
+#include <mutex>
+#include <string>
+
+#include "mpi/files/moving/batch.h"
+
+namespace sluice::mpi {
+
+enum class Direction : bool { kRead, kWrite };
+
+class DiskFile {
+ public:
+  // The name is as the program gave it. The flags are those of open(2), which is called at the
+  // first use.
+  DiskFile(std::string_view name, int flags);
+
+  static void remove(std::string_view name);
+
+  // It is absolute, since the program may change its working directory.
+  const std::string& path() const { return path_; }
+  void open(int extra_flags = 0);
+  bool was_opened() const { return descriptor_.load() >= 0; }
+  void close();
+  ~DiskFile();
+
+  // Reads stop at the end of the file, and return how many bytes they have read.
+  std::size_t read(std::uint64_t offset, Bytes out);
+  std::size_t read(RunCursor runs, Bytes out);
+  // Writes touch no byte between the runs. Reading the gaps and writing them back would be faster,
+  // but would undo whatever another rank wrote there meanwhile.
+  void write(std::uint64_t offset, ConstBytes in);
+  void write(RunCursor runs, ConstBytes in);
+
+  std::uint64_t size(const char* call);
+  void resize(std::uint64_t bytes);
+  void reserve(std::uint64_t bytes);
+  void sync();
+
+  // Keeps other processes' and threads' locked accesses out of a range, unless both only read.
+  //
+  // The holder of a lock may be frozen, and a wait in the kernel could not be ended when the job
+  // fails for that. So a waiter keeps asking, and throws JobFailed. For the same reason, never wait
+  // for another rank while holding one.
+  class Lock {
+   public:
+    enum class Need : bool {
+      // A client of NFS sees other clients' writes, and sends its own, only around a lock. On any
+      // other file system this does nothing.
+      kForCaches,
+      kForAtomicity,
+    };
+    // `call` is the MPI function, for `sluice status`.
+    Lock(const char* call, DiskFile& file, FileRange range, Direction direction, Need need);
+    Lock(const Lock&) = delete;
+    ~Lock();
+
+   private:
+    bool try_to_set(short type) const;
+
+    DiskFile& file_;
+    FileRange range_;
+    std::unique_lock<std::mutex> among_threads_;  // they share the descriptor, and so its locks
+  };
+
+ private:
+  int descriptor();
+  [[noreturn]] void fail_with(int system_error) const;
+
+  std::string path_;
+  int flags_;
+  bool is_on_nfs_;
+  std::mutex opening_;
+  std::atomic<int> descriptor_ = -1;
+  std::mutex locking_;
+};
+
+}  // namespace sluice::mpi

@@ -1,0 +1,128 @@
+#include "mpi/files/moving/two_phase.h"
+
+#include "base/check.h"
+#include "mpi/objects/process.h"
+
+namespace sluice::mpi {
+namespace {
+
+// Where in the file a rank still has work. The sum is of the ranges' lengths.
+Tally work_left_in(const Access* access) {
+  if (!access || !access->has_more() || !access->is_increasing()) return {};
+  const FileRange range = access->range_left();
+  return {range.start, range.end, range.bytes()};
+}
+
+}  // namespace
+
+void TwoPhase::update_hints(TeamCall& call, MPI_Info info) {
+  const Hints before = hints_;
+  hints_.update(call, info);
+  if (hints_ == before && !aggregators_.empty()) return;
+  aggregators_ = hints_.aggregators(call.ranks());
+  own_turn_ = std::ranges::find(aggregators_, call.ranks().rank()) - aggregators_.begin();
+}
+
+// If the ranks' ranges are longer together than the range that holds them all, some are
+// interleaved.
+bool TwoPhase::pays(Direction direction, const Tally& all) const {
+  const Hints::Use use =
+      direction == Direction::kRead ? hints_.two_phase_reads : hints_.two_phase_writes;
+  if (all.sum == 0 || use == Hints::Use::kNever) return false;
+  return use == Hints::Use::kAlways || all.sum > all.most - all.least;
+}
+
+// A short range is shared among the aggregators too. Windows begin at multiples of their length, so
+// that aggregators do not contend for the stripes of a parallel file system.
+std::uint64_t TwoPhase::window_bytes_for(FileRange range) const {
+  const std::uint64_t stripes = (range.bytes() - 1) / aggregators_.size() / kMiB + 1;
+  return std::min<std::uint64_t>(stripes * kMiB, hints_.window_bytes);
+}
+
+void TwoPhase::run(TeamCall& call, Access* access, bool is_atomic) {
+  Tally all = call.agree(work_left_in(access));
+  SLUICE_CHECK(access);
+  // Only a lock around each rank's whole access can make it atomic.
+  const bool is_two_phase = !is_atomic && pays(access->direction(), all);
+  if (!is_two_phase || !access->is_increasing()) {
+    call.attempt([&] { access->run_alone(disk_, is_atomic); });
+  }
+  if (!is_two_phase) {
+    call.agree();
+    return;
+  }
+  const std::uint64_t window_bytes = window_bytes_for({all.least, all.most});
+  call.attempt([&] {
+    if (!rings_) rings_ = std::make_unique<Rings>();
+    if (is_aggregator()) window_.reserve(window_bytes);
+  });
+  while ((all = call.agree(work_left_in(access))).sum > 0) {
+    run_round(call, *access, {{all.least, all.most}, window_bytes});
+  }
+}
+
+void TwoPhase::run_round(TeamCall& call, Access& access, const Plan& plan) {
+  const std::size_t turns = aggregators_.size();
+  const std::uint64_t first_window = plan.left.start / plan.window_bytes;
+  std::vector<std::uint64_t> bytes_by_turn(turns);
+  std::vector<Share> shares;
+  const std::uint64_t own_bytes = work_left_in(&access).sum > 0 ? access.bytes_left() : 0;
+  for (std::uint64_t shared = 0; shared < own_bytes; shared += shares.back().bytes) {
+    const std::uint64_t window = access.offset_after(shared) / plan.window_bytes;
+    if (window >= first_window + turns) break;
+    const std::uint64_t bytes = access.bytes_before((window + 1) * plan.window_bytes) - shared;
+    shares.push_back({aggregators_[window % turns], bytes});
+    bytes_by_turn[window % turns] = bytes;
+  }
+  call.add_up(bytes_by_turn);
+
+  const std::uint64_t served_bytes = is_aggregator() ? bytes_by_turn[own_turn_] : 0;
+  if (served_bytes > 0) {
+    const std::uint64_t window = first_window + (own_turn_ + turns - first_window % turns) % turns;
+    window_.move_to({std::max(window * plan.window_bytes, plan.left.start),
+                     std::min((window + 1) * plan.window_bytes, plan.left.end)});
+  }
+  exchange(call, access, shares, served_bytes);
+}
+
+void TwoPhase::exchange(TeamCall& call, Access& access, std::span<Share> shares,
+                        std::uint64_t served_bytes) {
+  const Direction direction = access.direction();
+  const auto on_disk = [&](FunctionRef<void()> work) {
+    call.attempt([&] {
+      const DiskFile::Lock lock(call.name(), disk_, window_.range(), direction,
+                                DiskFile::Lock::Need::kForCaches);
+      work();
+    });
+  };
+  // A window of which little is wanted is not read whole.
+  constexpr std::uint64_t kMostReadPerByteWanted = 16;
+  const bool is_loaded = direction == Direction::kRead && served_bytes > 0 &&
+                         served_bytes >= window_.range().bytes() / kMostReadPerByteWanted;
+  const auto serve = [&](const Batch& batch) {
+    std::size_t present = 0;
+    if (direction == Direction::kWrite) {
+      window_.put(batch);
+    } else if (is_loaded) {
+      present = window_.fill(batch);
+    } else {
+      on_disk([&] { present = disk_.read(batch.runs(), batch.data()); });
+    }
+    return present;
+  };
+
+  Client client(call, rings_->client, access, shares);
+  Server server(call, rings_->server, direction, served_bytes);
+  if (is_loaded) on_disk([&] { window_.load(disk_); });
+  while (true) {
+    server.start_more();
+    client.start_more();
+    if (client.is_done() && server.is_done()) break;
+    Call(call.name()).wait([&] { return server.look() || client.look(); });
+    server.go_on(serve);
+    client.go_on();
+  }
+  if (direction == Direction::kWrite && served_bytes > 0) on_disk([&] { window_.store(disk_); });
+}
+
+}  // namespace sluice::mpi

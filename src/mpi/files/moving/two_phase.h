@@ -1,0 +1,59 @@
+// Collective reads and writes.
+//
+// When the ranks' parts of a file are interleaved, each rank alone would make many small accesses,
+// which file systems do slowly. So a few ranks, the aggregators, make large ones for all, and the
+// data crosses the network in a phase of its own. The file is cut into windows, which are dealt to
+// the aggregators in turn. In each round every aggregator takes one window:
+//
+//   1. The ranks agree on the first byte that is still to do, and on whether anyone has failed.
+//   2. They add up how many bytes they have in each of the round's windows.
+//   3. They exchange those bytes with the aggregators (exchange.h), which read their windows before
+//      that, or write them afterwards.
+//
+// A rank's memory for all this is fixed, whatever the size and the shape of the data.
+#pragma once
+
+#include "mpi/files/moving/exchange.h"
+#include "mpi/files/moving/hints.h"
+#include "mpi/files/moving/window.h"
+
+namespace sluice::mpi {
+
+// Each open file has one. It runs one call at a time.
+class TwoPhase {
+ public:
+  explicit TwoPhase(DiskFile& disk) : disk_(disk) {}
+
+  const Hints& hints() const { return hints_; }
+  // Collective.
+  void update_hints(TeamCall& call, MPI_Info info);
+  bool is_aggregator() const { return own_turn_ < aggregators_.size(); }
+
+  // Collective. `access` may be null only if the call has noted an error.
+  void run(TeamCall& call, Access* access, bool is_atomic);
+
+ private:
+  struct Rings {
+    Ring client;
+    Ring server;
+  };
+  struct Plan {
+    FileRange left;  // of all ranks together
+    std::uint64_t window_bytes;
+  };
+
+  bool pays(Direction direction, const Tally& all) const;
+  std::uint64_t window_bytes_for(FileRange range) const;
+  void run_round(TeamCall& call, Access& access, const Plan& plan);
+  void exchange(TeamCall& call, Access& access, std::span<Share> shares,
+                std::uint64_t served_bytes);
+
+  DiskFile& disk_;
+  Hints hints_;
+  std::vector<int> aggregators_;
+  std::size_t own_turn_ = 0;  // this rank's place among them
+  std::unique_ptr<Rings> rings_;
+  Window window_;
+};
+
+}  // namespace sluice::mpi

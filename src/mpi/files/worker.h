@@ -1,0 +1,37 @@
+// Runs nonblocking file calls in the background, one after another. A call waits for the disk, so
+// it cannot run on the progress thread, and gets a thread that lasts for as long as there is work.
+//
+// The runtime's lock guards the queue, and the Call is the proof that it is held.
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <thread>
+
+#include "mpi/objects/process.h"
+
+namespace sluice::mpi {
+
+class Worker {
+ public:
+  Worker() = default;
+  Worker(const Worker&) = delete;
+  // It must be idle.
+  ~Worker();
+
+  // The job must not throw, and must not own the last reference to any of the program's objects,
+  // whose delete callbacks would then run on this thread.
+  void add(Call& call, const char* name, std::function<void()> job);
+  void wait_until_idle(const char* name);
+  // The same, and its thread is gone too.
+  void stop(const char* name);
+
+ private:
+  void run(const char* name);
+
+  std::deque<std::function<void()>> jobs_;
+  std::atomic<bool> is_busy_ = false;  // changes only under the lock
+  std::thread thread_;
+};
+
+}  // namespace sluice::mpi
