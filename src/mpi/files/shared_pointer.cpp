@@ -27,7 +27,7 @@ MPI_Offset SharedPointer::advance(const char* call, MPI_Offset etypes) {
   std::uint64_t count = 0;
   const Bytes stored = std::as_writable_bytes(std::span(&count, 1));
   const DiskFile::Lock lock(call, count_, {0, sizeof count}, Direction::kWrite,
-                            DiskFile::Lock::Need::kForAtomicity);
+                            DiskFile::Lock::Need::kAlways);
   count_.read(0, stored);
   const auto position = static_cast<MPI_Offset>(position_less_count_ + count);
   count += etypes;

@@ -34,7 +34,7 @@ void Access::run_alone(DiskFile& disk, bool is_atomic) {
   if (!has_more()) return;
   using Need = DiskFile::Lock::Need;
   const DiskFile::Lock lock(call_, disk, is_increasing() ? range_left() : FileRange{0, INT64_MAX},
-                            direction_, is_atomic ? Need::kForAtomicity : Need::kForCaches);
+                            direction_, is_atomic ? Need::kAlways : Need::kWhereUnsafeWithout);
   const bool is_in_place = !buffer_.layout && !converter_ && !is_in_background_;
   for (Batch batch; has_more();) {
     list_next(batch, is_in_place ? bytes_left() : Batch::kMostBytes);

@@ -65,6 +65,34 @@ auto uninterrupted(const auto& system_call) {
   }
 }
 
+// Short runs that lie close together are moved in one piece, gaps and all, by way of an image.
+struct RunGroup {
+  static constexpr std::uint64_t kLongestGap = 8 * kKiB;
+  static constexpr std::uint64_t kLongestImage = 256 * kKiB;
+
+  // Takes at least one run from the cursor.
+  RunGroup(RunCursor& runs, bool may_have_gaps) : first(runs), range(*runs), bytes(range.bytes()) {
+    for (++runs; runs && may_have_gaps; ++runs) {
+      const FileRange run = *runs;
+      const std::uint64_t end = std::max(range.end, run.end);
+      if (run.start < range.start || run.start > range.end + kLongestGap) break;
+      if (end - range.start > kLongestImage) break;
+      range.end = end;
+      bytes += run.bytes();
+    }
+  }
+
+  bool is_one_run() const { return bytes == (*first).bytes(); }
+  Bytes image_in(std::unique_ptr<std::byte[]>& memory) const {
+    if (!memory) memory = std::make_unique_for_overwrite<std::byte[]>(kLongestImage);
+    return {memory.get(), range.bytes()};
+  }
+
+  RunCursor first;
+  FileRange range;
+  std::uint64_t bytes;  // of the runs alone
+};
+
 }  // namespace
 
 DiskFile::DiskFile(std::string_view name, int flags)
@@ -87,6 +115,7 @@ void DiskFile::remove(std::string_view name) {
 void DiskFile::open(int extra_flags) {
   const std::lock_guard lock(opening_);
   if (was_opened()) return;
+  if (fills_gaps_ && flags_ == O_WRONLY) flags_ = O_RDWR;
   const int opened =
       uninterrupted([&] { return ::open(path_.c_str(), flags_ | extra_flags | O_CLOEXEC, 0666); });
   if (opened < 0) fail_with(errno);
@@ -117,35 +146,19 @@ std::size_t DiskFile::read(std::uint64_t offset, Bytes out) {
   return done;
 }
 
-// Short runs that lie close together are read in one piece, gaps and all.
 std::size_t DiskFile::read(RunCursor runs, Bytes out) {
-  constexpr std::uint64_t kLongestGap = 8 * kKiB;
-  constexpr std::uint64_t kLongestImage = 256 * kKiB;
-  std::unique_ptr<std::byte[]> image;
+  std::unique_ptr<std::byte[]> memory;
   std::size_t done = 0;
   while (runs) {
-    const RunCursor group = runs;
-    FileRange range = *runs;
-    std::uint64_t wanted = range.bytes();
-    for (++runs; runs; ++runs) {
-      const FileRange run = *runs;
-      const std::uint64_t end = std::max(range.end, run.end);
-      if (run.start < range.start || run.start > range.end + kLongestGap) break;
-      if (end - range.start > kLongestImage) break;
-      range.end = end;
-      wanted += run.bytes();
-    }
-    const Bytes part = out.subspan(done, wanted);
-    std::size_t present = 0;
-    if (wanted == (*group).bytes()) {
-      present = read(range.start, part);
-    } else {
-      if (!image) image = std::make_unique_for_overwrite<std::byte[]>(kLongestImage);
-      const std::size_t length = read(range.start, {image.get(), range.bytes()});
-      present = FileImage{range.start, {image.get(), length}}.copy_runs(group, part);
+    const RunGroup group(runs, true);
+    const Bytes part = out.subspan(done, group.bytes);
+    const Bytes image = group.is_one_run() ? part : group.image_in(memory);
+    std::size_t present = read(group.range.start, image);
+    if (!group.is_one_run()) {
+      present = FileImage{group.range.start, image.first(present)}.copy_runs(group.first, part);
     }
     done += present;
-    if (present < wanted) break;
+    if (present < group.bytes) break;
   }
   return done;
 }
@@ -162,15 +175,29 @@ void DiskFile::write(std::uint64_t offset, ConstBytes in) {
 }
 
 void DiskFile::write(RunCursor runs, ConstBytes in) {
-  for (; runs; ++runs) {
-    write((*runs).start, in.first((*runs).bytes()));
-    in = in.subspan((*runs).bytes());
+  std::unique_ptr<std::byte[]> memory;
+  while (runs) {
+    RunGroup group(runs, fills_gaps_ && (flags_ & O_ACCMODE) == O_RDWR);
+    ConstBytes part = in.first(group.bytes);
+    in = in.subspan(group.bytes);
+    if (group.is_one_run()) {
+      write(group.range.start, part);
+      continue;
+    }
+    const Bytes image = group.image_in(memory);
+    std::ranges::fill(image.subspan(read(group.range.start, image)), std::byte{0});
+    for (RunCursor& next = group.first; !part.empty(); ++next) {
+      const FileRange run = *next;
+      std::copy_n(part.data(), run.bytes(), &image[run.start - group.range.start]);
+      part = part.subspan(run.bytes());
+    }
+    write(group.range.start, image);
   }
 }
 
 std::uint64_t DiskFile::size(const char* call) {
   const Direction allowed = (flags_ & O_ACCMODE) == O_WRONLY ? Direction::kWrite : Direction::kRead;
-  const Lock lock(call, *this, {0, 1}, allowed, Lock::Need::kForCaches);
+  const Lock lock(call, *this, {0, 1}, allowed, Lock::Need::kWhereUnsafeWithout);
   const off_t end = lseek(descriptor(), 0, SEEK_END);
   if (end < 0) fail_with(errno);
   return end;
@@ -199,7 +226,8 @@ DiskFile::Lock::Lock(const char* call, DiskFile& file, FileRange range, Directio
     : file_(file), range_(range) {
   constexpr Duration kLongestSleep = std::chrono::milliseconds(20);
   file.descriptor();
-  if (need == Need::kForCaches && !file.is_on_nfs_) return;
+  const bool is_unsafe = file.is_on_nfs_ || (file.fills_gaps_ && direction == Direction::kWrite);
+  if (need != Need::kAlways && !is_unsafe) return;
   among_threads_ = std::unique_lock(file.locking_);
   const Time began = os::now();
   while (!try_to_set(direction == Direction::kRead ? F_RDLCK : F_WRLCK)) {

@@ -32,10 +32,13 @@ class DiskFile {
   // Reads stop at the end of the file, and return how many bytes they have read.
   std::size_t read(std::uint64_t offset, Bytes out);
   std::size_t read(RunCursor runs, Bytes out);
-  // Writes touch no byte between the runs. Reading the gaps and writing them back would be faster,
-  // but would undo whatever another rank wrote there meanwhile.
   void write(std::uint64_t offset, ConstBytes in);
   void write(RunCursor runs, ConstBytes in);
+
+  // Normally a write touches no byte between its runs. It is faster to read short gaps and write
+  // them back, but that would undo whatever someone else wrote there meanwhile. So it is done only
+  // if the program asks for it, and then every write locks its range.
+  void set_fills_gaps(bool fills_gaps) { fills_gaps_ = fills_gaps; }
 
   std::uint64_t size(const char* call);
   void resize(std::uint64_t bytes);
@@ -50,10 +53,10 @@ class DiskFile {
   class Lock {
    public:
     enum class Need : bool {
-      // A client of NFS sees other clients' writes, and sends its own, only around a lock. On any
-      // other file system this does nothing.
-      kForCaches,
-      kForAtomicity,
+      // Only on NFS, whose clients see each other's writes only around a lock, and for writes to a
+      // file that fills gaps. Otherwise this does nothing.
+      kWhereUnsafeWithout,
+      kAlways,
     };
     // `call` is the MPI function, for `sluice status`.
     Lock(const char* call, DiskFile& file, FileRange range, Direction direction, Need need);
@@ -73,8 +76,9 @@ class DiskFile {
   [[noreturn]] void fail_with(int system_error) const;
 
   std::string path_;
-  int flags_;
+  std::atomic<int> flags_;
   bool is_on_nfs_;
+  std::atomic<bool> fills_gaps_ = false;
   std::mutex opening_;
   std::atomic<int> descriptor_ = -1;
   std::mutex locking_;

@@ -1,4 +1,4 @@
-// The hints that steer collective reads and writes. They have the names that they have in MPICH,
+// The hints that steer reads and writes. They have the names that they have in MPICH,
 // and they never change what a call reads or writes.
 #pragma once
 
@@ -27,6 +27,7 @@ struct Hints {
   int aggregators_per_machine = 1;
   Use two_phase_reads = Use::kAutomatic;
   Use two_phase_writes = Use::kAutomatic;
+  Use filling_gaps = Use::kAutomatic;  // which is never: see DiskFile::set_fills_gaps
   // The program makes only collective calls, so only aggregators need to see the file.
   int is_only_collective = false;
 };

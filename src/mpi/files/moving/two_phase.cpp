@@ -18,6 +18,7 @@ Tally work_left_in(const Access* access) {
 void TwoPhase::update_hints(TeamCall& call, MPI_Info info) {
   const Hints before = hints_;
   hints_.update(call, info);
+  disk_.set_fills_gaps(hints_.filling_gaps == Hints::Use::kAlways);
   if (hints_ == before && !aggregators_.empty()) return;
   aggregators_ = hints_.aggregators(call.ranks());
   own_turn_ = std::ranges::find(aggregators_, call.ranks().rank()) - aggregators_.begin();
@@ -91,7 +92,7 @@ void TwoPhase::exchange(TeamCall& call, Access& access, std::span<Share> shares,
   const auto on_disk = [&](FunctionRef<void()> work) {
     call.attempt([&] {
       const DiskFile::Lock lock(call.name(), disk_, window_.range(), direction,
-                                DiskFile::Lock::Need::kForCaches);
+                                DiskFile::Lock::Need::kWhereUnsafeWithout);
       work();
     });
   };
@@ -122,7 +123,8 @@ void TwoPhase::exchange(TeamCall& call, Access& access, std::span<Share> shares,
     server.go_on(serve);
     client.go_on();
   }
-  if (direction == Direction::kWrite && served_bytes > 0) on_disk([&] { window_.store(disk_); });
+  if (direction == Direction::kWrite && served_bytes > 0)
+    on_disk([&] { window_.store(disk_, rings_->server.front().batch); });
 }
 
 }  // namespace sluice::mpi

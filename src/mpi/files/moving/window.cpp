@@ -69,12 +69,25 @@ std::size_t Window::next_that_is(bool marked, std::size_t from) const {
   return range_.bytes();
 }
 
-void Window::store(DiskFile& disk) const {
+void Window::store(DiskFile& disk, Batch& spare) const {
+  const auto write_spare = [&] {
+    FileImage{range_.start, {bytes_.get(), range_.bytes()}}.copy_runs(spare.runs(), spare.data());
+    disk.write(spare.runs(), spare.data());
+    spare.clear();
+  };
+  spare.clear();
   for (std::size_t first = next_that_is(true, 0); first < range_.bytes();) {
     const std::size_t end = next_that_is(false, first);
-    disk.write(range_.start + first, {&bytes_[first], end - first});
+    const Runs run{range_.start + first, end - first, 1, 0};
+    if (run.bytes > Batch::kMostBytes) {
+      disk.write(run.start, {&bytes_[first], run.bytes});
+    } else if (spare.bytes() + run.bytes > Batch::kMostBytes || !spare.add(run)) {
+      write_spare();
+      spare.add(run);
+    }
     first = next_that_is(true, end);
   }
+  write_spare();
 }
 
 }  // namespace sluice::mpi

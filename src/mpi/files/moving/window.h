@@ -23,8 +23,8 @@ class Window {
   }
 
   void put(const Batch& batch);
-  // Writes exactly the bytes that have been put.
-  void store(DiskFile& disk) const;
+  // Writes the bytes that have been put. The batch is for gathering short runs.
+  void store(DiskFile& disk, Batch& spare) const;
 
  private:
   void mark(std::size_t first, std::size_t end);
