@@ -44,18 +44,35 @@ void SocketExchange::serve(ConnectionBroker& broker) {
   loop_.add(listener_.get(), EPOLLIN | EPOLLET, [this](std::uint32_t) { accept_line(); });
 }
 
-// Any user can call a socket with an abstract name, so the kernel is asked who it is.
-void SocketExchange::accept_line() {
+// Any user can call a socket with an abstract name, so the kernel is asked who it is. Returns
+// whether a caller was taken off the queue.
+bool SocketExchange::accept_line() {
   os::FileDescriptor socket(
       accept4(listener_.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
-  if (!socket) return;
+  if (!socket) return false;
   loop_.change(listener_.get(), EPOLLIN | EPOLLET);  // reports the next caller, if there is one
-  if (!os::peer_of(socket.get()).is_own_user) return;
-  if (lines_.size() + copies_.size() >= most_descriptors_) return;
+  if (!os::peer_of(socket.get()).is_own_user) return true;
+  if (lines_.size() + copies_.size() >= most_descriptors_) return true;
   const int fd = socket.get();
   lines_[fd] = {std::move(socket)};
   loop_.add(fd, EPOLLIN, [this, fd](std::uint32_t) { read_line(fd); });
   read_line(fd);
+  return true;
+}
+
+// A rank introduces itself before it sends the envelope that makes a peer dial it. So when that
+// dial arrives the kernel has the introduction, but the event loop may not have come to it yet.
+// Only the first request of each line is read here, and so the broker is not called back.
+void SocketExchange::look_for_introduction(RankId rank) {
+  std::vector<int> nameless;
+  for (const auto& [fd, line] : lines_) {
+    if (!line.rank) nameless.push_back(fd);
+  }
+  for (const int fd : nameless) read_line(fd);
+  // The queue keeps its order and holds no more than this, so a flood cannot keep us here.
+  for (int callers = 0; callers <= SOMAXCONN && line_of(rank) < 0; ++callers) {
+    if (!accept_line()) return;
+  }
 }
 
 void SocketExchange::read_line(int fd) {
@@ -97,7 +114,8 @@ void SocketExchange::release(ConnectionId id) {
   broker_->on_released(id);
 }
 
-bool SocketExchange::can_connect(RankId rank) const {
+bool SocketExchange::can_connect(RankId rank) {
+  if (line_of(rank) < 0) look_for_introduction(rank);
   return line_of(rank) >= 0 && lines_.size() + copies_.size() < most_descriptors_;
 }
 

@@ -28,7 +28,7 @@ class SocketExchange final : public RankSockets {
   // Starts passing the ranks' requests on.
   void serve(ConnectionBroker& broker);
 
-  bool can_connect(RankId rank) const override;
+  bool can_connect(RankId rank) override;
   bool hand_over(RankId rank, const RankConnection& connection) override;
   void report_failed_dial(RankId rank, RankId peer) override;
   SocketQueue socket_queue(ConnectionId id) override;
@@ -43,7 +43,8 @@ class SocketExchange final : public RankSockets {
     RankId rank = 0;
   };
 
-  void accept_line();
+  bool accept_line();
+  void look_for_introduction(RankId rank);
   void read_line(int fd);
   void drop_line(int fd);
   void release(ConnectionId id);

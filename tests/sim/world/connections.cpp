@@ -75,7 +75,7 @@ void RankSide::close_all() {
 
 bool RankSide::job_is_stopped() const { return host_of(world_, self_).is_stopped(); }
 
-bool AgentSide::can_connect(RankId rank) const {
+bool AgentSide::can_connect(RankId rank) {
   return world_.ranks[rank].connections().is_listening() &&
          !random_.percent(world_.scenario.refused_connection_percent);
 }

@@ -48,7 +48,7 @@ class AgentSide final : public RankSockets {
  public:
   AgentSide(World& world, Random random) : world_(world), random_(random) {}
 
-  bool can_connect(RankId rank) const override;
+  bool can_connect(RankId rank) override;
   bool hand_over(RankId rank, const RankConnection& connection) override;
   void report_failed_dial(RankId rank, RankId peer) override;
   SocketQueue socket_queue(ConnectionId id) override;

@@ -34,8 +34,9 @@ struct SocketQueue {
 class RankSockets {
  public:
   virtual ~RankSockets() = default;
-  // Whether the rank takes calls, and this machine has the means for one more connection.
-  virtual bool can_connect(RankId rank) const = 0;
+  // Whether the rank takes calls, and this machine has the means for one more connection. A rank
+  // takes calls from the moment that its RankConnections::listen() has returned true.
+  virtual bool can_connect(RankId rank) = 0;
   // Takes the connection from the wire, and gives it to the rank. If it cannot, it closes it.
   virtual bool hand_over(RankId rank, const RankConnection& connection) = 0;
   virtual void report_failed_dial(RankId rank, RankId peer) = 0;

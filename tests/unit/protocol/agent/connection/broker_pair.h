@@ -24,7 +24,7 @@ struct BrokerEnd final : Wire, RankSockets {
     for (std::byte& byte : out) byte = static_cast<std::byte>(random());
   }
 
-  bool can_connect(RankId) const override { return true; }
+  bool can_connect(RankId) override { return true; }
   bool hand_over(RankId, const RankConnection& connection) override {
     handed_over.push_back(connection);
     return true;
