@@ -72,7 +72,7 @@ The *starting design* is the sketch on paper from which the project began.
 | [feeders-and-fragments](feeders-and-fragments.md) | which feeders a collector invites; datagrams that are longer than the MTU |
 | [latency](latency.md) | the cost of one message; epoll or io_uring |
 | [large-messages](large-messages.md) | one copy or two, and streaming between machines |
-| [connections](connections.md) | large messages from rank to rank; draining them; collectives that use them |
+| [connections](connections.md) | large messages from rank to rank; draining them; collectives that use them; a dial that came too early |
 | [rdma-reads](rdma-reads.md) | large messages through libfabric; late reads, and what closing a region or an endpoint really does |
 | [silent-paths](silent-paths.md) | why only one message waits for a path that has fallen silent; trial transfers |
 | [scale-series](scale-series.md) | what rehearsing the run on 1,000 machines found |

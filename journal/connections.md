@@ -162,6 +162,37 @@ Only the last was built. The receiver became simpler: a dial has no deadline and
 a lost connection just gives its receives back. The price is that the start of a pair's traffic passes through the agents, so tests
 that count bytes by path now [connect first](changed-tests.md#changes-made-when-messages-stopped-waiting-for-dials).
 
+## A dial that overtook its rank's introduction
+**The problem.** A launch test sometimes waited for ever for a connection. A rank takes calls once it has connected to its agent's local socket and
+said which rank it is. It does that just before it sends its first large message. But the envelope travels through shared memory, and a busy agent
+could pass it on, and read the receiver's dial, before its event loop came to the local socket. The agent then refused the dial, as it would for a rank that can have no connections.
+No message was lost or wrong. The receiver left that peer alone for 1 s, and would have dialled again only for more data, which the test did not send.
+
+| Option | |
+|---|---|
+| Dial again after a refusal, without more data | It needs a timer, hides the race, and also dials ranks that will never answer. |
+| Introduce every rank in `MPI_Init` | A job without large messages would pay a descriptor for each rank, and a program that closes descriptors after `MPI_Init` would lose its connections. |
+| The rank waits for the agent's answer before it sends | Its first large send would block on a busy agent. |
+| Keep the call until the rank introduces itself | The broker needs another state, and a call to a rank that never does so would be refused only after 10 s. |
+| **Before it refuses, the agent reads the introductions that are waiting** | The rank's system calls end before its envelope leaves, so the kernel is certain to have the introduction by then. It costs nothing for a rank that the agent knows. |
+
+Only the last was built. The introduction can wait in two places: in the queue of callers, or on a socket that the agent accepted before the rank wrote to it.
+The unit tests `RankLines.*` force both on real sockets, and failed before the change.
+
+We ran the test's job of 6 ranks on 3 machines under MPICH's `mpiexec`, with a log of every refusal and every closed connection.
+
+| | Jobs | With a connection missing |
+|---|---|---|
+| before, 48 jobs at once on 10 cores | 6,605 | 60, each after a refusal |
+| after, the same | 11,794 | 0 |
+| after, 96 at once on 4 cores, and 96 on 2 | 5,047 | 0 |
+| after, 24 at once on 4 cores, with a sixth of the ranks stopped for 1.2 s at a time | 2,814 | 4, each after a silence |
+
+No dial was refused after the change. The last row shows the only other cause that we found. A connection takes over the rest of the first message, its sender
+stands still for a second, and the receiver [closes it as silent](#connections-that-fall-silent). That is as designed, so the test now
+[gives up and says so](steady-tests.md#what-still-rests-on-time). In one more job of that row the second message met the silence, and went through the agents.
+An earlier count had found one missing connection in 21 that was not put down to a refusal. A silence would explain it, but we have no log of that job.
+
 ## Idle connections
 The links send a keep-alive because [some networks forget an idle path](cold-start.md), but the ranks' connections sent none.
 After a long phase without large messages, the next one would have stalled for a second, and its peer would then have been left

@@ -145,10 +145,10 @@ sustained flood, and the tests that demand that no large message passes through 
 The status of 1,000 machines must come within 2 s, of which 1.35 s are its own timers. That test has the host to itself, but a stall of over 0.6 s could fail it.
 So could one of 0.4 s between the two SIGTERMs that must count as one, which are sent 10 ms apart.
 
-**`test_large_messages_go_from_rank_to_rank` can hang, and this is not mended.** It timed out once in `launch.hydra`, and its job hung in 9 of 2,210 tries
-with 48 copies running at once. Between its two messages, the test's program waits outside MPI until it has two more TCP sockets. In the two hangs that we read,
-two ranks were in that loop with one socket each, and the others waited for them. The runtime may give up a dial after 1 s, or close an idle connection after 2 s, and
-then dials again only when there is more data. Either would explain the hang, but we have not shown that one of them happened, so a dial that was never made is not ruled out.
+`test_large_messages_go_from_rank_to_rank` is one of the tests that demand that no large message passes through an agent. Between its two messages, its program
+waits outside MPI until it has two more TCP sockets, and it once waited for ever in `launch.hydra`. That was
+[a race in the runtime](connections.md#a-dial-that-overtook-its-ranks-introduction), which is mended. But a sender that stands still for a second in the middle of a
+message loses its connection by design, and nothing then dials again. So the wait now ends after 30 s, and fails the test with the name of the rank.
 
 ## The length of `make test`
 

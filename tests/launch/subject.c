@@ -85,12 +85,24 @@ static int open_tcp_sockets(void) {
   return count;
 }
 
+/* A connection that was refused or has fallen silent is dialled again only for more data, so this
+   wait must have an end. */
+static void await_tcp_sockets(int count) {
+  for (int looks = 0; open_tcp_sockets() < count; ++looks) {
+    if (looks == 3000) {
+      fprintf(stderr, "rank %d lacks a connection after 30 s\n", rank);
+      MPI_Abort(MPI_COMM_WORLD, 1);
+    }
+    usleep(10000);
+  }
+}
+
 /* The first message does not wait for the connections that it causes, so the second does. */
 static void pass_large_messages(void) {
   const int before = open_tcp_sockets();
   MPI_Barrier(MPI_COMM_WORLD);
   pass_large_message();
-  while (open_tcp_sockets() < before + 2) usleep(10000);
+  await_tcp_sockets(before + 2);
   pass_large_message();
 }
 
