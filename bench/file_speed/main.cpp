@@ -43,13 +43,19 @@ int main(int argc, char** argv) {
   app.add_option("file", path, "A file to create, and to delete afterwards")->required();
   app.add_option("cases", chosen, "All, if none is named")->check(CLI::IsMember(names));
   app.add_option("--scale", scale, "Multiplies the amount of data")->check(CLI::Range(0.001, 64.0));
+  std::vector<std::pair<std::string, std::string>> given_hints;
+  app.add_option("--hint", given_hints, "A key and a value for MPI_File_open");
   parse_or_exit(app, argc, argv);
 
+  MPI_Info hints = MPI_INFO_NULL;
+  MPI_Info_create(&hints);
+  for (const auto& [key, value] : given_hints) MPI_Info_set(hints, key.c_str(), value.c_str());
   for (const Case& each : kCases) {
     if (!chosen.empty() && std::ranges::count(chosen, each.name) == 0) continue;
-    const TrialFile file(Group(MPI_COMM_WORLD), path);
+    const TrialFile file(Group(MPI_COMM_WORLD), path, hints);
     const auto words = static_cast<int>(scale * each.kib_per_rank * 1024 / kWordBytes);
     each.run({file, each.name, each.access, words});
   }
+  MPI_Info_free(&hints);
   MPI_Finalize();
 }

@@ -8,11 +8,11 @@
 
 namespace bench {
 
-TrialFile::TrialFile(Group ranks, std::string path)
+TrialFile::TrialFile(Group ranks, std::string path, MPI_Info hints)
     : group(ranks), path_(std::move(path)), key_(scramble(std::random_device()())) {
   MPI_Bcast(&key_, 1, MPI_UINT64_T, 0, group.comm);
   constexpr int kMode = MPI_MODE_CREATE | MPI_MODE_EXCL | MPI_MODE_RDWR | MPI_MODE_DELETE_ON_CLOSE;
-  if (MPI_File_open(group.comm, path_.c_str(), kMode, MPI_INFO_NULL, &handle) != MPI_SUCCESS) {
+  if (MPI_File_open(group.comm, path_.c_str(), kMode, hints, &handle) != MPI_SUCCESS) {
     wrong_answer("cannot create {}, which must not exist yet", path_);
   }
   MPI_File_set_errhandler(handle, MPI_ERRORS_ARE_FATAL);

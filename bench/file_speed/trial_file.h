@@ -18,7 +18,7 @@ inline constexpr int kWordBytes = sizeof(Word);
 class TrialFile {
  public:
   // The file must not exist, and is deleted afterwards.
-  TrialFile(Group ranks, std::string path);
+  TrialFile(Group ranks, std::string path, MPI_Info hints);
   ~TrialFile();
   TrialFile(const TrialFile&) = delete;
   TrialFile& operator=(const TrialFile&) = delete;
