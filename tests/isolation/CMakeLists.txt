@@ -1,0 +1,1 @@
+sluice_job_tests(isolation Isolation 1)

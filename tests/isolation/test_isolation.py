@@ -1,0 +1,60 @@
+"""Tests that ctest runs at once cannot reach each other, and none may leave a process behind."""
+
+import os
+import shutil
+import subprocess
+import unittest
+
+import processes
+from job_test import SOURCE, JobTest
+
+NOBODY = ("setpriv", "--reuid=65534", "--regid=65534", "--clear-groups")
+needs_root = unittest.skipUnless(os.geteuid() == 0, "needs root")
+
+
+class Isolation(JobTest):
+    def ctest(self, pattern, under=()):
+        """Runs some tests of project/, in a copy that any user can read."""
+        self.scratch.chmod(0o777)
+        for folder in ("support", "isolation"):
+            shutil.copytree(SOURCE / "tests" / folder, self.scratch / folder)
+        script = ("cmake -G Ninja -S isolation/project -B build > /dev/null && "
+                  'ctest --test-dir build -V -j 2 --timeout 120 --no-tests=error -R "$0"')
+        return subprocess.run([*under, "sh", "-c", script, pattern], cwd=self.scratch, text=True,
+                              env={**os.environ, "TEST_SECONDS_TO_END": "0.2"},
+                              stdout=subprocess.PIPE, stderr=subprocess.STDOUT)
+
+    def assert_pair_is_apart(self, under=()):
+        own_user = [] if os.geteuid() == 0 and under != NOBODY else ["--map-root-user"]
+        if subprocess.run([*under, "unshare", *own_user, "--net", "true"]).returncode != 0:
+            self.skipTest("network namespaces are not allowed, so tests share their ports")
+        result = self.ctest("^pair", under)
+        self.assertEqual(result.returncode, 0, result.stdout)
+
+    def test_two_at_once_cannot_reach_each_other(self):
+        self.assert_pair_is_apart()
+
+    @needs_root
+    def test_nor_can_those_of_another_user_than_root(self):
+        self.assert_pair_is_apart(NOBODY)
+
+    @needs_root
+    def test_a_host_whose_name_does_not_stand_for_loopback(self):
+        self.assert_pair_is_apart(
+            ("unshare", "--uts", "sh", "-c", 'hostname 198.51.100.1 && exec "$@"', "sh"))
+
+    @needs_root
+    def test_without_namespaces_a_test_runs_and_says_so(self):
+        result = self.ctest("^passes", ("setpriv", "--bounding-set=-sys_admin"))
+        self.assertEqual(result.returncode, 0, result.stdout)
+        self.assertIn("shares its ports with others", result.stdout)
+
+    def test_a_process_that_is_left_behind_fails_the_test_and_is_killed(self):
+        result = self.ctest("^leaves")
+        self.assertNotEqual(result.returncode, 0, result.stdout)
+        pid = int((self.scratch / "build/pid").read_text())
+        self.assertRegex(result.stdout, rf"left a process behind: \w+, pid {pid}\n")
+        self.assertFalse(processes.is_alive(pid))
+
+    def test_a_failure_or_a_crash_still_fails(self):
+        self.assertIn("2 tests failed out of 3", self.ctest("^(passes|fails|crashes)").stdout)
