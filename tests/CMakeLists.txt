@@ -2,6 +2,7 @@
 include(support/job_tests.cmake)
 set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/tests)
 
+add_subdirectory(isolation)
 add_subdirectory(launch)
 add_subdirectory(mpi)
 add_subdirectory(files)
