@@ -86,6 +86,7 @@ The *starting design* is the sketch on paper from which the project began.
 | [shared-memory-review](shared-memory-review.md) | races that the simulator cannot see |
 | [stray-stores](stray-stores.md) | what a bad pointer in a rank can do to the shared memory |
 | [steady-tests](steady-tests.md) | forcing the conditions that tests assert, and the length of `make test` |
+| [isolated-tests](isolated-tests.md) | an agent that dialled another test's `mpiexec`, and a network for each test |
 | [fresh-readers](fresh-readers.md) | whether a newcomer can follow the documents, and what was mended |
 | [changed-tests](changed-tests.md) | each existing test that was changed, and whether that was sound |
 
