@@ -38,6 +38,8 @@ after its end. Before, only some of the Python tests looked for them.
 
 - **The host's name** may stand for an address that the namespace lacks, or be known only to DNS. Launchers call the host
   by that name, so in that case the test's host is renamed `localhost`.
+- **There is no interface but loopback.** That failed 20 tests, through a real fault: asked for devices that reach other hosts,
+  libfabric's provider `net` offered one without an address, which could not listen. A rank now asks again for local ones in that case.
 - **A user other than root** needs a user namespace first. The user keeps their own id in it. As its root they would
   try the tests that need the real root, and fail them.
 - **Where namespaces are not allowed,** as in a container with default settings, a test runs in the host's network and its

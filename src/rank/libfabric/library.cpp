@@ -48,10 +48,10 @@ Library load() {
                   dlerror()));
 }
 
-Info hints_for(const std::string& provider) {
+Info hints_for(const std::string& provider, std::uint64_t reach) {
   Info hints(library().duplicate_info(nullptr), library().free_info);
   if (!hints) throw std::bad_alloc();
-  hints->caps = FI_RMA | FI_READ | FI_REMOTE_READ | FI_REMOTE_COMM;
+  hints->caps = FI_RMA | FI_READ | FI_REMOTE_READ | reach;
   hints->mode = FI_CONTEXT | FI_CONTEXT2;
   hints->ep_attr->type = FI_EP_RDM;
   hints->domain_attr->threading = FI_THREAD_DOMAIN;
@@ -61,6 +61,13 @@ Info hints_for(const std::string& provider) {
       FI_MR_LOCAL | FI_MR_VIRT_ADDR | FI_MR_ALLOCATED | FI_MR_PROV_KEY | FI_MR_ENDPOINT;
   if (!provider.empty()) hints->fabric_attr->prov_name = strdup(provider.c_str());
   return hints;
+}
+
+Info devices_of(const std::string& provider, std::uint64_t reach) {
+  fi_info* first = nullptr;
+  const int result = library().get_info(kInterfaceVersion, nullptr, nullptr, 0,
+                                        hints_for(provider, reach).get(), &first);
+  return {result == 0 ? first : nullptr, library().free_info};
 }
 
 bool needs_no_device(const fi_info& info) {
@@ -93,10 +100,12 @@ std::string_view core_provider(const fi_info& info) {
 }
 
 Info find_provider(const std::string& name, const os::SocketAddress& preferred) {
-  fi_info* first = nullptr;
-  const int result =
-      library().get_info(kInterfaceVersion, nullptr, nullptr, 0, hints_for(name).get(), &first);
-  const Info all(result == 0 ? first : nullptr, library().free_info);
+  Info all = devices_of(name, FI_REMOTE_COMM);
+  // That leaves loopback out. On a host with no other interface, a provider that uses sockets then
+  // offers a device without an address, which cannot listen.
+  if (all && !name.empty() && needs_no_device(*all) && !all->src_addr) {
+    all = devices_of(name, FI_LOCAL_COMM);
+  }
   const fi_info* chosen = nullptr;
   for (const fi_info* info = all.get(); info; info = info->next) {
     if (name.empty() && needs_no_device(*info)) continue;
