@@ -1,6 +1,7 @@
 # Every test runs under the script `isolate`. This replaces add_test itself, so that no test can be
 # registered without it. CMake keeps the original as _add_test.
 include_guard(GLOBAL)
+find_package(Python3 REQUIRED COMPONENTS Interpreter)
 
 function(add_test)
   cmake_parse_arguments(PARSE_ARGV 0 test "" "NAME;WORKING_DIRECTORY" COMMAND)
@@ -18,6 +19,6 @@ function(add_test)
     string(SUBSTRING "${test_COMMAND}" ${length} -1 arguments)
     set(test_COMMAND "$<TARGET_FILE:${program}>${arguments}")
   endif()
-  _add_test(NAME ${test_NAME} COMMAND ${CMAKE_CURRENT_FUNCTION_LIST_DIR}/isolate ${test_COMMAND}
-            WORKING_DIRECTORY ${test_WORKING_DIRECTORY})
+  _add_test(NAME ${test_NAME} WORKING_DIRECTORY ${test_WORKING_DIRECTORY}
+            COMMAND Python3::Interpreter ${CMAKE_CURRENT_FUNCTION_LIST_DIR}/isolate ${test_COMMAND})
 endfunction()

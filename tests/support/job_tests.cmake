@@ -1,6 +1,5 @@
 include_guard()
 include(${CMAKE_CURRENT_LIST_DIR}/isolation.cmake)
-find_package(Python3 REQUIRED COMPONENTS Interpreter)
 
 # ctest runs a test that asks for more processors than it has all alone.
 set(whole_machine 1024)
