@@ -152,5 +152,6 @@ class Scale(SceneTest):
             status = self.status()
             print(f"{len(stopped)} silent: {time.monotonic() - began:.2f} s")
             self.assertLess(time.monotonic() - began, 2)
-            self.assertEqual(machines(status["silent_machines"]), stopped)
+            self.assertEqual(machines(status["silent_machines"]), stopped,
+                             f"{status}\n{self.output()}")
         self.finish()
