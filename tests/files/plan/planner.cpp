@@ -7,7 +7,7 @@ using std::to_string;
 
 std::string text_of(const Hints& hints) {
   std::string text;
-  for (const auto& [key, value] : hints) text += " " + key + "=" + value;
+  for (const auto& [key, value] : hints) text.append(" ").append(key).append("=").append(value);
   return text;
 }
 

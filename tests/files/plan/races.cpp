@@ -62,6 +62,7 @@ void Planner::race_for_shared_pointer() {
     add(0, "find each rank's record in the file without MPI", [=](Player& player) {
       const Contents contents = player.read_file();
       std::vector<Bytes> found;
+      found.reserve(places.size());
       for (const Spans& place : places) found.push_back(contents.read(place));
       if (!std::ranges::is_permutation(found, records)) throw Disagreement("a record is missing");
     });
