@@ -5,6 +5,7 @@
 
 #include "cli/check/check_command.h"
 #include "cli/run/mpiexec_command.h"
+#include "cli/run/program_list.h"
 #include "cli/run/run_command.h"
 #include "cli/subcommand.h"
 #include "launch/hosted/hosted.h"
@@ -84,7 +85,8 @@ void dispatch(const std::string& own_name, const Arguments& arguments) {
 
 int main(int argc, char** argv) {
   try {
-    sluice::cli::dispatch(std::filesystem::path(argv[0]).filename(), {argv + 1, argv + argc});
+    sluice::cli::dispatch(std::filesystem::path(argv[0]).filename(),
+                          sluice::cli::restore_colons({argv + 1, argv + argc}));
     sluice::cli::flush_output();
     return 0;
   } catch (const std::exception& error) {

@@ -73,6 +73,9 @@ class Slurm(hosted.Running, slurm.SlurmTest):
         line, printed = two_programs()
         self.assertEqual((run := in_allocation(*line)).code, 0, run.err)
         self.assertEqual((run.lines("application "), self.report()["nodes"]), (printed, 3))
+        run = self.start_command("salloc", "--quiet", "-N", 3, SLUICE, "run", "-n", 1, "echo", r"\:",
+                                 ":", "-n", 2, "echo", "b")
+        self.assertEqual((run.code, run.lines()), (0, [":", "b", "b"]), run.err)
         for flags, ranks, nodes in (("-ppn 2", 6, 3), ("-ppn 4 -n 8", 8, 2),
                                     ("-hosts localhost -n 4", 4, 1)):
             with self.subTest(flags):

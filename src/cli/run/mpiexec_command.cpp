@@ -5,11 +5,11 @@
 
 #include <algorithm>
 #include <cstring>
-#include <deque>
 #include <fstream>
 #include <limits>
 #include <sstream>
 
+#include "cli/run/program_list.h"
 #include "launch/net/interfaces.h"
 #include "launch/option_values.h"
 #include "os/host_name.h"
@@ -35,6 +35,8 @@ For the whole job:
 
 Every option of `sluice run` works here too. These change nothing, and are accepted:
   -genvall, -envall, -x NAME, --oversubscribe, --allow-run-as-root
+
+To pass a colon to a program, write '\:'.
 
 Examples:
   mpiexec -n 64 ./migrate
@@ -94,9 +96,6 @@ int slots_in_host_file(const std::string& path) {
   return slots_in_entries(file, '\n');
 }
 
-// srun would take a ':' in the line that it is to repeat for its own.
-constexpr const char* kColonForSrun = "--sluice-next-program";
-
 // A rank's share of cores comes down to hardware threads by itself when there are that many ranks.
 std::string binding_unit_for(const std::string& name) {
   if (name == "hwthread") return "core";
@@ -108,8 +107,6 @@ class Translator {
   explicit Translator(const std::vector<std::string>& arguments)
       : words_(arguments.begin(), arguments.end()) {
     request_.as_typed.insert(request_.as_typed.end(), arguments.begin(), arguments.end());
-    std::ranges::replace(request_.as_typed, std::string(":"), kColonForSrun);
-    std::ranges::replace(words_, std::string(kColonForSrun), ":");
   }
 
   std::optional<RunRequest> run() {
@@ -125,7 +122,7 @@ class Translator {
         translate_flag();
       }
       total = read_rank_count("the sum of all -n", std::to_string(total + ranks_.value_or(1)));
-    } while (take_command());
+    } while (take_command(words_, application().command));
 
     const std::optional<int> each =
         request_.ranks_per_machine ? request_.ranks_per_machine : slots_;
@@ -155,17 +152,6 @@ class Translator {
 
   void pass_on(const std::string& option, const std::string& value) {
     request_.arguments.insert(request_.arguments.end(), {option, value});
-  }
-
-  // Returns whether another program follows.
-  bool take_command() {
-    while (!words_.empty() && words_.front() != ":") application().command.push_back(take());
-    if (application().command.empty()) {
-      refuse_usage("name the program to run, and one after each ':', as in: mpiexec -n 4 ./app");
-    }
-    if (words_.empty()) return false;
-    words_.pop_front();
-    return true;
   }
 
   void take_variable() {
@@ -216,7 +202,7 @@ class Translator {
     }
   }
 
-  std::deque<std::string> words_;
+  Words words_;
   std::string flag_;
   std::optional<int> ranks_;  // of the program that is being read
   std::optional<int> slots_;  // of the hosts, if any were named

@@ -5,6 +5,7 @@
 #include <CLI/CLI.hpp>
 #include <charconv>
 
+#include "cli/run/program_list.h"
 #include "cli/run/slurm.h"
 #include "cli/subcommand.h"
 #include "launch/option_values.h"
@@ -18,11 +19,14 @@ constexpr std::int32_t kMostRanks = 1 << 20;
 
 constexpr const char* kFooter = R"(
 Options end at PROGRAM. The secret comes from SLUICE_SECRET or --secret-file.
+A colon begins another program of the same job, with its own -n and no other option.
+To pass a colon to a program, write '\:'.
 
 Examples:
   sluice run -n 64 ./migrate                           one machine
   sluice run -n 4096 --local-nodes 512 ./migrate       512 machines, played by this one
   sluice run -n 64 --pool 1M --report run.json ./migrate
+  sluice run -n 1 ./collect : -n 63 ./migrate          two programs in one MPI_COMM_WORLD
   sluice run -n 4096 --nodes 512 --node-id $I --join head:7000 --secret-file ~/.job ./migrate
                                                        the same line on each of 512 machines
   sluice run -n 4096 --interface ib0 ./migrate         in a Slurm batch script: on all its nodes
@@ -93,7 +97,7 @@ void declare(CLI::App& app, Values& values) {
   };
 
   group = "Options";
-  shape(values.ranks, "-n", "RANKS", "How many processes the job has");
+  shape(values.ranks, "-n", "RANKS", "How many processes run the program");
   shape(values.local_nodes, "--local-nodes", "N", "Play N machines here, linked over loopback");
   setting(values.pool, "--pool", "SIZE", "Each rank's room for unexpected messages (64M)");
   setting(values.send_limit, "--send-limit", "SIZE", "Each rank's room for sent copies (16M)");
@@ -128,9 +132,13 @@ void declare(CLI::App& app, Values& values) {
   setting(values.tree_radix, "--tree-radix", "N", "Children of a machine in the tree (16)");
 }
 
-JobShape read_shape(const Values& values) {
+int read_ranks(const Values& values) {
   if (!values.ranks)
     refuse_usage("say how many processes to start with -n, as in: sluice run -n 4 ./app");
+  return values.ranks.number(1, kMostRanks);
+}
+
+JobShape read_shape(const Values& values) {
   const bool joins = values.nodes || values.node_id || values.join;
   if (joins && values.local_nodes) {
     refuse_usage(
@@ -140,7 +148,7 @@ JobShape read_shape(const Values& values) {
     refuse_usage("--nodes, --node-id and --join go together; give all three, or use --local-nodes");
   }
   const Value& nodes = joins ? values.nodes : values.local_nodes;
-  const JobShape shape{values.ranks.number(1, kMostRanks), nodes ? nodes.number(1, kMostRanks) : 1};
+  const JobShape shape{read_ranks(values), nodes ? nodes.number(1, kMostRanks) : 1};
   if (shape.nodes > shape.ranks) {
     refuse_usage(
         fmt::format("{} {} is more machines than the {} ranks can fill; lower it, or raise -n",
@@ -215,8 +223,6 @@ RunOptions read_options(const Values& values, std::vector<AppContext> applicatio
                      .environment = values.environment,
                      .report_path = values.report.text.value_or(""),
                      .local_nodes = static_cast<bool>(values.local_nodes)};
-  if (options.applications.front().command.empty())
-    refuse_usage("name the program to run, as in: sluice run -n 4 ./app");
   for (const std::string& assignment : options.environment) {
     const std::size_t equals = assignment.find('=');
     if (equals == 0 || equals == std::string::npos)
@@ -249,6 +255,45 @@ std::size_t count_option_words(const CLI::App& app, const std::vector<std::strin
   return std::min(count, arguments.size());
 }
 
+// The -n after a colon. We insist on it, so that a colon which was meant as an argument starts
+// nothing. Any other option there would seem to be for one program, and would not be.
+int take_rank_count(const CLI::App& app, Words& words) {
+  std::optional<std::string> count;
+  while (!words.empty() && words.front().starts_with('-')) {
+    const std::string word = words.front();
+    words.pop_front();
+    if (word == "--") break;
+    if (word == "-n" && !words.empty()) {
+      count = words.front();
+      words.pop_front();
+    } else if (word.starts_with("-n")) {
+      count = word.substr(2);
+    } else if (const std::string name = word.substr(0, word.find('='));
+               app.get_option_no_throw(name) != nullptr) {
+      refuse_usage(fmt::format("{} is for the whole job; put it before the first program", name));
+    } else {
+      refuse_usage(fmt::format("only -n may follow ':', not {}; {}", word, kColonHint));
+    }
+  }
+  if (!count) {
+    refuse_usage(fmt::format("':' begins another program, which needs its own -n; {}", kColonHint));
+  }
+  return read_rank_count("-n", *count);
+}
+
+// Takes all from the first PROGRAM on. The first -n is in `values`, and becomes the sum of all.
+std::vector<AppContext> read_programs(const CLI::App& app, Words words, Values& values) {
+  std::vector<AppContext> applications(1);
+  int total = read_ranks(values);
+  while (take_command(words, applications.back().command)) {
+    applications.push_back({.first_rank = total});
+    total =
+        read_rank_count("the sum of all -n", std::to_string(total + take_rank_count(app, words)));
+  }
+  values.ranks.text = std::to_string(total);
+  return applications;
+}
+
 // How many of the `available` machines the job takes. The ranks are dealt to them evenly.
 int machines_for(int ranks, int available, const RunRequest& request) {
   const int each = request.ranks_per_machine.value_or(1);
@@ -269,7 +314,10 @@ int read_rank_count(const std::string& option, const std::string& text) {
 
 std::optional<RunOptions> parse_run_command(const RunRequest& request) {
   const std::vector<std::string>& arguments = request.arguments;
-  CLI::App app("Runs an MPI program: sluice run -n RANKS [OPTIONS] PROGRAM [ARG...]", "sluice run");
+  CLI::App app(
+      "Runs an MPI program: sluice run -n RANKS [OPTIONS] PROGRAM [ARG...] [: -n RANKS PROGRAM "
+      "[ARG...]]...",
+      "sluice run");
   app.footer(kFooter);
   Values values;
   declare(app, values);
@@ -291,10 +339,12 @@ std::optional<RunOptions> parse_run_command(const RunRequest& request) {
         std::to_string(std::int64_t{available} * *request.default_ranks_per_machine);
   }
   std::vector<AppContext> applications = request.applications;
-  if (applications.empty()) applications.push_back({.command = {program, arguments.end()}});
+  if (applications.empty()) applications = read_programs(app, {program, arguments.end()}, values);
   RunOptions options = read_options(values, std::move(applications), secret);
   const int machines = machines_for(options.job.shape.ranks, available, request);
-  if (!nodes && machines > 1) spread_over_slurm_allocation(machines, request.as_typed, secret);
+  if (!nodes && machines > 1) {
+    spread_over_slurm_allocation(machines, hide_colons_from_srun(request.as_typed), secret);
+  }
   return options;
 }
 

@@ -10,10 +10,21 @@
 namespace sluice::launch {
 namespace {
 
+// "1 : 63" for a job of two programs.
+std::string rank_counts_of(const RunOptions& options) {
+  std::string counts;
+  RankId first = 0;
+  for (const AppContext& next : options.applications) {
+    if (next.first_rank == 0) continue;
+    counts += fmt::format("{} : ", next.first_rank - std::exchange(first, next.first_rank));
+  }
+  return counts + std::to_string(options.job.shape.ranks - first);
+}
+
 std::map<std::string, std::string> terms_of(const RunOptions& options) {
   const JobSettings& job = options.job;
   return {{kVersionTerm, version()},
-          {"-n", std::to_string(job.shape.ranks)},
+          {"-n", rank_counts_of(options)},
           {"--nodes", std::to_string(job.shape.nodes)},
           {"--pool", format_size(job.pool_bytes)},
           {"--send-limit", format_size(job.send_limit_bytes)},
