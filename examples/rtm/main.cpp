@@ -8,6 +8,7 @@
 #include "earth_model.h"
 #include "picture.h"
 #include "segy_file.h"
+#include "shared_failure.h"
 #include "shot.h"
 
 namespace rtm {
@@ -53,7 +54,7 @@ void check_stability(const Field<float>& contribution) {
   double energy = 0;
   for (const double value : contribution.cells()) energy += value * value;
   MPI_Allreduce(MPI_IN_PLACE, &energy, 1, MPI_DOUBLE, MPI_SUM, MPI_COMM_WORLD);
-  if (!std::isfinite(energy)) throw std::runtime_error("the simulation is unstable");
+  if (!std::isfinite(energy)) stop_on_any("the simulation is unstable");
 }
 
 void show_progress(int done, int shots, double seconds) {

@@ -5,8 +5,9 @@
 #include <algorithm>
 #include <array>
 #include <bit>
-#include <stdexcept>
 #include <string_view>
+
+#include "shared_failure.h"
 
 namespace rtm {
 namespace {
@@ -72,18 +73,16 @@ void append_trace(Bytes& traces, const Image& image, int x) {
   }
 }
 
-// Unlike other MPI calls, file calls return their errors by default.
-void check(int code) {
-  if (code == MPI_SUCCESS) return;
+std::string text_of(int code) {
   std::array<char, MPI_MAX_ERROR_STRING> text{};
   int length = 0;
   MPI_Error_string(code, text.data(), &length);
-  throw std::runtime_error(text.data());
+  return text.data();
 }
 
-void write_together(MPI_File file, MPI_Offset offset, const Bytes& bytes) {
-  check(MPI_File_write_at_all(file, offset, bytes.data(), static_cast<int>(bytes.size()), MPI_BYTE,
-                              MPI_STATUS_IGNORE));
+int write_together(MPI_File file, MPI_Offset offset, const Bytes& bytes) {
+  return MPI_File_write_at_all(file, offset, bytes.data(), static_cast<int>(bytes.size()), MPI_BYTE,
+                               MPI_STATUS_IGNORE);
 }
 
 }  // namespace
@@ -94,14 +93,18 @@ void write_segy(const std::string& path, const Image& strip) {
   Bytes traces;
   for (int x = first; x < end; ++x) append_trace(traces, strip, x);
 
+  // Unlike other MPI calls, file calls return their errors by default.
+  const auto check = [&](int code) {
+    stop_on_any(code == MPI_SUCCESS ? "" : "cannot write " + path + ": " + text_of(code));
+  };
   int rank = 0;
   MPI_Comm_rank(MPI_COMM_WORLD, &rank);
   MPI_File file = MPI_FILE_NULL;
   check(MPI_File_open(MPI_COMM_WORLD, path.c_str(), MPI_MODE_CREATE | MPI_MODE_WRONLY,
                       MPI_INFO_NULL, &file));
   check(MPI_File_set_size(file, 0));  // an older file may be longer
-  write_together(file, 0, rank == 0 ? file_header() : Bytes());
-  write_together(file, kFileHeaderBytes + MPI_Offset{first - kBorder} * kTraceBytes, traces);
+  check(write_together(file, 0, rank == 0 ? file_header() : Bytes()));
+  check(write_together(file, kFileHeaderBytes + MPI_Offset{first - kBorder} * kTraceBytes, traces));
   check(MPI_File_close(&file));
 }
 

@@ -6,7 +6,7 @@
 #include <functional>
 
 #include "os/clock.h"
-#include "os/fatal_line.h"
+#include "rank/last_words.h"
 #include "rank/libfabric/libfabric_device.h"
 #include "rank/spinning.h"
 
@@ -348,10 +348,8 @@ void Engine::wake_other_waiters() {
 void Engine::abort(int exit_code, std::string_view what) const {
   static std::mutex one_thread_only;
   one_thread_only.lock();
-  if (!attachment_.has_agent()) {
-    fmt::print(stderr, "sluice: {}\n", os::fatal_line(fmt::format("rank 0 {}", what)));
-  }
   attachment_.report_abort(exit_code, what);
+  see_abort_announced(attachment_, what);
   std::fflush(nullptr);  // last, since it waits for any thread that is blocked on a stream
   _exit(exit_code);
 }

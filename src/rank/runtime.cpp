@@ -7,6 +7,7 @@
 
 #include "pmi/client.h"
 #include "rank/library_thread.h"
+#include "rank/last_words.h"
 #include "rank/progress_thread.h"
 #include "rank/watchdog.h"
 
@@ -85,6 +86,10 @@ bool Runtime::finalize() {
   parts_->watchdog.reset();
   parts_->engine.close_connections();
   return true;
+}
+
+void Runtime::print_fatal_error(std::string_view error) const {
+  sluice::print_fatal_error(parts_->attachment, error);
 }
 
 void Runtime::abort(int exit_code, const std::string& what) {

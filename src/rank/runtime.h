@@ -52,6 +52,8 @@ class Runtime {
   bool finalize();
   // Fails the job, with `what` completing "rank 5 ...", and ends this process.
   [[noreturn]] void abort(int exit_code, const std::string& what);
+  // Names the error for which this rank is about to abort, unless another rank has named it.
+  void print_fatal_error(std::string_view error) const;
 
   // Holds the runtime's lock, which guards the endpoint and every pending request. Any thread may
   // make one; they do not nest. Whatever was started is sent when it waits or ends.

@@ -26,6 +26,7 @@
 #include <optional>
 #include <string>
 
+#include "base/seen_texts.h"
 #include "os/cpu_set.h"
 #include "os/doorbell.h"
 #include "os/mapping.h"
@@ -129,6 +130,10 @@ struct MachineBoard {
   // A rank sets this after changing its `phase`, `rejected_at` or `closed`, and after making room
   // in an inbox for which the agent waits. The agent clears it before it reads the boards.
   Flag has_news;
+  // Hints: the fatal MPI errors that some rank has undertaken to print, and those that it has
+  // printed. A stray store can only get an error printed again.
+  SeenTexts<7> errors_claimed;
+  SeenTexts<7> errors_printed;
 
   bool has_failed() const { return failed_by.load() != 0; }
   // True for the one process that is to tell the user of the failure.

@@ -52,6 +52,11 @@ def two_programs():
                   for rank, label in enumerate("aabbb")]
 
 
+def bad_rank_error(kind):
+    """What the library says of each kind of mistake in the subject's all-misuse."""
+    return f"MPI_Send: rank {100 + kind} is not in a communicator"
+
+
 class Run:
     """One `sluice run`. Its output goes to files, unless the test gives other streams."""
 

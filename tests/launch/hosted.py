@@ -8,7 +8,7 @@ import time
 from pathlib import Path
 
 import processes
-from harness import FATAL, subject, wait_until
+from harness import FATAL, bad_rank_error, subject, wait_until
 from job_test import BUILD
 
 LIBRARY = {"LD_LIBRARY_PATH": str(BUILD / "lib")}
@@ -115,6 +115,31 @@ class Running(Hosted):
                     self.assert_fatal(self.job(hosts, *mode, SLUICE_REPORT="report.json"), cause)
                     self.assertIn(cause, self.report()["fatal_error"])
                     (self.directory / "report.json").unlink()
+
+    def test_an_error_in_every_rank_is_told_once_by_each_machine(self):
+        for hosts in ("aaaaaaaa", "aaaabbbb"):
+            with self.subTest(hosts):
+                run = self.job(hosts, "all-misuse", 2)
+                self.assert_fatal(run, "MPI_ERR_RANK")
+                self.assertEqual([run.err.count(bad_rank_error(kind)) for kind in (0, 1)],
+                                 [len(set(hosts))] * 2, run.err)
+                wait_until(lambda: not self.processes(), "the job to end")
+
+    def test_an_abort_in_every_rank_is_announced_once(self):
+        for hosts in ("a", "aaaa", "abab"):
+            with self.subTest(hosts):
+                self.assert_one_line(self.job(hosts, "all-abort", 7), "called MPI_Abort with code 7")
+
+    def test_an_abort_in_every_rank_is_announced_although_the_agent_is_late(self):
+        """Slurm with cgroups kills the agent when the last rank has exited, and so do we."""
+        run = self.job("aaa", "all-abort", 7, "go")
+        run.wait_ready(3)
+        agents = self.agents().values()
+        processes.send_signal(agents, signal.SIGSTOP)
+        (self.directory / "go").touch()
+        wait_until(lambda: "subject" not in self.processes().values(), "the ranks to exit")
+        processes.send_signal(agents, signal.SIGKILL)
+        self.assert_one_line(run, "called MPI_Abort with code 7")
 
     def test_survivors_get_their_errors_and_their_grace(self):
         run = self.job("abab", "survive", self.directory, options=self.SPARE_SURVIVORS)

@@ -166,7 +166,25 @@ static void checkpoint_on_signal(void) {
   printf("checkpoint %d on %d: %d\n", rank, (int)received_signal, sum);
 }
 
+/* Every rank gets its own error before any makes it fatal, so none hears of the job's failure
+ * first. */
+static void misuse_together(int kinds) {
+  MPI_Comm lenient;
+  MPI_Comm_dup(MPI_COMM_WORLD, &lenient);
+  MPI_Comm_set_errhandler(lenient, MPI_ERRORS_RETURN);
+  const int error = MPI_Send(NULL, 0, MPI_INT, 100 + rank % kinds, 0, lenient);
+  MPI_Barrier(lenient);
+  MPI_Comm_call_errhandler(MPI_COMM_WORLD, error);
+}
+
+static void abort_together(int code, const char* awaited_file) {
+  if (awaited_file != NULL) say_ready();
+  while (awaited_file != NULL && access(awaited_file, F_OK) != 0) usleep(10000);
+  MPI_Abort(MPI_COMM_WORLD, code);
+}
+
 int main(int argc, char** argv) {
+  if (strcmp(argv[1], "early") == 0) MPI_Comm_rank(MPI_COMM_WORLD, &rank);
   if (getenv("STOP_BEFORE_INIT")) raise(SIGSTOP);
   if (strcmp(argv[1], "last-words") == 0) puts("before");
   if (strcmp(argv[1], "buffering") == 0) setvbuf(stdout, NULL, atoi(argv[2]), 0);
@@ -197,6 +215,8 @@ int main(int argc, char** argv) {
   if (strcmp(mode, "last-words") == 0 && puts("after") >= 0) raise(SIGKILL);
   if (strcmp(mode, "buffering") == 0 && printf("line\nrest") > 0) raise(SIGKILL);
   if (strcmp(mode, "misuse") == 0 && is_last) MPI_Send(NULL, 0, MPI_INT, size, 0, MPI_COMM_WORLD);
+  if (strcmp(mode, "all-misuse") == 0) misuse_together(atoi(argv[2]));
+  if (strcmp(mode, "all-abort") == 0) abort_together(atoi(argv[2]), argv[3]);
   if (strcmp(mode, "quit") == 0 && is_last) _exit(0);
 
   MPI_Barrier(MPI_COMM_WORLD);

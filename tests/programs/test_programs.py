@@ -70,6 +70,12 @@ class Imaging(ProgramTest):
         self.assertGreater(volume["peak"], 0)
         self.assertIn(f"peak amplitude {volume['peak']:.9g} in trace {volume['peak_trace']}\n", output)
 
+    def test_a_file_that_cannot_be_written_is_named_once(self):
+        job = self.start("-n 8 --local-nodes 2", "examples/rtm --shots 1 --segy absent/rtm.sgy")
+        self.assertEqual(job.returncode, 1)
+        self.assertEqual(job.stderr.count("rtm: "), 1, job.stderr)
+        self.assertRegex(job.stderr, "rtm: cannot write absent/rtm.sgy: MPI_File_open")
+
 
 class MainJob(ProgramTest):
     # A collector sends its own results before it receives any. With bursts of 96 those alone are

@@ -10,6 +10,7 @@
 #include <map>
 #include <unordered_map>
 
+#include "launch/output/repeated_errors.h"
 #include "launch/process/file_limit.h"
 #include "os/clock.h"
 #include "os/event_loop.h"
@@ -26,8 +27,8 @@ constexpr Duration kPromptTimeout = std::chrono::seconds(2);
 
 class Forwarder {
  public:
-  Forwarder(os::FileDescriptor intake, LineSink& output, LineSink& error)
-      : intake_(std::move(intake)), output_(output), error_(error) {
+  Forwarder(os::FileDescriptor intake, LineSink& output, LineSink& error, RepeatedErrors& repeats)
+      : intake_(std::move(intake)), output_(output), error_(error), repeats_(repeats) {
     loop_.add(intake_.get(), EPOLLIN, [this](std::uint32_t) { take_pipes(); });
   }
 
@@ -179,7 +180,9 @@ class Forwarder {
       }
     }
     const std::string_view text(stream.unfinished.data(), bytes);
-    const int error = sink.write(stream.destination, stream.author, text);
+    const int error = stream.destination == STDERR_FILENO
+                          ? sink.write(STDERR_FILENO, stream.author, repeats_.remove_from(text))
+                          : sink.write(STDOUT_FILENO, stream.author, text);
     if (const auto prompt = prompts_.find(stream.pipe.get()); prompt != prompts_.end()) {
       prompt->second.on_shown(text);
     }
@@ -196,6 +199,7 @@ class Forwarder {
   os::FileDescriptor intake_;
   LineSink& output_;
   LineSink& error_;
+  RepeatedErrors& repeats_;
   const std::size_t file_limit_ = raise_file_limit();
   LineSink::Author last_author_ = static_cast<LineSink::Author>(getpid()) << 32;
   bool has_warned_ = false;
@@ -207,7 +211,8 @@ class Forwarder {
 }  // namespace
 
 void forward_output(os::FileDescriptor intake, LineSink& output, LineSink& error) {
-  while (intake) intake = Forwarder(std::move(intake), output, error).run();
+  RepeatedErrors repeats;
+  while (intake) intake = Forwarder(std::move(intake), output, error, repeats).run();
 }
 
 bool send_to_forwarder(int intake, const RankStreams& streams) {

@@ -19,7 +19,7 @@ namespace {
     if (code != kJobFailedCode) std::fprintf(stderr, "sluice: %s\n", text_of(code).c_str());
     std::_Exit(EXIT_FAILURE);
   }
-  std::fprintf(stderr, "sluice: rank %d: %s\n", runtime().world_rank(), text_of(code).c_str());
+  runtime().print_fatal_error(text_of(code));
   const int error_class = class_of(code).value_or(MPI_ERR_UNKNOWN);
   runtime().abort(EXIT_FAILURE, fmt::format("stopped on {}", name_of_class(error_class)));
 }
