@@ -3,7 +3,7 @@
 
 tests = test-release test-asan test-tsan
 compilations = compile-release compile-asan compile-tsan
-.PHONY: all packages demo deb clean test $(tests) $(compilations) lint sim fuzz soak audit test-1000-nodes \
+.PHONY: all packages demo check-demo deb clean test $(tests) $(compilations) lint sim fuzz soak audit test-1000-nodes \
         test-rdma audit-guests bench
 
 all: packages
@@ -17,6 +17,12 @@ demo: packages
 	@cmake --preset release > /dev/null
 	@cmake --build --preset release --target sluice rtm
 	@examples/demo
+
+# Looks at what `make demo` has left in out/. Its packages come only now, so that the demo cannot
+# depend on them unnoticed.
+check-demo:
+	@tools/install-packages check-demo
+	cd tests/programs && PYTHONPATH=../support /usr/bin/python3 -B -m unittest check_demo
 
 deb: all
 	@tools/install-packages deb

@@ -14,6 +14,7 @@ with segyio.open(sys.argv[1]) as file:
         "crosslines": file.xlines.tolist(),
         "depths": file.samples.tolist(),
         "x": file.attributes(segyio.TraceField.CDP_X)[:].tolist(),
+        "traces": traces.tolist(),
         "peak": float(abs(traces).max()),
         "peak_trace": int(abs(traces).max(axis=1).argmax()) + 1,
     }))

@@ -9,6 +9,18 @@ import unittest
 from job_test import BUILD, SLUICE, SOURCE, scratch_folder
 
 
+def read_volume(test, path):
+    """What segyio finds in the example's SEG-Y file, whose headers must be right."""
+    volume = json.loads(subprocess.check_output(
+        ["/usr/bin/python3", SOURCE / "tests/programs/read_segy.py", path]))
+    test.assertIn("C 1 REVERSE TIME MIGRATION", volume["text"])
+    test.assertEqual(volume["format"], "4-byte IEEE float")
+    test.assertEqual((volume["inlines"], volume["crosslines"]), ([1], list(range(1, 577))))
+    test.assertEqual(volume["x"], list(range(0, 5760, 10)))
+    test.assertEqual(volume["depths"], list(range(0, 2560, 10)))
+    return volume
+
+
 class ProgramTest(unittest.TestCase):
     def setUp(self):
         self.folder = scratch_folder(self.addCleanup)
@@ -59,13 +71,7 @@ class Imaging(ProgramTest):
             files.add((self.folder / "rtm.sgy").read_bytes())
         self.assertEqual(len(files), 1)
 
-        volume = json.loads(subprocess.check_output(
-            ["/usr/bin/python3", SOURCE / "tests/programs/read_segy.py", self.folder / "rtm.sgy"]))
-        self.assertIn("C 1 REVERSE TIME MIGRATION", volume["text"])
-        self.assertEqual(volume["format"], "4-byte IEEE float")
-        self.assertEqual((volume["inlines"], volume["crosslines"]), ([1], list(range(1, 577))))
-        self.assertEqual(volume["x"], list(range(0, 5760, 10)))
-        self.assertEqual(volume["depths"], list(range(0, 2560, 10)))
+        volume = read_volume(self, self.folder / "rtm.sgy")
         # The program finds the peak in the image that it gathers for the picture.
         self.assertGreater(volume["peak"], 0)
         self.assertIn(f"peak amplitude {volume['peak']:.9g} in trace {volume['peak_trace']}\n", output)
