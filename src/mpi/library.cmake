@@ -45,8 +45,10 @@ set(SLUICE_MPICH_FORTRAN_INCLUDE /usr/include/${CMAKE_LIBRARY_ARCHITECTURE}/mpic
     CACHE PATH "The folder with MPICH's mpif.h and mpi.mod")
 # With mpif.h, one routine is called with buffers of many types.
 set(COMPILE_FLAGS "\"-I${SLUICE_MPICH_FORTRAN_INCLUDE}\" -fallow-argument-mismatch")
-# The program must name libmpich itself, or its run path would not apply to that library.
-set(LIBRARIES "-lmpichfort -Wl,--push-state,--no-as-needed -lmpich -Wl,--pop-state")
+# The program must name libmpich itself, although it calls only libmpichfort. Otherwise its run path
+# does not apply to that library, and the system's is loaded. The option cannot be undone after
+# -lmpich, because CMake's FindMPI moves all -Wl options in front of the libraries.
+set(LIBRARIES "-Wl,--no-as-needed -lmpichfort -lmpich")
 foreach(name mpifort mpif90 mpif77)
   sluice_compiler_wrapper(${name} gfortran fc FC)
 endforeach()

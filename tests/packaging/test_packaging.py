@@ -2,6 +2,7 @@
 
 import os
 import re
+import shutil
 import subprocess
 import unittest
 from pathlib import Path
@@ -71,6 +72,45 @@ class Installed(Scratch):
                 run("cmake", "--build", build)
                 run("ctest", "--test-dir", build, "--output-on-failure")
                 self.assert_is_ours(build / "hello")
+
+    def test_the_sluice_target_builds_all_that_is_installed(self):
+        """`make demo` builds no more than that."""
+        home = self.prefix / "lib/sluice"
+        binaries = {str(file.relative_to(home)) for file in home.rglob("*") if file.is_file()
+                    and not file.is_symlink() and file.read_bytes().startswith(b"\x7fELF")}
+        self.assertIn("lib/libmpich.so.12", binaries)
+        built = re.findall(r" -o (\S+)", run("ninja", "-C", BUILD, "-t", "commands", "sluice"))
+        self.assertEqual(binaries - set(built), set())
+
+    def build_fortran(self, name, *settings):
+        """Returns a program for each interface, as built and as installed."""
+        build = self.directory / name
+        run("cmake", "-G", "Ninja", "-S", HERE / "fortran_project", "-B", build, *settings)
+        run("cmake", "--build", build)
+        run("cmake", "--install", build, "--prefix", build)
+        return [folder / interface for folder in (build, build / "bin")
+                for interface in ("MPIF_H", "USE_MPI", "USE_MPI_F08")]
+
+    def test_find_package_in_fortran(self):
+        for name, hint in (("built", f"-DMPI_Fortran_COMPILER={BUILD}/bin/mpifort"),
+                           ("installed", f"-DMPI_HOME={self.prefix}/lib/sluice")):
+            for program in self.build_fortran(name, hint):
+                with self.subTest(program):
+                    self.assertEqual(run(program), "1 on Sluice\n")
+                    self.assertEqual(run(*HYDRA, "-n", 2, program), "2 on Sluice\n" * 2)
+
+    def test_fortran_that_found_another_mpi_runs_on_sluice_or_is_refused(self):
+        launch = (self.prefix / "bin/sluice", "run", "-n", "2")
+        mpich, open_mpi = (f"-DMPI_Fortran_COMPILER={shutil.which(f'mpifort.{name}')}"
+                           for name in ("mpich", "openmpi"))
+        for program in self.build_fortran("mpich", mpich):
+            self.assertEqual(run(*launch, program), "2 on Sluice\n" * 2)
+        folder = Path(run("cc", "-print-file-name=libmpich.so.12").strip()).parent
+        rpath = f"-DCMAKE_EXE_LINKER_FLAGS=-Wl,--disable-new-dtags,-rpath,{folder}"
+        for program in self.build_fortran("rpath", mpich, rpath) + self.build_fortran("open", open_mpi):
+            job = subprocess.run([*launch, program], capture_output=True, text=True, timeout=300)
+            self.assertEqual((job.returncode, job.stdout), (1, ""), job.stderr)
+            self.assertIn("Sluice cannot replace", job.stderr)
 
     def test_the_man_page_has_every_command_and_option(self):
         page = run("man", "--warnings", "-M", self.prefix / "share/man", "sluice",
