@@ -121,6 +121,16 @@ class Silence(SceneTest):
         self.assertIn("machine 0", sluice("status", self.job_id).stdout)
         self.finish()
 
+    def test_an_abandoned_poll_answers_nobody_else(self):
+        self.start("compute", ranks=4, local_nodes=4)
+        self.signal_agents([3], signal.SIGSTOP)  # which makes a poll last for 1.2 s
+        with subprocess.Popen([SLUICE, "status", self.job_id], stdout=subprocess.DEVNULL) as first:
+            time.sleep(0.4)
+            first.kill()
+        self.signal_agents([1], signal.SIGSTOP)
+        self.assertEqual(machines(self.status()["silent_machines"]), [1, 3])
+        self.finish()
+
     def test_a_stopped_rank_is_named(self):
         self.start("compute", ranks=3)
         status = self.status_when(lambda status: WAITING in counts(status))

@@ -38,8 +38,12 @@ StatusService::StatusService(const RunOptions& options, Speaker say, Machine& ma
 void StatusService::on_request(Door& door, Door::Caller caller, const Message& request) {
   const Request asked{&door, caller, request.at(kStatusKey).get<StatusDetail>()};
   if (asked.detail == StatusDetail::kIdentity) return answer(asked, report_fields(report_so_far()));
+  // Callers who wait together share a poll, or each new one would put off the others' answers. But
+  // a poll that nobody waits for any more has answers from before this request.
+  std::erase_if(waiting_,
+                [](const Request& other) { return !other.door->is_inside(other.caller); });
+  if (waiting_.empty()) machine_.poll_status(os::now());
   waiting_.push_back(asked);
-  machine_.poll_status(os::now());
 }
 
 void StatusService::turn() {

@@ -163,7 +163,8 @@ struct Machine::Parts final : LinkListener, Recovery::Traffic, StatusPoll::Subje
   void observe(Time now) {
     if (lifecycle.stage() <= Stage::kFinalize) {
       const std::optional<DeadlockEvidence> job = digests.advance(now);
-      if (job && job->looks_like_deadlock() && !deadlock_is_proved) status_poll.begin(now);
+      const bool needs_proof = job && job->looks_like_deadlock() && !deadlock_is_proved;
+      if (needs_proof && !status_poll.is_under_way()) status_poll.begin(now);
     }
     if (std::unique_ptr<JobSnapshot> fresh = status_poll.advance(now)) {
       deadlock_is_proved |= fresh->proves_deadlock();

@@ -112,7 +112,8 @@ class Machine {
   // At machine 0 it covers all that it can hear from. It names no waits once the job runs.
   StartProgress start_progress(Time now) const;
 
-  // Asks every machine for its status. Unless the job ends first, a snapshot follows within 1.2 s.
+  // Asks every machine for its status afresh. Unless the job ends or this is called again first, a
+  // snapshot follows within 1.2 s.
   void poll_status(Time now);
   // Each snapshot is handed over once. Machine 0 also polls of its own accord while the job seems
   // to be deadlocked, until a snapshot has proved it.

@@ -59,7 +59,6 @@ RecoveryAccount unpack_account(ConstBytes bytes, std::int32_t nodes) {
 }  // namespace
 
 void StatusPoll::begin(Time now) {
-  if (snapshot_) return;
   snapshot_ = std::make_unique<JobSnapshot>();
   snapshot_->machines.resize(shape_.nodes);
   snapshot_->ranks.resize(shape_.ranks);

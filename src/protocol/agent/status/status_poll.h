@@ -30,8 +30,9 @@ class StatusPoll {
              const Subject& subject)
       : shape_(shape), self_(self), grid_(grid), writer_(links, self), subject_(subject) {}
 
-  // Does nothing if a poll is under way.
+  // Gives up any poll that is under way.
   void begin(Time now);
+  bool is_under_way() const { return snapshot_ != nullptr; }
   void on_record(RecordKind kind, ConstBytes body, Time now);
   // Returns the snapshot when everyone has answered, or time is up.
   std::unique_ptr<JobSnapshot> advance(Time now);
