@@ -51,20 +51,21 @@ MPI_Request start_file_request(const char* name, OpenFile& file, Party party, Ac
   access.prepare_for_background();
   std::unique_ptr<FileRequest> request(
       new FileRequest{name, OpenFile::find(file.handle()), party, std::move(access)});
-  Call call(name);
-  request->handle =
-      start_generalized_request(call, file.ranks(),
-                                {{.query = query, .free = destroy},
-                                 request.get(),
-                                 is_collective ? Freeing::kRefused : Freeing::kWaits});
+  {
+    Call call(name);
+    request->handle =
+        start_generalized_request(call, file.ranks(),
+                                  {{.query = query, .free = destroy},
+                                   request.get(),
+                                   is_collective ? Freeing::kRefused : Freeing::kWaits});
+  }
   Worker& worker = is_collective ? file.collective_worker : file.independent_worker;
-  worker.add(call, name, [started = request.get()] { started->run(); });
+  worker.add(name, [started = request.get()] { started->run(); });
   return request.release()->handle;  // destroy() deletes it
 }
 
 void start_failed_collective(OpenFile& file, const TeamCall& call) {
-  Call lock(call.name());
-  file.collective_worker.add(lock, call.name(), [&file, team = call]() mutable {
+  file.collective_worker.add(call.name(), [&file, team = call]() mutable {
     try {
       file.two_phase.run(team, nullptr, false);
     } catch (const std::exception&) {  // the program has been told already

@@ -9,13 +9,22 @@ Worker::~Worker() {
   if (thread_.joinable()) thread_.join();
 }
 
-void Worker::add(Call& /*call*/, const char* name, std::function<void()> job) {
-  if (!is_busy_) {
-    if (thread_.joinable()) thread_.join();  // it no longer needs the lock
-    thread_ = runtime().start_background_thread("sluice-file", [this, name] { run(name); });
-    is_busy_ = true;
+void Worker::add(const char* name, std::function<void()> job) {
+  {
+    const Call call(name, Call::CheckLater());
+    if (is_busy_ || try_to_start_thread(name)) return jobs_.push_back(std::move(job));
   }
-  jobs_.push_back(std::move(job));
+  job();
+}
+
+bool Worker::try_to_start_thread(const char* name) {
+  if (thread_.joinable()) thread_.join();  // it no longer needs the lock
+  try {
+    thread_ = runtime().start_background_thread("sluice-file", [this, name] { run(name); });
+  } catch (const std::runtime_error&) {
+    return false;
+  }
+  return is_busy_ = true;
 }
 
 // Leaving a Call wakes whoever waits for what has changed in it.

@@ -1,7 +1,7 @@
 // Runs nonblocking file calls in the background, one after another. A call waits for the disk, so
 // it cannot run on the progress thread, and gets a thread that lasts for as long as there is work.
 //
-// The runtime's lock guards the queue, and the Call is the proof that it is held.
+// The runtime's lock guards the queue, so hold no Call around any of this.
 #pragma once
 
 #include <deque>
@@ -20,13 +20,15 @@ class Worker {
   ~Worker();
 
   // The job must not throw, and must not own the last reference to any of the program's objects,
-  // whose delete callbacks would then run on this thread.
-  void add(Call& call, const char* name, std::function<void()> job);
+  // whose delete callbacks would then run on this thread. If no thread can be started, the caller
+  // runs the job before this returns, since other ranks may be waiting for it.
+  void add(const char* name, std::function<void()> job);
   void wait_until_idle(const char* name);
   // The same, and its thread is gone too.
   void stop(const char* name);
 
  private:
+  bool try_to_start_thread(const char* name);
   void run(const char* name);
 
   std::deque<std::function<void()>> jobs_;
