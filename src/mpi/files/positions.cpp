@@ -6,17 +6,16 @@
 namespace sluice::mpi {
 namespace {
 
-MPI_Offset sought_position(const char* name, OpenFile& file, MPI_Offset current, MPI_Offset offset,
-                           int whence) {
+// Where a seek counts from. Nothing, if that is wherever the pointer is when it is moved.
+std::optional<MPI_Offset> origin_of_seek(const char* name, OpenFile& file, int whence) {
   file.check_not_sequential();
-  MPI_Offset position = 0;
-  if (whence == MPI_SEEK_CUR) {
-    position = current;
-  } else if (whence == MPI_SEEK_END) {
-    position = file.place().view->position_of_end(file.disk.size(name));
-  } else if (whence != MPI_SEEK_SET) {
-    fail(MPI_ERR_ARG, "{} is not MPI_SEEK_SET, MPI_SEEK_CUR or MPI_SEEK_END", whence);
-  }
+  if (whence == MPI_SEEK_SET) return 0;
+  if (whence == MPI_SEEK_CUR) return std::nullopt;
+  if (whence == MPI_SEEK_END) return file.place().view->position_of_end(file.disk.size(name));
+  fail(MPI_ERR_ARG, "{} is not MPI_SEEK_SET, MPI_SEEK_CUR or MPI_SEEK_END", whence);
+}
+
+MPI_Offset moved_by(MPI_Offset position, MPI_Offset offset) {
   if (__builtin_add_overflow(position, offset, &position) || position < 0) {
     fail(MPI_ERR_ARG, "an offset of {} would move the file pointer out of the view", offset);
   }
@@ -93,8 +92,10 @@ SLUICE_MPI(File_get_byte_offset)(MPI_File handle, MPI_Offset position, MPI_Offse
 
 SLUICE_MPI(File_seek)(MPI_File handle, MPI_Offset offset, int whence) {
   return enter_file(__func__, handle, [&](const char* name, OpenFile& file) {
-    const MPI_Offset position = sought_position(name, file, file.place().position, offset, whence);
-    file.change_place([&](OpenFile::Place& place) { place.position = position; });
+    const std::optional<MPI_Offset> origin = origin_of_seek(name, file, whence);
+    file.change_place([&](OpenFile::Place& place) {
+      place.position = moved_by(origin.value_or(place.position), offset);
+    });
   });
 }
 
@@ -111,7 +112,9 @@ SLUICE_MPI(File_seek_shared)(MPI_File handle, MPI_Offset offset, int whence) {
     TeamCall call(name, file.ranks());
     MPI_Offset position = file.shared_pointer->position(call);
     if (call.is_first_rank()) {
-      call.attempt([&] { position = sought_position(name, file, position, offset, whence); });
+      call.attempt([&] {
+        position = moved_by(origin_of_seek(name, file, whence).value_or(position), offset);
+      });
     }
     file.shared_pointer->move_to_first_ranks(call, position);
   });
