@@ -50,11 +50,10 @@ std::uint64_t run_independently(const char* name, OpenFile& file, const Argument
   return access.buffer_bytes_done();
 }
 
-std::uint64_t run_collectively(const char* name, OpenFile& file, const Arguments& given) {
-  file.collective_worker.wait_until_idle(name);
-  TeamCall call(name, file.ranks());
+std::uint64_t run_collectively(TeamCall call, OpenFile& file, const Arguments& given) {
+  file.collective_worker.wait_until_idle(call.name());
   std::optional<Access> access;
-  call.attempt([&] { access = checked_access(name, file, given); });
+  call.attempt([&] { access = checked_access(call.name(), file, given); });
   if (given.start == Start::kAtSharedPointer) {
     const MPI_Offset position =
         file.shared_pointer->advance_in_rank_order(call, access ? access->etypes() : 0);
@@ -71,7 +70,7 @@ void report(MPI_Status* status, std::uint64_t bytes) {
 int blocking(const char* function, MPI_File handle, Party party, const Arguments& given,
              MPI_Status* status) {
   return enter_file(function, handle, [&](const char* name, OpenFile& file) {
-    report(status, party == Party::kAllRanks ? run_collectively(name, file, given)
+    report(status, party == Party::kAllRanks ? run_collectively({name, file.ranks()}, file, given)
                                              : run_independently(name, file, given));
   });
 }
@@ -96,8 +95,11 @@ int nonblocking(const char* function, MPI_File handle, Party party, const Argume
 // As MPI allows, the first half of a split collective call does all the work.
 int begin_split(const char* function, MPI_File handle, const Arguments& given) {
   return enter_file(function, handle, [&](const char* name, OpenFile& file) {
-    if (file.split_call) fail(MPI_ERR_IO, "the file's last split collective call has not ended");
-    file.split_call = run_collectively(name, file, given);
+    TeamCall call(name, file.ranks());
+    call.attempt([&] {
+      if (file.split_call) fail(MPI_ERR_IO, "the file's last split collective call has not ended");
+    });
+    file.split_call = run_collectively(call, file, given);
   });
 }
 

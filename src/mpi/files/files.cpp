@@ -41,8 +41,8 @@ int refuse_representation(const char* function) {
 
 SLUICE_MPI(File_open)(MPI_Comm comm, const char* name, int mode, MPI_Info info, MPI_File* handle) {
   return enter_without_file(__func__, [&](const char* call) {
-    required(handle, "file") = MPI_FILE_NULL;
-    *handle = OpenFile::open(call, Communicator::from(comm), name, mode, info);
+    if (handle) *handle = MPI_FILE_NULL;
+    OpenFile::open(call, Communicator::from(comm), name, mode, info, handle);
   });
 }
 

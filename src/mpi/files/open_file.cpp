@@ -69,8 +69,8 @@ OpenFile::OpenFile(Ref<Communicator> ranks, std::string_view name, int mode)
   error_handler.set(default_file_error_handler().get());
 }
 
-MPI_File OpenFile::open(const char* call, Communicator& parent, const char* name, int mode,
-                        MPI_Info info) {
+void OpenFile::open(const char* call, Communicator& parent, const char* name, int mode,
+                    MPI_Info info, MPI_File* handle) {
   parent.check_intra();
   // Not a duplicate, which would call the program's attribute callbacks.
   const auto file = std::make_shared<OpenFile>(derive_communicator(call, parent, parent.group()),
@@ -78,6 +78,7 @@ MPI_File OpenFile::open(const char* call, Communicator& parent, const char* name
   TeamCall team(call, file->ranks());
   team.attempt([&] {
     required(name, "name");
+    required(handle, "file");
     check_mode(mode);
     Info::check(info);
   });
@@ -87,7 +88,7 @@ MPI_File OpenFile::open(const char* call, Communicator& parent, const char* name
   const std::lock_guard lock(registry().mutex);
   file->handle_ = reinterpret_cast<MPI_File>(++registry().last_number);
   registry().files[file->handle_] = file;
-  return file->handle_;
+  *handle = file->handle_;
 }
 
 // Only the first rank creates the file. If the machines have no file system in common, the others

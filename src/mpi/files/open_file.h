@@ -13,8 +13,8 @@ namespace sluice::mpi {
 class OpenFile {
  public:
   // Collective.
-  static MPI_File open(const char* call, Communicator& parent, const char* name, int mode,
-                       MPI_Info info);
+  static void open(const char* call, Communicator& parent, const char* name, int mode,
+                   MPI_Info info, MPI_File* handle);
   void close(const char* call, MPI_File& handle);
 
   // Null if it is not open.
