@@ -7,6 +7,7 @@
 #include <random>
 
 #include "mpi/communicators/communicators.h"
+#include "mpi/objects/error/error_codes.h"
 
 namespace sluice::mpi {
 namespace {
@@ -47,6 +48,20 @@ std::uint64_t random_number() {
   return std::uniform_int_distribution<std::uint64_t>()(source);
 }
 
+// The error handler of a file's communicator, which hears of what fails in a wait or a test for the
+// file's requests. A request's own error has been through the file's handler already.
+void pass_on_job_failure(MPI_Comm* ranks, int* code, ...) {
+  if (*code != kJobFailedCode) return;
+  std::shared_ptr<OpenFile> owner;
+  {
+    const std::lock_guard lock(registry().mutex);
+    for (const auto& [handle, file] : registry().files) {
+      if (file->ranks().handle() == *ranks) owner = file;
+    }
+  }
+  if (owner) owner->error_handler.get()->invoke_for_file(owner->handle(), *code);
+}
+
 int run_for_handler(const char* pmpi_name, MPI_File handle, Guarded<Ref<ErrorHandler>>& handler,
                     FunctionRef<void(const char*)> body) {
   int code = MPI_SUCCESS;
@@ -65,7 +80,7 @@ OpenFile::OpenFile(Ref<Communicator> ranks, std::string_view name, int mode)
     : disk(name, access_flag_for(mode)), ranks_(std::move(ranks)), mode_(mode) {
   Datatype& bytes = Datatype::from(MPI_BYTE);
   place_.view = std::make_shared<FileView>(0, bytes, bytes, "native", true);
-  ranks_->error_handler.set(ErrorHandler::from(MPI_ERRORS_RETURN));
+  ranks_->error_handler.set(ErrorHandler::create(pass_on_job_failure));
   error_handler.set(default_file_error_handler().get());
 }
 

@@ -30,7 +30,8 @@ class OpenFile {
   void check_allows(Direction direction) const;
   void check_not_sequential() const;
 
-  // Its errors return, so a file's requests belong to it: theirs are for the file's handler alone.
+  // A private communicator. The file's requests belong to it, so that their errors reach the file's
+  // handler and no handler of the program's communicators.
   Communicator& ranks() const { return *ranks_; }
   void finish_pending_calls(const char* call);
   // Begins a collective call that changes the file or its settings.

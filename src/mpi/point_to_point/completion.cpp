@@ -31,8 +31,10 @@ class RequestList {
       Request* request = active(index);
       if (!request) continue;
       has_polled_ |= request->generalized() && request->generalized()->needs_polling();
+      // A file's errors return by default, which must not hide a failure from a communicator.
+      const bool is_of_a_file = request->generalized() && request->generalized()->is_of_a_file();
+      if (!is_of_a_file || !first_active_) blame_.comm = request->communicator->handle();
       first_active_ = index;
-      blame_.comm = request->communicator->handle();
     }
     call_->check_job();
   }

@@ -30,6 +30,7 @@ class GeneralizedRequest {
       : callbacks_(callbacks), state_(state), freeing_(freeing) {}
 
   Freeing freeing() const { return freeing_; }
+  bool is_of_a_file() const { return freeing_ != Freeing::kAllowed; }
 
   int query(MPI_Status* status) const;
   int free() const;
