@@ -53,13 +53,15 @@ void TwoPhase::run(TeamCall& call, Access* access, bool is_atomic) {
     return;
   }
   const std::uint64_t window_bytes = window_bytes_for({all.least, all.most});
+  std::unique_ptr<Buffers> buffers(spare_buffers_.exchange(nullptr));
   call.attempt([&] {
-    if (!rings_) rings_ = std::make_unique<Rings>();
-    if (is_aggregator()) window_.reserve(window_bytes);
+    if (!buffers) buffers = std::make_unique<Buffers>();
+    if (is_aggregator()) buffers->window.reserve(window_bytes);
   });
   while ((all = call.agree(work_left_in(access))).sum > 0) {
-    run_round(call, *access, {{all.least, all.most}, window_bytes});
+    run_round(call, *access, {{all.least, all.most}, window_bytes, *buffers});
   }
+  buffers.reset(spare_buffers_.exchange(buffers.release()));
 }
 
 void TwoPhase::run_round(TeamCall& call, Access& access, const Plan& plan) {
@@ -80,18 +82,19 @@ void TwoPhase::run_round(TeamCall& call, Access& access, const Plan& plan) {
   const std::uint64_t served_bytes = is_aggregator() ? bytes_by_turn[own_turn_] : 0;
   if (served_bytes > 0) {
     const std::uint64_t window = first_window + (own_turn_ + turns - first_window % turns) % turns;
-    window_.move_to({std::max(window * plan.window_bytes, plan.left.start),
-                     std::min((window + 1) * plan.window_bytes, plan.left.end)});
+    plan.buffers.window.move_to({std::max(window * plan.window_bytes, plan.left.start),
+                                 std::min((window + 1) * plan.window_bytes, plan.left.end)});
   }
-  exchange(call, access, shares, served_bytes);
+  exchange(call, access, plan.buffers, shares, served_bytes);
 }
 
-void TwoPhase::exchange(TeamCall& call, Access& access, std::span<Share> shares,
+void TwoPhase::exchange(TeamCall& call, Access& access, Buffers& buffers, std::span<Share> shares,
                         std::uint64_t served_bytes) {
   const Direction direction = access.direction();
+  Window& window = buffers.window;
   const auto on_disk = [&](FunctionRef<void()> work) {
     call.attempt([&] {
-      const DiskFile::Lock lock(call.name(), disk_, window_.range(), direction,
+      const DiskFile::Lock lock(call.name(), disk_, window.range(), direction,
                                 DiskFile::Lock::Need::kWhereUnsafeWithout);
       work();
     });
@@ -99,22 +102,22 @@ void TwoPhase::exchange(TeamCall& call, Access& access, std::span<Share> shares,
   // A window of which little is wanted is not read whole.
   constexpr std::uint64_t kMostReadPerByteWanted = 16;
   const bool is_loaded = direction == Direction::kRead && served_bytes > 0 &&
-                         served_bytes >= window_.range().bytes() / kMostReadPerByteWanted;
+                         served_bytes >= window.range().bytes() / kMostReadPerByteWanted;
   const auto serve = [&](const Batch& batch) {
     std::size_t present = 0;
     if (direction == Direction::kWrite) {
-      window_.put(batch);
+      window.put(batch);
     } else if (is_loaded) {
-      present = window_.fill(batch);
+      present = window.fill(batch);
     } else {
       on_disk([&] { present = disk_.read(batch.runs(), batch.data()); });
     }
     return present;
   };
 
-  Client client(call, rings_->client, access, shares);
-  Server server(call, rings_->server, direction, served_bytes);
-  if (is_loaded) on_disk([&] { window_.load(disk_); });
+  Client client(call, buffers.client, access, shares);
+  Server server(call, buffers.server, direction, served_bytes);
+  if (is_loaded) on_disk([&] { window.load(disk_); });
   while (true) {
     server.start_more();
     client.start_more();
@@ -123,8 +126,9 @@ void TwoPhase::exchange(TeamCall& call, Access& access, std::span<Share> shares,
     server.go_on(serve);
     client.go_on();
   }
-  if (direction == Direction::kWrite && served_bytes > 0)
-    on_disk([&] { window_.store(disk_, rings_->server.front().batch); });
+  if (direction == Direction::kWrite && served_bytes > 0) {
+    on_disk([&] { window.store(disk_, buffers.server.front().batch); });
+  }
 }
 
 }  // namespace sluice::mpi

@@ -33,27 +33,31 @@ class TwoPhase {
   void run(TeamCall& call, Access* access, bool is_atomic);
 
  private:
-  struct Rings {
+  // Over 20 MiB, and a program may have hundreds of files open. So a call holds them only while it
+  // runs, and the process keeps one set for the next call on any file.
+  struct Buffers {
     Ring client;
     Ring server;
+    Window window;
   };
+  static inline constinit std::atomic<Buffers*> spare_buffers_ = nullptr;
+
   struct Plan {
     FileRange left;  // of all ranks together
     std::uint64_t window_bytes;
+    Buffers& buffers;
   };
 
   bool pays(Direction direction, const Tally& all) const;
   std::uint64_t window_bytes_for(FileRange range) const;
   void run_round(TeamCall& call, Access& access, const Plan& plan);
-  void exchange(TeamCall& call, Access& access, std::span<Share> shares,
+  void exchange(TeamCall& call, Access& access, Buffers& buffers, std::span<Share> shares,
                 std::uint64_t served_bytes);
 
   DiskFile& disk_;
   Hints hints_;
   std::vector<int> aggregators_;
   std::size_t own_turn_ = 0;  // this rank's place among them
-  std::unique_ptr<Rings> rings_;
-  Window window_;
 };
 
 }  // namespace sluice::mpi
