@@ -6,7 +6,8 @@
 namespace sluice::mpi {
 namespace {
 
-// Where in the file a rank still has work. The sum is of the ranges' lengths.
+// Where in the file a rank still has work. The sum is of the ranges' lengths, and may wrap around,
+// so only `most` says whether any work is left.
 Tally work_left_in(const Access* access) {
   if (!access || !access->has_more() || !access->is_increasing()) return {};
   const FileRange range = access->range_left();
@@ -29,7 +30,7 @@ void TwoPhase::update_hints(TeamCall& call, MPI_Info info) {
 bool TwoPhase::pays(Direction direction, const Tally& all) const {
   const Hints::Use use =
       direction == Direction::kRead ? hints_.two_phase_reads : hints_.two_phase_writes;
-  if (all.sum == 0 || use == Hints::Use::kNever) return false;
+  if (all.most == 0 || use == Hints::Use::kNever) return false;
   return use == Hints::Use::kAlways || all.sum > all.most - all.least;
 }
 
@@ -58,7 +59,7 @@ void TwoPhase::run(TeamCall& call, Access* access, bool is_atomic) {
     if (!buffers) buffers = std::make_unique<Buffers>();
     if (is_aggregator()) buffers->window.reserve(window_bytes);
   });
-  while ((all = call.agree(work_left_in(access))).sum > 0) {
+  while ((all = call.agree(work_left_in(access))).most > 0) {
     run_round(call, *access, {{all.least, all.most}, window_bytes, *buffers});
   }
   buffers.reset(spare_buffers_.exchange(buffers.release()));
@@ -69,7 +70,7 @@ void TwoPhase::run_round(TeamCall& call, Access& access, const Plan& plan) {
   const std::uint64_t first_window = plan.left.start / plan.window_bytes;
   std::vector<std::uint64_t> bytes_by_turn(turns);
   std::vector<Share> shares;
-  const std::uint64_t own_bytes = work_left_in(&access).sum > 0 ? access.bytes_left() : 0;
+  const std::uint64_t own_bytes = work_left_in(&access).most > 0 ? access.bytes_left() : 0;
   for (std::uint64_t shared = 0; shared < own_bytes; shared += shares.back().bytes) {
     const std::uint64_t window = access.offset_after(shared) / plan.window_bytes;
     if (window >= first_window + turns) break;
