@@ -110,17 +110,18 @@ void OpenFile::open(const char* call, Communicator& parent, const char* name, in
 // then fail, where they would otherwise each write a part of the data to a file of their own.
 void OpenFile::open_on_all_ranks(TeamCall& call, MPI_Info info) {
   two_phase.update_hints(call, info);
-  std::uint64_t opening = 0;
+  std::uint64_t opening_id = 0;
   std::uint64_t start = 0;
   if (call.is_first_rank()) {
     call.attempt([&] {
       const int exclusive = has_mode(MPI_MODE_EXCL) ? O_EXCL : 0;
       disk.open(has_mode(MPI_MODE_CREATE) ? O_CREAT | exclusive : 0);
       if (has_mode(MPI_MODE_APPEND)) start = disk.size(call.name());
-      opening = random_number();
+      opening_id = random_number();
     });
   }
-  const Tally first = call.agree({.most = opening, .sum = start});
+  // The other ranks give zeroes, so this also broadcasts the two numbers.
+  const Tally first = call.agree({.most = opening_id, .sum = start});
   place_.position = static_cast<MPI_Offset>(first.sum);
   shared_pointer.emplace(disk, first.most, place_.position);
   if (two_phase.is_aggregator() || !two_phase.hints().is_only_collective) {
@@ -129,7 +130,8 @@ void OpenFile::open_on_all_ranks(TeamCall& call, MPI_Info info) {
   call.agree();
 }
 
-// The handle is closed even if the file system or the job fails.
+// The handle is closed even if the file system or the job fails, unless the job fails while a
+// worker is busy. That worker may be stuck in the file system, and still needs the file.
 void OpenFile::close(const char* call, MPI_File& handle) {
   for (Worker* worker : {&collective_worker, &independent_worker}) worker->stop(call);
   {

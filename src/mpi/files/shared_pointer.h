@@ -31,7 +31,7 @@ class SharedPointer {
  private:
   DiskFile count_;
   std::atomic<std::uint64_t> added_here_ = 0;
-  std::atomic<std::uint64_t> position_less_count_;  // modulo 2^64
+  std::atomic<std::uint64_t> position_less_count_;  // the pointer minus the count, modulo 2^64
 };
 
 }  // namespace sluice::mpi

@@ -18,9 +18,9 @@ class Access {
 
   MPI_Offset etypes() const { return static_cast<MPI_Offset>(bytes_ / view_->etype_bytes()); }
   void place_at(MPI_Offset position);
-  // When the job fails, the program has its buffers back at once, and cannot wait for a thread that
-  // is stuck in the file system. So such a thread gives no buffer to the kernel, and copies only
-  // under the runtime's lock.
+  // When the job fails, MPI_Wait returns at once and the program may free its buffer, even if the
+  // worker is stuck in the file system. So a worker never gives that buffer to the kernel. It
+  // copies it under the runtime's lock, and only while the job has not failed.
   void prepare_for_background() { is_in_background_ = true; }
 
   // Does all of it, without the other ranks.

@@ -18,7 +18,8 @@ struct FileRange {
   std::uint64_t bytes() const { return end - start; }
 };
 
-// Goes through a list of Runs one run at a time.
+// A run is a range of consecutive bytes, and one Runs describes several of equal length and stride.
+// This goes through a list of Runs one run at a time.
 class RunCursor {
  public:
   explicit RunCursor(std::span<const Runs> runs) : rest_(runs) {}

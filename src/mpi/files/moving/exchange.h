@@ -39,6 +39,7 @@ class Client {
 
   void start_more();
   bool is_done() const { return finished_ == started_; }
+  // Under the runtime's lock: notes which messages are complete, and says if go_on() has work.
   bool look();
   void go_on();
 

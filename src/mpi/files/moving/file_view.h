@@ -1,5 +1,6 @@
-// What a rank sees of a file: copies of its file type, laid end to end from a displacement. The
-// bytes that they cover form a stream, as a buffer's bytes do in a message. A view never changes.
+// What a rank sees of a file: copies of its file type, called tiles, laid end to end from a
+// displacement. The bytes that they cover, without the gaps, are numbered from 0 and called the
+// view's stream. A view never changes.
 #pragma once
 
 #include <string>

@@ -12,7 +12,8 @@
 
 namespace sluice::mpi {
 
-// Three numbers of each rank, which an agreement combines as their names say.
+// An agreement is an allreduce that also tells every rank whether any has met an error. Each rank
+// gives these three numbers, and gets their minimum, maximum and sum over all ranks.
 struct Tally {
   std::uint64_t least = UINT64_MAX;
   std::uint64_t most = 0;

@@ -27,7 +27,7 @@ void TwoPhase::update_hints(TeamCall& call, MPI_Info info) {
 
 // If the ranks' ranges are longer together than the range that holds them all, some are
 // interleaved.
-bool TwoPhase::pays(Direction direction, const Tally& all) const {
+bool TwoPhase::is_worthwhile(Direction direction, const Tally& all) const {
   const Hints::Use use =
       direction == Direction::kRead ? hints_.two_phase_reads : hints_.two_phase_writes;
   if (all.most == 0 || use == Hints::Use::kNever) return false;
@@ -45,7 +45,7 @@ void TwoPhase::run(TeamCall& call, Access* access, bool is_atomic) {
   Tally all = call.agree(work_left_in(access));
   SLUICE_CHECK(access);
   // Only a lock around each rank's whole access can make it atomic.
-  const bool is_two_phase = !is_atomic && pays(access->direction(), all);
+  const bool is_two_phase = !is_atomic && is_worthwhile(access->direction(), all);
   if (!is_two_phase || !access->is_increasing()) {
     call.attempt([&] { access->run_alone(disk_, is_atomic); });
   }

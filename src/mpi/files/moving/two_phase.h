@@ -3,7 +3,8 @@
 // When the ranks' parts of a file are interleaved, each rank alone would make many small accesses,
 // which file systems do slowly. So a few ranks, the aggregators, make large ones for all, and the
 // data crosses the network in a phase of its own. The file is cut into windows, which are dealt to
-// the aggregators in turn. In each round every aggregator takes one window:
+// the aggregators in turn: window w belongs to aggregator w modulo their number. In each round
+// every aggregator takes one window:
 //
 //   1. The ranks agree on the first byte that is still to do, and on whether anyone has failed.
 //   2. They add up how many bytes they have in each of the round's windows.
@@ -48,7 +49,7 @@ class TwoPhase {
     Buffers& buffers;
   };
 
-  bool pays(Direction direction, const Tally& all) const;
+  bool is_worthwhile(Direction direction, const Tally& all) const;
   std::uint64_t window_bytes_for(FileRange range) const;
   void run_round(TeamCall& call, Access& access, const Plan& plan);
   void exchange(TeamCall& call, Access& access, Buffers& buffers, std::span<Share> shares,
@@ -57,7 +58,7 @@ class TwoPhase {
   DiskFile& disk_;
   Hints hints_;
   std::vector<int> aggregators_;
-  std::size_t own_turn_ = 0;  // this rank's place among them
+  std::size_t own_turn_ = 0;  // this rank's index in that list, or its length
 };
 
 }  // namespace sluice::mpi
