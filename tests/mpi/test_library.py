@@ -148,11 +148,25 @@ class Files(InFolder):
     def test_a_count_may_exceed_an_int(self):
         sluice_run(4, "--local-nodes", "2", self.PROGRAM, "large-count", self.folder / "file")
 
+    def test_ranges_may_add_up_to_more_than_64_bits_hold(self):
+        sluice_run(8, self.PROGRAM, "far-apart", self.folder / "file")
+
     def test_a_crash_fails_a_collective_write_and_nothing_is_written(self):
         for case in "crash", "crash-nonblocking":
             result = sluice_run(4, "--local-nodes", "2", self.PROGRAM, case, self.folder / case,
                                 check=False)
             self.assertEqual(result.stdout.count("the write failed"), 3, result.stderr)
+
+    def test_a_crash_reaches_the_error_handlers_of_the_requests_waited_for(self):
+        result = sluice_run(4, self.PROGRAM, "crash-with-handlers", self.folder / "file",
+                            check=False)
+        for owner in "file", "world":
+            self.assertEqual(result.stdout.count(f"the {owner}'s handler heard"), 3, result.stdout)
+
+    @unittest.skipIf(SANITIZED, "a sanitizer's own memory would be counted")
+    def test_open_files_do_not_each_keep_the_buffers_of_a_collective_call(self):
+        result = sluice_run(4, self.PROGRAM, "many-files", self.folder / "file")
+        self.assertLess(max(map(int, result.stdout.split())), 100, "MiB more at the peak")
 
 
 class Endings(unittest.TestCase):

@@ -76,6 +76,46 @@ void WaitForOwnThread() {
   worker.join();
 }
 
+MPI_File OpenInAtomicMode() {
+  MPI_File file = MPI_FILE_NULL;
+  MPI_File_open(MPI_COMM_WORLD, "data", MPI_MODE_CREATE | MPI_MODE_RDWR, MPI_INFO_NULL, &file);
+  MPI_File_set_atomicity(file, 1);
+  return file;
+}
+
+// Rank 0 waits for a nonblocking write, and the others for rank 0. The test holds a lock on the
+// file.
+void WaitForLockedFile() {
+  MPI_File file = OpenInAtomicMode();
+  MPI_Request request = MPI_REQUEST_NULL;
+  MPI_File_iwrite_all(file, "x", Rank() == 0 ? 1 : 0, MPI_CHAR, &request);
+  MPI_Wait(&request, MPI_STATUS_IGNORE);
+  MPI_File_close(&file);
+}
+
+// Rank 0 never joins the others' nonblocking write.
+void MissFileCall() {
+  MPI_File file = OpenInAtomicMode();
+  if (Rank() == 0) return AwaitToken(1);
+  MPI_Request request = MPI_REQUEST_NULL;
+  MPI_File_iwrite_all(file, "x", 1, MPI_CHAR, &request);
+  MPI_Wait(&request, MPI_STATUS_IGNORE);
+}
+
+// Every file thread waits for a message, and so does every rank but rank 0, which computes.
+void ComputeDuringFileCall() {
+  MPI_File file = OpenInAtomicMode();
+  MPI_Request request = MPI_REQUEST_NULL;
+  if (Rank() == 1) AwaitToken(0);
+  MPI_File_iwrite_all(file, "x", 1, MPI_CHAR, &request);
+  if (Rank() == 0) {
+    ComputeUntil("go");
+    MPI_Send(nullptr, 0, MPI_BYTE, 1, 9, MPI_COMM_WORLD);
+  }
+  MPI_Wait(&request, MPI_STATUS_IGNORE);
+  MPI_File_close(&file);
+}
+
 }  // namespace
 
 int main(int argc, char** argv) {
@@ -94,6 +134,12 @@ int main(int argc, char** argv) {
   } else if (scene.starts_with("receive-first")) {
     ReceiveFirst(has_threads);
     return MPI_Finalize();
+  } else if (scene == "locked-file") {
+    WaitForLockedFile();
+  } else if (scene == "missed-file-call") {
+    MissFileCall();
+  } else if (scene == "compute-during-file-call") {
+    ComputeDuringFileCall();
   } else if (Rank() != 0) {
     AwaitToken(0);
   } else {

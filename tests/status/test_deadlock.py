@@ -1,5 +1,6 @@
 """The deadlock notice comes when a job can never move again, and at no other time."""
 
+import fcntl
 import signal
 import time
 
@@ -47,6 +48,10 @@ class Deadlock(SceneTest):
         self.assertRegex(output, "would not help.*over 64K")
         self.assertRegex(output, r"rank 2 on .*, pid \d+, waits to send to rank 3")
 
+    def test_a_nonblocking_file_call_that_one_rank_never_makes(self):
+        output = self.run_until_aborted("missed-file-call", ranks=4, local_nodes=2)
+        self.assertIn("MPI_Recv to receive from rank 1  [0]", output)
+
 
 class MerelySlow(SceneTest):
     def assert_nothing_is_said(self, scene):
@@ -63,6 +68,18 @@ class MerelySlow(SceneTest):
 
     def test_another_thread_is_outside_mpi(self):
         self.assert_nothing_is_said("thread")
+
+    def test_a_rank_computes_while_its_file_call_waits(self):
+        self.assert_nothing_is_said("compute-during-file-call")
+
+    def test_a_nonblocking_write_waits_for_a_lock(self):
+        with open(self.scratch / "data", "w") as data:
+            fcntl.lockf(data, fcntl.LOCK_EX)
+            self.start("locked-file", ranks=4, local_nodes=2, on_deadlock="abort")
+            time.sleep(LONGER_THAN_A_NOTICE_TAKES)
+            self.assertIsNone(self.job.poll(), self.output())
+        self.finish()
+        self.assertEqual(self.output(), "")
 
     def test_a_paused_machine_holds_the_data(self):
         self.start("compute", ranks=4, local_nodes=4, on_deadlock="abort")
