@@ -119,8 +119,12 @@ bool Engine::test(FunctionRef<bool()> done) {
   if (is_done()) return true;
   if (progress(is_done) || read_socket(is_done)) return !has_failed() && is_done();
   port_.hurry_receivers();
-  // The caller is likely to loop.
-  if (attachment_.facts().cores != shm::CoreSupply::kForAll) sched_yield();
+  if (attachment_.facts().cores == shm::CoreSupply::kForAll) return false;
+  // The caller is likely to loop. If it kept the mutex while it gave up its core, the rank's other
+  // threads would find the mutex taken almost whenever they ran.
+  mutex_.unlock();
+  sched_yield();
+  mutex_.lock();
   return false;
 }
 

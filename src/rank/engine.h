@@ -5,7 +5,8 @@
 // Four kinds of thread come here, and one mutex keeps them apart:
 //
 //  - A thread of the program calls enter_call(), then any of start(), wait() and test(), and then
-//    leave_call(). It holds the mutex throughout, except while wait() spins or sleeps.
+//    leave_call(). It holds the mutex throughout, except while wait() spins or sleeps, or test()
+//    gives up the core.
 //  - A background thread, such as that of a nonblocking file call, does the same. But it never
 //    spins, and never runs the program's code.
 //  - The progress thread takes the mutex and calls serve(), when a peer needs this rank and no
