@@ -65,12 +65,18 @@ MPI_Request start_file_request(const char* name, OpenFile& file, Party party, Ac
 }
 
 void start_failed_collective(OpenFile& file, const TeamCall& call) {
-  file.collective_worker.add(call.name(), [&file, team = call]() mutable {
-    try {
-      file.two_phase.run(team, nullptr, false);
-    } catch (const std::exception&) {  // the program has been told already
-    }
-  });
+  // Copies of an Error share their text, in a way that TSan takes for a race.
+  const Error& error = *call.own_error();
+  file.collective_worker.add(
+      call.name(), [&file, name = call.name(), error_class = error.error_class,
+                    text = std::string(error.what())] {
+        try {
+          TeamCall team(name, file.ranks());
+          team.attempt([&] { throw Error(error_class, text); });
+          file.two_phase.run(team, nullptr, false);
+        } catch (const std::exception&) {  // the program has been told already
+        }
+      });
 }
 
 }  // namespace sluice::mpi
