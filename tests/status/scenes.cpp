@@ -1,4 +1,6 @@
 // scenes NAME: brings a job into a state to be looked at, and keeps it there until the flag "go".
+#include <sys/syscall.h>
+
 #include "e2e/programs/program.h"
 
 using namespace sluice_test;
@@ -83,9 +85,8 @@ MPI_File OpenInAtomicMode() {
   return file;
 }
 
-// Rank 0 waits for a nonblocking write, and the others for rank 0. The test holds a lock on the
-// file.
-void WaitForLockedFile() {
+// Rank 0 waits for a nonblocking write, and the others for rank 0.
+void WaitForWrite() {
   MPI_File file = OpenInAtomicMode();
   MPI_Request request = MPI_REQUEST_NULL;
   MPI_File_iwrite_all(file, "x", Rank() == 0 ? 1 : 0, MPI_CHAR, &request);
@@ -118,6 +119,13 @@ void ComputeDuringFileCall() {
 
 }  // namespace
 
+// This takes the place of the C library's, and makes a disk that answers only after "go".
+extern "C" [[gnu::visibility("default")]] ssize_t pwrite(int descriptor, const void* data,
+                                                         size_t bytes, off_t offset) {
+  ComputeUntil("go");
+  return syscall(SYS_pwrite64, descriptor, data, bytes, offset);
+}
+
 int main(int argc, char** argv) {
   const std::string scene = argv[1];
   int provided = 0;
@@ -134,8 +142,8 @@ int main(int argc, char** argv) {
   } else if (scene.starts_with("receive-first")) {
     ReceiveFirst(has_threads);
     return MPI_Finalize();
-  } else if (scene == "locked-file") {
-    WaitForLockedFile();
+  } else if (scene == "slow-write") {
+    WaitForWrite();
   } else if (scene == "missed-file-call") {
     MissFileCall();
   } else if (scene == "compute-during-file-call") {

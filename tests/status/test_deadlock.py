@@ -72,10 +72,13 @@ class MerelySlow(SceneTest):
     def test_a_rank_computes_while_its_file_call_waits(self):
         self.assert_nothing_is_said("compute-during-file-call")
 
+    def test_a_nonblocking_write_waits_for_the_disk(self):
+        self.assert_nothing_is_said("slow-write")
+
     def test_a_nonblocking_write_waits_for_a_lock(self):
         with open(self.scratch / "data", "w") as data:
             fcntl.lockf(data, fcntl.LOCK_EX)
-            self.start("locked-file", ranks=4, local_nodes=2, on_deadlock="abort")
+            self.start("slow-write", ranks=4, local_nodes=2, on_deadlock="abort")
             time.sleep(LONGER_THAN_A_NOTICE_TAKES)
             self.assertIsNone(self.job.poll(), self.output())
         self.finish()
