@@ -41,6 +41,8 @@ The *starting design* is the sketch on paper from which the project began.
 | [mpi-layer](mpi-layer.md) | errors as exceptions, handles, and the cost of a call |
 | [context-ids](context-ids.md) | agreeing on a new communicator's context among threads |
 | [datatype-maps](datatype-maps.md) | derived datatypes without a packed copy |
+| [files-of-our-own](files-of-our-own.md) | why ROMIO was replaced; writes that never touch a gap, and what that costs |
+| [files](files.md) | overturned: MPI-IO by linking ROMIO, and what it does when a disk fills |
 | [collective-order](collective-order.md) | the same bits from every algorithm |
 | [work-on-other-threads](work-on-other-threads.md) | floating-point modes, signals and callbacks, when the work of a call is done later |
 | [collective-algorithms](collective-algorithms.md) | which algorithm for which size |
@@ -58,7 +60,6 @@ The *starting design* is the sketch on paper from which the project began.
 | [launcher-crashes](launcher-crashes.md) | naming a crash during a long core dump, or below a wrapper script |
 | [launcher-signals](launcher-signals.md) | a collective checkpoint after SIGTERM or SIGUSR1 |
 | [launcher-system-library](launcher-system-library.md) | running the same program on MPICH, for comparison |
-| [files](files.md) | MPI-IO by linking ROMIO, and what it does when a disk fills |
 | [pmix](pmix.md) | why a process of its own speaks PMIx for each rank |
 | [other-launchers](other-launchers.md) | running under srun and MPICH's mpiexec |
 | [users-day](users-day.md) | time namespaces, `ulimit`, valgrind's false reports, and a quota that starves a heartbeat |

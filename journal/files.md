@@ -1,5 +1,7 @@
 # MPI-IO: linking ROMIO, and keeping its failures from becoming hangs
 
+*Overturned: ROMIO lost data, and [has been replaced](files-of-our-own.md).*
+
 **Problem.** Seismic jobs read and write their volumes with MPI-IO, directly or through HDF5, and Sluice refused
 every file call. Good MPI-IO means two-phase collective I/O, data sieving, shared file pointers and NFS's locking rules.
 None of that is our idea, and ROMIO, which MPICH and most of its derivatives use, has it all.

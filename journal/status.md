@@ -57,6 +57,11 @@ The host was too busy for timings to show 1%, so the work was counted. Before, a
 
 ## Smaller things
 
+- A request used to join any poll that was under way. On a busy host the client asks several agents and takes the first answer, which
+  leaves the others polling for nobody. The next request could then get answers from before it was made. We think that is why one test at a
+  load of 190 was told that no machine was silent, 0.4 s after it had stopped three; a new test forces that order, and failed in the same way. Now a request
+  begins a new poll unless another caller is waiting for the present one. Always beginning anew would let frequent callers put off each
+  other's answers for ever.
 - The notice and the fatal line of `--on-deadlock abort` came out in the wrong order, since each line had
   a thread of its own. Each now waits for the one before.
 - An abstract Unix socket was chosen over a file in `/tmp`: a killed job leaves nothing, and the join's
