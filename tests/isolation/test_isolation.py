@@ -58,3 +58,6 @@ class Isolation(JobTest):
 
     def test_a_failure_or_a_crash_still_fails(self):
         self.assertIn("2 tests failed out of 3", self.ctest("^(passes|fails|crashes)").stdout)
+
+    def test_a_crash_fails_a_test_that_is_judged_by_its_output(self):
+        self.assertIn("1 tests failed out of 1", self.ctest("^says").stdout)

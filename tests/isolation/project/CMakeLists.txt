@@ -11,3 +11,5 @@ add_test(NAME leaves_a_process COMMAND sh -c "setsid sleep 600 >&- 2>&- & echo $
 add_test(NAME passes COMMAND sh -c "false; true")
 add_test(NAME fails COMMAND sh -c "true; exit 3")
 add_test(NAME crashes COMMAND sh -c "kill -KILL $$")
+add_test(NAME says_enough_and_crashes COMMAND sh -c "echo enough; kill -TERM $$")
+set_tests_properties(says_enough_and_crashes PROPERTIES PASS_REGULAR_EXPRESSION enough)
