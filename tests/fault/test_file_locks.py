@@ -119,8 +119,8 @@ class Fatal(FileLockTest):
         survivors = {self.progress(rank)[0] for rank in SURVIVORS}
         processes.wait_until(lambda: not survivors & set(processes.descendants(os.getpid())),
                              ERROR_DEADLINE_S, "the survivors to end")
-        if self.victim in processes.descendants(os.getpid()):
-            processes.send_signal([self.victim], SIGCONT)
+        self.assertTrue(self.victim_holds_the_lock(), "the lock was freed, so nothing was shown")
+        os.kill(self.victim, SIGCONT)
         self.assertNotEqual(self.finish(), 0, "the job ended as if all was well")
 
     def test_frozen_in_write_shared(self):
