@@ -374,3 +374,17 @@ The agents deliver whatever a shortcut loses, so a job gets every message even i
 |---|---|---|
 | J1 | The three calm `fragments-*` scenarios required that under half of all datagrams were repeated, and that missed a planted bug. They now wait for a second in which 600 KB of long packets reach the collector's machine (7659381) | **Sound, and stricter.** A loss closes a shortcut for a second, so a broken one repeats little and carries little. On an overloaded host a healthy job carried 0.9 to 3.4 MB in each of 11 seconds. With every long packet dropped just behind the counter, it carried at most 0.2 MB in each of 120. One good second in 60 is enough, so the check finds joining that is broken, and not joining that fails now and then. |
 | J2 | The same commit stopped requiring a repeated datagram in `fragments-spoiled` and `fragments-merged-spoiled` | **Nothing is lost, but a gap remains.** Two calm jobs repeated over 800 datagrams each, so that requirement held without any fault. Neither version proves that the rules which spoil fragments matched a packet. A counter on each rule would. |
+
+## Changes made with our own MPI-IO and with isolated tests
+
+The reviewer wrote none of these, and read every change to the older tests from 30f0058 to b9a7199. Those without a row only add checks.
+
+| | Change | Verdict |
+|---|---|---|
+| G1 | Every test runs under `isolate`, which turned a test's death by a signal into an exit code (1740cba) | **Too loose; tightened.** ctest ignores the exit code of a test that is judged by its output, as the planted bugs are. So a simulator that complained and then crashed would have passed. The script now dies of the same signal, and a new test, which failed before, shows it. |
+| G2 | Every test has [a network of its own](isolated-tests.md), with loopback only (1740cba) | **As strict, with a remainder.** No condition for a skip depends on what is hidden. The tests of interfaces, cuts and strangers on the network already built their own networks. Those that demand loopback read the bound address, so a wildcard still shows. Those of the host's name ask for it in the job's namespace. But libfabric's other tests now use loopback, so only its `OnTheNetwork` chooses a device that reaches other hosts. |
+| G3 | The launch tests' program waits 30 s for its connections, where it waited for ever (df8fb5b) | **Stricter.** Giving up aborts the job and fails the test, which used to fail after 60 s. The counts of bytes are unchanged, and the hang was mended in the runtime. |
+| G4 | On a full disk, every rank's wait for a nonblocking collective write must fail, and the close must succeed. Before, only rank 0's wait had to fail, and every close (33acf28) | **Stricter.** Every rank must still hear of the error, and now at one exact call. The close failed only to tell the ranks that had not heard. |
+| G5 | Three tests of ROMIO's library are deleted, and the package's test no longer looks for ROMIO's licence (33acf28) | **Sound.** They tested how that library was linked, a run without it and a build without it. None of these exists now, and no code of ROMIO's is shipped. The package must still run `files.c`. |
+| G6 | The checks of the SEG-Y headers moved into a function, and the status test of 1,000 machines prints more when it fails (8412618, 2c4dbbf) | **As strict.** No assertion or limit changed. |
+| G7 | The new `fault/test_file_locks.py` (1b7156c) | **Sound, with one gap; tightened.** It proves that the frozen rank has the lock, and that the others wait. One more write for each is an exact bound, since the next needs the lock. But the fatal cases allowed the holder to be gone, and a runtime that killed it would have passed with a wait that cannot be ended. It must now still hold the lock when the others have ended. As in the other tests of a 9.5 s pause, a host that holds up the test itself for long enough can make that pause fatal. |
