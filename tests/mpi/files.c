@@ -261,6 +261,23 @@ static void a_missing_file_and_a_denied_write_have_their_classes(void) {
 }
 
 /* With MPICH the class is MPI_ERR_IO, and all but the first of these calls hang. */
+static void check_view_is_refused(MPI_File file, int first, int second) {
+  MPI_Datatype tile;
+  MPI_Type_create_indexed_block(2, 2, (int[]){first, second}, MPI_INT, &tile);
+  MPI_Type_commit(&tile);
+  CHECK_CLASS(MPI_ERR_IO, MPI_File_set_view(file, 0, MPI_INT, tile, "native", MPI_INFO_NULL));
+  CHECK_CLASS(MPI_ERR_IO, MPI_File_set_view(file, 0, tile, tile, "native", MPI_INFO_NULL));
+  MPI_Type_free(&tile);
+}
+
+static void a_view_that_is_out_of_order_has_the_class_that_mpich_gives_it(void) {
+  MPI_File file = open_file(path, kCreate);
+  check_view_is_refused(file, -2, 2);
+  check_view_is_refused(file, 4, 0);
+  check_view_is_refused(file, 0, 1);
+  MPI_File_close(&file);
+}
+
 static void a_full_disk_fails_every_form_of_write(void) {
   int* out = numbered(kShare, rank);
   MPI_Request request;
@@ -388,6 +405,7 @@ int main(void) {
   RUN(the_shared_pointer_orders_the_ranks);
   RUN(external32_is_big_endian);
   RUN(a_missing_file_and_a_denied_write_have_their_classes);
+  RUN(a_view_that_is_out_of_order_has_the_class_that_mpich_gives_it);
   if (is_sluice()) RUN(a_stalled_write_does_not_stall_the_ranks_messages);
   if (is_sluice()) RUN(a_full_disk_fails_every_form_of_write);
   if (is_sluice()) RUN(a_nonblocking_write_that_stops_short_fails);

@@ -18,12 +18,13 @@ std::string checked_representation(std::string_view given) {
   return name;
 }
 
+// The error class is MPICH's.
 void check_order(const Datatype& layout, const char* role, bool is_writable) {
   const TypeMap::Order order = layout.shape().map.order();
-  if (layout.true_lower_bound() < 0) fail(MPI_ERR_TYPE, "the {} has a negative displacement", role);
-  if (order == TypeMap::Order::kAny) fail(MPI_ERR_TYPE, "the {}'s displacements decrease", role);
+  if (layout.true_lower_bound() < 0) fail(MPI_ERR_IO, "the {} has a negative displacement", role);
+  if (order == TypeMap::Order::kAny) fail(MPI_ERR_IO, "the {}'s displacements decrease", role);
   if (order == TypeMap::Order::kOverlapping && is_writable) {
-    fail(MPI_ERR_TYPE, "the {} overlaps itself, and the file is open for writing", role);
+    fail(MPI_ERR_IO, "the {} overlaps itself, and the file is open for writing", role);
   }
 }
 
