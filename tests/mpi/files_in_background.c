@@ -1,5 +1,6 @@
 /* Nonblocking file calls, which Sluice runs on threads of its own, in a program that has one. */
 #define _GNU_SOURCE
+#include <glob.h>
 #include <pthread.h>
 
 #include "file_helpers.h"
@@ -168,6 +169,47 @@ static int finalize_finishes_a_pending_write(void) {
   return lseek(descriptor, 0, SEEK_END) != size * (off_t)sizeof out;
 }
 
+/* The ID of the thread that runs file calls, or 0 if there is none. */
+static int file_thread(void) {
+  int found = 0;
+  glob_t threads;
+  CHECK(glob("/proc/self/task/*", 0, NULL, &threads) == 0);
+  for (size_t index = 0; index < threads.gl_pathc; ++index) {
+    char path[64], name[16] = "";
+    snprintf(path, sizeof path, "%s/comm", threads.gl_pathv[index]);
+    const int descriptor = open(path, O_RDONLY);
+    if (descriptor < 0) continue;
+    if (read(descriptor, name, sizeof name - 1) > 0 && strcmp(name, "sluice-file\n") == 0) {
+      found = atoi(strrchr(threads.gl_pathv[index], '/') + 1);
+    }
+    close(descriptor);
+  }
+  globfree(&threads);
+  return found;
+}
+
+static int thread_after_a_write(MPI_File file) {
+  MPI_Request request;
+  SUCCEEDS(MPI_File_iwrite_at(file, rank, &rank, 1, MPI_INT, &request));
+  SUCCEEDS(MPI_Wait(&request, MPI_STATUS_IGNORE));
+  return file_thread();
+}
+
+/* A busy machine may come between any two calls, so one pair in many is enough. */
+static void calls_in_quick_succession_share_a_thread_that_then_ends(void) {
+  MPI_File file = open_new("data");
+  while (file_thread() != 0) usleep(1000); /* one that has been joined stays listed for a moment */
+  int was_shared = 0;
+  for (int pair = 0; pair < 200 && !was_shared; ++pair) {
+    const int first = thread_after_a_write(file);
+    was_shared = first != 0 && thread_after_a_write(file) == first;
+  }
+  CHECK(was_shared);
+  while (file_thread() != 0) usleep(1000);
+  thread_after_a_write(file);
+  SUCCEEDS(MPI_File_close(&file));
+}
+
 int main(void) {
   start_test(MPI_THREAD_SINGLE);
   main_thread = pthread_self();
@@ -177,6 +219,7 @@ int main(void) {
   RUN(the_programs_callbacks_stay_on_its_thread);
   RUN(many_calls_may_be_pending_on_many_files);
   RUN(a_write_cannot_be_cancelled_and_may_be_looked_at);
+  RUN(calls_in_quick_succession_share_a_thread_that_then_ends);
   RUN(a_rank_that_cannot_start_a_thread_still_takes_part);
   RUN(one_ranks_mistake_fails_a_collective_call_on_all);
   return finalize_finishes_a_pending_write();
