@@ -50,7 +50,7 @@ std::uint64_t run_independently(const char* name, OpenFile& file, const Argument
   return access.buffer_bytes_done();
 }
 
-std::uint64_t run_collectively(TeamCall call, OpenFile& file, const Arguments& given) {
+std::uint64_t run_collectively(CollectiveFileCall call, OpenFile& file, const Arguments& given) {
   file.collective_worker.wait_until_idle(call.name());
   std::optional<Access> access;
   call.attempt([&] { access = checked_access(call.name(), file, given); });
@@ -78,7 +78,7 @@ int blocking(const char* function, MPI_File handle, Party party, const Arguments
 int nonblocking(const char* function, MPI_File handle, Party party, const Arguments& given,
                 MPI_Request* request) {
   return enter_file(function, handle, [&](const char* name, OpenFile& file) {
-    TeamCall call(name, file.ranks());
+    CollectiveFileCall call(name, file.ranks());
     std::optional<Access> access;
     call.attempt([&] {
       required(request, "request") = MPI_REQUEST_NULL;
@@ -95,7 +95,7 @@ int nonblocking(const char* function, MPI_File handle, Party party, const Argume
 // As MPI allows, the first half of a split collective call does all the work.
 int begin_split(const char* function, MPI_File handle, const Arguments& given) {
   return enter_file(function, handle, [&](const char* name, OpenFile& file) {
-    TeamCall call(name, file.ranks());
+    CollectiveFileCall call(name, file.ranks());
     call.attempt([&] {
       if (file.split_call) fail(MPI_ERR_IO, "the file's last split collective call has not ended");
     });

@@ -10,8 +10,8 @@ namespace {
 struct FileRequest {
   void run() {
     try {
-      TeamCall team(name, file->ranks());
-      party == Party::kAllRanks ? file->two_phase.run(team, &access, file->is_atomic)
+      CollectiveFileCall collective_call(name, file->ranks());
+      party == Party::kAllRanks ? file->two_phase.run(collective_call, &access, file->is_atomic)
                                 : access.run_alone(file->disk, file->is_atomic);
     } catch (const std::exception&) {
       code = code_of_current_exception(name);
@@ -64,16 +64,16 @@ MPI_Request start_file_request(const char* name, OpenFile& file, Party party, Ac
   return request.release()->handle;  // destroy() deletes it
 }
 
-void start_failed_collective(OpenFile& file, const TeamCall& call) {
+void start_failed_collective(OpenFile& file, const CollectiveFileCall& call) {
   // Copies of an Error share their text, in a way that TSan takes for a race.
   const Error& error = *call.own_error();
   file.collective_worker.add(
       call.name(), [&file, name = call.name(), error_class = error.error_class,
                     text = std::string(error.what())] {
         try {
-          TeamCall team(name, file.ranks());
-          team.attempt([&] { throw Error(error_class, text); });
-          file.two_phase.run(team, nullptr, false);
+          CollectiveFileCall collective_call(name, file.ranks());
+          collective_call.attempt([&] { throw Error(error_class, text); });
+          file.two_phase.run(collective_call, nullptr, false);
         } catch (const std::exception&) {  // the program has been told already
         }
       });

@@ -14,6 +14,6 @@ MPI_Request start_file_request(const char* name, OpenFile& file, Party party, Ac
 
 // For a nonblocking collective call whose arguments this rank has refused. The program gets no
 // request, but the other ranks must still hear of the error.
-void start_failed_collective(OpenFile& file, const TeamCall& call);
+void start_failed_collective(OpenFile& file, const CollectiveFileCall& call);
 
 }  // namespace sluice::mpi

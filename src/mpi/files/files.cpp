@@ -9,7 +9,7 @@ namespace {
 int change_size(const char* function, MPI_File handle, MPI_Offset size,
                 void (DiskFile::*change)(std::uint64_t)) {
   return enter_file(function, handle, [&](const char* name, OpenFile& file) {
-    TeamCall call = file.begin_change(name);
+    CollectiveFileCall call = file.begin_change(name);
     call.attempt([&] {
       if (size < 0) fail(MPI_ERR_ARG, "the size {} is negative", size);
       file.check_allows(Direction::kWrite);
@@ -94,7 +94,7 @@ SLUICE_MPI(File_get_amode)(MPI_File handle, int* mode) {
 
 SLUICE_MPI(File_set_info)(MPI_File handle, MPI_Info info) {
   return enter_file(__func__, handle, [&](const char* name, OpenFile& file) {
-    TeamCall call = file.begin_change(name);
+    CollectiveFileCall call = file.begin_change(name);
     call.attempt([&] { Info::check(info); });
     call.agree();
     file.two_phase.update_hints(call, info);

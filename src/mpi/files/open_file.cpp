@@ -90,15 +90,15 @@ void OpenFile::open(const char* call, Communicator& parent, const char* name, in
   // Not a duplicate, which would call the program's attribute callbacks.
   const auto file = std::make_shared<OpenFile>(derive_communicator(call, parent, parent.group()),
                                                name ? name : "", mode);
-  TeamCall team(call, file->ranks());
-  team.attempt([&] {
+  CollectiveFileCall collective_call(call, file->ranks());
+  collective_call.attempt([&] {
     required(name, "name");
     required(handle, "file");
     check_mode(mode);
     Info::check(info);
   });
-  team.agree_that_all_gave(mode, "modes");
-  file->open_on_all_ranks(team, info);
+  collective_call.agree_that_all_gave(mode, "modes");
+  file->open_on_all_ranks(collective_call, info);
 
   const std::lock_guard lock(registry().mutex);
   file->handle_ = reinterpret_cast<MPI_File>(++registry().last_number);
@@ -108,7 +108,7 @@ void OpenFile::open(const char* call, Communicator& parent, const char* name, in
 
 // Only the first rank creates the file. If the machines have no file system in common, the others
 // then fail, where they would otherwise each write a part of the data to a file of their own.
-void OpenFile::open_on_all_ranks(TeamCall& call, MPI_Info info) {
+void OpenFile::open_on_all_ranks(CollectiveFileCall& call, MPI_Info info) {
   two_phase.update_hints(call, info);
   std::uint64_t opening_id = 0;
   std::uint64_t start = 0;
@@ -138,14 +138,15 @@ void OpenFile::close(const char* call, MPI_File& handle) {
     const std::lock_guard lock(registry().mutex);
     registry().files.erase(std::exchange(handle, MPI_FILE_NULL));
   }
-  TeamCall team(call, ranks());
-  team.attempt([&] { disk.close(); });
-  team.agree();
-  team.attempt([&] {
+  CollectiveFileCall collective_call(call, ranks());
+  collective_call.attempt([&] { disk.close(); });
+  collective_call.agree();
+  collective_call.attempt([&] {
     shared_pointer->remove_hidden_file();
-    if (has_mode(MPI_MODE_DELETE_ON_CLOSE) && team.is_first_rank()) DiskFile::remove(disk.path());
+    if (has_mode(MPI_MODE_DELETE_ON_CLOSE) && collective_call.is_first_rank())
+      DiskFile::remove(disk.path());
   });
-  team.agree();
+  collective_call.agree();
 }
 
 std::shared_ptr<OpenFile> OpenFile::find(MPI_File handle) {
@@ -180,7 +181,7 @@ void OpenFile::finish_pending_calls(const char* call) {
   for (Worker* worker : {&collective_worker, &independent_worker}) worker->wait_until_idle(call);
 }
 
-TeamCall OpenFile::begin_change(const char* call) {
+CollectiveFileCall OpenFile::begin_change(const char* call) {
   finish_pending_calls(call);
   return {call, ranks()};
 }

@@ -4,8 +4,8 @@
 // collective calls that first wait for everything pending.
 #pragma once
 
-#include "mpi/files/moving/two_phase.h"
 #include "mpi/files/shared_pointer.h"
+#include "mpi/files/transfer/two_phase.h"
 #include "mpi/files/worker.h"
 
 namespace sluice::mpi {
@@ -35,7 +35,7 @@ class OpenFile {
   Communicator& ranks() const { return *ranks_; }
   void finish_pending_calls(const char* call);
   // Begins a collective call that changes the file or its settings.
-  TeamCall begin_change(const char* call);
+  CollectiveFileCall begin_change(const char* call);
 
   // The individual file pointer counts etypes of the view, so one mutex guards both.
   struct Place {
@@ -57,7 +57,7 @@ class OpenFile {
   Worker independent_worker;
 
  private:
-  void open_on_all_ranks(TeamCall& call, MPI_Info info);
+  void open_on_all_ranks(CollectiveFileCall& call, MPI_Info info);
 
   MPI_File handle_ = MPI_FILE_NULL;
   Ref<Communicator> ranks_;

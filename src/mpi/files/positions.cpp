@@ -42,7 +42,7 @@ SLUICE_MPI(File_set_view)
 (MPI_File handle, MPI_Offset displacement, MPI_Datatype etype, MPI_Datatype filetype,
  const char* representation, MPI_Info info) {
   return enter_file(__func__, handle, [&](const char* name, OpenFile& file) {
-    TeamCall call = file.begin_change(name);
+    CollectiveFileCall call = file.begin_change(name);
     const bool is_sequential = file.has_mode(MPI_MODE_SEQUENTIAL);
     const MPI_Offset shared_position = is_sequential ? file.shared_pointer->position(call) : 0;
     std::shared_ptr<const FileView> view;
@@ -109,7 +109,7 @@ SLUICE_MPI(File_get_position)(MPI_File handle, MPI_Offset* position) {
 SLUICE_MPI(File_seek_shared)(MPI_File handle, MPI_Offset offset, int whence) {
   return enter_file(__func__, handle, [&](const char* name, OpenFile& file) {
     file.collective_worker.wait_until_idle(name);
-    TeamCall call(name, file.ranks());
+    CollectiveFileCall call(name, file.ranks());
     MPI_Offset position = file.shared_pointer->position(call);
     if (call.is_first_rank()) {
       call.attempt([&] {

@@ -36,18 +36,18 @@ MPI_Offset SharedPointer::advance(const char* call, MPI_Offset etypes) {
   return position;
 }
 
-MPI_Offset SharedPointer::position(TeamCall& call) {
+MPI_Offset SharedPointer::position(CollectiveFileCall& call) {
   return static_cast<MPI_Offset>(position_less_count_ + call.agree({.sum = added_here_}).sum);
 }
 
-MPI_Offset SharedPointer::advance_in_rank_order(TeamCall& call, MPI_Offset etypes) {
+MPI_Offset SharedPointer::advance_in_rank_order(CollectiveFileCall& call, MPI_Offset etypes) {
   const MPI_Offset start = position(call);
   const std::uint64_t before = call.sum_of_lower_ranks(etypes);
   position_less_count_ += call.agree({.sum = std::uint64_t(etypes)}).sum;
   return static_cast<MPI_Offset>(start + before);
 }
 
-void SharedPointer::move_to_first_ranks(TeamCall& call, MPI_Offset position) {
+void SharedPointer::move_to_first_ranks(CollectiveFileCall& call, MPI_Offset position) {
   const Tally all =
       call.agree({.most = call.is_first_rank() ? std::uint64_t(position) : 0, .sum = added_here_});
   position_less_count_ = all.most - all.sum;

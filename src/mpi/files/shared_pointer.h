@@ -7,8 +7,8 @@
 // them therefore needs neither the hidden file nor locks.
 #pragma once
 
-#include "mpi/files/moving/disk_file.h"
-#include "mpi/files/moving/team_call.h"
+#include "mpi/files/transfer/collective_file_call.h"
+#include "mpi/files/transfer/disk_file.h"
 
 namespace sluice::mpi {
 
@@ -21,9 +21,9 @@ class SharedPointer {
   MPI_Offset advance(const char* call, MPI_Offset etypes);
 
   // Collective, and each begins with an agreement.
-  MPI_Offset advance_in_rank_order(TeamCall& call, MPI_Offset etypes);
-  MPI_Offset position(TeamCall& call);
-  void move_to_first_ranks(TeamCall& call, MPI_Offset position);
+  MPI_Offset advance_in_rank_order(CollectiveFileCall& call, MPI_Offset etypes);
+  MPI_Offset position(CollectiveFileCall& call);
+  void move_to_first_ranks(CollectiveFileCall& call, MPI_Offset position);
 
   // Once no rank uses the pointer any more.
   void remove_hidden_file();

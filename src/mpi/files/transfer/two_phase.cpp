@@ -1,4 +1,4 @@
-#include "mpi/files/moving/two_phase.h"
+#include "mpi/files/transfer/two_phase.h"
 
 #include "base/check.h"
 #include "mpi/objects/process.h"
@@ -16,7 +16,7 @@ Tally work_left_in(const Access* access) {
 
 }  // namespace
 
-void TwoPhase::update_hints(TeamCall& call, MPI_Info info) {
+void TwoPhase::update_hints(CollectiveFileCall& call, MPI_Info info) {
   const Hints before = hints_;
   hints_.update(call, info);
   disk_.set_fills_gaps(hints_.filling_gaps == Hints::Use::kAlways);
@@ -41,7 +41,7 @@ std::uint64_t TwoPhase::window_bytes_for(FileRange range) const {
   return std::min<std::uint64_t>(stripes * kMiB, hints_.window_bytes);
 }
 
-void TwoPhase::run(TeamCall& call, Access* access, bool is_atomic) {
+void TwoPhase::run(CollectiveFileCall& call, Access* access, bool is_atomic) {
   Tally all = call.agree(work_left_in(access));
   SLUICE_CHECK(access);
   // Only a lock around each rank's whole access can make it atomic.
@@ -65,7 +65,7 @@ void TwoPhase::run(TeamCall& call, Access* access, bool is_atomic) {
   buffers.reset(spare_buffers_.exchange(buffers.release()));
 }
 
-void TwoPhase::run_round(TeamCall& call, Access& access, const Plan& plan) {
+void TwoPhase::run_round(CollectiveFileCall& call, Access& access, const Plan& plan) {
   const std::size_t turns = aggregators_.size();
   const std::uint64_t first_window = plan.left.start / plan.window_bytes;
   std::vector<std::uint64_t> bytes_by_turn(turns);
@@ -89,8 +89,8 @@ void TwoPhase::run_round(TeamCall& call, Access& access, const Plan& plan) {
   exchange(call, access, plan.buffers, shares, served_bytes);
 }
 
-void TwoPhase::exchange(TeamCall& call, Access& access, Buffers& buffers, std::span<Share> shares,
-                        std::uint64_t served_bytes) {
+void TwoPhase::exchange(CollectiveFileCall& call, Access& access, Buffers& buffers,
+                        std::span<Share> shares, std::uint64_t served_bytes) {
   const Direction direction = access.direction();
   Window& window = buffers.window;
   const auto on_disk = [&](FunctionRef<void()> work) {

@@ -1,4 +1,4 @@
-#include "mpi/files/moving/team_call.h"
+#include "mpi/files/transfer/collective_file_call.h"
 
 #include "mpi/collectives/collective_call.h"
 #include "mpi/text.h"
@@ -36,7 +36,7 @@ class Adding final : public collective::Reduction {
 
 using Algorithm = FunctionRef<collective::Step(collective::Operation&)>;
 
-void run(const TeamCall& call, Algorithm algorithm) {
+void run(const CollectiveFileCall& call, Algorithm algorithm) {
   struct Given final : Collective {
     explicit Given(Algorithm given) : start(given) {}
     collective::Step algorithm(collective::Operation& op) override { return start(op); }
@@ -51,7 +51,7 @@ collective::View view_of(std::span<Value> values) {
 }
 
 template <class Value>
-void add_in_place(const TeamCall& call, std::span<Value> values) {
+void add_in_place(const CollectiveFileCall& call, std::span<Value> values) {
   Adding<Value> adding;
   run(call, [&](collective::Operation& op) {
     return collective::allreduce(op, view_of(values), view_of(values), adding);
@@ -60,7 +60,7 @@ void add_in_place(const TeamCall& call, std::span<Value> values) {
 
 }  // namespace
 
-void TeamCall::attempt(FunctionRef<void()> work) {
+void CollectiveFileCall::attempt(FunctionRef<void()> work) {
   if (error_) return;
   try {
     work();
@@ -71,14 +71,14 @@ void TeamCall::attempt(FunctionRef<void()> work) {
   }
 }
 
-Tally TeamCall::agree(Tally own) {
+Tally CollectiveFileCall::agree(Tally own) {
   Report report{own, error_ ? std::uint64_t(ranks_.rank()) : UINT64_MAX};
   add_in_place(*this, std::span(&report, 1));
   if (report.first_failed_rank != UINT64_MAX) fail_as(static_cast<int>(report.first_failed_rank));
   return report.tally;
 }
 
-void TeamCall::fail_as(int rank) {
+void CollectiveFileCall::fail_as(int rank) {
   struct {
     int error_class;
     char text[MPI_MAX_ERROR_STRING];
@@ -94,14 +94,14 @@ void TeamCall::fail_as(int rank) {
   fail(told.error_class, "{} (on rank {} of the file)", +told.text, rank);
 }
 
-void TeamCall::agree_that_all_gave(std::int64_t value, const char* what) {
+void CollectiveFileCall::agree_that_all_gave(std::int64_t value, const char* what) {
   const Tally all = agree({.least = std::uint64_t(value), .most = std::uint64_t(value)});
   if (all.least != all.most) fail(MPI_ERR_NOT_SAME, "the ranks gave different {}", what);
 }
 
-void TeamCall::add_up(std::span<std::uint64_t> values) { add_in_place(*this, values); }
+void CollectiveFileCall::add_up(std::span<std::uint64_t> values) { add_in_place(*this, values); }
 
-std::uint64_t TeamCall::sum_of_lower_ranks(std::uint64_t own) {
+std::uint64_t CollectiveFileCall::sum_of_lower_ranks(std::uint64_t own) {
   std::uint64_t sum = 0;
   Adding<std::uint64_t> adding;
   run(*this, [&](collective::Operation& op) {
@@ -111,7 +111,7 @@ std::uint64_t TeamCall::sum_of_lower_ranks(std::uint64_t own) {
   return sum;
 }
 
-void TeamCall::broadcast(Bytes data, int root) {
+void CollectiveFileCall::broadcast(Bytes data, int root) {
   run(*this,
       [&](collective::Operation& op) { return collective::broadcast(op, view_of(data), root); });
 }

@@ -8,7 +8,7 @@
 #include <mutex>
 #include <string>
 
-#include "mpi/files/moving/batch.h"
+#include "mpi/files/transfer/batch.h"
 
 namespace sluice::mpi {
 

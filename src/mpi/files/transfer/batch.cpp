@@ -1,4 +1,4 @@
-#include "mpi/files/moving/batch.h"
+#include "mpi/files/transfer/batch.h"
 
 #include <algorithm>
 

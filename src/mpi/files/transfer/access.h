@@ -5,8 +5,8 @@
 #include <optional>
 
 #include "mpi/datatypes/external32.h"
-#include "mpi/files/moving/disk_file.h"
-#include "mpi/files/moving/file_view.h"
+#include "mpi/files/transfer/disk_file.h"
+#include "mpi/files/transfer/file_view.h"
 
 namespace sluice::mpi {
 

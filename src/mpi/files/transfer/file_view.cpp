@@ -1,4 +1,4 @@
-#include "mpi/files/moving/file_view.h"
+#include "mpi/files/transfer/file_view.h"
 
 #include <algorithm>
 #include <cctype>

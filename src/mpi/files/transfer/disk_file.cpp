@@ -1,4 +1,4 @@
-#include "mpi/files/moving/disk_file.h"
+#include "mpi/files/transfer/disk_file.h"
 
 #include <fcntl.h>
 #include <linux/magic.h>

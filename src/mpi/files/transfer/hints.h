@@ -4,7 +4,7 @@
 
 #include <vector>
 
-#include "mpi/files/moving/team_call.h"
+#include "mpi/files/transfer/collective_file_call.h"
 #include "mpi/objects/info.h"
 
 namespace sluice::mpi {
@@ -14,7 +14,7 @@ struct Hints {
 
   // Collective. All ranks must work with the same hints, so the first rank's count. A value that
   // makes no sense is ignored.
-  void update(TeamCall& call, MPI_Info info);
+  void update(CollectiveFileCall& call, MPI_Info info);
   Ref<Info> as_info(const Communicator& ranks) const;
 
   // The ranks that read and write for the others, spread over the machines. Rank 0 is the first.

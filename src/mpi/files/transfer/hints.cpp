@@ -1,4 +1,4 @@
-#include "mpi/files/moving/hints.h"
+#include "mpi/files/transfer/hints.h"
 
 #include <array>
 #include <charconv>
@@ -39,7 +39,7 @@ void apply(Hints& hints, std::string_view key, std::string_view value) {
 
 }  // namespace
 
-void Hints::update(TeamCall& call, MPI_Info info) {
+void Hints::update(CollectiveFileCall& call, MPI_Info info) {
   if (call.is_first_rank() && info != MPI_INFO_NULL) {
     for (const auto& [key, value] : Info::from(info).hints()) apply(*this, key, value);
     if (is_only_collective) two_phase_reads = two_phase_writes = Use::kAlways;

@@ -20,10 +20,10 @@ struct Tally {
   std::uint64_t sum = 0;
 };
 
-class TeamCall {
+class CollectiveFileCall {
  public:
   // `ranks` is the file's own communicator.
-  TeamCall(const char* name, Communicator& ranks) : name_(name), ranks_(ranks) {}
+  CollectiveFileCall(const char* name, Communicator& ranks) : name_(name), ranks_(ranks) {}
 
   const char* name() const { return name_; }
   Communicator& ranks() const { return ranks_; }

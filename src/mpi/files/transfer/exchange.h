@@ -9,8 +9,8 @@
 
 #include <array>
 
-#include "mpi/files/moving/access.h"
-#include "mpi/files/moving/team_call.h"
+#include "mpi/files/transfer/access.h"
+#include "mpi/files/transfer/collective_file_call.h"
 #include "protocol/rank/base/requests.h"
 
 namespace sluice::mpi {
@@ -34,7 +34,7 @@ struct Share {
 
 class Client {
  public:
-  Client(TeamCall& call, Ring& ring, Access& access, std::span<Share> shares)
+  Client(CollectiveFileCall& call, Ring& ring, Access& access, std::span<Share> shares)
       : call_(call), ring_(ring), access_(access), shares_(shares) {}
 
   void start_more();
@@ -44,7 +44,7 @@ class Client {
   void go_on();
 
  private:
-  TeamCall& call_;
+  CollectiveFileCall& call_;
   Ring& ring_;
   Access& access_;
   std::span<Share> shares_;
@@ -57,7 +57,7 @@ class Client {
 class Server {
  public:
   // The clients have `bytes` in the window in all. With none, this does nothing.
-  Server(TeamCall& call, Ring& ring, Direction direction, std::uint64_t bytes)
+  Server(CollectiveFileCall& call, Ring& ring, Direction direction, std::uint64_t bytes)
       : call_(call), ring_(ring), direction_(direction), bytes_left_(bytes) {}
 
   void start_more();
@@ -67,7 +67,7 @@ class Server {
   void go_on(FunctionRef<std::size_t(const Batch&)> serve);
 
  private:
-  TeamCall& call_;
+  CollectiveFileCall& call_;
   Ring& ring_;
   Direction direction_;
   std::uint64_t bytes_left_;

@@ -1,4 +1,4 @@
-#include "mpi/files/moving/access.h"
+#include "mpi/files/transfer/access.h"
 
 #include "base/check.h"
 #include "mpi/objects/process.h"

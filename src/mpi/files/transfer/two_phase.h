@@ -14,9 +14,9 @@
 // A rank's memory for all this is fixed, whatever the size and the shape of the data.
 #pragma once
 
-#include "mpi/files/moving/exchange.h"
-#include "mpi/files/moving/hints.h"
-#include "mpi/files/moving/window.h"
+#include "mpi/files/transfer/exchange.h"
+#include "mpi/files/transfer/hints.h"
+#include "mpi/files/transfer/window.h"
 
 namespace sluice::mpi {
 
@@ -27,11 +27,11 @@ class TwoPhase {
 
   const Hints& hints() const { return hints_; }
   // Collective.
-  void update_hints(TeamCall& call, MPI_Info info);
+  void update_hints(CollectiveFileCall& call, MPI_Info info);
   bool is_aggregator() const { return own_turn_ < aggregators_.size(); }
 
   // Collective. `access` may be null only if the call has noted an error.
-  void run(TeamCall& call, Access* access, bool is_atomic);
+  void run(CollectiveFileCall& call, Access* access, bool is_atomic);
 
  private:
   // Over 20 MiB, and a program may have hundreds of files open. So a call holds them only while it
@@ -51,8 +51,8 @@ class TwoPhase {
 
   bool is_worthwhile(Direction direction, const Tally& all) const;
   std::uint64_t window_bytes_for(FileRange range) const;
-  void run_round(TeamCall& call, Access& access, const Plan& plan);
-  void exchange(TeamCall& call, Access& access, Buffers& buffers, std::span<Share> shares,
+  void run_round(CollectiveFileCall& call, Access& access, const Plan& plan);
+  void exchange(CollectiveFileCall& call, Access& access, Buffers& buffers, std::span<Share> shares,
                 std::uint64_t served_bytes);
 
   DiskFile& disk_;

@@ -1,4 +1,4 @@
-#include "mpi/files/moving/exchange.h"
+#include "mpi/files/transfer/exchange.h"
 
 #include "base/check.h"
 #include "mpi/objects/request/transfer.h"
@@ -10,15 +10,17 @@ namespace {
 constexpr Tag kBatchTag = 0;
 constexpr Tag kReplyTag = 1;
 
-void send(const TeamCall& team, SendRequest& request, int rank, Tag tag, const Buffer& data) {
-  request = send_of(team.ranks(), rank, tag, data, SendMode::kNonblocking);
-  Call call(team.name());
+void send(const CollectiveFileCall& collective_call, SendRequest& request, int rank, Tag tag,
+          const Buffer& data) {
+  request = send_of(collective_call.ranks(), rank, tag, data, SendMode::kNonblocking);
+  Call call(collective_call.name());
   start(call, request);
 }
 
-void receive(const TeamCall& team, ReceiveRequest& request, int rank, Tag tag, const Buffer& room) {
-  request = {pattern_of(team.ranks(), rank, tag), room};
-  Call call(team.name());
+void receive(const CollectiveFileCall& collective_call, ReceiveRequest& request, int rank, Tag tag,
+             const Buffer& room) {
+  request = {pattern_of(collective_call.ranks(), rank, tag), room};
+  Call call(collective_call.name());
   start(call, request);
 }
 

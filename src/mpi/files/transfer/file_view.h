@@ -5,7 +5,7 @@
 
 #include <string>
 
-#include "mpi/files/moving/batch.h"
+#include "mpi/files/transfer/batch.h"
 #include "mpi/objects/datatype/datatype.h"
 
 namespace sluice::mpi {

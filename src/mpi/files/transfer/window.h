@@ -4,7 +4,7 @@
 
 #include <vector>
 
-#include "mpi/files/moving/disk_file.h"
+#include "mpi/files/transfer/disk_file.h"
 
 namespace sluice::mpi {
 

@@ -1,4 +1,4 @@
-#include "mpi/files/moving/window.h"
+#include "mpi/files/transfer/window.h"
 
 #include <algorithm>
 #include <bit>
