@@ -6,8 +6,8 @@
 #include <cstdlib>
 
 #include "pmi/client.h"
-#include "rank/library_thread.h"
 #include "rank/last_words.h"
+#include "rank/library_thread.h"
 #include "rank/progress_thread.h"
 #include "rank/watchdog.h"
 
