@@ -40,7 +40,7 @@ was 1,923 lines. It still broke P2 and P5, as the last two rows show.
 
 **No ROMIO** (`33acf28`, chosen). Our type maps can already start at any byte of a datatype, and our collectives already run in the background. What
 was missing was two-phase I/O, the shared pointer and locks. `src/mpi/files` is now about 2,700 lines. It passed the
-model's 10,530 sequences at the first try, and it writes those 40 MB with a peak of 27 MB. It also removes the need for exactly Debian's MPICH
+model's 10,530 sequences at the first try, and 130,000 more at `e07afc6`. It writes those 40 MB with a peak of 27 MB. It also removes the need for exactly Debian's MPICH
 4.0.2, the renaming of its symbols, the exceptions thrown through its C frames, and the one lock around all file calls.
 
 We would rather use a library for what is not our idea. But to make this one right we had to redo most of what it does, and work around the rest.
@@ -65,26 +65,29 @@ We would rather use a library for what is not our idea. But to make this one rig
 ## Speed
 
 `bench/file_speed`, 16 ranks as 4 nodes on one host of 32 cores, in MB/s into ext4's page cache. Each figure is the median of three alternating
-runs, with the worst in brackets. The old code and the flat design were each timed against ours in a sitting of their own, so compare only within a pair.
+runs, with the worst in brackets. The first three columns of figures come from one sitting and the last two from another, so compare only within those.
 
-| Case | `30f0058` | ours | flat ROMIO | ours | ours, filling gaps |
+| Case | ROMIO as it was (`dc7c05b`) | ours (`e07afc6`) | the same, filling gaps | flat ROMIO (`ea7b56d`) | ours (`2c4dbbf`) |
 |---|---|---|---|---|---|
-| one block each, independent write | 3,313 (2,988) | 3,558 (3,446) | 3,065 (2,986) | 3,009 (2,997) | |
-| one block each, collective read | 22,245 (20,163) | 23,439 (17,815) | 23,344 (23,163) | 25,693 (25,182) | |
-| 3-D volume, collective write | 852 (847) | 1,167 (1,153) | 658 (520) | 873 (836) | |
-| the same, nonblocking | 866 (811) | 1,419 (1,379) | 664 (631) | 1,130 (1,098) | |
-| the same, collective read | 998 (908) | 957 (949) | 665 (612) | 818 (784) | |
-| the same, independent read | 6,723 (6,578) | 14,073 (13,549) | 5,998 (5,386) | 13,603 (12,875) | |
-| the same, **independent write** | 1,779 (1,626) | **322** (315) | 1,279 (1,251) | **232** (231) | 1,414 (1,253) |
-| SEG-Y headers and samples in separate **collective writes** | 993 (987) | **579** (549) | 442 (435) | 494 (445) | 1,114 (832) |
-| 8-byte pieces, collective write | 37 (35) | 1,371 (1,348) | 25 (25) | 1,119 (1,110) | |
-| 8-byte pieces, **independent write** | 270 (243) | **7** (7) | 179 (157) | **6** (6) | 196 (153) |
-| records at the shared pointer | 32 (30) | 35 (31) | 22 (22) | 30 (28) | |
-| small collective writes | 29 (27) | 44 (40) | 20 (17) | 38 (28) | |
+| one block each, independent write | 3,309 (2,828) | 3,122 (2,970) | | 3,065 (2,986) | 3,009 (2,997) |
+| one block each, collective read | 19,180 (18,032) | 19,936 (19,740) | | 23,344 (23,163) | 25,693 (25,182) |
+| 3-D volume, collective write | 909 (842) | 1,029 (935) | | 658 (520) | 873 (836) |
+| the same, nonblocking | 891 (838) | 1,337 (1,239) | | 664 (631) | 1,130 (1,098) |
+| the same, collective read | 831 (814) | 924 (856) | | 665 (612) | 818 (784) |
+| the same, independent read | 7,682 (6,562) | 12,918 (12,843) | | 5,998 (5,386) | 13,603 (12,875) |
+| the same, **independent write** | 1,628 (1,568) | **284** (263) | 1,547 (1,435) | 1,279 (1,251) | **232** (231) |
+| SEG-Y headers and samples in separate **collective writes** | 873 (818) | **493** (467) | 987 (937) | 442 (435) | 494 (445) |
+| 8-byte pieces, collective write | 36 (27) | 1,133 (1,013) | | 25 (25) | 1,119 (1,110) |
+| 8-byte pieces, **independent write** | 243 (205) | **6** (6) | 209 (188) | 179 (157) | **6** (6) |
+| records at the shared pointer | 31 (31) | 31 (31) | | 22 (22) | 30 (28) |
+| small collective writes | 26 (23) | 39 (33) | | 20 (17) | 38 (28) |
 
-The three losses are all writes that leave gaps, and each costs a system call for every piece. On one node the SEG-Y case is worse, at 499 against 1,427. With the hint they are
-level with the flat design or better. We kept the safe default, since a slow write is noticed and a lost one is not. Nothing here was measured on NFS or on a parallel
+The three losses are all writes that leave gaps, and each costs a system call for every piece. On one node the SEG-Y case is worse, at 468 against 1,158. With the hint they
+reach 0.86 to 1.13 times the old speed. We kept the safe default, since a slow write is noticed and a lost one is not. Nothing here was measured on NFS or on a parallel
 file system, where the costs will differ.
+
+The change also touched the engine and the copying of datatypes. The main job, as 32 ranks on 4 nodes, runs at 1.006 times the speed of `30f0058` over seven
+alternating runs, whose ranges overlap. Packing five kinds of datatype takes up to 3.6% more instructions.
 
 ## What the model could not see
 
