@@ -30,3 +30,10 @@ The example's ranks now agree by a reduction on who reports. The library does no
 kills it when the last rank has exited. With the agent held up and then killed in that way, the job printed no line at all.
 The last rank of a machine to abort now stays until the agent has failed its ranks, and speaks itself after 5 s. The
 others do not wait, because Open MPI's `mpirun` exits with the code of the first rank that ends.
+
+## A bad option under another launcher
+
+One run of `make test` in six named a bad `SLUICE_POOL` twice under Open MPI's `mpirun`. Every machine's agent finds that mistake. Machine 0
+said so and asked the launcher to end the job, and the others were to say so too if they were still alive 2 s later. They are if the launcher is slow
+to kill them, or if machine 0 starts later than they do, which a test now forces under MPICH's `mpiexec`. A longer wait would only have made that rarer. Now they first wait at the launcher's barrier, which machine 0
+reaches only if its own options are good. Other failures of the start still take turns by time.

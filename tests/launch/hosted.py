@@ -86,6 +86,13 @@ class Running(Hosted):
         self.assert_one_line(self.job("abab", "sum", SLUICE_POOL="lots"), "pool", "lots")
         self.assert_one_line(self.job("abab", "sum", SLUICE_REPORT="/no/such/r.json"), "/no/such")
 
+    def test_a_bad_option_is_named_by_machine_0_however_late_or_else_by_another(self):
+        for rank_0_does, named in ("sleep 4; SLUICE_POOL=lots", "lots"), ("SLUICE_POOL=1M", "many"):
+            script = (f"if [ ${{PMI_RANK:-$PMIX_RANK}} = 0 ]; then {rank_0_does}; fi; "
+                      f"exec {subject()} sum")
+            run = self.launch("abab", "sh", "-c", script, env={**LIBRARY, "SLUICE_POOL": "many"})
+            self.assert_one_line(run, "pool", named)
+
     def test_a_rank_that_never_arrives_ends_the_start(self):
         script = f'[ $PMI_RANK = 3 ] && kill -STOP $$; exec {subject()} sum'
         run = self.launch("abab", "sh", "-c", script, env={**LIBRARY, "SLUICE_JOIN_TIMEOUT": "1"})

@@ -16,6 +16,7 @@ class Pmix(hosted.Hosted):
     test_one_rank = Running.test_one_rank
     test_overflow = Running.test_options_come_from_the_environment_and_the_report_is_there_at_the_end
     test_a_bad_option_is_named_once = Running.test_a_bad_option_is_named_once
+    test_who_names_it = Running.test_a_bad_option_is_named_by_machine_0_however_late_or_else_by_another
 
     def assert_ends_in_time(self, run):
         began = time.monotonic()

@@ -80,14 +80,13 @@ class HostedMachine {
       : launcher_(launcher),
         placement_(std::getenv(pmi::kMappingVariable), launcher.size()),
         self_(placement_.shape.node_of(placement_.ids.at(launcher.rank()))),
-        options_(read_options(placement_.shape)),
+        options_(read_in_turn(read_options)),
         ranks_(placement_.shape, self_) {}
 
   void start() {
     if (self_ == 0) check_report_and_metrics(options_);
     launcher_.put(pmi::agent_key(self_), ranks_.socket_name());
-    launcher_.put(host_key(self_), own_network());
-    launcher_.barrier(options_.start_timeout());
+    pass_first_barrier(options_.start_timeout());
     AgentSetup setup = placement_.shape.nodes == 1 ? only_machine(options_) : join();
     ranks_.gather(options_.start_timeout());
     ranks_.share_their_cores();
@@ -103,6 +102,25 @@ class HostedMachine {
   HostedSupervisor& supervisor() { return *supervisor_; }
 
  private:
+  // Every machine usually has the same options. If they are bad, machine 0 says so and never comes
+  // to the first barrier. So the others wait there, and complain only if it does come.
+  RunOptions read_in_turn(const OptionReader& read_options) {
+    try {
+      return read_options(placement_.shape);
+    } catch (const std::exception&) {
+      try {
+        if (self_ != 0) pass_first_barrier(pmi::start_timeout(placement_.shape.nodes));
+      } catch (const std::exception&) {  // the bad option is still the cause to give
+      }
+      throw;
+    }
+  }
+
+  void pass_first_barrier(Duration timeout) {
+    launcher_.put(host_key(self_), own_network());
+    launcher_.barrier(timeout);
+  }
+
   AgentSetup join() {
     if (self_ != 0) {
       launcher_.barrier(options_.start_timeout());
