@@ -28,6 +28,9 @@ foreach(program file_speed main_job micro stopwatch)
   target_link_libraries(${program} PRIVATE ${program}_objects)
 endforeach()
 
+add_executable(alltoall racks/alltoall.cpp)
+target_link_libraries(alltoall PRIVATE bench_common)
+
 # These are no MPI programs: each measures a layer of Sluice by itself.
 if(TARGET sluice_agent)
   add_executable(link_speed link_speed/main.cpp)

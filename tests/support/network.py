@@ -4,6 +4,7 @@ Nothing here can reach a real network, and all of it vanishes with the test's pr
 """
 
 import ctypes
+import json
 import os
 import subprocess
 import unittest
@@ -12,7 +13,9 @@ from pathlib import Path
 import processes
 
 CLONE_NEWUSER, CLONE_NEWNET = 0x10000000, 0x40000000
+SUBNET = "192.0.2.0/24"
 HUB = "192.0.2.254"  # the test's own address, from which it plays the stranger
+TRUNKS = ("trunk_out", "trunk_back")  # the cable's ends: toward the far rack, and from it
 IS_REAL_ROOT = os.geteuid() == 0
 os.environ["PATH"] += ":/usr/sbin:/sbin"
 
@@ -41,28 +44,41 @@ def address(machine):
 
 class Network:
     """Faults act on the bridge, so a machine's own kernel learns of them no sooner than it would
-    on a real network."""
+    on a real network. The machines of `far_rack` have a second bridge, and one cable joins the two."""
 
-    def __init__(self, machines, mtu=1500):
+    def __init__(self, machines, mtu=1500, far_rack=()):
         isolate()
-        self.machines = range(machines)
+        self.machines, self.far_rack = range(machines), far_rack
         self.holders = [subprocess.Popen(["unshare", "--net", "sleep", "infinity"])
                         for _ in self.machines]
         run("ip", "-batch", "-", script=f"link add hub mtu {mtu} type bridge\n"
             f"address add {HUB}/24 dev hub\nlink set hub up\n")
+        if far_rack:
+            self._add_far_rack(mtu)
         for machine in self.machines:
             self._plug_in(machine, mtu)
+        # A packet meets the faults once, on its last bridge, so no queue delays a cut's start or end.
         self._nft("""table bridge faults {
             set cuts { type ipv4_addr . ipv4_addr; flags timeout; }
             counter hits {}
-            chain forward { type filter hook forward priority 0; ip saddr . ip daddr @cuts drop; }
+            chain forward {
+                type filter hook forward priority 0; oifname "trunk*" accept
+                ip saddr . ip daddr @cuts drop
+            }
         }""")
+
+    def _add_far_rack(self, mtu):
+        out, back = TRUNKS
+        run("ip", "-batch", "-", script=f"link add far mtu {mtu} up type bridge\n"
+            f"link add {out} mtu {mtu} type veth peer name {back} mtu {mtu}\n"
+            f"link set {out} master hub up\nlink set {back} master far up\n")
 
     def _plug_in(self, machine, mtu):
         pid, ours = self.holders[machine].pid, os.readlink("/proc/self/ns/net")
         processes.wait_until(lambda: os.readlink(f"/proc/{pid}/ns/net") != ours, 30, "a namespace")
+        bridge = "far" if machine in self.far_rack else "hub"
         run("ip", "-batch", "-", script=f"link add port{machine} mtu {mtu} type veth "
-            f"peer name eth0 mtu {mtu} netns {pid}\nlink set port{machine} master hub up\n")
+            f"peer name eth0 mtu {mtu} netns {pid}\nlink set port{machine} master {bridge} up\n")
         # Without the limit on segments, TCP's 64 KiB bundles would cross the bridge whole.
         run(*self.on(machine), "ip", "-batch", "-", script="link set lo up\n"
             f"address add {address(machine)}/24 dev eth0\nlink set eth0 gso_max_segs 1 up\n")
@@ -75,6 +91,38 @@ class Network:
         """Receivers then get many packets at once, as from a network card that merges them."""
         for machine in self.machines:
             run(*self.on(machine), "ip", "link", "set", "eth0", "gso_max_segs", "65535")
+
+    def throttle(self, mbit, queue_bytes, queue_packets=None):
+        """Slows the cable between the racks, each way. A full queue drops what arrives. One that
+        counts bytes often has room left for a short packet; one that counts packets has not."""
+        for trunk in TRUNKS:
+            run("tc", "qdisc", "replace", "dev", trunk, "root", "handle", "1:", "tbf",
+                "rate", f"{mbit}mbit", "burst", str(max(3200, int(mbit * 250))),  # 2 ms of traffic
+                "limit", str(queue_bytes))
+            if queue_packets:
+                run("tc", "qdisc", "replace", "dev", trunk, "parent", "1:1", "pfifo",
+                    "limit", str(queue_packets))
+
+    def bottleneck(self):
+        """For each direction of a throttled cable: what it has carried and dropped, and now holds."""
+        queues = [json.loads(run("tc", "-s", "-j", "qdisc", "show", "dev", trunk, "root"))[0]
+                  for trunk in TRUNKS]
+        return [{name: queue[name] for name in ("bytes", "packets", "drops", "backlog")}
+                for queue in queues]
+
+    def kernel_count(self, protocol, name):
+        """A counter of /proc/net/snmp, such as Tcp's ActiveOpens, summed over the machines."""
+        total = 0
+        for holder in self.holders:
+            lines = Path(f"/proc/{holder.pid}/net/snmp").read_text().splitlines()
+            names, values = (line.split() for line in lines if line.startswith(f"{protocol}:"))
+            total += int(values[names.index(name)])
+        return total
+
+    def use_congestion_control(self, name):
+        """For connections that are made from now on, whatever the host's default is."""
+        for machine in self.machines:
+            run(*self.on(machine), "ip", "route", "replace", SUBNET, "dev", "eth0", "congctl", name)
 
     def _nft(self, script):
         return run("nft", "-f", "-", script=script + "\n")
