@@ -136,13 +136,14 @@ class Network:
                              for source, target in pairs)
         self._nft(f"add element bridge faults cuts {{ {elements} }}")
 
-    def drop_long_packets(self, seconds):
+    def drop_long_packets(self, seconds, protocol=None):
         """Everywhere, so that handshakes pass and data does not. The kernel times it exactly."""
         senders = ", ".join(f"{address(machine)} timeout {seconds * 1000:.0f}ms"
                             for machine in self.machines)
+        only = f"meta l4proto {protocol}" if protocol else ""
         self._nft(f"""table bridge faults {{
             set holes {{ type ipv4_addr; flags timeout; elements = {{ {senders} }} }}
-            chain forward {{ ip length > 300 ip saddr @holes counter name hits drop; }}
+            chain forward {{ {only} ip length > 300 ip saddr @holes counter name hits drop; }}
         }}""")
 
     def probe_path_mtu(self):
@@ -159,6 +160,9 @@ class Network:
 
     def block_datagrams(self):
         self._nft("add rule bridge faults forward meta l4proto udp counter name hits drop")
+
+    def block_tcp(self):
+        self._nft("add rule bridge faults forward meta l4proto tcp counter name hits drop")
 
     def drop_ranks_dials(self):
         """They share the links' port, and are known by the start of their greeting."""

@@ -24,6 +24,7 @@ struct Options {
   int flood_mib = 96;
   double compute_seconds = 0;
   int halo_kib = 0;
+  int burst_kib = 0;
   bool collectives = false;
   bool errors_are_fatal = false;
 };
@@ -39,8 +40,9 @@ enum Parked {
   kInFinalize,
   kParkedKinds
 };
-enum Tag { kRelease = 1, kFlood, kLeftward, kRightward };
+enum Tag { kRelease = 1, kFlood, kLeftward, kRightward, kBurst };
 constexpr int kFloodBytes = 32 * 1024;
+constexpr int kBurstStep = 10, kBurstMessageKib = 60;
 constexpr int kAbortCode = 7, kFailedExitCode = 3;
 
 volatile std::sig_atomic_t pending_signal = 0;
@@ -142,6 +144,7 @@ class Client {
       if (pending_signal == SIGUSR1) std::exit(0);
       if (pending_signal == SIGUSR2) MPI_Abort(MPI_COMM_WORLD, kAbortCode);
       if (index_ == 1 && step_ == 20) Compute();
+      if (options_.burst_kib > 0 && step_ == kBurstStep) Burst();
       ExchangeHalos();
       // One collector is always the same, and one moves, which calls for links not used before.
       const int collectors[] = {Worker(workers_.size() / 2), Worker(step_ * 5)};
@@ -166,6 +169,21 @@ class Client {
   void Compute() const {
     const auto end = Clock::now() + std::chrono::duration<double>(options_.compute_seconds);
     while (Clock::now() < end) continue;
+  }
+
+  // The file `hold` lets a test prepare the network first.
+  void Burst() {
+    while (std::filesystem::exists(options_.folder + "/hold")) {
+      std::this_thread::sleep_for(std::chrono::milliseconds(20));
+    }
+    const int count = static_cast<int>(workers_.size());
+    for (int left = options_.burst_kib; left > 0; left -= kBurstMessageKib) {
+      const int bytes = std::min(left, kBurstMessageKib) * 1024;
+      for (int away = 1; away < count; ++away) mpi_.StartSend(Worker(index_ + away), kBurst, bytes);
+    }
+    for (int left = options_.burst_kib; left > 0; left -= kBurstMessageKib) {
+      for (int away = 1; away < count; ++away) mpi_.Receive(MPI_ANY_SOURCE, kBurst, Style::kWait);
+    }
   }
 
   void ExchangeHalos() {
@@ -237,6 +255,9 @@ int main(int argc, char** argv) {
   app.add_option("--flood-mib", options.flood_mib, "Must exceed pool plus send limit");
   app.add_option("--compute-seconds", options.compute_seconds, "One rank computes so long, once");
   app.add_option("--halo-kib", options.halo_kib, "Large halos in every step");
+  app.add_option(
+      "--burst-kib", options.burst_kib,
+      "After 10 steps, and once there is no file `hold`, each worker sends each so much");
   app.add_flag("--collectives", options.collectives,
                "Add the newer collectives and file calls. All ranks must see the same folder");
   app.add_flag("--errors-are-fatal", options.errors_are_fatal, "Keep MPI's default error handler");
