@@ -28,6 +28,8 @@ UNLIMITED_MBIT = 100_000
 CASES = {
     "racks-32": {"machines": 32, "mbit": 20, "program": "alltoall"},
     "racks-64": {"machines": 64, "mbit": 100, "program": "alltoall"},
+    "racks-64-direct": {"machines": 64, "mbit": 100, "sluice_options": "--routing direct",
+                        "program": "alltoall --rounds 4"},
     # With --mbit 0, this job sends its collector about 170 Mbit/s.
     "collector": {"machines": 32, "mbit": 1.7, "alone": 0, "sluice_options": "--pool 64K",
                   "program": "main_job --collectors 1 --order reverse --warmup 0 --steps 3"},
