@@ -111,7 +111,23 @@ We first took the former for the known limit on pauses that take turns. It was t
 
 The other three [still fail](../docs/reliability.md#1-the-simulator). To tell a delay from a hang, we built the checker once with longer limits, and all three passed.
 Seed 2759284 looked like a lost wake-up, because one machine stayed stopped for 0.9 s. Tracing its link's reads and writes showed bytes moving all the time.
-The resume was queued behind 54 KB that had been written during the recovery, and we have not looked into which records those were. Two things could mend these seeds:
+The resume was queued behind 54 KB that had been written during the recovery, which were the two roots' drain reports to each other: an update is queued whether or not the last one has left. Two things could mend these seeds:
 
 - The checker could count a link's bytes as activity. But heartbeats are bytes too, and the short limit is there so that they cannot hide a lost wake-up.
 - A machine that learns late that the start is over could keep the start's deadline, where now it counts all silences afresh. That would shorten only the ending of a job that never ran.
+
+## A congested link
+
+A real job died behind a congested link between two racks, and five million seeds had never shown it, because a simulated
+connection had no rate and lost nothing. [The model](../docs/simulator.md#congestion) now has both. These were the choices:
+
+- **Real sizes, not a scaled network.** One of 256 flows on 20 Mbit/s gets 10 KB/s, so a backlog of 30 s is only 200 packets.
+  Shrinking the rate to suit the usual tiny jobs would have made heartbeats most of the load.
+- **Others' flows are not simulated one by one.** They would cost 100,000 packets a minute. Before each of the job's packets
+  the queue is instead filled to a random level near its limit. A congested seed takes about 40 ms, and the others about 5 ms.
+- **Congestion ends.** A job with a pool of one slot needs thousands of round trips, and a hang must show once the excuse is gone.
+
+With the links as they were then, 192 of the first 100,000 seeds failed, of about 2,000 with congestion. In 157 a healthy job died with
+"accepted connections but no data". In 35 a rank had crashed, the news was stuck behind a backlog, and the other rack blamed a machine.
+To see that the checks do not complain by themselves, we built a link that never replaces a connection and never gives up. It passed
+30,000 congested seeds without fatal faults.

@@ -22,7 +22,6 @@ JobShape choose_shape(Random& random) {
 }
 
 void choose_memory(Scenario& scenario, Random& random) {
-  scenario.max_payload = random.percent(1) ? kMaxPayload : random.spread(16, 2048);
   const std::uint64_t largest = SlotArena::slots_for(scenario.max_payload);
   const auto arena = [&] {
     const std::uint64_t slots =
@@ -233,15 +232,99 @@ void choose_shortcuts(Scenario& scenario, Random random) {
   limits.shortest_feed = 0;
 }
 
+// Each pair of machines gets at least the 10 KB/s that 256 flows get of 20 Mbit/s, so heartbeats
+// are a small part of the rate. Either the link is that narrow, or others' flows fill a wide one.
+void choose_racks(Scenario::Racks& racks, NodeId nodes, Random& random) {
+  const NodeId apart = random.percent(40) ? 1 : nodes / 2;
+  racks.rack_of.resize(nodes);
+  std::fill_n(racks.rack_of.begin(), apart, 1);
+  random.shuffle(racks.rack_of);
+  const std::uint64_t pairs = apart * (nodes - apart);
+  if (random.percent(35)) {
+    racks.bytes_per_second = pairs * random.spread(10'000, 30'000);
+  } else {
+    racks.bytes_per_second = random.spread(500'000, 2'500'000);
+    racks.foreign_loss_percent = {random.between(4, 18), random.between(4, 18)};
+    if (random.percent(30)) racks.foreign_loss_percent[random.below(2)] = 0;
+  }
+  const std::uint64_t queue_bytes = racks.bytes_per_second * random.spread(40ms, 200ms) / 1s;
+  racks.queue_packets = std::max<std::size_t>(queue_bytes / kFullPacketBytes, 3);
+  racks.queue_counts_packets = random.percent(50);
+  racks.least_timeout = random.one_of<Duration>({20ms, 200ms});
+  racks.flood_bytes = random.spread(256 * kKiB, 2 * kMiB);
+}
+
+// Silences add up, so nothing else silences a link here, unless it is fatal anyway.
+std::vector<Fault> choose_faults_in_congestion(Random& random) {
+  const Duration length = random.between(15, 60) * 1s;
+  const bool strikes_start = random.percent(15);
+  std::vector<Fault> faults{{.kind = Kind::kCongestion,
+                             .milestone = strikes_start ? Milestone::kDial : Milestone::kPacket,
+                             .length = length}};
+  const auto add = [&](Kind kind) {
+    faults.push_back({.kind = kind, .lag = random.up_to(length / 2), .length = kForever});
+  };
+  if (random.percent(30)) {
+    add(random.one_of(
+        {Kind::kRankCrash, Kind::kAgentCrash, Kind::kPowerLoss, Kind::kCut, Kind::kOneWayCut}));
+  }
+  if (!random.percent(25)) return faults;
+  for (std::uint64_t count = random.spread(1, 6); count > 0; --count) add(Kind::kReset);
+  return faults;
+}
+
+// Other runs shrink timers and buffers to suit a network of microseconds. This one is as slow as a
+// real one, so they get their real sizes back.
+void add_congestion(Scenario& scenario, Random& random) {
+  choose_racks(scenario.racks, scenario.job.shape.nodes, random);
+  scenario.faults = choose_faults_in_congestion(random);
+  scenario.lost_acks_stall = true;
+  scenario.long_compute = 0s;
+  scenario.socket_bytes = random.spread(16 * kKiB, 2 * kMiB);
+  if (random.percent(75)) scenario.credit = {};
+  scenario.recovery = {};
+  scenario.rdma = {};  // its fabric is another network
+  scenario.has_connections &= random.percent(50);
+  scenario.bulk = {.least_bytes = scenario.bulk.least_bytes,
+                   .frame_bytes = scenario.bulk.frame_bytes,
+                   .bytes_worth_a_dial = scenario.bulk.bytes_worth_a_dial};
+  ShortcutLimits& shortcuts = scenario.datagrams.limits;
+  shortcuts.repeat_after = ShortcutLimits{}.repeat_after;
+  shortcuts.suspension = ShortcutLimits{}.suspension;
+}
+
+JobShape choose_shape_for_racks(Random& random) {
+  const int nodes = random.percent(10) ? random.between(6, 10) : random.between(2, 5);
+  return {.ranks = nodes + random.between(0, 3), .nodes = nodes};
+}
+
+std::size_t choose_max_payload(bool has_racks, Random& random) {
+  if (has_racks) return random.spread(2 * kKiB, 16 * kKiB);
+  return random.percent(1) ? kMaxPayload : random.spread(16, 2048);
+}
+
+std::string describe(const Scenario::Racks& racks) {
+  return fmt::format(
+      "\nracks {}: {} bytes a second, a queue of {} packets counted in {}, foreign loss {}%, "
+      "timeouts from {} ms, a flood of {}",
+      fmt::join(racks.rack_of, ""), racks.bytes_per_second, racks.queue_packets,
+      racks.queue_counts_packets ? "packets" : "bytes",
+      fmt::join(racks.foreign_loss_percent, "% and "), in_ms(racks.least_timeout),
+      racks.flood_bytes);
+}
+
 }  // namespace
 
 Scenario choose_scenario(Random& random) {
+  Random for_racks(Random(random).next() + 2);
+  const bool has_racks = for_racks.percent(2);
   Scenario scenario;
-  scenario.job.shape = choose_shape(random);
+  scenario.job.shape = has_racks ? choose_shape_for_racks(random) : choose_shape(random);
   scenario.job.tree_radix = random.one_of({2, 2, 3, 4, 32});
   scenario.job.routing =
       random.one_of({Routing::kAutomatic, Routing::kDirect, Routing::kRelayed, Routing::kRelayed});
   scenario.job.recovery = random.percent(80) ? RecoveryScope::kGlobal : RecoveryScope::kLocal;
+  scenario.max_payload = choose_max_payload(has_racks, random);
   choose_memory(scenario, random);
   scenario.credit = choose_credit(scenario, random);
   if (random.percent(70)) {
@@ -260,15 +343,16 @@ Scenario choose_scenario(Random& random) {
   choose_connections(scenario, random);
   choose_shortcuts(scenario, Random(Random(random).next()));
   choose_rdma(scenario, Random(Random(random).next() + 1));
+  if (has_racks) add_congestion(scenario, for_racks);
   return scenario;
 }
 
 std::string describe(const Fault& fault) {
   constexpr std::array kKinds = {
-      "reset",       "corruption",  "stall",           "strangers",  "short black hole",
-      "cut",         "one-way cut", "cut of one pair", "job pause",  "machine pause",
-      "agent pause", "rank pause",  "rank crash",      "early exit", "agent crash",
-      "power loss",  "black hole"};
+      "congestion",       "reset",       "corruption",  "stall",           "strangers",
+      "short black hole", "cut",         "one-way cut", "cut of one pair", "job pause",
+      "machine pause",    "agent pause", "rank pause",  "rank crash",      "early exit",
+      "agent crash",      "power loss",  "black hole"};
   constexpr std::array kMilestones = {"dial",   "packet",     "alert", "stop",
                                       "resume", "finalizing", "exit"};
   return fmt::format("{} for {:.1f} ms at {} {}", kKinds[static_cast<int>(fault.kind)],
@@ -311,6 +395,7 @@ std::string describe(const Scenario& scenario) {
         datagrams.window_bytes, datagrams.longest, in_ms(datagrams.limits.repeat_after),
         datagrams.mishap_percent);
   }
+  if (scenario.racks.exist()) text += describe(scenario.racks);
   for (const Fault& fault : scenario.faults) text += "\nfault: " + describe(fault);
   return text;
 }

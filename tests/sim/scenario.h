@@ -1,6 +1,7 @@
 // What a seed chooses before the run begins, apart from the program.
 #pragma once
 
+#include <array>
 #include <string>
 #include <vector>
 
@@ -19,11 +20,16 @@ namespace sluice::sim {
 inline constexpr Duration kLongestDelay = 9500ms;
 inline constexpr Duration kShortestFatal = 11500ms;
 
+// Ethernet's longest packet, and how much of it is headers.
+inline constexpr std::size_t kFullPacketBytes = 1514;
+inline constexpr std::size_t kPacketHeaderBytes = 66;
+
 // Faults are set off by what the job does, so that they strike while it is busy.
 enum class Milestone : std::uint8_t { kDial, kPacket, kAlert, kStop, kResume, kFinalizing, kExit };
 
 struct Fault {
   enum class Kind : std::uint8_t {
+    kCongestion,  // of the link between the racks; only delay, however long it lasts
     // These strike one connection or path, and are always only delay.
     kReset,
     kCorruption,
@@ -99,6 +105,20 @@ struct Scenario {
     int mishap_percent =
         0;  // each of: refused, lost, doubled, misdirected, altered, cut short, late
   } datagrams;
+
+  // Most jobs have no bottleneck. The others stand in two racks, whose link is congested for a
+  // time.
+  struct Racks {
+    std::vector<int> rack_of;  // by machine: 0 or 1
+    std::uint64_t bytes_per_second = 0;
+    std::size_t queue_packets = 0;  // full ones
+    bool queue_counts_packets = false;
+    std::array<int, 2> foreign_loss_percent{};  // out of each rack; 0: the job is alone there
+    Duration least_timeout{};                   // of TCP's retransmissions
+    std::uint64_t flood_bytes = 0;              // the program begins by sending these across
+
+    bool exist() const { return !rack_of.empty(); }
+  } racks;
 
   Delay network;
   Delay agent;  // from being woken to running

@@ -39,6 +39,7 @@ void OutcomeCheck::watch() {
   for (NodeId node = 0; fatal_at_ && node < std::ssize(agent_due_); ++node) {
     SIM_EXPECT(now <= agent_due_[node], "P6: machine {} never ends{}", node, describe_hang());
   }
+  if (world_.bottleneck.holds_traffic_up()) excused_until_ = std::max(excused_until_, now);
   if (!fatal_at_) {
     const Instant last = std::max({last_activity_, last_step_, excused_until_});
     SIM_EXPECT(now - last <= kLongestQuiet, "P2: the job hangs{}", describe_hang());

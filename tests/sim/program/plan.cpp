@@ -16,6 +16,7 @@ class Planner {
   Plan plan() && {
     choose_habits();
     if (random_.percent(70)) shrink_tuning();
+    if (scenario_.racks.exist()) add_flood();
     for (std::uint64_t count = random_.spread(1, 10); count > 0; --count) {
       (this->*random_.one_of({&Planner::add_exchange, &Planner::add_exchange, &Planner::add_incast,
                               &Planner::add_blocking_incast, &Planner::add_halo,
@@ -74,6 +75,26 @@ class Planner {
     for (std::uint64_t count = bulk_ * random_.spread(1, 60); count > 0; --count) {
       const RankId source = random_.one_of(group);
       add_message(source, random_.one_of(group)).cancels = random_.percent(cancel_percent_);
+    }
+  }
+
+  // Enough between the racks to keep their link busy for a long time, on few paths or on many.
+  void add_flood() {
+    Round& round = begin_round();
+    round.receives_first = random_.percent(60);
+    const auto rack_of = [&](RankId rank) {
+      return scenario_.racks.rack_of[scenario_.job.shape.node_of(rank)];
+    };
+    std::vector<std::pair<RankId, RankId>> pairs;
+    for (const std::uint64_t count = random_.spread(1, 32); pairs.size() < count;) {
+      const std::pair pair{any_rank(), any_rank()};
+      if (rack_of(pair.first) != rack_of(pair.second)) pairs.push_back(pair);
+    }
+    for (std::uint64_t bytes = 0; bytes < scenario_.racks.flood_bytes;) {
+      const auto [source, destination] = random_.one_of(pairs);
+      Envelope& envelope = add_message(source, destination).envelope;
+      envelope.bytes = std::max<std::uint64_t>(envelope.bytes, scenario_.max_payload);
+      bytes += envelope.bytes;
     }
   }
 

@@ -24,7 +24,12 @@ void Faults::strike(const Fault& fault, NodeId node, int repeats) {
   const RankId rank = shape.first_rank(node) + random_.below(shape.ranks_on(node));
   SIM_TRACE(world_.timeline, "fault near rank {} on machine {}: {}", rank, node, describe(fault));
   if (fault.kind > Kind::kStrangers) world_.recoveries.on_fault(fault.is_fatal());
+  if (fault.is_fatal() && world_.bottleneck.holds_traffic_up()) {
+    SLUICE_MARK("sim: a fatal fault struck during congestion");
+  }
   switch (fault.kind) {
+    case Kind::kCongestion:
+      return world_.bottleneck.congest(fault.length);
     case Kind::kReset:
     case Kind::kCorruption:
     case Kind::kStall:

@@ -30,7 +30,10 @@ class Network::Interface final : public Wire {
   SendProgress send_progress(ConnectionId connection) override {
     return network_.send_progress(connection);
   }
-  void close(ConnectionId connection) override { network_.close(connection); }
+  void close(ConnectionId connection) override {
+    network_.discard_backlog(connection);
+    network_.close(connection);
+  }
   void fill_random(Bytes out) override { network_.random_.fill(out); }
 
   std::vector<ConnectionId> ready;
@@ -102,9 +105,39 @@ void Network::send_syn(ConnectionId id, Duration retry_after) {
   if (std::max(cut_until(from, to), cut_until(to, from)) > timeline_.now()) {
     return timeline_.after(retry_after, [=, this] { send_syn(id, 2 * retry_after); });
   }
-  if (!interfaces_[to]->listening) return raise(id, &Socket::ended);
-  socket.peer = add_socket(to, from);
+  world_.bottleneck.separates(from, to) ? send_syn_across(id, retry_after) : answer_syn(id, 0s);
+}
+
+void Network::send_syn_across(ConnectionId id, Duration retry_after) {
+  const Bottleneck::Path path{sockets_[id].node, sockets_[id].peer_node};
+  const auto cross = [=, this, sent_at = timeline_.now()](NodeId from, std::function<void()> then) {
+    Bottleneck& bottleneck = world_.bottleneck;
+    if (const auto delay = bottleneck.admit(from, 0, bottleneck.spares(path))) {
+      return timeline_.after(*delay, std::move(then));
+    }
+    SLUICE_MARK("sim: the bottleneck dropped a dial");
+    bottleneck.on_link_loss(path);
+    bottleneck.hold_up_until(sent_at + retry_after);
+    timeline_.at(sent_at + retry_after, [=, this] { send_syn(id, 2 * retry_after); });
+  };
+  cross(path.first, [=, this, sent_at = timeline_.now()] {
+    cross(path.second, [=, this] { answer_syn(id, timeline_.now() - sent_at); });
+  });
+}
+
+void Network::answer_syn(ConnectionId id, Duration round_trip) {
+  Socket& socket = sockets_[id];
+  if (!socket.open) return;
+  if (!interfaces_[socket.peer_node]->listening) return raise(id, &Socket::ended);
+  socket.peer = add_socket(socket.peer_node, socket.node);
   sockets_[socket.peer].peer = id;
+  if (world_.bottleneck.separates(socket.node, socket.peer_node)) {
+    for (const ConnectionId end : {id, socket.peer}) {
+      sockets_[end].flow = std::make_unique<TcpFlow>(
+          world_, Bottleneck::Path{sockets_[end].peer_node, sockets_[end].node}, round_trip,
+          [this, end](std::size_t bytes) { arrive_across(end, bytes); });
+    }
+  }
   raise(socket.peer, &Socket::accepted);
   raise(id, &Socket::connected);
 }
@@ -115,7 +148,10 @@ std::size_t Network::write(ConnectionId id, std::span<const ConstBytes> pieces) 
   std::size_t offered = 0;
   for (ConstBytes piece : pieces) offered += piece.size();
   Socket& peer = sockets_[socket.peer];
-  if (!peer.open) return offered;
+  if (!peer.open) {
+    if (socket.flow) reset_soon(id);
+    return offered;
+  }
 
   std::size_t taken = std::min(offered, scenario_.socket_bytes - peer.buffered);
   // Short writes would let data trickle through a black hole.
@@ -147,6 +183,12 @@ void Network::transmit(ConnectionId to, ByteString bytes) {
   Socket& socket = sockets_[to];
   socket.buffered += bytes.size();
   timeline_.note(bytes.size());
+  if (socket.flow) {
+    const std::size_t length = std::max<std::size_t>(bytes.size(), 1);  // the end counts as a byte
+    socket.arriving.push_back(
+        {.due = timeline_.now(), .bytes = std::move(bytes), .written_at = timeline_.now()});
+    return socket.flow->write(length);
+  }
   const Instant due = timeline_.now() + scenario_.network.draw(random_);
   if (socket.arriving.empty()) timeline_.at(due, [this, to] { arrive(to); });
   socket.arriving.push_back({due, std::move(bytes)});
@@ -157,7 +199,8 @@ SendProgress Network::send_progress(ConnectionId id) {
   const Socket& peer = sockets_[sockets_[id].peer];
   const bool is_late =
       !peer.arriving.empty() && timeline_.now() >= peer.arriving.front().due + kFirstRetransmission;
-  return {.bytes_across = peer.arrived, .is_resending = is_late};
+  return {.bytes_across = peer.arrived,
+          .is_resending = peer.flow ? peer.flow->is_resending() : is_late};
 }
 
 bool Network::is_in_black_hole(const Socket& socket) const {
@@ -192,15 +235,64 @@ void Network::arrive(ConnectionId id) {
   }
 }
 
+void Network::arrive_across(ConnectionId id, std::size_t bytes) {
+  Socket& socket = sockets_[id];
+  const Instant now = timeline_.now();
+  while (bytes > 0) {
+    Segment& segment = socket.arriving.front();
+    const ConstBytes rest = ConstBytes(segment.bytes).subspan(segment.bytes_across);
+    const ConstBytes part = rest.first(std::min(bytes, rest.size()));
+    socket.readable.insert(socket.readable.end(), part.begin(), part.end());
+    socket.arrived += part.size();
+    segment.bytes_across += part.size();
+    bytes -= std::max<std::size_t>(part.size(), 1);
+    raise(id, part.empty() ? &Socket::ended : nullptr);
+    if (now - segment.written_at > 30s) SLUICE_MARK("sim: a backlog took more than 30 s to cross");
+    if (part.size() == rest.size()) socket.arriving.pop_front();
+  }
+  // A kernel's patience counts from the last progress.
+  if (!socket.arriving.empty()) socket.arriving.front().due = now;
+}
+
+void Network::discard_arriving(Socket& socket) {
+  socket.arriving.clear();
+  if (socket.flow) socket.flow->discard();
+}
+
+// As the agent does when a link closes a connection. A process that ends leaves its backlog behind.
+void Network::discard_backlog(ConnectionId id) {
+  Socket& peer = sockets_[sockets_[id].peer];
+  if (!sockets_[id].open || !peer.flow) return;
+  if (peer.flow->backlog_bytes() < kMoreThanAHandshakeBytes) return;
+  SLUICE_MARK("sim: a connection was closed with a backlog at the bottleneck");
+  discard_arriving(peer);
+}
+
+// Data has been sent to a closed socket. Its kernel answers with a reset, and sends no more.
+void Network::reset_soon(ConnectionId id) {
+  Socket& socket = sockets_[id];
+  if (std::exchange(socket.awaits_reset, true)) return;
+  timeline_.after(socket.flow->round_trip(), [this, id, &socket] {
+    if (socket.arriving.size() <= 1) return;  // only the end is left
+    discard_arriving(socket);
+    transmit(id, {});
+    if (world_.outcome.programs_finished()) world_.outcome.on_delay(0s);  // as in close()
+  });
+}
+
 void Network::close(ConnectionId id) {
   Socket& socket = sockets_[id];
   if (!std::exchange(socket.open, false)) return;
   SIM_TRACE(timeline_, "machine {} closes connection {}", socket.node, id);
   Socket& peer = sockets_[socket.peer];
+  if (socket.flow) {
+    if (peer.open && !socket.arriving.empty()) reset_soon(socket.peer);
+    discard_arriving(socket);
+  }
   if (!peer.open) return;
   // Closing with unread input sends a reset, which throws away what has not left yet.
   if (!socket.readable.empty() && random_.percent(50)) {
-    peer.arriving.clear();
+    discard_arriving(peer);
     // If that was a machine's last acknowledgement, its parent waits out the silence, and ends
     // well.
     if (world_.outcome.programs_finished()) world_.outcome.on_delay(0s);
@@ -257,6 +349,13 @@ void Network::read(ConnectionId id, LinkSet& links, Time now) {
   links.on_bytes(id, bytes, now);
 }
 
+void Network::give_away(ConnectionId id, RankId rank) {
+  sockets_[id].owner = rank;
+  if (!sockets_[id].flow) return;
+  SLUICE_MARK("sim: a connection between ranks crossed the bottleneck");
+  sockets_[sockets_[id].peer].flow->give_to_ranks();
+}
+
 std::optional<std::size_t> Network::read_as_rank(ConnectionId id, std::span<const Bytes> pieces) {
   Socket& socket = sockets_[id];
   if (!socket.open || (socket.readable.empty() && socket.ended)) return std::nullopt;
@@ -288,7 +387,7 @@ std::optional<std::size_t> Network::write_as_rank(ConnectionId id,
 }
 
 void Network::reset_as_rank(ConnectionId id) {
-  if (sockets_[id].open) sockets_[sockets_[id].peer].arriving.clear();
+  if (sockets_[id].open) discard_arriving(sockets_[sockets_[id].peer]);
   close(id);
 }
 
@@ -369,7 +468,7 @@ void Network::reset_one() {
   const ConnectionId chosen = choose_connection();
   if (chosen == 0) return;
   for (ConnectionId id : {chosen, sockets_[chosen].peer}) {
-    sockets_[id].arriving.clear();
+    discard_arriving(sockets_[id]);
     transmit(id, {});
   }
 }

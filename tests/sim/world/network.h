@@ -1,4 +1,5 @@
 // TCP between the machines: latency, socket buffers, short writes, resets, cuts and back-off.
+// A connection within a rack moves whole writes. One between racks has a TcpFlow each way.
 #pragma once
 
 #include <deque>
@@ -9,6 +10,7 @@
 #include "protocol/agent/connection/connection_broker.h"
 #include "protocol/agent/link/link_set.h"
 #include "scenario.h"
+#include "world/tcp_flow.h"
 
 namespace sluice::sim {
 
@@ -26,7 +28,7 @@ class Network {
   void close_all(NodeId node);
 
   // For connections between ranks. From then on a socket's events go to the rank.
-  void give_away(ConnectionId id, RankId rank) { sockets_[id].owner = rank; }
+  void give_away(ConnectionId id, RankId rank);
   std::optional<std::size_t> read_as_rank(ConnectionId id, std::span<const Bytes> pieces);
   std::optional<std::size_t> write_as_rank(ConnectionId id, std::span<const ConstBytes> pieces);
   void reset_as_rank(ConnectionId id);
@@ -53,6 +55,8 @@ class Network {
     Instant due;
     ByteString bytes;                           // empty: the end of the stream
     std::optional<std::uint64_t> stops_before;  // of its machine, if it is a rank's data
+    Instant written_at{};
+    std::size_t bytes_across = 0;  // between racks, it arrives bit by bit
   };
 
   // One end of a connection, with all that is on its way to it.
@@ -63,6 +67,7 @@ class Network {
     std::optional<RankId> owner;
     bool open = true;
     std::deque<Segment> arriving;
+    std::unique_ptr<TcpFlow> flow;  // what carries them, if they cross the bottleneck
     ByteString readable;
     std::size_t buffered = 0;  // arriving and readable
     std::uint64_t arrived = 0;
@@ -70,6 +75,7 @@ class Network {
     bool corrupt_next = false;
     bool writer_waits = false;
     bool dialled = false;
+    bool awaits_reset = false;
     // Events that its machine has not seen yet.
     bool listed = false;
     bool accepted = false;
@@ -80,14 +86,20 @@ class Network {
 
   ConnectionId dial(NodeId from, NodeId to);
   void send_syn(ConnectionId id, Duration retry_after);
+  void send_syn_across(ConnectionId id, Duration retry_after);
+  void answer_syn(ConnectionId id, Duration round_trip);
   std::size_t write(ConnectionId id, std::span<const ConstBytes> pieces);
   SendProgress send_progress(ConnectionId id);
   void close(ConnectionId id);
+  void discard_backlog(ConnectionId id);
+  void reset_soon(ConnectionId id);
+  void discard_arriving(Socket& socket);
 
   ConnectionId add_socket(NodeId node, NodeId peer_node);
   void transmit(ConnectionId to, ByteString bytes);
   bool is_in_black_hole(const Socket& socket) const;
   void arrive(ConnectionId id);
+  void arrive_across(ConnectionId id, std::size_t bytes);
   void raise(ConnectionId id, bool Socket::*event);
   void make_room(Socket& socket, std::size_t bytes);
   void dispatch(ConnectionId id, LinkSet& links, Time now);

@@ -106,13 +106,16 @@ ShortcutWire::Sent RemotePath::send_datagram(RankId destination, std::uint16_t p
 
 void RemotePath::launch(RankId destination, Datagram datagram) {
   const Instant now = world_.timeline.now();
+  const std::optional<Duration> queueing = world_.bottleneck.delay_of_datagram(
+      host_.node(), world_.scenario.job.shape.node_of(destination), datagram.bytes.size());
+  if (!queueing) return;
   Instant due = std::max(last_arrival_, now + world_.scenario.network.draw(random_));
   if (random_.percent(scenario_.mishap_percent)) {
     due += random_.spread(1us, 100ms);
   } else {
     last_arrival_ = due;
   }
-  world_.timeline.at(due, [&target = world_.ranks[destination].remote(), datagram] {
+  world_.timeline.at(due + *queueing, [&target = world_.ranks[destination].remote(), datagram] {
     target.socket_.push_back(datagram);
     target.owner_.on_datagram();
   });

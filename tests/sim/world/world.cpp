@@ -33,6 +33,7 @@ World::World(std::uint64_t world_seed, bool tracing)
       recoveries(*this),
       outcome(*this),
       faults(*this),
+      bottleneck(timeline, scenario, Random(mix(seed) - 1)),
       network(*this) {
   if (tracing) fmt::print("{}\n", describe(scenario));
   for (NodeId node = 0; node < scenario.job.shape.nodes; ++node) hosts.emplace_back(*this, node);

@@ -7,6 +7,7 @@
 #include "check/outcome_check.h"
 #include "check/path_check.h"
 #include "check/recovery_check.h"
+#include "world/bottleneck.h"
 #include "world/faults.h"
 #include "world/host.h"
 #include "world/network.h"
@@ -33,6 +34,7 @@ struct World {
   OutcomeCheck outcome;
 
   Faults faults;
+  Bottleneck bottleneck;
   Network network;
   std::deque<Host> hosts;
   std::deque<Rank> ranks;
