@@ -97,14 +97,6 @@ int pending_error(int socket) {
   return error;
 }
 
-SendProgress send_progress_of(int socket) {
-  tcp_info info{};
-  socklen_t length = sizeof info;
-  if (getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &length) < 0) return {};
-  if (length < offsetof(tcp_info, tcpi_bytes_acked) + sizeof info.tcpi_bytes_acked) return {};
-  return {.bytes_across = info.tcpi_bytes_acked, .is_resending = info.tcpi_retransmits > 0};
-}
-
 void discard_backlog(int socket) {
   int socket_queue = 0;
   if (ioctl(socket, SIOCOUTQ, &socket_queue) < 0 || socket_queue < kMoreThanAHandshakeBytes) return;

@@ -3,7 +3,6 @@
 
 #include "os/file_descriptor.h"
 #include "os/socket_address.h"
-#include "protocol/agent/link/wire.h"
 
 namespace sluice {
 
@@ -17,9 +16,6 @@ void prepare_rank_socket(int socket);
 os::FileDescriptor start_connecting(const os::SocketAddress& address);
 // Why that failed later, as an errno value.
 int pending_error(int socket);
-
-// None, where the kernel does not tell.
-SendProgress send_progress_of(int socket);
 
 // If more than a handshake is still on its way, makes the close a reset. Otherwise the kernel would
 // keep those bytes, and the peer its end, for as long as the path drops them.

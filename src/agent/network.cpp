@@ -10,6 +10,7 @@
 #include <unordered_map>
 
 #include "agent/link_socket.h"
+#include "agent/ping_socket.h"
 #include "base/check.h"
 #include "os/clock.h"
 
@@ -76,6 +77,7 @@ struct Network::Parts {
   os::FileDescriptor listener;
   std::vector<os::SocketAddress> addresses;
   LinkSet* links = nullptr;
+  std::optional<PingSocket> pings;
 
   std::unordered_map<ConnectionId, Socket> sockets;
   ConnectionId last_id = 0;
@@ -190,6 +192,8 @@ void Network::serve(LinkSet& links) {
   parts->spare_descriptor =
       os::FileDescriptor(fcntl(parts->failed_dials_event.get(), F_DUPFD_CLOEXEC, 0));
   parts->loop.add(parts->listener.get(), EPOLLIN, [parts](std::uint32_t) { parts->accept_some(); });
+  parts->pings.emplace(parts->loop, parts->listener.get(),
+                       [&links](ConstBytes datagram) { links.on_datagram(datagram, os::now()); });
 }
 
 os::FileDescriptor Network::give_away(ConnectionId connection) {
@@ -229,10 +233,8 @@ std::size_t Network::write(ConnectionId connection, std::span<const ConstBytes> 
   return taken;
 }
 
-SendProgress Network::send_progress(ConnectionId connection) {
-  const Parts::Socket* socket = parts_->find(connection);
-  SLUICE_CHECK(socket);
-  return send_progress_of(socket->fd.get());
+void Network::send_datagram(NodeId peer, ConstBytes datagram) {
+  if (parts_->pings) parts_->pings->send(parts_->addresses.at(peer), datagram);
 }
 
 void Network::close(ConnectionId connection) {

@@ -1,4 +1,4 @@
-// The real TCP sockets under a machine's links. The links decide when to dial, write and close, and
+// The real sockets under a machine's links. The links decide when to dial, write and close, and
 // call this class as their Wire. It owns the descriptors, and reports their events to the LinkSet
 // from within the event loop.
 //
@@ -31,7 +31,7 @@ class Network : public Wire {
 
   ConnectionId dial(NodeId peer) override;
   std::size_t write(ConnectionId connection, std::span<const ConstBytes> pieces) override;
-  SendProgress send_progress(ConnectionId connection) override;
+  void send_datagram(NodeId peer, ConstBytes datagram) override;
   void close(ConnectionId connection) override;
   void fill_random(Bytes out) override;
 

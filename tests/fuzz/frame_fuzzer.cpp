@@ -1,5 +1,7 @@
 // Feeds an established link with authentic frames of any content, damaged frames and raw bytes,
-// between resets, short writes and timers. Only whole, authentic frames may come out, in order.
+// between resets, short writes and timers. Frames are cut and go on with the next connection, and
+// frames, hellos and pongs bring any receipt. Only whole, authentic frames may come out, and all
+// but last words in order.
 #include <fuzzer/FuzzedDataProvider.h>
 
 #include "unit/protocol/agent/link/scripted_peer.h"
@@ -22,7 +24,7 @@ class FrameScript {
   }
 
   void step() {
-    switch (byte() % 8) {
+    switch (byte() % 12) {
       case 0:
         return say_in_two_parts(authentic_frame());
       case 1:
@@ -37,8 +39,16 @@ class FrameScript {
         peer_.write_limit = size();
         return peer_.links.on_writable(peer_.connection, peer_.now);
       case 6:
-        peer_.connect();
+        peer_.connect(receipt());
         return;
+      case 7:
+        return say_frame_over_two_connections();
+      case 8:
+        return peer_.links.on_datagram(authentic_datagram(), peer_.now);
+      case 9:
+        return peer_.links.on_datagram(input_.ConsumeBytes<std::byte>(byte()), peer_.now);
+      case 10:
+        return peer_.hang_up(peer_.connection);
       default:
         peer_.now += std::chrono::milliseconds(size());
         peer_.links.advance(peer_.now);
@@ -48,10 +58,13 @@ class FrameScript {
 
   void check() const {
     SLUICE_CHECK(peer_.ups == 1 && peer_.losses <= 1);
-    for (std::size_t number = 0; number < peer_.delivered.size(); ++number) {
+    std::size_t number = 0;
+    for (const Blob& records : peer_.delivered) {
+      if (is_last_words(records)) continue;
       SLUICE_CHECK(std::ranges::any_of(authentic_, [&](const auto& frame) {
-        return frame.first == number && same(frame.second, peer_.delivered[number]);
+        return frame.first == number && same(frame.second, records);
       }));
+      ++number;
     }
   }
 
@@ -67,20 +80,64 @@ class FrameScript {
     return choice < 128 ? expected : expected + choice % 8 - 4;
   }
 
-  Blob authentic_frame() {
-    const std::uint64_t number = near(peer_.delivered.size());
-    Blob records(size());
-    fill(records, static_cast<int>(authentic_.size()));
-    authentic_.emplace_back(number, records);
+  std::uint32_t any_count() {
+    return byte() == 255 ? input_.ConsumeIntegral<std::uint32_t>() : size();
+  }
+  link::Receipt receipt() { return {static_cast<std::uint32_t>(near(acknowledged_)), any_count()}; }
+
+  bool is_last_words(const Blob& records) const {
+    return std::ranges::any_of(last_words_,
+                               [&](const Blob& words) { return same(words, records); });
+  }
+  std::uint64_t next_number() const {
+    return std::ranges::count_if(peer_.delivered, [&](auto& some) { return !is_last_words(some); });
+  }
+
+  // No two frames have the same records.
+  Blob fresh_records(std::size_t bytes) {
+    Blob records(bytes);
+    fill(records, ++frames_made_);
+    return records;
+  }
+
+  Blob authentic_frame(bool will_be_damaged = false) {
+    const std::uint64_t number = near(next_number());
+    const Blob records = fresh_records(size());
+    const std::uint32_t flags = byte();
+    if (!will_be_damaged && (flags & link::kLastWords)) last_words_.push_back(records);
+    if (!will_be_damaged && !(flags & link::kLastWords)) authentic_.emplace_back(number, records);
     acknowledged_ = near(acknowledged_);
-    return peer_.frame(number, acknowledged_, records, byte());
+    return peer_.frame(number, acknowledged_, records, flags, any_count());
+  }
+
+  Blob authentic_datagram() {
+    return peer_.datagram({.kind = byte() % 2 ? link::Ping::kPing : link::Ping::kPong,
+                           .sent = Time(Duration(near(peer_.now.time_since_epoch().count()))),
+                           .receipt = receipt()});
   }
 
   void say_damaged_frame() {
-    Blob frame = authentic_frame();
-    authentic_.pop_back();
+    Blob frame = authentic_frame(true);
     frame[size() % frame.size()] ^= std::byte(1 << byte() % 8);
     say_in_two_parts(frame);
+  }
+
+  // The first part may be damaged, and the second may omit too much or too little.
+  void say_frame_over_two_connections() {
+    const std::uint64_t number = near(next_number());
+    const Blob records = fresh_records(1 + size());
+    authentic_.emplace_back(number, records);
+    Blob first = peer_.frame(number, acknowledged_, records);
+    if (byte() % 4 == 0) first[size() % first.size()] ^= std::byte{1};
+    say_in_two_parts(ConstBytes(first).first(size() % first.size()));
+
+    peer_.connect(receipt());
+    if (byte() % 2) say_in_two_parts(peer_.frame(0, acknowledged_, {}, 0, any_count()));
+    Blob rest = peer_.frame(number, acknowledged_, records, link::kResumes);
+    const auto omitted = near(peer_.welcome.receipt.partly_received) % (records.size() + 1);
+    const auto start = rest.begin() + sizeof(link::FrameHeader);
+    rest.erase(start, start + static_cast<std::ptrdiff_t>(omitted));
+    say_in_two_parts(rest);
   }
 
   void say_two_frames_at_once() {
@@ -105,7 +162,9 @@ class FrameScript {
   FuzzedDataProvider& input_;
   ScriptedPeer peer_;
   std::uint64_t acknowledged_ = 0;
+  int frames_made_ = 0;
   std::vector<std::pair<std::uint64_t, Blob>> authentic_;
+  std::vector<Blob> last_words_;
 };
 
 }  // namespace

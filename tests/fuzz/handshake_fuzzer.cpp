@@ -1,5 +1,6 @@
-// Plays a stranger who has overheard a whole connection, and who can call, answer dials and echo.
-// No link may come up, no record may come out, and no buffer may be spent.
+// Plays a stranger who has overheard a whole connection, a ping and a pong, and who can call,
+// answer dials and echo. No link may come up, no record may come out, no buffer may be spent, and
+// only the genuine ping may be answered, once.
 #include <fuzzer/FuzzedDataProvider.h>
 
 #include "unit/protocol/agent/link/scripted_peer.h"
@@ -12,13 +13,15 @@ class StrangerScript {
   explicit StrangerScript(FuzzedDataProvider& input) : input_(input), overheard_(peer_.connect()) {
     const Blob frame = peer_.frame(0, 0, overheard_);
     overheard_.insert(overheard_.end(), frame.begin(), frame.end());
+    ping_ = peer_.datagram({.sent = peer_.now});
+    pong_ = peer_.datagram({.kind = link::Ping::kPong, .sent = peer_.now + Duration(1)});
     peer_.hang_up(peer_.connection);
     peer_.links.open(0, LinkWatch::kAlways);
     peer_.links.open(2, LinkWatch::kAlways);
   }
 
   void step() {
-    switch (byte() % 9) {
+    switch (byte() % 11) {
       case 0:
         peer_.accept();
         return;
@@ -41,6 +44,10 @@ class StrangerScript {
       case 7:
         peer_.write_limit = byte();
         return peer_.links.on_writable(any_connection(), peer_.now);
+      case 8:
+        return peer_.links.on_datagram(input_.ConsumeBytes<std::byte>(byte()), peer_.now);
+      case 9:
+        return play_datagram();
       default:
         peer_.now += std::chrono::milliseconds(50) * byte();
         peer_.links.advance(peer_.now);
@@ -51,7 +58,7 @@ class StrangerScript {
   void check() const {
     const LinkCounters counters = peer_.links.counters();
     SLUICE_CHECK(peer_.ups == 1 && counters.reconnects == 0 && peer_.delivered.empty());
-    SLUICE_CHECK(counters.buffer_bytes == 0);
+    SLUICE_CHECK(counters.buffer_bytes == 0 && peer_.pongs <= (has_played_ping_ ? 1 : 0));
   }
 
  private:
@@ -69,11 +76,21 @@ class StrangerScript {
     return {bytes.begin() + start, bytes.begin() + end};
   }
 
+  void play_datagram() {
+    Blob datagram = std::array{ping_, pong_, peer_.last_datagram}[byte() % 3];
+    if (!datagram.empty()) datagram[byte() % datagram.size()] ^= std::byte(byte());
+    has_played_ping_ |= datagram == ping_;
+    peer_.links.on_datagram(datagram, peer_.now);
+  }
+
   void say(const Blob& bytes) { peer_.links.on_bytes(any_connection(), bytes, peer_.now); }
 
   FuzzedDataProvider& input_;
   ScriptedPeer peer_;
   Blob overheard_;
+  Blob ping_;
+  Blob pong_;
+  bool has_played_ping_ = false;
 };
 
 }  // namespace

@@ -40,7 +40,6 @@ struct ConnectionBroker {
       return unread.size() - before;
     }
     void close(ConnectionId id) override { board.ends[id].is_open = false; }
-    SendProgress send_progress(ConnectionId) override { return {}; }
     void fill_random(Bytes out) override { std::memcpy(out.data(), &++draws, sizeof draws); }
 
     ConnectionBroker& board;

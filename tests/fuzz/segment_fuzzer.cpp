@@ -21,7 +21,6 @@ struct DeadWire : Wire {
   ConnectionId dial(NodeId) override { return ++dials; }
   std::size_t write(ConnectionId, std::span<const ConstBytes>) override { return 0; }
   void close(ConnectionId) override {}
-  SendProgress send_progress(ConnectionId) override { return {}; }
   void fill_random(Bytes) override {}
 
   ConnectionId dials = 0;

@@ -57,7 +57,6 @@ class Host final : private LocalRanks, private Wire {
   ConnectionId dial(NodeId peer) override;
   std::size_t write(ConnectionId connection, std::span<const ConstBytes> pieces) override;
   void close(ConnectionId connection) override;
-  SendProgress send_progress(ConnectionId) override { return {}; }
   void fill_random(Bytes out) override { random_.fill(out); }
 
   void turn();

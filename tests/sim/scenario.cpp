@@ -232,6 +232,12 @@ void choose_shortcuts(Scenario& scenario, Random random) {
   limits.shortest_feed = 0;
 }
 
+Scenario::AgentDatagrams choose_agent_datagrams(Random random) {
+  return {.are_blocked = random.percent(10),
+          .mishap_percent = random.one_of({0, 0, 1, 5}),
+          .socket_capacity = random.one_of<std::size_t>({32, 256})};
+}
+
 // Each pair of machines gets at least the 10 KB/s that 256 flows get of 20 Mbit/s, so heartbeats
 // are a small part of the rate. Either the link is that narrow, or others' flows fill a wide one.
 void choose_racks(Scenario::Racks& racks, NodeId nodes, Random& random) {
@@ -343,6 +349,7 @@ Scenario choose_scenario(Random& random) {
   choose_connections(scenario, random);
   choose_shortcuts(scenario, Random(Random(random).next()));
   choose_rdma(scenario, Random(Random(random).next() + 1));
+  scenario.agent_datagrams = choose_agent_datagrams(Random(Random(random).next() + 3));
   if (has_racks) add_congestion(scenario, for_racks);
   return scenario;
 }
@@ -395,6 +402,11 @@ std::string describe(const Scenario& scenario) {
         datagrams.window_bytes, datagrams.longest, in_ms(datagrams.limits.repeat_after),
         datagrams.mishap_percent);
   }
+  const Scenario::AgentDatagrams& between_agents = scenario.agent_datagrams;
+  text += between_agents.are_blocked
+              ? "\nagents' datagrams: blocked"
+              : fmt::format("\nagents' datagrams: sockets of {}, {}% of each mishap",
+                            between_agents.socket_capacity, between_agents.mishap_percent);
   if (scenario.racks.exist()) text += describe(scenario.racks);
   for (const Fault& fault : scenario.faults) text += "\nfault: " + describe(fault);
   return text;

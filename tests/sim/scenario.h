@@ -106,6 +106,12 @@ struct Scenario {
         0;  // each of: refused, lost, doubled, misdirected, altered, cut short, late
   } datagrams;
 
+  struct AgentDatagrams {
+    bool are_blocked = false;  // all of them, by a firewall
+    int mishap_percent = 0;    // each of: lost, doubled, altered, late, played back
+    std::size_t socket_capacity = 0;
+  } agent_datagrams;
+
   // Most jobs have no bottleneck. The others stand in two racks, whose link is congested for a
   // time.
   struct Racks {

@@ -137,10 +137,11 @@ void OutcomeCheck::on_job_started() {
 void OutcomeCheck::on_failure(const JobFailure& failure) {
   SIM_EXPECT(fatal_at_, "P6: the job failed without a fatal fault: {}", failure.cause);
   SIM_EXPECT(failure.exit_code != 0 && !failure.cause.empty(), "P6: the failure says nothing");
-  // A second fault that silences a link may keep the failure from a machine, which then declares
-  // one of its own.
+  // A second fault that silences a link, or loses many packets, may keep the failure from a
+  // machine, which then declares one of its own.
   const auto silences = [](const Fault& fault) {
-    return fault.is_fatal() || fault.is_outage() || fault.kind == Fault::Kind::kStall;
+    return fault.is_fatal() || fault.is_outage() || fault.kind == Fault::Kind::kStall ||
+           fault.kind == Fault::Kind::kCongestion;
   };
   SIM_EXPECT(!lost_rank_ || !must_fail_ ||
                  std::ranges::count_if(world_.scenario.faults, silences) > 1 ||

@@ -27,8 +27,8 @@ class Network::Interface final : public Wire {
   std::size_t write(ConnectionId connection, std::span<const ConstBytes> pieces) override {
     return network_.write(connection, pieces);
   }
-  SendProgress send_progress(ConnectionId connection) override {
-    return network_.send_progress(connection);
+  void send_datagram(NodeId peer, ConstBytes bytes) override {
+    network_.datagrams_.send(node_, peer, bytes);
   }
   void close(ConnectionId connection) override {
     network_.discard_backlog(connection);
@@ -49,6 +49,7 @@ Network::Network(World& world)
       timeline_(world.timeline),
       scenario_(world.scenario),
       random_(world.random.fork()),
+      datagrams_(world),
       sockets_(1),
       cuts_(scenario_.job.shape.nodes * scenario_.job.shape.nodes) {
   sockets_[0].open = false;
@@ -176,6 +177,7 @@ std::size_t Network::write(ConnectionId id, std::span<const ConstBytes> pieces) 
     overheard_.insert(overheard_.end(), bytes.begin(), bytes.end());
   }
   transmit(socket.peer, std::move(bytes));
+  peer.arriving.back().packet_bytes = offered;
   return taken;
 }
 
@@ -194,18 +196,9 @@ void Network::transmit(ConnectionId to, ByteString bytes) {
   socket.arriving.push_back({due, std::move(bytes)});
 }
 
-SendProgress Network::send_progress(ConnectionId id) {
-  SIM_EXPECT(sockets_[id].open, "a question about connection {}, which is closed", id);
-  const Socket& peer = sockets_[sockets_[id].peer];
-  const bool is_late =
-      !peer.arriving.empty() && timeline_.now() >= peer.arriving.front().due + kFirstRetransmission;
-  return {.bytes_across = peer.arrived,
-          .is_resending = peer.flow ? peer.flow->is_resending() : is_late};
-}
-
 bool Network::is_in_black_hole(const Socket& socket) const {
   return black_hole_ == std::pair(socket.peer_node, socket.node) &&
-         timeline_.now() < black_hole_until_ && socket.arriving.front().bytes.size() > kLargePacket;
+         timeline_.now() < black_hole_until_ && socket.arriving.front().packet_bytes > kLargePacket;
 }
 
 void Network::arrive(ConnectionId id) {
@@ -229,7 +222,6 @@ void Network::arrive(ConnectionId id) {
       segment.bytes[random_.below(segment.bytes.size())] ^= std::byte(1 << random_.below(8));
     }
     socket.readable.insert(socket.readable.end(), segment.bytes.begin(), segment.bytes.end());
-    socket.arrived += segment.bytes.size();
     raise(id, segment.bytes.empty() ? &Socket::ended : nullptr);
     socket.arriving.pop_front();
   }
@@ -243,7 +235,6 @@ void Network::arrive_across(ConnectionId id, std::size_t bytes) {
     const ConstBytes rest = ConstBytes(segment.bytes).subspan(segment.bytes_across);
     const ConstBytes part = rest.first(std::min(bytes, rest.size()));
     socket.readable.insert(socket.readable.end(), part.begin(), part.end());
-    socket.arrived += part.size();
     segment.bytes_across += part.size();
     bytes -= std::max<std::size_t>(part.size(), 1);
     raise(id, part.empty() ? &Socket::ended : nullptr);
@@ -310,7 +301,16 @@ void Network::close_all(NodeId node) {
 void Network::poll(NodeId node, LinkSet& links, Time now) {
   std::vector<ConnectionId> ready = std::exchange(interfaces_[node]->ready, {});
   random_.shuffle(ready);
-  for (ConnectionId id : ready) dispatch(id, links, now);
+  const auto read_datagrams = [&](std::size_t events_left) {
+    while (const auto datagram = datagrams_.read_ahead_of(node, events_left)) {
+      links.on_datagram(*datagram, now);
+    }
+  };
+  for (std::size_t index = 0; index < ready.size(); ++index) {
+    read_datagrams(ready.size() - index);
+    dispatch(ready[index], links, now);
+  }
+  read_datagrams(0);
 }
 
 void Network::dispatch(ConnectionId id, LinkSet& links, Time now) {

@@ -10,6 +10,7 @@
 #include "protocol/agent/connection/connection_broker.h"
 #include "protocol/agent/link/link_set.h"
 #include "scenario.h"
+#include "world/agent_datagrams.h"
 #include "world/tcp_flow.h"
 
 namespace sluice::sim {
@@ -22,7 +23,7 @@ class Network {
   ~Network();
 
   Wire& wire(NodeId node);
-  // Hands a machine's waiting events to its links.
+  // Hands a machine's waiting events and datagrams to its links, in any order.
   void poll(NodeId node, LinkSet& links, Time now);
   // The agent's process has ended, and its kernel closes its sockets.
   void close_all(NodeId node);
@@ -55,6 +56,9 @@ class Network {
     Instant due;
     ByteString bytes;                           // empty: the end of the stream
     std::optional<std::uint64_t> stops_before;  // of its machine, if it is a rank's data
+    // The whole write's, even if the socket took less. Real sockets hold more than one packet, so
+    // a long write does not trickle through a black hole in short pieces.
+    std::size_t packet_bytes = 0;
     Instant written_at{};
     std::size_t bytes_across = 0;  // between racks, it arrives bit by bit
   };
@@ -70,7 +74,6 @@ class Network {
     std::unique_ptr<TcpFlow> flow;  // what carries them, if they cross the bottleneck
     ByteString readable;
     std::size_t buffered = 0;  // arriving and readable
-    std::uint64_t arrived = 0;
     Instant stalled_until{};
     bool corrupt_next = false;
     bool writer_waits = false;
@@ -89,7 +92,6 @@ class Network {
   void send_syn_across(ConnectionId id, Duration retry_after);
   void answer_syn(ConnectionId id, Duration round_trip);
   std::size_t write(ConnectionId id, std::span<const ConstBytes> pieces);
-  SendProgress send_progress(ConnectionId id);
   void close(ConnectionId id);
   void discard_backlog(ConnectionId id);
   void reset_soon(ConnectionId id);
@@ -111,6 +113,7 @@ class Network {
   Timeline& timeline_;
   const Scenario& scenario_;
   Random random_;
+  AgentDatagrams datagrams_;
   std::vector<std::unique_ptr<Interface>> interfaces_;
   std::deque<Socket> sockets_;  // by ConnectionId
   std::vector<Instant> cuts_;

@@ -29,7 +29,6 @@ class TcpFlow {
 
   std::size_t backlog_bytes() const { return written_ - acknowledged_; }
   Duration round_trip() const { return round_trip_; }
-  bool is_resending() const { return timeouts_ > 0; }
 
  private:
   using Number = std::uint64_t;  // of a segment

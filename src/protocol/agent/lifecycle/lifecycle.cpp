@@ -8,8 +8,9 @@
 namespace sluice {
 namespace {
 
-// A neighbour that misses the failure declares one itself when this machine falls silent.
-constexpr Duration kFailureLinger = std::chrono::seconds(1);
+// Time for a handshake on a congested path. A neighbour that misses the failure all the same
+// declares one itself when this machine falls silent.
+constexpr Duration kFailureLinger = std::chrono::seconds(4);
 
 }  // namespace
 
@@ -40,16 +41,12 @@ void Lifecycle::on_link_up(NodeId peer) {
 
 void Lifecycle::on_link_lost(NodeId peer, std::string_view what_happened, bool recovery_is_idle,
                              Time now) {
-  const bool had_failure = failure_.has_value();
   // Once all ranks have finalized, machines leave, and only the tree still has work to do. But
   // none leaves while a recovery is unfinished here, and that may be waiting for any link.
   const bool in_tree = peer == tree_.parent() || std::ranges::count(tree_.children(), peer) > 0;
   if (stages_.current() <= Stage::kFinalize || in_tree || !recovery_is_idle) {
     fail(fmt::format("{} {}", name_of(peer), what_happened), 1, now);
   }
-  // The peer has been told of the failure too, since it may still hear us. We do not stay for its
-  // answer, unless the job had failed before: then the link was lost to our own pause.
-  if (!had_failure) links_up_.erase(peer);
 }
 
 void Lifecycle::on_rank_exited(RankId rank, std::int32_t exit_code, std::string_view how,
@@ -114,9 +111,13 @@ void Lifecycle::adopt(JobFailure failure, Time now) {
 }
 
 void Lifecycle::send_failure(NodeId peer) {
-  RecordWriter(links_, config_.self)
-      .send(peer, RecordKind::kJobFailure, FailureBody{failure_->declared_by, failure_->exit_code},
-            std::as_bytes(std::span(failure_->cause)));
+  const ConstBytes cause = std::as_bytes(std::span(failure_->cause));
+  const auto body_bytes = static_cast<std::uint32_t>(sizeof(FailureBody) + cause.size());
+  RecordBytes record;
+  put_value(record, RecordHeader{RecordKind::kJobFailure, body_bytes, config_.self, peer});
+  put_value(record, FailureBody{failure_->declared_by, failure_->exit_code});
+  record.insert(record.end(), cause.begin(), cause.end());
+  links_.append_last_words(peer, record);
 }
 
 void Lifecycle::watch_self(Time now) {

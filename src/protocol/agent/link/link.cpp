@@ -1,63 +1,114 @@
-// A link's life: its connections, its redials, its rests, and the judgement that its peer is lost.
 #include "protocol/agent/link/link.h"
 
 #include <fmt/format.h>
 
 #include "base/mark.h"
+#include "protocol/agent/link/timers.h"
 #include "protocol/common/start_timeout.h"
 
 namespace sluice::link {
-namespace {
 
-using namespace std::chrono_literals;
-
-// From then on the connection is suspect: TCP's back-off may keep it silent long after a cut heals.
-constexpr Duration kOverdueAfter = 1s;
-constexpr Duration kUrgentBeforeLimit = 2s;
-// An idle link has missed a keep-alive. That is never held against the peer, but a new connection
-// keeps the path in use, and spares the link's next record a wait for the old one.
-constexpr Duration kIdleOverdueAfter = kKeepAliveInterval + 3s;
-
-// A machine listens from before the job's start until its agent ends, so a slow network does not
-// explain refusals. A firewall's may pass, and get as long as any other fault.
-constexpr Duration kRefusalLimit = kDefaultSilenceLimit;
-// Near its deadline, a start dials as a running job does.
-constexpr Duration kUrgentBeforeStartDeadline = 11s;
-
-// A path that passes handshakes but no data (one that drops large packets, say) is a cut too. But a
-// peer that is short of processor time looks the same, if each connection is replaced before its
-// turn to use it. So after a few fruitless reconnects, one connection is left alone for long.
-constexpr int kHopelessReconnects = 3;
-constexpr Duration kLastChanceOverdueAfter = 10s;
-constexpr Duration kHopelessAfter = 15s;  // with a pause before it, still within 30 s
-
-// Unless it is stuck on its first bytes: then the path is at fault, no progress is lost with it,
-// and TCP's back-off would outlast the fault by seconds. Once any short fault must be over it is
-// left alone after all, because some kernels try shorter packets after 3 to 5 s.
-constexpr Duration kStuckCheckInterval = 500ms;
-constexpr Duration kStuckChecksLast = 9500ms;
-constexpr std::size_t kProgressBytes = kKiB;
-
-// On a slow path one frame takes long, and until its tag has come, its bytes may be anybody's. So
-// the peer must meanwhile prove that it is there, by answering a dial. The bytes alone put the
-// failure off only for as long as it takes to ask and be answered.
-constexpr Duration kProofWantedAfter = 2s;
-constexpr Duration kBenefitOfTheDoubt = 5s;
-
-}  // namespace
+using enum Link::State;
 
 Link::Link(Context& context, NodeId peer)
     : context_(context),
       peer_(peer),
-      dialer_(context.connections, context.trial_dials, context.config.self, peer),
-      outgoing_(context.buffers, context.config.counter_origin) {}
+      stream_(context, peer),
+      health_(context),
+      dialer_(context.connections, context.config.self, peer) {}
 
-void Link::open(LinkWatch watch) {
-  if (!std::exchange(is_open_, true)) wake();
-  if (watch == LinkWatch::kAlways && watch_ != watch) {
-    watch_ = watch;
-    must_speak_ = true;  // the peer learns it from the frame's flags
+// The states.
+
+Link::State Link::next_state(Time now) const {
+  if (!is_up()) return may_dial() ? kCalling : kQueued;
+  if (now >= rest_due()) return kResting;
+  if (!stream_.connection()) return state_ == kResting ? kResting : kDisconnected;
+  if (now >= last_words_due() || (health_.is_stuck() && !is_lost_)) return kStuck;
+  return now >= health_.doubt_from() && !is_lost_ ? kInDoubt : kConnected;
+}
+
+void Link::enter(State next, Time now) {
+  if (next == state_) return;
+  const auto is_awake = [](State state) { return state != kClosed && state != kResting; };
+  context_.links_awake += is_awake(next) - is_awake(state_);
+  context_.counters.links = std::max(context_.counters.links, context_.links_awake);
+  state_ = next;
+
+  // A machine that has records to send dials at once. If not, its peer may have some.
+  if (next == kCalling && stream_.is_delivered()) dialer_.give_way(now);
+  if (next == kResting) {
+    SLUICE_MARK("link: rested");
+    if (stream_.connection()) drop_connection(now);
   }
+  if (next == kResting || next == kConnected) dialer_.stop(now);
+  if (next == kStuck) SLUICE_MARK("link: a new connection would do better");
+}
+
+void Link::check_invariants() const {
+  const Connection* connection = stream_.connection();
+  SLUICE_CHECK(is_up() == (state_ >= kConnected));
+  SLUICE_CHECK((connection != nullptr) == (state_ >= kConnected && state_ <= kStuck));
+  SLUICE_CHECK(!connection || (connection->link == this && connection->session));
+  SLUICE_CHECK(!dialer_.is_dialing() || (state_ > kQueued && state_ != kConnected));
+  SLUICE_CHECK(context_.links_pinging >= is_pinging_ && (!is_pinging_ || is_up()));
+}
+
+void Link::advance(Time now) {
+  if (state_ == kClosed) return;
+  health_.await(awaits(), stream_.watch(), now);
+  judge(now);
+  // A peer that asks may only have been kept waiting by us. Our frame then saves its connection.
+  if (std::exchange(was_asked_, false)) stream_.hurry_acknowledgement();
+  stream_.flush(now);
+  enter(next_state(now), now);
+  // At the end of the turn, so that the receipt covers all that the turn has read.
+  if (std::exchange(owes_pong_, false)) {
+    send_ping({.kind = Ping::kPong, .sent = peers_last_ping_, .receipt = stream_.receipt()});
+  }
+  const bool pings = ping_due() != kNever;
+  context_.links_pinging += pings - std::exchange(is_pinging_, pings);
+  if (now >= ping_due()) send_ping({.sent = last_ping_ = now});
+  if (now >= dial_due()) dialer_.dial(health_.round_trip(), now).link = this;
+  check_invariants();
+}
+
+Time Link::deadline() const {
+  if (state_ == kClosed) return kNever;
+  const Time doubt = state_ == kConnected && !is_lost_ ? health_.doubt_from() : kNever;
+  const Time last_words = state_ == kConnected || state_ == kInDoubt ? last_words_due() : kNever;
+  return std::min(
+      {doubt, last_words, rest_due(), ping_due(), dial_due(), loss_due(), stream_.deadline()});
+}
+
+Awaits Link::awaits() const {
+  if (!is_up()) return Awaits::kHeartbeats;
+  if (!stream_.is_delivered()) return Awaits::kReceipts;
+  return stream_.watch() == LinkWatch::kAlways ? Awaits::kHeartbeats : Awaits::kKeepAlives;
+}
+
+// Opening and resting.
+
+void Link::open(LinkWatch watch, Need need, Time now) {
+  if (watch == LinkWatch::kAlways) stream_.watch_always();
+  set_need(need, now);
+  if (state_ != kClosed) return;
+  health_.await(awaits(), watch, now);  // the machine may be paused before its first turn
+  enter(kQueued, now);
+}
+
+void Link::set_need(Need need, Time now) {
+  if (need_ == Need::kForGood) return;
+  need_ = need;
+  last_used_ = now;
+}
+
+bool Link::needs_connection() const {
+  return need_ >= Need::kForNow || awaits() != Awaits::kKeepAlives;
+}
+
+Time Link::rest_due() const {
+  const bool is_done = need_ == Need::kOver && !needs_connection() && stream_.is_quiet();
+  return is_done && state_ != kResting ? last_used_ + context_.config.rest_after : kNever;
 }
 
 bool Link::allow_first_dial(Time now) {
@@ -67,17 +118,102 @@ bool Link::allow_first_dial(Time now) {
 }
 
 std::optional<Duration> Link::time_awaited(Time now) const {
-  if (!is_open_) return std::nullopt;
+  if (state_ == kClosed) return std::nullopt;
   if (!is_up()) return now - std::min(now, first_dial_);
-  if (now < silence_.reaches(kStartNoticeInterval)) return std::nullopt;
-  return silence_.length(now);
+  if (now < health_.silence().reaches(kStartNoticeInterval)) return std::nullopt;
+  return health_.silence().length(now);
 }
 
-// What the peer was forgiven during the start does not count against it afterwards.
-void Link::on_job_started(Time now) {
-  if (silence_.is_counting()) silence_.restart(now);
-  unproven_ = {};
-  fruitless_reconnects_ = 0;
+// Asking.
+
+// Haste is worth its packets only while a silence can end the job.
+Time Link::urgent_from() const {
+  if (!is_up() || health_.is_idle()) return kNever;
+  return context_.patient_until - kDefaultSilenceLimit;
+}
+
+Duration Link::ping_interval() const {
+  const Duration share = context_.links_pinging * kPingIntervalForEachLink;
+  return std::max(share,
+                  std::clamp(health_.round_trip() / 2, kShortestPingInterval, kShortestMoment));
+}
+
+Time Link::ping_due() const {
+  if (state_ <= kConnected || is_lost_) return kNever;
+  return std::max({urgent_from(), health_.doubt_from(), last_ping_ + ping_interval()});
+}
+
+void Link::send_ping(Ping ping) {
+  ping.from = context_.config.self;
+  ping.sign({context_.config.key, context_.incarnation, *peer_incarnation_});
+  context_.wire.send_datagram(peer_, std::as_bytes(std::span(&ping, 1)));
+}
+
+void Link::on_ping(const Ping& ping, Time now) {
+  if (!is_up() ||
+      !ping.is_signed_by({context_.config.key, *peer_incarnation_, context_.incarnation})) {
+    return;
+  }
+  if (ping.kind == Ping::kPing) {
+    // A machine whose job has failed does not keep its peer waiting for it.
+    owes_pong_ |= ping.sent > peers_last_ping_ && last_words_.empty();
+    was_asked_ |= owes_pong_;
+    peers_last_ping_ = std::max(peers_last_ping_, ping.sent);
+    return;
+  }
+  // One pong voids all earlier pings, so nobody can save pongs up to hide a death.
+  if (ping.sent <= pongs_count_after_ || ping.sent > now) return;
+  pongs_count_after_ = now;
+  dialer_.hurry();
+  // It vouches for a connection that is slow, never for one that cannot be made.
+  if (stream_.connection()) on_answer(ping.receipt, now - ping.sent, now);
+}
+
+void Link::on_answer(Receipt receipt, Duration round_trip, Time now) {
+  SLUICE_MARK("link: a peer in doubt answered");
+  health_.on_answer(round_trip, now);
+  if (stream_.on_receipt(receipt)) health_.on_moved(now);
+  health_.await(awaits(), stream_.watch(), now);
+}
+
+// Dialling.
+
+Time Link::dial_due() const {
+  const Time doubt = health_.doubt_from();
+  Time wanted = Time::min();
+  switch (state_) {
+    case kClosed:
+    case kQueued:
+    case kConnected:
+      return kNever;
+    case kInDoubt:
+      wanted = doubt +
+               std::clamp(kPingsBeforeDialling * ping_interval(), kShortestMoment, kLongestMoment);
+      break;
+    case kDisconnected:
+      if (health_.is_idle()) wanted = doubt;
+      break;
+    case kCalling:
+    case kStuck:
+    case kResting:
+      break;
+  }
+  if (is_lost_) wanted = last_words_due();
+  if (!needs_connection() || (health_.is_idle() && context_.closing)) return kNever;
+  const Time hurried = std::max(urgent_from(), dialer_.next_dial());
+  return std::max(wanted, std::min(hurried, dialer_.next_unhurried_dial()));
+}
+
+void Link::set_last_words(ConstBytes record, Time now) {
+  last_words_.assign(record.begin(), record.end());
+  last_words_said_ = now;
+}
+
+// The news of a failure must not wait behind a backlog, so it opens one new connection after
+// another.
+Time Link::last_words_due() const {
+  if (last_words_.empty() || stream_.is_delivered()) return kNever;
+  return last_words_said_ + kShortestMoment;
 }
 
 void Link::on_dial_refused(Time now) {
@@ -90,31 +226,23 @@ bool Link::recognises(const Greeting& from_peer) const {
 }
 
 // If the peer dials only because this machine was slow, what is overdue reaches it ahead of the
-// welcome, and the old connection stays.
+// welcome.
 bool Link::on_hello(const Greeting& hello, Time now) {
   if (!dialer_.on_hello(hello, !is_up(), now)) return false;
   has_found_path_ = true;
-  if (unheard_.is_counting()) unheard_.restart(now);  // the peer is seeing to the connection
-  if (connection_) {
-    if (acknowledgement_due_ != kNever) must_speak_ = true;
-    flush(now);
+  if (stream_.connection()) {
+    health_.on_hello(stream_.on_receipt(hello.receipt), now);
+    was_asked_ = true;
+    stream_.hurry_acknowledgement();
+    stream_.flush(now);
   }
   return true;
 }
 
-bool Link::has_working_connection(Time now) const {
-  return connection_ && now < overdue_from() && !(was_stuck_ && is_stuck());
-}
-
-void Link::on_needless_welcome(Time now) {
-  if (unproven_.is_counting()) unproven_.restart(now);
-}
-
-void Link::on_authentic(Time now) {
-  silence_.restart(now);
-  unheard_.restart(now);
-  unproven_ = {};
-  refused_since_ = kNever;
+bool Link::on_welcome(const Connection& connection, Time now) {
+  if (!stream_.connection()) return true;
+  on_answer(connection.transcript.welcome.receipt, now - connection.said_hello, now);
+  return next_state(now) == kStuck;
 }
 
 bool Link::prefers(const Connection& connection) const {
@@ -122,99 +250,109 @@ bool Link::prefers(const Connection& connection) const {
 }
 
 void Link::adopt(Connection& connection, const Greeting& from_peer, Time now) {
-  if (connection_) {
+  if (stream_.connection()) {
     SLUICE_MARK("link: connection replaced");
     drop_connection(now);
   }
-  dialer_.on_handshake(now - (connection.expires - kHandshakeLimit));
   dialer_.forget(connection);
   dialer_.stop(now);
-  has_found_path_ = true;
-  connection_ = &connection;
   const bool dials_crossed = connection.transcript.hello.generation == generation_of(precedence_);
   precedence_ = precedence_of(connection.transcript.hello);
-  on_authentic(now);
-  was_stuck_ = false;
-  next_stuck_check_ = now + kStuckCheckInterval;
-  must_speak_ = true;  // the last acknowledgement may have gone down with the old connection
+  const bool comes_up = !is_up() || state_ == kResting;
+  if (state_ == kResting) SLUICE_MARK("link: woke from its rest");
+  if (!comes_up && !dials_crossed) ++context_.counters.reconnects;
+  if (!is_up()) stream_.expect_first(from_peer.counter_origin);
 
-  last_used_ = now;
-  const bool was_resting = is_resting_;
-  if (was_resting) wake();
-  if (is_up()) {
-    if (was_resting) {
-      SLUICE_MARK("link: woke from its rest");
-      return context_.listener.on_link_up(peer_);
-    }
-    if (!dials_crossed) ++context_.counters.reconnects;
-    has_reconnected_ = true;
-    count_fruitless_reconnect(now);
-    return;
-  }
-  open(LinkWatch::kWhileInUse);
   peer_incarnation_ = from_peer.incarnation;
-  next_expected_ = from_peer.counter_origin;
-  context_.listener.on_link_up(peer_);
+  has_found_path_ = true;
+  refused_since_ = kNever;
+  last_used_ = now;
+  stream_.attach(connection, last_words_, now);
+  last_words_said_ = now;
+  health_.on_heard(now);
+  health_.on_new_connection(now);
+  enter(kConnected, now);
+  if (comes_up) context_.listener.on_link_up(peer_);
 }
 
-// The end that only waits for heartbeats gives the link up too, since word of a failure cannot
-// cross such a path.
-void Link::count_fruitless_reconnect(Time now) {
-  if (is_delivered() && watch_ != LinkWatch::kAlways) return;
-  if (is_last_chance()) return;
-  if (fruitless_reconnects_++ == 0) {
-    first_fruitless_reconnect_ = now;
-  } else if (now >= last_chance_.reaches(kLastChanceOverdueAfter - kHeartbeatInterval)) {
-    // The peer has counted more of them, and has given the last chance already.
-    fruitless_reconnects_ = kHopelessReconnects;
-    return;
+// The connection.
+
+void Link::on_bytes(ConstBytes bytes, Time now) {
+  const bool awaits_receipts = awaits() == Awaits::kReceipts;
+  const Stream::News news = stream_.on_bytes(bytes, now);
+  if (news.peer_is_alive || news.ours_have_moved) {
+    health_.on_frame(now);
+    refused_since_ = kNever;
   }
-  last_chance_.restart(now);
-}
+  if (news.ours_have_moved || !awaits_receipts) health_.on_moved(now);
+  if (news.lets_ours_go) health_.on_new_connection(now);
+  health_.on_bytes(news.had_frame, now);
+  if (news.had_records) last_used_ = now;
 
-bool Link::is_last_chance() const { return fruitless_reconnects_ >= kHopelessReconnects; }
-
-// A deadline of its own: once the other end has given up, no further reconnect will come.
-Time Link::hopeless_due() const {
-  if (is_lost_ || !is_last_chance()) return kNever;
-  return start_deadline_or(
-      std::max(first_fruitless_reconnect_ + kHopelessAfter, last_chance_.reaches(silence_limit())));
-}
-
-bool Link::is_stuck() const {
-  if (!connection_ || !is_last_chance()) return false;
-  if (connection_->session->reader.unfinished_bytes() >= kProgressBytes) return false;
-  const SendProgress send_progress = context_.wire.send_progress(connection_->id);
-  return send_progress.is_resending && send_progress.bytes_across < kProgressBytes;
-}
-
-Time Link::stuck_check_due() const {
-  if (is_lost_ || !connection_ || !is_last_chance()) return kNever;
-  const bool is_over = next_stuck_check_ > first_fruitless_reconnect_ + kStuckChecksLast;
-  return is_over ? kNever : next_stuck_check_;
+  if (news.breaks_protocol) {
+    drop_connection(now);
+    lose("broke the link protocol", now);
+  } else if (news.is_corrupt) {
+    SLUICE_MARK("link: corrupt frame");
+    ++context_.counters.corrupt_frames;
+    drop_connection(now);
+  }
 }
 
 void Link::drop_connection(Time now) {
-  Connection& connection = *connection_;
+  Connection& connection = *stream_.connection();
   on_gone(connection, now);
   context_.connections.close(connection);
 }
 
 void Link::on_gone(Connection& connection, Time now) {
-  if (&connection != connection_) return dialer_.forget(connection);
-  connection_ = nullptr;
-  outgoing_.rewind();
+  if (&connection != stream_.connection()) return dialer_.forget(connection);
+  stream_.detach();
   dialer_.give_way(now);
 }
 
+// Losing.
+
+// A link that is opened after the start is only a short cut, and nothing waits for it. And a failed
+// start should name a peer that was tried, not one whose turn never came.
+Time Link::first_contact_due() const {
+  return context_.is_starting && may_dial() ? context_.patient_until : kNever;
+}
+
+// A machine listens from before the job's start until its agent ends, so a slow network does not
+// explain refusals. A firewall's may pass, and get as long as any other fault.
+Time Link::refusals_due() const {
+  const bool counts = context_.is_starting && refused_since_ != kNever;
+  return counts ? refused_since_ + kDefaultSilenceLimit : kNever;
+}
+
+Time Link::loss_due() const {
+  if (is_lost_) return kNever;
+  if (!is_up()) return std::min(refusals_due(), first_contact_due());
+  return std::min({refusals_due(), health_.too_silent_at(), health_.too_stalled_at()});
+}
+
+void Link::judge(Time now) {
+  if (now < loss_due()) return;
+  const auto lose_after = [&](std::string_view what_happened, Duration length) {
+    lose(fmt::format("{} for {:.1f} s", what_happened, in_seconds(length)), now);
+  };
+  if (now >= refusals_due()) {
+    SLUICE_MARK("link: lost to refusals at the start");
+    lose_after("refused connections", now - refused_since_);
+  } else if (now >= health_.too_stalled_at()) {
+    SLUICE_MARK("link: lost to a path that carries no data");
+    lose_after("took no data", health_.stall().length(now));
+  } else {
+    SLUICE_MARK("link: lost to silence");
+    lose_after(is_up() ? "was silent" : "could not be reached", health_.silence().length(now));
+  }
+}
+
 void Link::on_own_pause(Duration length, Time now) {
-  silence_.excuse(length);
-  unheard_.excuse(length);
-  unproven_.excuse(length);
-  last_chance_.excuse(length);
+  health_.on_own_pause(length);
   // The peer has given us up, unless it was stopped as well. The outcome must not depend on that.
-  if (watch_ == LinkWatch::kAlways && is_up() &&
-      length >= context_.config.silence_limit.with_slack()) {
+  if (stream_.watch() == LinkWatch::kAlways && is_up() && length >= context_.silence_limit()) {
     SLUICE_MARK("link: lost to our own pause");
     lose(fmt::format("was out of reach while this machine stood still for {:.1f} s",
                      in_seconds(length)),
@@ -222,133 +360,8 @@ void Link::on_own_pause(Duration length, Time now) {
   }
 }
 
-void Link::advance(Time now) {
-  if (!is_open_) return;
-  if (last_sent_ == kNever) {
-    last_sent_ = now;
-    if (is_delivered()) dialer_.give_way(now);  // but never keep records waiting
-  }
-  silence_.expect(watch_ == LinkWatch::kAlways || !is_up() || !is_delivered(), now);
-  if (!silence_.is_counting()) unproven_ = {};
-  if (now >= hopeless_due()) {
-    SLUICE_MARK("link: lost to hopeless reconnects");
-    lose(fmt::format("accepted connections but no data for {:.1f} s",
-                     in_seconds(now - first_fruitless_reconnect_)),
-         now);
-  }
-  if (now >= refusals_end_start()) {
-    SLUICE_MARK("link: lost to refusals at the start");
-    lose(fmt::format("refused connections for {:.1f} s", in_seconds(now - refused_since_)), now);
-  }
-  if (now >= loss_due()) {
-    SLUICE_MARK("link: lost to silence");
-    lose(fmt::format("{} for {:.1f} s", is_up() ? "was silent" : "could not be reached",
-                     in_seconds((unproven_.is_counting() ? unproven_ : silence_).length(now))),
-         now);
-  }
-  if (was_stuck_ || now >= stuck_check_due()) {
-    was_stuck_ = is_stuck();
-    if (was_stuck_) SLUICE_MARK("link: last chance stuck on its first bytes");
-    next_stuck_check_ = now + kStuckCheckInterval;
-  }
-  if (now >= rest_due()) rest(now);
-  if (now >= dial_due()) {
-    dialer_.dial(now).link = this;
-  } else if (dialer_.is_dialing() && has_working_connection(now) && !wants_proof()) {
-    SLUICE_MARK("link: overdue connection spoke again");
-    dialer_.stop(now);
-  }
-  flush(now);
-}
-
-Time Link::deadline() const {
-  if (!is_open_) return kNever;
-  return std::min({loss_due(), refusals_end_start(), hopeless_due(), stuck_check_due(), dial_due(),
-                   rest_due(), empty_frame_due()});
-}
-
-// Whichever is later.
-Time Link::start_deadline_or(Time due) const {
-  return std::max(due, context_.start_deadline.value_or(due));
-}
-
-Time Link::loss_due() const {
-  if (is_lost_) return kNever;
-  // A link that is opened after the start is only a short cut, and nothing waits for it. And a
-  // failed start should name a peer that was tried, not one whose turn never came.
-  if (!is_up()) return may_dial() ? context_.start_deadline.value_or(kNever) : kNever;
-  const Duration limit = silence_limit();
-  return start_deadline_or(
-      std::min(silence_.reaches(limit), unproven_.reaches(limit + kBenefitOfTheDoubt)));
-}
-
-Time Link::refusals_end_start() const {
-  const bool counts = context_.start_deadline && refused_since_ != kNever && !is_lost_;
-  return counts ? refused_since_ + kRefusalLimit : kNever;
-}
-
-bool Link::wants_proof() const {
-  return unproven_.is_counting() && silence_.reaches({}) >= unproven_.reaches(kProofWantedAfter);
-}
-
-Time Link::overdue_from() const {
-  return std::min(silence_.reaches(is_last_chance() ? kLastChanceOverdueAfter : kOverdueAfter),
-                  unheard_.reaches(kIdleOverdueAfter));
-}
-
-Time Link::dial_due() const {
-  if (is_lost_ || !may_dial() || !needs_connection()) return kNever;
-  const bool is_idle = !silence_.is_counting();
-  if (is_idle && context_.closing) return kNever;
-  const bool wants_one_now = (!is_idle || is_resting_) && (!connection_ || was_stuck_);
-  const Time wanted = wants_one_now ? Time::min() : overdue_from();
-  const Time unhurried = dialer_.next_unhurried_dial();
-  const Time due = std::max(wanted, std::min(unhurried, urgent_dial_due()));
-  return wants_proof() ? std::min(due, unhurried) : due;
-}
-
-// Many dials are worth their cost only if the silence is about to end the job.
-Time Link::urgent_dial_due() const {
-  if (!is_up() || !silence_.is_counting()) return kNever;
-  const Time due = dialer_.next_dial(loss_due() - kUrgentBeforeLimit);
-  if (!context_.start_deadline) return due;
-  return std::max(due, *context_.start_deadline - kUrgentBeforeStartDeadline);
-}
-
-// The link stops dialling but goes on working, so that a peer that comes back is told of the
-// failure.
 void Link::lose(std::string_view what_happened, Time now) {
   if (!std::exchange(is_lost_, true)) context_.listener.on_link_lost(peer_, what_happened, now);
-}
-
-void Link::set_need(Need need, Time now) {
-  if (need_ == Need::kForGood) return;
-  need_ = need;
-  last_used_ = now;
-}
-
-bool Link::needs_connection() const {
-  return need_ >= Need::kForNow || watch_ == LinkWatch::kAlways || !is_delivered();
-}
-
-Time Link::rest_due() const {
-  // The peer would send that frame again from its start, and on a slow path never get further.
-  if (connection_ && connection_->session->reader.unfinished_bytes() > 0) return kNever;
-  const bool is_done = need_ == Need::kOver && !needs_connection() && unacknowledged_bytes_ == 0;
-  return is_done && !is_resting_ ? last_used_ + context_.config.rest_after : kNever;
-}
-
-void Link::rest(Time now) {
-  SLUICE_MARK("link: rested");
-  if (connection_) drop_connection(now);
-  dialer_.stop(now);
-  is_resting_ = true;
-  --context_.links_awake;
-}
-
-void Link::wake() {
-  is_resting_ = false;
-  context_.counters.links = std::max(context_.counters.links, ++context_.links_awake);
 }
 
 }  // namespace sluice::link

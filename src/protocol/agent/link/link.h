@@ -1,6 +1,5 @@
-// The stream of records to and from one peer, over whichever connection is current. It numbers and
-// acknowledges frames, dials when it needs a connection, and decides when the peer has been silent
-// for too long.
+// The link to one peer. It acts on what its Health makes of its Stream: it pings, dials, rests, or
+// reports that the peer is lost.
 //
 // Only the link layer calls it; link_set.h has the contract with the layers above. After any call
 // that changes a Link, its advance() must be called before the machine next waits.
@@ -9,29 +8,11 @@
 #include <optional>
 
 #include "protocol/agent/link/connecting/dialer.h"
-#include "protocol/agent/link/framing/replay_buffer.h"
-#include "protocol/agent/link/link_set.h"
-#include "protocol/agent/link/silence.h"
+#include "protocol/agent/link/health.h"
+#include "protocol/agent/link/ping.h"
+#include "protocol/agent/link/stream.h"
 
 namespace sluice::link {
-
-// Some networks forget a path that is not used for half a minute, and are slow to find it again.
-inline constexpr Duration kKeepAliveInterval = std::chrono::seconds(12);
-
-// What all links of a machine share.
-struct Context {
-  const LinkConfig config;
-  Wire& wire;
-  LinkListener& listener;
-  BufferPool buffers{};
-  ConnectionTable connections{wire};
-  TrialDialBudget trial_dials{};
-  LinkCounters counters{};
-  LinkGuests* guests = nullptr;
-  std::optional<Time> start_deadline{};  // only while the job is starting
-  std::uint64_t links_awake = 0;
-  bool closing = false;
-};
 
 // Why this machine has a link.
 enum class Need : std::uint8_t {
@@ -43,120 +24,108 @@ enum class Need : std::uint8_t {
 
 class Link {
  public:
+  // Link::next_state() has all the transitions.
+  enum class State : std::uint8_t {
+    kClosed,        // neither end has opened it
+    kQueued,        // it waits for its turn to dial: see first_dials.h
+    kCalling,       // it dials, and has never had a connection
+    kConnected,     // all is well
+    kInDoubt,       // it has waited in vain, and asks its peer why
+    kStuck,         // a new connection would do better; it keeps the old one until then
+    kDisconnected,  // its connection has broken
+    kResting,       // it was no longer needed, and has closed its connection
+  };
+
   Link(Context& context, NodeId peer);
 
   // From above.
-  void open(LinkWatch watch);
+  void open(LinkWatch watch, Need need, Time now);
   void set_need(Need need, Time now);
-  bool is_resting() const { return is_resting_; }
-  // From its opening, not from its first turn, before which the machine may be paused.
-  void await_first_contact(Time since) {
-    if (!is_up()) silence_.expect(true, since);
-  }
-  Bytes append(std::size_t record_bytes) { return outgoing_.append(record_bytes); }
+  Bytes append(std::size_t record_bytes) { return stream_.append(record_bytes); }
+  void set_last_words(ConstBytes record, Time now);
   NodeId peer() const { return peer_; }
-  bool is_open() const { return is_open_; }
+  State state() const { return state_; }
   bool is_up() const { return peer_incarnation_.has_value(); }
-  bool is_delivered() const { return outgoing_.is_delivered(); }
-  bool is_written() const {
-    return !connection_ || (!connection_->blocked && unacknowledged_bytes_ == 0);
-  }
+  const Stream& stream() const { return stream_; }
 
-  // The first contact. A link does not dial until it is allowed to, or its peer has called.
-  // Returns whether that sets the link looking for a path.
+  // The first contact. Returns whether that sets the link looking for a path.
   bool allow_first_dial(Time now);
   bool has_found_path() const { return has_found_path_; }
   // For how long this link has held up the job's start, if it does.
   std::optional<Duration> time_awaited(Time now) const;
-  void on_job_started(Time now);
 
   // From handshakes.
   void on_dial_answered() { has_found_path_ = true; }
   void on_dial_refused(Time now);
   bool recognises(const Greeting& from_peer) const;
   bool on_hello(const Greeting& hello, Time now);
-  bool has_connection() const { return connection_ != nullptr; }
-  bool has_working_connection(Time now) const;
-  // The peer has answered a dial, although the link keeps the connection that it has.
-  void on_needless_welcome(Time now);
+  // Returns whether the link wants that connection. If not, the welcome has served as a pong.
+  bool on_welcome(const Connection& connection, Time now);
   bool prefers(const Connection& connection) const;
   void adopt(Connection& connection, const Greeting& from_peer, Time now);
 
-  // From connections.
+  // From the wire.
   void on_bytes(ConstBytes bytes, Time now);
+  void on_writable() { stream_.on_writable(); }
   void on_gone(Connection& connection, Time now);  // before the table forgets it
+  void on_ping(const Ping& ping, Time now);
 
   void on_own_pause(Duration length, Time now);
   void advance(Time now);
   Time deadline() const;
 
  private:
-  // link_traffic.cpp
-  bool on_frame(const FrameHeader& header, ConstBytes records, Time now);
-  void owe_acknowledgement(std::size_t bytes, Time now);
-  void flush(Time now);
-  bool write_some(Time now);
-  void seal(Bytes frame, Time now);
-  Time empty_frame_due() const;
+  State next_state(Time now) const;
+  void enter(State next, Time now);
+  void check_invariants() const;
 
-  // link.cpp. A link that is no longer needed rests: it closes its connection, and keeps only its
-  // numbering.
-  bool needs_connection() const;
-  Time rest_due() const;
-  void rest(Time now);
-  void wake();
-
-  void on_authentic(Time now);
+  Awaits awaits() const;
+  void on_answer(Receipt receipt, Duration round_trip, Time now);
+  void send_ping(Ping ping);
+  Duration ping_interval() const;
   void drop_connection(Time now);
-  Duration silence_limit() const { return context_.config.silence_limit.with_slack(); }
+  bool needs_connection() const;
   bool may_dial() const { return has_found_path_ || first_dial_ != kNever; }
-  Time start_deadline_or(Time due) const;
-  Time loss_due() const;
-  Time refusals_end_start() const;
-  Time overdue_from() const;
-  bool wants_proof() const;
-  Time dial_due() const;
-  Time urgent_dial_due() const;
-  void count_fruitless_reconnect(Time now);
-  bool is_last_chance() const;
-  Time hopeless_due() const;
-  bool is_stuck() const;
-  Time stuck_check_due() const;
+  void judge(Time now);
   void lose(std::string_view what_happened, Time now);
+
+  // When each thing is next to be done, or kNever.
+  Time urgent_from() const;
+  Time ping_due() const;
+  Time dial_due() const;
+  Time rest_due() const;
+  Time last_words_due() const;
+  Time first_contact_due() const;
+  Time refusals_due() const;
+  Time loss_due() const;
 
   Context& context_;
   const NodeId peer_;
-  bool is_open_ = false;
+  State state_ = State::kClosed;
+  // It has been reported, and the link asks no more. But it goes on working, so that a peer that
+  // comes back is told of the failure.
   bool is_lost_ = false;
   Need need_ = Need::kPeers;
   Time last_used_{};
-  bool is_resting_ = false;  // until it has a connection again
-  LinkWatch watch_ = LinkWatch::kWhileInUse;
-  std::optional<std::uint64_t> peer_incarnation_;
+  Stream stream_;
+  Health health_;
 
-  Connection* connection_ = nullptr;
-  std::uint64_t precedence_ = 0;  // of the last connection adopted
   Dialer dialer_;
+  std::optional<std::uint64_t> peer_incarnation_;
+  std::uint64_t precedence_ = 0;  // of the last connection adopted
   Time first_dial_ = kNever;
   bool has_found_path_ = false;  // something has come from the peer's machine
-  Time refused_since_ = kNever;  // in a starting job
-  Silence unheard_;              // as the next, but counted on an idle link too
-  Silence silence_;
-  Silence unproven_;  // the silence as it would be without the bytes of an unfinished frame
-  int fruitless_reconnects_ = 0;  // since the peer last gave what was awaited
-  Time first_fruitless_reconnect_;
-  Silence last_chance_;  // since the latest of them, or the one given the long wait
-  Time next_stuck_check_ = kNever;
-  bool was_stuck_ = false;  // the connection, at the last check
+  Time refused_since_ = kNever;
 
-  ReplayBuffer outgoing_;
-  Time last_sent_ = kNever;
-  bool must_speak_ = false;  // a frame is due at once, even an empty one
+  std::vector<std::byte> last_words_;  // none until the job has failed
+  Time last_words_said_{};
 
-  std::uint64_t next_expected_ = 0;
-  std::size_t unacknowledged_bytes_ = 0;
-  Time acknowledgement_due_ = kNever;
-  bool has_reconnected_ = false;  // and no records have come since
+  bool is_pinging_ = false;
+  Time last_ping_{};
+  Time pongs_count_after_{};  // only those that answer a later ping are news
+  Time peers_last_ping_ = Time::min();
+  bool owes_pong_ = false;
+  bool was_asked_ = false;  // in this turn, by a ping or a hello
 };
 
 }  // namespace sluice::link

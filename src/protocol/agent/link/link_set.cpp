@@ -44,9 +44,7 @@ struct LinkSet::Parts {
   void open(NodeId peer, LinkWatch watch, link::Need need) {
     SLUICE_CHECK(peer >= 0 && peer < context.config.nodes && peer != context.config.self);
     link::Link& link = links.touch(peer);
-    link.open(watch);
-    link.set_need(need, last_seen);
-    link.await_first_contact(last_seen);
+    link.open(watch, need, last_seen);
     if (!link.has_found_path()) first_dials.enqueue(peer, watch);
   }
 
@@ -71,16 +69,21 @@ LinkSet::LinkSet(const LinkConfig& config, Wire& wire, LinkListener& listener, T
 LinkSet::~LinkSet() = default;
 
 void LinkSet::begin_start(Time deadline) {
-  parts_->context.start_deadline = deadline;
+  parts_->context.is_starting = true;
+  parts_->context.patient_until = deadline;
   parts_->links.touch_all([](link::Link&) {});
 }
 
+// A silence that the start has forgiven gets the usual limit from now, but no more than it had
+// left.
 void LinkSet::end_start(Time now) {
-  parts_->context.start_deadline.reset();
-  parts_->links.touch_all([&](link::Link& link) { link.on_job_started(now); });
+  link::Context& context = parts_->context;
+  context.is_starting = false;
+  context.patient_until = std::min(context.patient_until, now + context.silence_limit());
+  parts_->links.touch_all([](link::Link&) {});
 }
 
-bool LinkSet::is_starting() const { return parts_->context.start_deadline.has_value(); }
+bool LinkSet::is_starting() const { return parts_->context.is_starting; }
 
 std::vector<AwaitedLink> LinkSet::awaited(Time now) const {
   std::vector<AwaitedLink> awaited;
@@ -103,7 +106,7 @@ void LinkSet::release(NodeId peer) {
 }
 
 bool LinkSet::is_ready(NodeId peer) const {
-  return is_up(peer) && !parts_->links.find(peer)->is_resting();
+  return is_up(peer) && parts_->links.find(peer)->state() != link::Link::State::kResting;
 }
 
 bool LinkSet::is_up(NodeId peer) const {
@@ -113,22 +116,33 @@ bool LinkSet::is_up(NodeId peer) const {
 
 Bytes LinkSet::append(NodeId peer, std::size_t record_bytes) {
   link::Link& link = parts_->links.touch(peer);
-  SLUICE_CHECK(link.is_open() && record_bytes > 0 && record_bytes <= kMaxRecordBytes);
+  SLUICE_CHECK(link.state() != link::Link::State::kClosed && record_bytes > 0 &&
+               record_bytes <= kMaxRecordBytes);
   return link.append(record_bytes);
 }
 
 bool LinkSet::is_delivered(NodeId peer) const {
   const link::Link* link = parts_->links.find(peer);
-  return !link || link->is_delivered();
+  return !link || link->stream().is_delivered();
 }
 
 bool LinkSet::is_written(NodeId peer) const {
   const link::Link* link = parts_->links.find(peer);
-  return !link || link->is_written();
+  return !link || link->stream().is_written();
 }
 
 void LinkSet::begin_closing() {
   if (!std::exchange(parts_->context.closing, true)) parts_->links.touch_all([](link::Link&) {});
+}
+
+void LinkSet::append_last_words(NodeId peer, ConstBytes record) {
+  std::ranges::copy(record, append(peer, record.size()).begin());
+  parts_->links.touch(peer).set_last_words(record, parts_->last_seen);
+}
+
+bool LinkSet::is_backed_up(NodeId peer) const {
+  const link::Link* link = parts_->links.find(peer);
+  return link && link->stream().is_backed_up();
 }
 
 void LinkSet::share_port_with(LinkGuests& guests) { parts_->context.guests = &guests; }
@@ -140,7 +154,7 @@ void LinkSet::on_accepted(ConnectionId id, Time now) {
 
 void LinkSet::on_connected(ConnectionId id, Time now) {
   if (Connection* connection = parts_->on_event(id, now)) {
-    parts_->handshaker.on_connected(*connection);
+    parts_->handshaker.on_connected(*connection, now);
   } else if (LinkGuests* guests = parts_->context.guests) {
     guests->on_connected(id);
   }
@@ -159,8 +173,7 @@ void LinkSet::on_writable(ConnectionId id, Time now) {
   if (!connection && parts_->context.guests) parts_->context.guests->on_writable(id);
   if (!connection) return;
   if (!is_established(*connection)) return parts_->handshaker.on_writable(*connection);
-  connection->blocked = false;
-  parts_->links.touch(connection->link->peer());
+  parts_->links.touch(connection->link->peer()).on_writable();
 }
 
 void LinkSet::on_closed(ConnectionId id, Time now) {
@@ -175,6 +188,12 @@ void LinkSet::on_refused(ConnectionId id, Time now) {
   const Connection* connection = parts_->on_event(id, now);
   if (connection && connection->link) connection->link->on_dial_refused(now);
   on_closed(id, now);
+}
+
+void LinkSet::on_datagram(ConstBytes datagram, Time now) {
+  parts_->observe(now);
+  const std::optional<link::Ping> ping = link::Ping::parse(datagram);
+  if (ping && parts_->links.find(ping->from)) parts_->links.touch(ping->from).on_ping(*ping, now);
 }
 
 Bytes LinkSet::place_for_next_bytes(ConnectionId id) {

@@ -1,7 +1,7 @@
 // One machine's links to its neighbours. A TCP connection can be reset, stall or be called by a
 // stranger, and the layers above should not have to care. So a link is a stream of records that is
 // authenticated, ordered and delivered exactly once, over as many connections as it takes. It keeps
-// each record until the peer has acknowledged it, and sends it again on the next connection.
+// each record until the peer has acknowledged it, and goes on with it on the next connection.
 // docs/links.md has the details.
 //
 // It has two callers, on one thread. From above, the Machine opens links and appends records, and
@@ -83,6 +83,11 @@ class LinkSet {
   bool is_written(NodeId peer) const;
   // The job is ending: from now on, acknowledge at once.
   void begin_closing();
+  // Appends the record that tells of the job's failure. If the link does not deliver it soon, it
+  // also goes ahead of the backlog, on a new connection: the one exception to "once and in order".
+  void append_last_words(NodeId peer, ConstBytes record);
+  // Whether the connection has refused bytes, so that a record would have to queue here.
+  bool is_backed_up(NodeId peer) const;
 
   // The events of connections that are not the links' own go to them.
   void share_port_with(LinkGuests& guests);
@@ -95,6 +100,7 @@ class LinkSet {
   void on_closed(ConnectionId connection, Time now);
   // In place of on_closed(), for a dial that found nothing listening at the peer's port.
   void on_refused(ConnectionId connection, Time now);
+  void on_datagram(ConstBytes datagram, Time now);
   // Optional, and often empty. Bytes that are read to here before on_bytes() need not be copied.
   Bytes place_for_next_bytes(ConnectionId connection);
   // Mostly there is no limit. If there is, further bytes must stay in the connection.

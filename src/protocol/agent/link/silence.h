@@ -1,14 +1,17 @@
-// How long a peer has been silent while something was expected of it.
+// How long something has been expected in vain, not counting time for which there is an excuse.
 #pragma once
 
 #include <algorithm>
 
-#include "protocol/common/liveness.h"
+#include "base/types.h"
 
 namespace sluice::link {
 
 class Silence {
  public:
+  // The cap keeps excuses that come again and again from putting the failure off for ever.
+  explicit Silence(Duration most_excused) : most_excused_(most_excused) {}
+
   void expect(bool expecting, Time now) {
     if (!expecting) {
       since_ = kNever;
@@ -21,19 +24,17 @@ class Silence {
     excused_ = {};
   }
 
-  // This machine was not listening for so long. The cap keeps a machine that stalls again and again
-  // from putting the failure off for ever.
-  void excuse(Duration own_pause) {
-    excused_ = std::min(excused_ + own_pause, kDefaultSilenceLimit);
-  }
+  void excuse(Duration length) { excused_ = std::min(excused_ + length, most_excused_); }
 
   bool is_counting() const { return since_ != kNever; }
+  Time since() const { return since_; }
   Time reaches(Duration length) const {
     return is_counting() ? since_ + excused_ + length : kNever;
   }
   Duration length(Time now) const { return now - since_; }
 
  private:
+  Duration most_excused_;
   Time since_ = kNever;
   Duration excused_{};
 };

@@ -8,13 +8,6 @@
 
 namespace sluice {
 
-// What the transport knows of the bytes written to a connection. A peer that is only short of
-// processor time causes no resending, since its kernel answers for it.
-struct SendProgress {
-  std::uint64_t bytes_across = 0;
-  bool is_resending = false;  // the next ones have gone unanswered, and it waits ever longer
-};
-
 // Byte streams that may be reset, stall, be corrupted or come from strangers.
 // No call here calls back into the links.
 class Wire {
@@ -24,7 +17,9 @@ class Wire {
   virtual ConnectionId dial(NodeId peer) = 0;
   // Returns how much was taken. After a short write, LinkSet::on_writable follows.
   virtual std::size_t write(ConnectionId connection, std::span<const ConstBytes> pieces) = 0;
-  virtual SendProgress send_progress(ConnectionId connection) = 0;
+  // It reaches the peer's LinkSet::on_datagram once, late, twice or never. Links work on a wire
+  // that carries none, at the price of more dials.
+  virtual void send_datagram(NodeId /*peer*/, ConstBytes /*datagram*/) {}
   // Frames that are not across yet may be dropped.
   virtual void close(ConnectionId connection) = 0;
   virtual void fill_random(Bytes out) = 0;
@@ -53,8 +48,8 @@ class LinkListener {
   virtual void on_records(NodeId peer, ConstBytes records, Time now) = 0;
   // The first time that the link is authenticated, and again after each rest.
   virtual void on_link_up(NodeId peer) = 0;
-  // The peer has been silent past the limit. Reported once. The text follows the peer's name, as
-  // in "was silent for 10.9 s".
+  // The peer has been silent, or has taken no data, past the limit. Reported once. The text follows
+  // the peer's name, as in "was silent for 10.9 s".
   virtual void on_link_lost(NodeId peer, std::string_view what_happened, Time now) = 0;
 };
 

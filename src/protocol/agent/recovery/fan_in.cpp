@@ -11,7 +11,7 @@ FanIn::FanIn(const JobSettings& job, const RecoveryLimits& limits, NodeId self, 
       which_(which),
       tree_(job, self, which),
       superior_(tree_.is_root() ? other_root : tree_.parent()),
-      writer_(links, self),
+      links_(links),
       children_(tree_.child_count()),
       subtree_(job.shape.nodes) {}
 
@@ -44,11 +44,17 @@ bool FanIn::gather(const Evidence& own) {
   return is_final;
 }
 
+// Updates that queued would be out of date when they came, and would hold up the resume behind
+// them.
+Time FanIn::deadline() const {
+  return has_news_ && !links_.is_backed_up(superior_) ? due_ : kNever;
+}
+
 bool FanIn::advance(const Evidence& own, Time now) {
   const bool is_final = gather(own);
   if (has_sent_final_ || superior_ == self_) has_news_ = false;
   const bool is_alert = superior_epoch_ < epoch_ && !subtree_.overflowed.empty();
-  if (!has_news_ || !(is_final || is_alert || now >= due_)) return false;
+  if (!has_news_ || !(is_final || is_alert || now >= deadline())) return false;
 
   has_news_ = false;
   if (now >= due_) due_ = now + limits_.update_interval;
@@ -58,8 +64,9 @@ bool FanIn::advance(const Evidence& own, Time now) {
   if (sizeof(RecordHeader) + sizeof(DrainReport::Body) + tail.size() > kMaxRecordBytes)
     return false;
   if (!is_final && !is_alert) SLUICE_MARK("recovery: a report went up before it was final");
-  writer_.send(superior_, RecordKind::kDrainReport,
-               DrainReport::Body{epoch_, static_cast<std::uint32_t>(which_), is_final}, tail);
+  RecordWriter(links_, self_)
+      .send(superior_, RecordKind::kDrainReport,
+            DrainReport::Body{epoch_, static_cast<std::uint32_t>(which_), is_final}, tail);
   on_superior_stopped(epoch_);
   has_sent_final_ = is_final;
   return true;

@@ -49,7 +49,7 @@ class FanIn {
   // Returns whether it has sent a report.
   bool advance(const Evidence& own, Time now);
   const Evidence& subtree() const { return subtree_; }
-  Time deadline() const { return has_news_ ? due_ : kNever; }
+  Time deadline() const;
 
  private:
   bool gather(const Evidence& own);
@@ -59,7 +59,7 @@ class FanIn {
   Tree::Which which_;
   Tree tree_;
   NodeId superior_;
-  RecordWriter writer_;
+  LinkSet& links_;
   std::vector<std::optional<DrainReport>> children_;
   std::uint64_t superior_epoch_ = 0;  // the latest in which it is known to have stopped
 

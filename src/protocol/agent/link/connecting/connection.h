@@ -13,7 +13,7 @@ namespace sluice::link {
 
 class Link;
 
-// Room for a handshake message or two, and no more: all the buffer that a stranger ever gets.
+// Room for a handshake message, and no more: all the buffer that a stranger ever gets.
 class ShortQueue {
  public:
   ConstBytes bytes() const { return ConstBytes(bytes_).first(size_); }
@@ -30,7 +30,7 @@ class ShortQueue {
   }
 
  private:
-  std::array<std::byte, sizeof(Greeting) + kFrameOverhead> bytes_;
+  std::array<std::byte, sizeof(Greeting)> bytes_;
   std::size_t size_ = 0;
 };
 
@@ -52,13 +52,13 @@ struct Connection {
   Stage stage = Stage::kDialing;
   Link* link = nullptr;   // null before the hello, and in a dial that is no longer wanted
   bool in_lobby = false;  // it may be anybody's
-  bool blocked = false;   // until the wire is writable again
   Time expires = kNever;
+  Time said_hello = kNever;
   ListHook<Connection> unfinished;
 
   Transcript transcript;
-  ShortQueue incoming;  // part of a handshake message
-  ShortQueue outgoing;  // a handshake message or an empty frame; goes before any other frame
+  ShortQueue incoming;               // part of a handshake message
+  ShortQueue outgoing;               // the same
   std::unique_ptr<Session> session;  // once established
 };
 

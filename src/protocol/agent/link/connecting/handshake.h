@@ -4,6 +4,7 @@
 
 #include <array>
 
+#include "protocol/agent/link/framing/frame.h"
 #include "protocol/common/crypto/frame_mac.h"
 #include "protocol/common/job_settings.h"
 
@@ -18,7 +19,8 @@ struct Greeting {
   std::uint64_t generation = 0;
   std::uint64_t incarnation = 0;  // drawn once by each agent
   std::uint64_t counter_origin = 0;
-  std::array<std::byte, 24> nonce{};
+  Receipt receipt{};  // so a handshake also does the work of a ping and its pong
+  std::array<std::byte, 16> nonce{};
   Key tag{};
 };
 static_assert(sizeof(Greeting) == 96);

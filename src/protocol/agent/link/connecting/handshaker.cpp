@@ -22,10 +22,6 @@ Message take(ShortQueue& queue) {
 
 }  // namespace
 
-Handshaker::Handshaker(Context& context, LinkTable& links) : context_(context), links_(links) {
-  context.wire.fill_random(std::as_writable_bytes(std::span(&incarnation_, 1)));
-}
-
 void Handshaker::on_accepted(ConnectionId id, Time now) {
   if (context_.connections.lobby_is_full()) {
     SLUICE_MARK("link: lobby full");
@@ -34,9 +30,11 @@ void Handshaker::on_accepted(ConnectionId id, Time now) {
   context_.connections.admit_to_lobby(id, now);
 }
 
-void Handshaker::on_connected(Connection& connection) {
+void Handshaker::on_connected(Connection& connection, Time now) {
   SLUICE_CHECK(connection.stage == Stage::kDialing);
   connection.stage = Stage::kAwaitingWelcome;
+  connection.said_hello = now;
+  if (connection.link) connection.transcript.hello.receipt = connection.link->stream().receipt();
   sign(connection.transcript, connection.transcript.hello, Purpose::kHello);
   send(connection, bytes_of(connection.transcript.hello));
   if (connection.link) {
@@ -104,6 +102,7 @@ Handshaker::Outcome Handshaker::on_hello(Connection& connection, Time now) {
   connection.stage = Stage::kAwaitingProof;
   transcript.welcome.to = hello.from;
   transcript.welcome.generation = hello.generation;
+  transcript.welcome.receipt = link.stream().receipt();
   sign(transcript, transcript.welcome, Purpose::kWelcome);
   send(connection, bytes_of(transcript.welcome));
   return Outcome::kGoesOn;
@@ -120,7 +119,7 @@ Handshaker::Outcome Handshaker::on_welcome(Connection& connection, Time now) {
   connection.stage = Stage::kWelcomed;
   // The old connection may hold frames that this turn has yet to read, and closing it would lose
   // them. The peer would send them again, but only if it is still awake.
-  if (links_.touch(connection.link->peer()).has_connection()) {
+  if (links_.touch(connection.link->peer()).stream().connection()) {
     welcomed_.push_back(connection.id);
   } else {
     prove(connection, now);
@@ -132,17 +131,16 @@ void Handshaker::answer_welcomes(Time now) {
   for (const ConnectionId id : std::exchange(welcomed_, {})) {
     Connection* const connection = context_.connections.find(id);
     if (!connection || connection->stage != Stage::kWelcomed) continue;
-    if (connection->link->has_working_connection(now)) {
-      SLUICE_MARK("link: a slow peer spoke just ahead of its welcome");
-      connection->link->on_needless_welcome(now);
-      drop(*connection, false, now);
-    } else {
+    if (links_.touch(connection->link->peer()).on_welcome(*connection, now)) {
       prove(*connection, now);
+    } else {
+      SLUICE_MARK("link: a welcome showed that the old connection would do");
+      drop(*connection, false, now);
     }
   }
 }
 
-// The link writes the proof, together with its first frames.
+// The link writes the proof, together with its first frame.
 void Handshaker::prove(Connection& connection, Time now) {
   connection.outgoing.push(connection.transcript.derive(context_.config.key, Purpose::kProof));
   establish(connection, now);
@@ -179,7 +177,7 @@ void Handshaker::establish(Connection& connection, Time now) {
 
 void Handshaker::sign(Transcript& transcript, Greeting& own, Purpose purpose) {
   own.from = context_.config.self;
-  own.incarnation = incarnation_;
+  own.incarnation = context_.incarnation;
   own.counter_origin = context_.config.counter_origin;
   context_.wire.fill_random(own.nonce);
   own.tag = transcript.derive(context_.config.key, purpose);

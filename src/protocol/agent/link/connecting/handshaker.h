@@ -9,17 +9,17 @@ namespace sluice::link {
 
 class Handshaker {
  public:
-  Handshaker(Context& context, LinkTable& links);
+  Handshaker(Context& context, LinkTable& links) : context_(context), links_(links) {}
 
   void on_accepted(ConnectionId id, Time now);
-  void on_connected(Connection& connection);
+  void on_connected(Connection& connection, Time now);
   // Takes the handshake's part off the front of `bytes`. False if it was dropped, or is a guest's.
   bool on_bytes(Connection& connection, ConstBytes& bytes, Time now);
   void on_writable(Connection& connection);
   void on_closed(Connection& connection, Time now);
 
   bool drop_oldest_stranger(Time now);
-  // Once the turn has read all connections: replaces an old one only if it has stayed silent.
+  // Once the turn has read all connections: replaces an old one only if it is still stuck.
   void answer_welcomes(Time now);
   void expire(Time now);
   Time deadline() const;
@@ -39,7 +39,6 @@ class Handshaker {
 
   Context& context_;
   LinkTable& links_;
-  std::uint64_t incarnation_ = 0;
   std::vector<ConnectionId> welcomed_;
 };
 

@@ -11,16 +11,28 @@ namespace sluice::link {
 
 static_assert(std::endian::native == std::endian::little, "the wire format is little-endian");
 
-inline constexpr std::uint64_t kWantsHeartbeats = 1;
+// The flags of a frame.
+inline constexpr std::uint32_t kWantsHeartbeats = 1;
+inline constexpr std::uint32_t kHearsNothing = 2;  // nothing has reached its sender for a while
+inline constexpr std::uint32_t kResumes = 4;       // it omits what an earlier connection carried
+inline constexpr std::uint32_t kLastWords = 8;     // it has no number, and overtakes all others
+inline constexpr std::uint32_t kMoreFollows = 16;  // its sender has a backlog, and holds it back
 
 struct FrameHeader {
   std::uint32_t record_bytes = 0;  // 0 in a frame that only acknowledges; those have no number
   std::uint32_t length_check = 0;  // ~record_bytes, so that nobody waits for a corrupted length
   std::uint64_t number = 0;
-  std::uint64_t acknowledged = 0;  // the next number that the sender of this frame expects
-  std::uint64_t flags = 0;
+  std::uint64_t acknowledged = 0;     // the next number that the sender of this frame expects
+  std::uint32_t partly_received = 0;  // bytes of that frame's records that have reached it
+  std::uint32_t flags = 0;
 };
 static_assert(sizeof(FrameHeader) == 32);
+
+// How much of a link's stream has reached the machine that says so.
+struct Receipt {
+  std::uint32_t frames = 0;           // wraps around
+  std::uint32_t partly_received = 0;  // bytes of the next one's records
+};
 
 inline constexpr std::size_t kFrameOverhead = sizeof(FrameHeader) + kTagBytes;
 inline constexpr std::size_t kMaxFrameBytes = 264 * kKiB;  // four of the largest records fit

@@ -2,11 +2,18 @@
 
 #include <algorithm>
 
+#include "base/mark.h"
+
 namespace sluice::link {
+
+std::size_t PartialFrame::record_bytes_held() const {
+  if (!buffer || (header.flags & kLastWords)) return 0;
+  return std::min<std::size_t>(filled - sizeof header, header.record_bytes);
+}
 
 bool FrameReader::read(ConstBytes bytes, OnFrame on_frame) {
   while (!bytes.empty()) {
-    if (filled_ == 0 && bytes.size() >= sizeof(FrameHeader)) {
+    if (unfinished_.filled == 0 && !inherited_.buffer && bytes.size() >= sizeof(FrameHeader)) {
       const FrameHeader header = load_header(bytes.data());
       if (has_sound_length(header) && frame_bytes(header) <= bytes.size()) {
         if (!check_and_deliver(bytes.first(frame_bytes(header)), on_frame)) return false;
@@ -20,31 +27,47 @@ bool FrameReader::read(ConstBytes bytes, OnFrame on_frame) {
 }
 
 Bytes FrameReader::missing_part() {
-  return unfinished_ ? Bytes(unfinished_.get(), frame_bytes(header_)).subspan(filled_) : Bytes();
+  if (!unfinished_.buffer) return {};
+  return Bytes(unfinished_.buffer.get(), frame_bytes(unfinished_.header))
+      .subspan(unfinished_.filled);
 }
 
 bool FrameReader::continue_unfinished(ConstBytes& bytes, OnFrame on_frame) {
-  if (!unfinished_) {
-    fill(std::as_writable_bytes(std::span(&header_, 1)), bytes);
-    if (filled_ < sizeof header_) return true;
-    if (!has_sound_length(header_)) return false;
-    unfinished_ = pool_.take(frame_bytes(header_));
-    store_header(unfinished_.get(), header_);
+  if (!unfinished_.buffer) {
+    fill(std::as_writable_bytes(std::span(&unfinished_.header, 1)), bytes);
+    if (unfinished_.filled < sizeof(FrameHeader)) return true;
+    if (!begin_unfinished()) return false;
   }
-  const Bytes frame(unfinished_.get(), frame_bytes(header_));
+  const Bytes frame(unfinished_.buffer.get(), frame_bytes(unfinished_.header));
   fill(frame, bytes);
-  if (filled_ < frame.size()) return true;
+  if (unfinished_.filled < frame.size()) return true;
 
-  const BufferPool::Buffer finished = std::move(unfinished_);
-  filled_ = 0;
+  const PartialFrame finished = std::exchange(unfinished_, {});
   return check_and_deliver(frame, on_frame);
 }
 
+bool FrameReader::begin_unfinished() {
+  const FrameHeader& header = unfinished_.header;
+  if (!has_sound_length(header)) return false;
+  const bool is_numbered = header.record_bytes > 0 && !(header.flags & kLastWords);
+  PartialFrame kept = is_numbered ? std::exchange(inherited_, {}) : PartialFrame{};
+  if (header.flags & kResumes) {
+    if (!kept.buffer || kept.header.record_bytes != header.record_bytes) return false;
+    SLUICE_MARK("link: a frame went on where the last connection had left it");
+    unfinished_.filled += kept.record_bytes_held();
+    unfinished_.buffer = std::move(kept.buffer);
+  } else {
+    unfinished_.buffer = pool_.take(frame_bytes(header));
+  }
+  store_header(unfinished_.buffer.get(), header);
+  return true;
+}
+
 void FrameReader::fill(Bytes whole, ConstBytes& bytes) {
-  const std::size_t count = std::min(bytes.size(), whole.size() - filled_);
-  std::byte* place = whole.data() + filled_;
+  const std::size_t count = std::min(bytes.size(), whole.size() - unfinished_.filled);
+  std::byte* place = whole.data() + unfinished_.filled;
   if (place != bytes.data()) std::memcpy(place, bytes.data(), count);
-  filled_ += count;
+  unfinished_.filled += count;
   bytes = bytes.subspan(count);
 }
 

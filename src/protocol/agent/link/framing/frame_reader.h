@@ -7,6 +7,15 @@
 
 namespace sluice::link {
 
+// The start of a frame. Nothing in it has been checked yet.
+struct PartialFrame {
+  std::size_t record_bytes_held() const;
+
+  FrameHeader header;
+  BufferPool::Buffer buffer;  // taken once the header is whole
+  std::size_t filled = 0;
+};
+
 // Whole frames are checked and handed on where they lie. Only an unfinished one is copied.
 class FrameReader {
  public:
@@ -19,18 +28,23 @@ class FrameReader {
 
   // Where the rest of the unfinished frame belongs. Bytes that are read from there need no copy.
   Bytes missing_part();
-  std::size_t unfinished_bytes() const { return filled_; }
+
+  // A frame that the end of one connection cut short is finished on the next. Its tag there covers
+  // all of it, so the bytes that were kept are checked too.
+  const PartialFrame& partial_frame() const { return inherited_.buffer ? inherited_ : unfinished_; }
+  PartialFrame bequeath() { return std::move(inherited_.buffer ? inherited_ : unfinished_); }
+  void inherit(PartialFrame frame) { inherited_ = std::move(frame); }
 
  private:
   bool continue_unfinished(ConstBytes& bytes, OnFrame on_frame);
+  bool begin_unfinished();
   void fill(Bytes whole, ConstBytes& bytes);
   bool check_and_deliver(ConstBytes frame, OnFrame on_frame);
 
   BufferPool& pool_;
   FrameMac mac_;
-  FrameHeader header_;             // the unfinished frame's
-  BufferPool::Buffer unfinished_;  // taken once that header is whole
-  std::size_t filled_ = 0;
+  PartialFrame unfinished_;
+  PartialFrame inherited_;  // until the first numbered frame begins
 };
 
 }  // namespace sluice::link

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "base/check.h"
-#include "base/mark.h"
 #include "base/wrapping.h"
 
 namespace sluice::link {
@@ -79,6 +78,7 @@ void ReplayBuffer::on_written(std::size_t bytes) {
 
 bool ReplayBuffer::acknowledge(std::uint64_t next_expected) {
   const std::uint64_t end_of_closed = next_number_ - (open_frame_at_ ? 1 : 0);
+  if (precedes(next_expected, acknowledged_)) return true;
   if (next_expected - acknowledged_ > end_of_closed - acknowledged_) return false;
   acknowledged_ = next_expected;
   release_acknowledged();
@@ -88,11 +88,8 @@ bool ReplayBuffer::acknowledge(std::uint64_t next_expected) {
 void ReplayBuffer::release_acknowledged() {
   auto block = blocks_.begin();
   for (; block != blocks_.end() && !precedes(acknowledged_, block->end_number); ++block) {
-    // An earlier connection delivered these frames, but sealing gave them a place in this one.
-    if (block->written < block->sealed) {
-      SLUICE_MARK("link: acknowledged in the middle of its replay");
-      break;
-    }
+    // Sealing gave these frames a place in the connection, whatever the peer says of them.
+    if (block->written < block->sealed) break;
   }
   blocks_.erase(blocks_.begin(), block);
 }
@@ -109,6 +106,19 @@ void ReplayBuffer::rewind() {
     block.sealed = block.written = offset;
   }
   release_acknowledged();
+}
+
+ConstBytes ReplayBuffer::resume(std::size_t bytes_kept, FunctionRef<void(Bytes)> seal) {
+  if (bytes_kept == 0 || blocks_.empty()) return {};
+  Block& block = blocks_.front();
+  SLUICE_CHECK(!open_frame_at_ && block.written == block.sealed && block.sealed < block.used);
+  std::byte* frame = &block.buffer[block.sealed];
+  const FrameHeader header = load_header(frame);
+  if (bytes_kept > header.record_bytes) return {};
+  seal({frame, frame_bytes(header)});
+  block.sealed += frame_bytes(header);
+  block.written += sizeof header + bytes_kept;
+  return {frame, sizeof header};
 }
 
 }  // namespace sluice::link

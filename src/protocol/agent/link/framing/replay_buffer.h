@@ -28,10 +28,14 @@ class ReplayBuffer {
     return !blocks_.empty() && blocks_.back().written < blocks_.back().used;
   }
 
-  // False if the peer acknowledges a frame that it cannot have seen.
+  // False if the peer acknowledges a frame that it cannot have seen. Old news does nothing.
   bool acknowledge(std::uint64_t next_expected);
   // The connection is gone. The next one starts with the oldest unacknowledged frame.
   void rewind();
+  // After a rewind: the peer has kept so many bytes of that frame's records. Seals the frame, and
+  // returns its header for the caller to write; gather() goes on with the bytes that the peer
+  // lacks. Empty if there is nothing to omit.
+  ConstBytes resume(std::size_t bytes_kept, FunctionRef<void(Bytes frame)> seal);
 
  private:
   // Whole frames, back to back. written <= sealed <= used.

@@ -18,7 +18,6 @@ struct BrokerEnd final : Wire, RankSockets {
     written.at(id).insert(written.at(id).end(), pieces[0].begin(), pieces[0].end());
     return pieces[0].size();
   }
-  SendProgress send_progress(ConnectionId) override { return {}; }
   void close(ConnectionId id) override { SLUICE_CHECK(written.erase(id) == 1); }
   void fill_random(Bytes out) override {
     for (std::byte& byte : out) byte = static_cast<std::byte>(random());

@@ -26,7 +26,6 @@ class TestCluster {
     friend TestCluster;
     ConnectionId dial(NodeId peer) override;
     std::size_t write(ConnectionId connection, std::span<const ConstBytes> pieces) override;
-    SendProgress send_progress(ConnectionId) override { return {}; }
     void close(ConnectionId connection) override;
     void fill_random(Bytes out) override;
 

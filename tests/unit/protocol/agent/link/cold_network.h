@@ -23,7 +23,6 @@ class ColdNetwork {
 
     ConnectionId dial(NodeId peer) override;
     std::size_t write(ConnectionId id, std::span<const ConstBytes> pieces) override;
-    SendProgress send_progress(ConnectionId) override { return {}; }
     void close(ConnectionId id) override;
     void fill_random(Bytes out) override;
 

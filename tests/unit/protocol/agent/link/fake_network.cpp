@@ -34,9 +34,12 @@ std::size_t FakeNetwork::Host::write(ConnectionId id, std::span<const ConstBytes
   return taken;
 }
 
-SendProgress FakeNetwork::Host::send_progress(ConnectionId id) {
-  const End& end = network.ends_.at(id);
-  return {end.across, end.is_backing_off || network.now < end.resends_until};
+void FakeNetwork::Host::send_datagram(NodeId peer, ConstBytes datagram) {
+  ++datagrams;
+  Blob bytes(datagram.begin(), datagram.end());
+  if (network.tamper_with_datagram) network.tamper_with_datagram(self, bytes);
+  if (is_cut || !network.passes_datagrams) return;
+  network.datagrams_[peer].push_back({Event::Kind::kBytes, network.now + network.delay, bytes});
 }
 
 void FakeNetwork::Host::close(ConnectionId id) {
@@ -125,7 +128,6 @@ void FakeNetwork::send_across(ConnectionId from, Event event) {
   if (host(end.host).is_cut) end.is_backing_off = true;
   if (end.is_backing_off) return;
   hold_back_if_long(end, event);
-  if (now >= end.resends_until) end.across = end.written;
   post(from ^ 1, std::move(event));
 }
 
@@ -160,6 +162,13 @@ void FakeNetwork::deliver(ConnectionId id, const Event& event) {
 }
 
 void FakeNetwork::deliver_due_events() {
+  for (Host* machine : {a.get(), b.get()}) {
+    std::deque<Event>& waiting = datagrams_[machine->self];
+    for (; !machine->is_paused && !waiting.empty() && waiting.front().at <= now;
+         waiting.pop_front()) {
+      machine->links.on_datagram(waiting.front().bytes, now);
+    }
+  }
   const auto is_due = [&](const auto& entry) {
     const End& end = entry.second;
     return !host(end.host).is_paused && !end.events.empty() && end.events.front().at <= now;
@@ -180,7 +189,10 @@ Time FakeNetwork::next_event() {
     next = std::min(next, end.events.front().at);
   }
   for (Host* machine : {a.get(), b.get()}) {
-    if (!machine->is_paused) next = std::min(next, machine->links.deadline());
+    if (machine->is_paused) continue;
+    next = std::min(next, machine->links.deadline());
+    const std::deque<Event>& waiting = datagrams_[machine->self];
+    if (!waiting.empty()) next = std::min(next, waiting.front().at);
   }
   return next;
 }

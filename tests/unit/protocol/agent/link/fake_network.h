@@ -21,7 +21,7 @@ class FakeNetwork {
 
     ConnectionId dial(NodeId peer) override;
     std::size_t write(ConnectionId connection, std::span<const ConstBytes> pieces) override;
-    SendProgress send_progress(ConnectionId connection) override;
+    void send_datagram(NodeId peer, ConstBytes datagram) override;
     void close(ConnectionId connection) override;
     void fill_random(Bytes out) override;
 
@@ -42,6 +42,7 @@ class FakeNetwork {
     std::size_t spares_first_bytes = 0;
     std::size_t dials = 0;
     std::size_t writes = 0;
+    std::size_t datagrams = 0;
   };
 
   explicit FakeNetwork(std::uint64_t counter_origin = 0, unsigned seed = 1);
@@ -65,6 +66,9 @@ class FakeNetwork {
   bool reads_newest_first = false;  // of the connections that are ready together
   // Sees, and may change, each write. `position` is its place in that connection's stream.
   std::function<void(NodeId from, std::size_t position, Blob& bytes)> tamper;
+  bool passes_datagrams = true;
+  // Sees, and may change, each datagram.
+  std::function<void(NodeId from, Blob& bytes)> tamper_with_datagram;
   std::mt19937 random;
 
  private:
@@ -81,7 +85,6 @@ class FakeNetwork {
     std::deque<Event> events{};
     std::size_t written = 0;
     std::size_t in_flight = 0;
-    std::size_t across = 0;
     Time resends_until{};
     bool wants_writable = false;
     bool is_backing_off = false;  // like TCP after a cut, only worse: it never speaks again
@@ -96,6 +99,7 @@ class FakeNetwork {
   Time next_event();
 
   std::map<ConnectionId, End> ends_;
+  std::deque<Event> datagrams_[2];  // by receiver
   ConnectionId next_id_ = 2;
 
  public:

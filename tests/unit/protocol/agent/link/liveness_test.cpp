@@ -255,6 +255,35 @@ TEST(LinkLiveness, FirstContactHasALongerLimit) {
   EXPECT_EQ(network.a->records.losses.size(), 1u);
 }
 
+// Otherwise the limit at the end that hears would begin only when the other end has given up.
+TEST(LinkLiveness, HeartbeatsFromAPeerThatHearsNothingAreNoSignOfLife) {
+  FakeNetwork network;
+  for (auto* host : {network.a.get(), network.b.get()}) host->links.begin_start(network.now + 25s);
+  network.open_both(LinkWatch::kAlways);
+  network.run(100ms);
+  set_fault(network, Fault::kCutB, true);
+  network.run(25s);
+  EXPECT_EQ(network.a->records.losses.size(), 1u);
+  EXPECT_EQ(network.b->records.losses.size(), 1u);
+}
+
+// The frames that end a start may have waited in the network since before their sender died.
+TEST(LinkLiveness, OldFramesAndTheEndOfAStartDoNotPutOffItsDeadline) {
+  FakeNetwork network;
+  network.b->links.begin_start(network.now + 25s);
+  network.open_both(LinkWatch::kAlways);
+  network.run(100ms);
+  network.delay = 22s;
+  network.a->send(100);
+  network.run(0s);
+  network.a->is_paused = network.a->is_cut = true;
+  network.run(22s);
+  ASSERT_EQ(network.b->received(), 1u);
+  network.b->links.end_start(network.now);
+  network.run(3s);
+  EXPECT_EQ(network.b->records.losses.size(), 1u);
+}
+
 TEST(LinkLiveness, APathThatPassesOnlySmallPacketsIsFatal) {
   for (const LinkWatch watch : {LinkWatch::kAlways, LinkWatch::kWhileInUse}) {
     at_every_phase(watch, [](FakeNetwork& network) {
@@ -333,6 +362,23 @@ TEST(LinkLiveness, ASenderLeavesAStuckConnectionAloneForFiveSecondsBeforeGivingU
     expect_left_alone_for_5_s(LinkWatch::kWhileInUse, senders);
   }
   expect_left_alone_for_5_s(LinkWatch::kAlways, "ab");
+}
+
+TEST(LinkLiveness, NeitherAStartNorARaisedLimitPutsOffThoseFiveSeconds) {
+  for (const bool is_starting : {false, true}) {
+    FakeNetwork network;
+    LinkConfig config = FakeNetwork::config_of(0);
+    if (!is_starting) config.silence_limit.chosen = SilenceLimit::kOff;
+    network.restart(config);
+    if (is_starting) network.a->links.begin_start(network.now + 300s);
+    network.open_both(LinkWatch::kWhileInUse);
+    network.run(1s);
+    drop_long_writes(network, "a", 1h);
+    network.run(11s);
+    const std::uint64_t reconnects = network.a->links.counters().reconnects;
+    network.run(5s);
+    EXPECT_EQ(network.a->links.counters().reconnects, reconnects) << is_starting;
+  }
 }
 
 // On a path that loses much, a frame would never arrive if each stall made it start again.

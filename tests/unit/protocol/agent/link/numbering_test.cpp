@@ -44,6 +44,7 @@ TEST_F(LinkNumbering, AFrameAcknowledgedInTheMiddleOfItsReplayIsFinished) {
   peer.links.advance(peer.now);
   peer.connect();
   peer.write_limit = 100;
+  peer.say(peer.frame(0, 0, {}));  // its opening, for which the replay waits
   peer.links.advance(peer.now);
   say(0, 1);
   EXPECT_TRUE(peer.links.is_delivered(0));

@@ -12,6 +12,7 @@
 #include "protocol/agent/link/connecting/handshake.h"
 #include "protocol/agent/link/framing/frame.h"
 #include "protocol/agent/link/link_set.h"
+#include "protocol/agent/link/ping.h"
 
 namespace sluice::testing {
 
@@ -42,16 +43,18 @@ class ScriptedPeer : Wire, LinkListener {
   }
 
   // A whole handshake. Returns its three messages, in order.
-  Blob connect() {
+  Blob connect(link::Receipt receipt = {}) {
     link::Transcript transcript;
     transcript.hello = {.from = 0, .to = 1, .generation = generation_ += 1000};
     transcript.hello.counter_origin = origin_;
+    transcript.hello.receipt = receipt;
     transcript.hello.tag = transcript.derive(kKey, link::Purpose::kHello);
     connection = accept();
     const std::size_t limit = std::exchange(write_limit, SIZE_MAX);
     links.on_bytes(connection, bytes_of(transcript.hello), now);
     write_limit = limit;
     std::memcpy(&transcript.welcome, last_written.data(), sizeof transcript.welcome);
+    welcome = transcript.welcome;
     const link::Key proof = transcript.derive(kKey, link::Purpose::kProof);
     links.on_bytes(connection, proof, now);
     sealer_.emplace(transcript.derive(kKey, link::Purpose::kDialerFrames), origin_);
@@ -64,15 +67,22 @@ class ScriptedPeer : Wire, LinkListener {
 
   // `number` and `acknowledged` count from the origin.
   Blob frame(std::uint64_t number, std::uint64_t acknowledged, ConstBytes records,
-             std::uint64_t flags = 0) {
+             std::uint32_t flags = 0, std::uint32_t partly_received = 0) {
     link::FrameHeader header = link::header_for(records.size(), origin_ + number);
     header.acknowledged = origin_ + acknowledged;
     header.flags = flags;
+    header.partly_received = partly_received;
     Blob bytes(link::frame_bytes(header));
     link::store_header(bytes.data(), header);
     std::copy(records.begin(), records.end(), bytes.begin() + sizeof header);
     sealer_->seal(bytes);
     return bytes;
+  }
+
+  // After connect().
+  Blob datagram(link::Ping ping) const {
+    ping.sign({kKey, 0, welcome.incarnation});
+    return {bytes_of(ping).begin(), bytes_of(ping).end()};
   }
 
   void say(ConstBytes bytes) { links.on_bytes(connection, bytes, now); }
@@ -82,7 +92,10 @@ class ScriptedPeer : Wire, LinkListener {
   std::set<ConnectionId> open;
   std::set<ConnectionId> dialing;  // those of the open ones that machine 1 waits to see connected
   std::size_t write_limit = SIZE_MAX;
+  link::Greeting welcome;  // the last
   Blob last_written;
+  Blob last_datagram;
+  int pongs = 0;
   std::vector<Blob> delivered;
   int ups = 0;
   int losses = 0;
@@ -103,11 +116,14 @@ class ScriptedPeer : Wire, LinkListener {
     }
     return last_written.size();
   }
+  void send_datagram(NodeId, ConstBytes bytes) override {
+    last_datagram.assign(bytes.begin(), bytes.end());
+    pongs += link::Ping::parse(bytes).value().kind == link::Ping::kPong;
+  }
   void close(ConnectionId id) override {
     dialing.erase(id);
     SLUICE_CHECK(open.erase(id) == 1);
   }
-  SendProgress send_progress(ConnectionId) override { return {}; }
   void fill_random(Bytes out) override { std::memcpy(out.data(), &++draws_, sizeof draws_); }
 
   void on_records(NodeId, ConstBytes records, Time) override {

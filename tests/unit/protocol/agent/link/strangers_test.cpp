@@ -122,6 +122,80 @@ TEST_F(LinkStrangers, TrickledBytesCannotPutOffTheFailureForLong) {
   }
 }
 
+// Someone on the path holds back the pongs of a machine, and plays them once it is gone.
+TEST_F(LinkStrangers, SavedAlteredAndReflectedDatagramsCannotHideADeath) {
+  std::vector<Blob> saved;
+  tamper_with_datagram = [&](NodeId from, Blob& bytes) {
+    saved.push_back(bytes);
+    if (from == 0) bytes.clear();
+  };
+  delay = 2s;
+  run(5s);
+  tamper_with_datagram = nullptr;
+  ASSERT_GT(saved.size(), 50u);
+  delay = 1ms;
+  run(10s);
+  ASSERT_FALSE(lost_anything());
+
+  a->is_paused = a->is_cut = true;
+  for (int round = 0; round < 115; ++round) {
+    for (Blob datagram : saved) {
+      if (round % 2) datagram[random() % datagram.size()] ^= std::byte(1 << random() % 8);
+      b->links.on_datagram(datagram, now);
+    }
+    run(100ms);
+  }
+  EXPECT_EQ(b->records.losses.size(), 1u);
+}
+
+// The same with hellos, which say nothing of when they were made.
+TEST_F(LinkStrangers, SavedHellosCannotHideADeath) {
+  std::vector<Blob> saved;
+  tamper = [&](NodeId from, std::size_t position, Blob& bytes) {
+    if (from == 0 && position == 0) saved.push_back(std::exchange(bytes, Blob(bytes.size())));
+  };
+  b->is_paused = true;
+  run(9s);
+  b->is_paused = false;
+  run(2s);
+  ASSERT_GE(saved.size(), 5u);
+
+  const ConnectionId connection = first_end_at(1);
+  a->is_paused = a->is_cut = true;
+  const link::FrameHeader header = link::header_for(256 * kKiB, 0);
+  b->links.on_bytes(connection, std::as_bytes(std::span(&header, 1)), now);
+  for (const Blob& hello : std::span(saved).first(3)) {
+    run(9900ms);
+    b->links.on_bytes(intrude(*b), hello, now);
+    b->links.on_bytes(connection, Blob(1), now);
+  }
+  EXPECT_EQ(b->records.losses.size(), 1u);
+}
+
+TEST_F(LinkStrangers, APingIsAnsweredOnceAndOnlyIfEveryByteIsRight) {
+  Blob ping;
+  tamper_with_datagram = [&](NodeId from, Blob& bytes) {
+    if (from == 0) ping = std::exchange(bytes, {});
+  };
+  b->is_paused = true;
+  run(700ms);
+  b->is_paused = false;
+  run(1s);
+  const std::size_t datagrams = b->datagrams;
+  const auto answers_after = [&](const Blob& datagram) {
+    b->links.on_datagram(datagram, now);
+    run(1ms);
+    return b->datagrams - datagrams;
+  };
+  for (std::size_t i = 0; i < ping.size(); ++i) {
+    Blob altered = ping;
+    altered[i] ^= std::byte{1};
+    EXPECT_EQ(answers_after(altered), 0u) << i;
+  }
+  EXPECT_EQ(answers_after(ping), 1u);
+  EXPECT_EQ(answers_after(ping), 1u);
+}
+
 TEST_F(LinkStrangers, ARestartedMachineOrAnotherJobCannotTakeAPeersPlace) {
   for (const bool has_the_key : {true, false}) {
     LinkConfig config = config_of(0);

@@ -1,0 +1,33 @@
+// What all links of a machine share.
+#pragma once
+
+#include "protocol/agent/link/connecting/connection_table.h"
+#include "protocol/agent/link/link_set.h"
+
+namespace sluice::link {
+
+struct Context {
+  Context(const LinkConfig& link_config, Wire& below, LinkListener& above)
+      : config(link_config), wire(below), listener(above) {
+    wire.fill_random(std::as_writable_bytes(std::span(&incarnation, 1)));
+  }
+
+  Duration silence_limit() const { return config.silence_limit.with_slack(); }
+
+  const LinkConfig config;
+  Wire& wire;
+  LinkListener& listener;
+  std::uint64_t incarnation = 0;  // tells this agent from any other with its number and key
+  BufferPool buffers{};
+  ConnectionTable connections{wire};
+  LinkCounters counters{};
+  LinkGuests* guests = nullptr;
+  std::uint64_t links_awake = 0;
+  std::int64_t links_pinging = 0;
+
+  bool is_starting = false;
+  Time patient_until{};  // no link is lost for being slow before then, for the sake of the start
+  bool closing = false;
+};
+
+}  // namespace sluice::link

@@ -1,0 +1,66 @@
+// Tells a slow link from a dead one. It answers two questions, with one rule for each.
+//
+// Is the peer alive? It is, if it has been heard within the silence limit: by a whole frame, or by
+// its answer to a ping. The link pings whenever it has waited in vain for a moment, so the evidence
+// never queues behind data.
+//
+// Would a new connection do better? Only if the peer answers, and its answers show that the
+// connection has not moved for two such moments. A moment grows with the pings' round trip, so a
+// congested path is left to TCP. If new connections do not move either, the path cannot carry data.
+#pragma once
+
+#include "protocol/agent/link/context.h"
+#include "protocol/agent/link/silence.h"
+#include "protocol/agent/link/timers.h"
+
+namespace sluice::link {
+
+// What a link is waiting for, and so what counts as movement on its connection.
+enum class Awaits : std::uint8_t {
+  kKeepAlives,  // any bytes; but the link is idle, and its peer owes it nothing
+  kHeartbeats,  // any bytes
+  kReceipts,    // that more of its own bytes have arrived
+};
+
+class Health {
+ public:
+  explicit Health(const Context& context) : context_(context) {}
+
+  void await(Awaits what, LinkWatch watch, Time now);
+  void on_heard(Time now);
+  void on_frame(Time now);
+  void on_hello(bool shows_movement, Time now);
+  void on_moved(Time now);
+  void on_bytes(bool end_a_frame, Time now);
+  void on_answer(Duration round_trip, Time now);
+  void on_new_connection(Time now) { waiting_since_ = last_bytes_ = now; }
+  void on_own_pause(Duration length);
+
+  bool is_idle() const { return awaits_ == Awaits::kKeepAlives; }
+  Duration round_trip() const { return round_trip_; }
+  // From then on the link should ask its peer.
+  Time doubt_from() const;
+  bool is_stuck() const;
+
+  const Silence& silence() const { return silence_; }
+  const Silence& stall() const { return stall_; }
+  Time too_silent_at() const;
+  Time too_stalled_at() const;
+
+ private:
+  Duration moment() const;
+
+  const Context& context_;
+  Awaits awaits_ = Awaits::kKeepAlives;
+  LinkWatch watch_ = LinkWatch::kWhileInUse;
+  Silence silence_{kDefaultSilenceLimit};  // of the peer, unless the link is idle
+  Silence stall_{kMostExcusedStall};       // of this connection and those before it, likewise
+  Time waiting_since_{};                   // for this connection to move
+  Time last_bytes_{};                      // from it
+  bool is_in_a_frame_ = false;             // of which those were a part
+  Time last_answer_{};
+  bool was_last_heard_by_hello_ = false;
+  Duration round_trip_{};  // of that answer, while it is recent
+};
+
+}  // namespace sluice::link

@@ -1,0 +1,203 @@
+#include "protocol/agent/link/stream.h"
+
+#include "base/mark.h"
+#include "base/wrapping.h"
+#include "protocol/agent/link/timers.h"
+
+namespace sluice::link {
+namespace {
+
+constexpr std::size_t kAcknowledgeBytes = 384 * kKiB;
+constexpr std::size_t kPiecesPerWrite = 8;
+constexpr std::size_t kMostRestarts = 2;
+
+}  // namespace
+
+Stream::Stream(Context& context, NodeId peer)
+    : context_(context), peer_(peer), outgoing_(context.buffers, context.config.counter_origin) {}
+
+void Stream::watch_always() {
+  must_speak_ |= watch_ != LinkWatch::kAlways;  // the peer learns it from the frame's flags
+  watch_ = LinkWatch::kAlways;
+}
+
+bool Stream::is_quiet() const {
+  return is_delivered() && unacknowledged_bytes_ == 0 &&
+         (!connection_ || (receipt().partly_received == 0 && !more_follows_));
+}
+
+void Stream::attach(Connection& connection, ConstBytes last_words, Time now) {
+  SLUICE_CHECK(!connection_ && ahead_.empty());
+  connection_ = &connection;
+  connection.session->reader.inherit(std::move(kept_));
+  last_arrival_ = now;
+  const ConstBytes proof = connection.outgoing.bytes();
+  ahead_.assign(proof.begin(), proof.end());
+  put_unnumbered_frame(last_words, now);
+  is_blocked_ = false;
+}
+
+void Stream::detach() {
+  if (receipt().partly_received > 0) kept_ = connection_->session->reader.bequeath();
+  connection_ = nullptr;
+  ahead_.clear();
+  outgoing_.rewind();
+  awaits_opening_ = !is_delivered();
+}
+
+Stream::News Stream::on_bytes(ConstBytes bytes, Time now) {
+  News news;
+  must_speak_ |= hears_nothing(now);  // to take that back
+  last_arrival_ = now;
+  FrameReader& reader = connection_->session->reader;
+  news.is_corrupt = !reader.read(bytes, [&](const FrameHeader& header, ConstBytes records) {
+    news.breaks_protocol = news.breaks_protocol || !on_frame(header, records, news, now);
+  });
+  if (news.is_corrupt) reader.bequeath();
+  // On a slow path one frame takes many seconds, and its sender should see it move.
+  if (receipt().partly_received > 0) owe_acknowledgement(0, now);
+  return news;
+}
+
+bool Stream::on_frame(const FrameHeader& header, ConstBytes records, News& news, Time now) {
+  news.had_frame = true;
+  // After a cut in one direction, both ends then reach their limits at about the same time.
+  news.peer_is_alive |= !(header.flags & kHearsNothing);
+  if (!acknowledge(header.acknowledged, header.partly_received, news.ours_have_moved)) return false;
+  if (std::exchange(awaits_opening_, false)) {
+    news.lets_ours_go = true;
+    resume(header.acknowledged == outgoing_.acknowledged() ? header.partly_received : 0, now);
+  }
+  more_follows_ = header.flags & kMoreFollows;
+  if (header.flags & kWantsHeartbeats) watch_ = LinkWatch::kAlways;
+  if (records.empty()) return true;
+
+  if (header.flags & kLastWords) {
+    SLUICE_MARK("link: last words came ahead of a backlog");
+  } else {
+    news.had_records = true;
+    owe_acknowledgement(frame_bytes(header), now);
+    if (header.number != next_expected_) return precedes(header.number, next_expected_);
+    ++next_expected_;
+  }
+  context_.listener.on_records(peer_, records, now);
+  return true;
+}
+
+Receipt Stream::receipt() const {
+  const PartialFrame& frame = connection_ ? connection_->session->reader.partial_frame() : kept_;
+  const std::size_t held = frame.header.number == next_expected_ ? frame.record_bytes_held() : 0;
+  return {static_cast<std::uint32_t>(next_expected_ - first_expected_),
+          static_cast<std::uint32_t>(held)};
+}
+
+bool Stream::on_receipt(Receipt receipt) {
+  const std::uint64_t known = outgoing_.acknowledged();
+  const auto ahead =
+      static_cast<std::int32_t>(receipt.frames - (known - context_.config.counter_origin));
+  bool has_moved = false;
+  acknowledge(known + ahead, receipt.partly_received, has_moved);
+  return has_moved;
+}
+
+bool Stream::acknowledge(std::uint64_t next_frame, std::size_t partly_received, bool& has_moved) {
+  if (next_frame != outgoing_.acknowledged()) {
+    if (precedes(next_frame, outgoing_.acknowledged())) return true;  // a pong has overtaken it
+    if (!outgoing_.acknowledge(next_frame)) return false;
+    furthest_ = times_spoilt_ = 0;
+    has_moved = true;
+  }
+  has_moved |= partly_received > furthest_;
+  furthest_ = std::max(furthest_, partly_received);
+  return true;
+}
+
+// A frame that was corrupt starts again. After a few times that is no longer movement, or a path
+// that spoils every long frame would seem to move for ever.
+void Stream::resume(std::size_t bytes_kept, Time now) {
+  if (bytes_kept < furthest_ && ++times_spoilt_ <= kMostRestarts) furthest_ = bytes_kept;
+  outgoing_.rewind();
+  const ConstBytes header =
+      outgoing_.resume(bytes_kept, [&](Bytes frame) { seal(frame, kResumes, now); });
+  ahead_.insert(ahead_.end(), header.begin(), header.end());
+}
+
+void Stream::owe_acknowledgement(std::size_t bytes, Time now) {
+  acknowledgement_due_ = std::min(acknowledgement_due_, now + kAcknowledgeAfter);
+  unacknowledged_bytes_ += bytes;
+  if (unacknowledged_bytes_ >= kAcknowledgeBytes) must_speak_ = true;
+}
+
+// A link that cannot write keeps its beat all the same: a missed one is how a pause is noticed.
+Time Stream::deadline() const {
+  const bool has_heartbeats = watch_ == LinkWatch::kAlways;
+  const Time beat = last_beat_ + (has_heartbeats ? kHeartbeatInterval : kKeepAliveInterval);
+  if (!connection_ || is_blocked_) return has_heartbeats ? beat : kNever;
+  return std::min(beat, acknowledgement_due_);
+}
+
+void Stream::flush(Time now) {
+  if (now >= deadline()) {
+    // Behind our own data a heartbeat would only add to the queue.
+    must_speak_ |= is_delivered() || now >= acknowledgement_due_;
+    last_beat_ = now;
+  }
+  if (context_.closing && unacknowledged_bytes_ > 0) must_speak_ = true;
+  while (connection_ && !is_blocked_ && write_some(now)) {
+  }
+}
+
+// Returns whether it is worth calling again. What goes ahead is written alone, so that an opening
+// crosses even a path that drops long packets.
+bool Stream::write_some(Time now) {
+  const auto has_frames = [&] { return !awaits_opening_ && outgoing_.has_unwritten(); };
+  if (must_speak_ && !has_frames() && ahead_.empty()) put_unnumbered_frame({}, now);
+  if (!ahead_.empty()) {
+    const ConstBytes ahead = ahead_;
+    ahead_.erase(ahead_.begin(), ahead_.begin() + static_cast<std::ptrdiff_t>(write({&ahead, 1})));
+  } else if (has_frames()) {
+    std::array<ConstBytes, kPiecesPerWrite> pieces;
+    const std::size_t count = outgoing_.gather(pieces, [&](Bytes frame) { seal(frame, 0, now); });
+    outgoing_.on_written(write(std::span(pieces).first(count)));
+  }
+  return must_speak_ || has_frames();
+}
+
+std::size_t Stream::write(std::span<const ConstBytes> pieces) {
+  std::size_t offered = 0;
+  for (const ConstBytes piece : pieces) offered += piece.size();
+  const std::size_t taken = context_.wire.write(connection_->id, pieces);
+  is_blocked_ = taken < offered;
+  return taken;
+}
+
+void Stream::put_unnumbered_frame(ConstBytes last_words, Time now) {
+  const FrameHeader header = header_for(last_words.size(), 0);
+  ahead_.resize(ahead_.size() + frame_bytes(header));
+  const Bytes frame = Bytes(ahead_).last(frame_bytes(header));
+  store_header(frame.data(), header);
+  std::ranges::copy(last_words, frame.begin() + sizeof header);
+  const bool has_backlog = outgoing_.has_unwritten();
+  seal(frame, (last_words.empty() ? 0 : kLastWords) | (has_backlog ? kMoreFollows : 0), now);
+}
+
+bool Stream::hears_nothing(Time now) const {
+  return watch_ == LinkWatch::kAlways && now - last_arrival_ > kDeafAfter;
+}
+
+void Stream::seal(Bytes frame, std::uint32_t flags, Time now) {
+  FrameHeader header = load_header(frame.data());
+  header.acknowledged = next_expected_;
+  header.partly_received = receipt().partly_received;
+  header.flags = flags | (watch_ == LinkWatch::kAlways ? kWantsHeartbeats : 0) |
+                 (hears_nothing(now) ? kHearsNothing : 0);
+  store_header(frame.data(), header);
+  connection_->session->sealer.seal(frame);
+
+  last_beat_ = now;
+  must_speak_ = false;
+  unacknowledged_bytes_ = 0;
+  acknowledgement_due_ = kNever;
+}
+
+}  // namespace sluice::link

@@ -1,0 +1,88 @@
+// A link's frames, in and out, over whichever connection is current: their numbers, their
+// acknowledgements, and the heartbeats between them.
+//
+// A new connection loses nothing that the old one has carried. Each end opens it with an empty
+// frame that says how much has arrived, to the byte, and the other end goes on from there.
+#pragma once
+
+#include "protocol/agent/link/context.h"
+#include "protocol/agent/link/framing/replay_buffer.h"
+
+namespace sluice::link {
+
+class Stream {
+ public:
+  // What some bytes from the connection have shown.
+  struct News {
+    bool peer_is_alive = false;  // an authentic frame, from a peer that hears us
+    bool ours_have_moved = false;
+    bool lets_ours_go = false;  // the opening for which they were waiting
+    bool had_frame = false;
+    bool had_records = false;
+    bool is_corrupt = false;
+    bool breaks_protocol = false;
+  };
+
+  Stream(Context& context, NodeId peer);
+
+  Bytes append(std::size_t record_bytes) { return outgoing_.append(record_bytes); }
+  void watch_always();
+  LinkWatch watch() const { return watch_; }
+  bool is_delivered() const { return outgoing_.is_delivered(); }
+  bool is_written() const { return !connection_ || (!is_blocked_ && unacknowledged_bytes_ == 0); }
+  // Nothing is on its way in either direction, as far as this end can tell.
+  bool is_quiet() const;
+  bool is_backed_up() const { return connection_ && is_blocked_; }
+
+  Connection* connection() const { return connection_; }
+  void expect_first(std::uint64_t number) { first_expected_ = next_expected_ = number; }
+  // Last words, if there are any, go in the opening frame.
+  void attach(Connection& connection, ConstBytes last_words, Time now);
+  void detach();
+
+  // May call the listener. After corrupt bytes, the connection is of no use.
+  News on_bytes(ConstBytes bytes, Time now);
+  void on_writable() { is_blocked_ = false; }
+  Receipt receipt() const;
+  // For a receipt that came by another way. Returns whether it shows movement.
+  bool on_receipt(Receipt receipt);
+
+  void hurry_acknowledgement() { must_speak_ |= acknowledgement_due_ != kNever; }
+  void flush(Time now);
+  Time deadline() const;
+
+ private:
+  bool on_frame(const FrameHeader& header, ConstBytes records, News& news, Time now);
+  bool acknowledge(std::uint64_t next_frame, std::size_t partly_received, bool& has_moved);
+  void resume(std::size_t bytes_kept, Time now);
+  void owe_acknowledgement(std::size_t bytes, Time now);
+  bool write_some(Time now);
+  std::size_t write(std::span<const ConstBytes> pieces);
+  void put_unnumbered_frame(ConstBytes last_words, Time now);
+  bool hears_nothing(Time now) const;
+  void seal(Bytes frame, std::uint32_t flags, Time now);
+
+  Context& context_;
+  const NodeId peer_;
+  LinkWatch watch_ = LinkWatch::kWhileInUse;
+  Connection* connection_ = nullptr;
+  bool is_blocked_ = false;  // until the wire is writable again
+
+  ReplayBuffer outgoing_;
+  std::vector<std::byte> ahead_;  // sealed bytes that go before any of those
+  bool awaits_opening_ = false;   // until then it does not know where to go on
+  std::size_t furthest_ = 0;      // that the peer has got in the oldest unacknowledged frame
+  std::size_t times_spoilt_ = 0;  // that frame
+  Time last_beat_{};
+  bool must_speak_ = false;  // a frame is due at once, even an empty one
+
+  std::uint64_t first_expected_ = 0;
+  std::uint64_t next_expected_ = 0;
+  PartialFrame kept_;  // between two connections
+  Time last_arrival_{};
+  bool more_follows_ = false;  // as the peer's last frame said
+  std::size_t unacknowledged_bytes_ = 0;
+  Time acknowledgement_due_ = kNever;
+};
+
+}  // namespace sluice::link

@@ -1,0 +1,53 @@
+// Every length of time that a link goes by, apart from the user's silence limit.
+#pragma once
+
+#include "protocol/common/liveness.h"
+
+namespace sluice::link {
+
+using namespace std::chrono_literals;
+
+// Sending: see stream.h.
+
+// A packet costs far more than the memory that it would free, so acknowledgements wait for a ride.
+inline constexpr Duration kAcknowledgeAfter = 200ms;
+// Some networks forget a path that is not used for half a minute, and are slow to find it again.
+inline constexpr Duration kKeepAliveInterval = 12s;
+// Frames that are sent after hearing nothing for so long say so.
+inline constexpr Duration kDeafAfter = 2s;
+
+// Judging: see health.h.
+
+// How long a link waits before it asks. The least is two heartbeats. Two of the longest leave a
+// stalled link time to try several connections.
+inline constexpr Duration kShortestMoment = 2 * kHeartbeatInterval;
+inline constexpr Duration kLongestMoment = 2500ms;
+inline constexpr Duration kLongestWait = 2 * kLongestMoment;
+inline constexpr int kRoundTripsInAMoment = 12;
+inline constexpr Duration kRoundTripLifetime = 10s;
+inline constexpr Duration kMissedKeepAlive = kKeepAliveInterval + 3s;
+// Once a stall has outlasted any short fault, a connection is left alone for this much longer: some
+// kernels try shorter packets, but only after 3 to 5 s. A stall may exceed the silence limit by as
+// much, and by its excuses. That leaves 5 of P6's 30 s for the news to spread.
+inline constexpr Duration kLastChance = 6s;
+inline constexpr Duration kMostExcusedStall = 8s;
+
+// Asking: see link.h.
+
+// Pings follow each other closely, to catch a short gap between two cuts. But they slow down with
+// the round trip, and with the number of the machine's links that are in doubt.
+inline constexpr Duration kShortestPingInterval = 20ms;
+inline constexpr Duration kPingIntervalForEachLink = 5ms;
+// A firewall may drop all datagrams, so after this many the link also asks by dialling.
+inline constexpr int kPingsBeforeDialling = 8;
+
+// Dialling: see connecting/dialer.h.
+
+inline constexpr Duration kDialInterval = 250ms;
+inline constexpr Duration kUnhurriedDialInterval = 1s;
+// Both ends may want a connection at once. One gives way, and waits longer once it has been called.
+inline constexpr Duration kGiveWay = 20ms;
+inline constexpr Duration kPeersDialTimeout = 100ms;
+inline constexpr Duration kRestAfterSuccess = 5ms;  // a wire that breaks at once is no busy loop
+
+}  // namespace sluice::link

@@ -1,0 +1,184 @@
+// Slow paths, and what replacing a connection may cost.
+#include <gtest/gtest.h>
+
+#include "fake_network.h"
+
+namespace sluice::testing {
+namespace {
+
+using namespace std::chrono_literals;
+
+// The parameter says whether datagrams pass.
+class SlowLink : public ::testing::TestWithParam<bool>, public FakeNetwork {
+ protected:
+  // 2,000 bytes a second each way.
+  void connect_slowly(LinkWatch watch) {
+    passes_datagrams = GetParam();
+    open_both(watch);
+    run(1s);
+    window = 200;
+    delay = 100ms;
+  }
+  std::size_t dials() const { return a->dials + b->dials; }
+  bool all_arrived() { return a->got_all_from(*b) && b->got_all_from(*a); }
+};
+INSTANTIATE_TEST_SUITE_P(Datagrams, SlowLink, ::testing::Bool());
+
+TEST_P(SlowLink, FramesThatBlockEachOthersAcknowledgementsKeepTheirConnection) {
+  connect_slowly(LinkWatch::kWhileInUse);
+  for (int record = 0; record < 4; ++record) {
+    a->send(kMaxRecordBytes);
+    b->send(kMaxRecordBytes);
+  }
+  run(140s);
+  EXPECT_TRUE(all_arrived());
+  EXPECT_FALSE(lost_anything());
+  EXPECT_EQ(a->links.counters().reconnects, 0u);
+  EXPECT_LE(dials(), passes_datagrams ? 2u : 140u / 2);
+}
+
+TEST_P(SlowLink, AFrameGoesOnWhereItsLastConnectionLeftIt) {
+  connect_slowly(LinkWatch::kAlways);
+  std::size_t written = 0;
+  tamper = [&](NodeId from, std::size_t, Blob& bytes) { written += from == 0 ? bytes.size() : 0; };
+  a->send(kMaxRecordBytes);
+  int resets = 0;
+  for (; resets < 100 && !all_arrived(); ++resets) {
+    reset_connections();
+    run(2s);
+  }
+  EXPECT_TRUE(all_arrived());
+  EXPECT_FALSE(lost_anything());
+  EXPECT_EQ(b->links.counters().corrupt_frames, 0u);
+  EXPECT_LE(written, kMaxRecordBytes + resets * 1000);
+}
+
+TEST_P(SlowLink, BytesThatWereAlteredOnOneConnectionAreCaughtOnTheNext) {
+  connect_slowly(LinkWatch::kAlways);
+  tamper = [writes = 0](NodeId from, std::size_t, Blob& bytes) mutable {
+    if (from == 0 && bytes.size() == 200 && ++writes == 3) bytes[100] ^= std::byte{1};
+  };
+  a->send(8000);
+  run(2s);
+  reset_connections();
+  run(15s);
+  EXPECT_EQ(b->links.counters().corrupt_frames, 1u);
+  EXPECT_TRUE(all_arrived());
+  EXPECT_FALSE(lost_anything());
+}
+
+// Sending it again takes longer than a link may stall.
+TEST_P(SlowLink, AFrameThatWasSpoiledOnceMovesWhileItIsSentAgain) {
+  connect_slowly(LinkWatch::kAlways);
+  tamper = [writes = 0](NodeId from, std::size_t, Blob& bytes) mutable {
+    if (from == 0 && bytes.size() == 200 && ++writes == 3) bytes[100] ^= std::byte{1};
+  };
+  a->send(kMaxRecordBytes);
+  run(90s);
+  EXPECT_EQ(b->links.counters().corrupt_frames, 1u);
+  EXPECT_TRUE(all_arrived());
+  EXPECT_FALSE(lost_anything());
+}
+
+TEST_P(SlowLink, APathThatPassesOnlySmallPacketsIsFatalWithinThirtySeconds) {
+  for (const LinkWatch watch : {LinkWatch::kAlways, LinkWatch::kWhileInUse}) {
+    for (Duration one_way = 10ms; one_way <= 250ms; one_way += 10ms) {
+      FakeNetwork network;
+      network.passes_datagrams = GetParam();
+      network.open_both(watch);
+      network.run(1s);
+      network.delay = one_way;
+      network.a->drops_long_writes_until = network.now + 1h;
+      network.a->send(8000);
+      network.run(30s - 2 * one_way);  // the news has yet to spread
+      EXPECT_EQ(network.a->records.losses.size(), 1u) << in_seconds(one_way);
+    }
+  }
+}
+
+TEST_P(SlowLink, LastWordsOvertakeABacklog) {
+  connect_slowly(LinkWatch::kWhileInUse);
+  const Blob words(100, std::byte{7});
+  std::vector<Blob> heard;
+  b->records.reader = [&](ConstBytes bytes) { heard.emplace_back(bytes.begin(), bytes.end()); };
+  a->send(kMaxRecordBytes);
+  run(3s);
+  a->links.append_last_words(1, words);
+  run(1500ms);
+  ASSERT_FALSE(heard.empty());
+  EXPECT_EQ(heard.front(), words);
+}
+
+TEST_P(SlowLink, ALinkThatItsPeerHasReleasedStillGetsItsBacklogAcross) {
+  LinkConfig config = config_of(1);
+  config.rest_after = 50ms;  // less than a round trip
+  restart(config);
+  a->links.open_for_now(1);
+  b->links.open_for_now(0);
+  run(1s);
+  passes_datagrams = GetParam();
+  delay = 100ms;
+  b->links.release(0);
+  a->send(100);
+  run(5s);
+  EXPECT_TRUE(all_arrived());
+}
+
+TEST_P(SlowLink, APeerThatSeldomGetsATurnIsOnlySlow) {
+  for (const LinkWatch watch : {LinkWatch::kAlways, LinkWatch::kWhileInUse}) {
+    for (Duration starved = 500ms; starved <= 9500ms; starved += 100ms) {
+      FakeNetwork network;
+      network.passes_datagrams = GetParam();
+      network.reads_newest_first = starved % 200ms == 0ms;
+      network.open_both(watch);
+      network.run(1s);
+      for (int turn = 0; turn < 20; ++turn) {
+        network.a->send(100);
+        network.b->is_paused = true;
+        network.run(starved);
+        network.b->is_paused = false;
+        network.run(0s);
+      }
+      EXPECT_FALSE(network.lost_anything()) << starved.count();
+    }
+  }
+}
+
+TEST(LinkCongestion, ALongRoundTripMakesALinkPatientWithItsConnection) {
+  for (const Duration delay : {1ms, 100ms}) {
+    FakeNetwork network;
+    network.open_both(LinkWatch::kWhileInUse);
+    network.run(1s);
+    network.delay = delay;
+    network.a->drops_long_writes_until = network.now + 2s;  // TCP's fourth retry passes, after 3 s
+    network.a->send(8000);
+    network.run(5s);
+    EXPECT_TRUE(network.b->got_all_from(*network.a));
+    EXPECT_EQ(network.a->links.counters().reconnects > 0, delay == 1ms);
+  }
+}
+
+// Random records, windows and resets cut frames at every kind of place.
+TEST(LinkCongestion, EveryRecordArrivesOnceHoweverOftenItsFrameIsCut) {
+  for (unsigned seed = 0; seed < 100; ++seed) {
+    SCOPED_TRACE(seed);
+    FakeNetwork network(seed % 2 ? 0 : ~0ull - 5, seed);
+    auto& random = network.random;
+    network.open_both(seed % 3 ? LinkWatch::kAlways : LinkWatch::kWhileInUse);
+    network.window = 1 + random() % 300;
+    for (int step = 0; step < 300; ++step) {
+      if (random() % 4 == 0) (random() % 2 ? network.a : network.b)->send(8 + random() % 1000);
+      if (random() % 3 == 0) network.reset_connections();
+      network.run(random() % 30 * 1ms);
+    }
+    network.window = kMiB;
+    network.run(5s);
+    ASSERT_FALSE(network.lost_anything());
+    ASSERT_TRUE(network.a->got_all_from(*network.b) && network.b->got_all_from(*network.a));
+    ASSERT_EQ(network.a->links.counters().corrupt_frames, 0u);
+    ASSERT_EQ(network.a->links.counters().buffer_bytes, 0u);
+  }
+}
+
+}  // namespace
+}  // namespace sluice::testing
