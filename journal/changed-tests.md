@@ -388,3 +388,21 @@ The reviewer wrote none of these, and read every change to the older tests from 
 | G5 | Three tests of ROMIO's library are deleted, and the package's test no longer looks for ROMIO's licence (33acf28) | **Sound.** They tested how that library was linked, a run without it and a build without it. None of these exists now, and no code of ROMIO's is shipped. The package must still run `files.c`. |
 | G6 | The checks of the SEG-Y headers moved into a function, and the status test of 1,000 machines prints more when it fails (8412618, 2c4dbbf) | **As strict.** No assertion or limit changed. |
 | G7 | The new `fault/test_file_locks.py` (1b7156c) | **Sound, with one gap; tightened.** It proves that the frozen rank has the lock, and that the others wait. One more write for each is an exact bound, since the next needs the lock. But the fatal cases allowed the holder to be gone, and a runtime that killed it would have passed with a wait that cannot be ended. It must now still hold the lock when the others have ended. As in the other tests of a 9.5 s pause, a host that holds up the test itself for long enough can make that pause fatal. |
+
+## Changes made with the new links
+
+The reviewer wrote neither the links nor these changes, and read every change to the older tests that came with them. Those without a row only add tests or remove a function that the wire no longer has.
+
+| | Change | Verdict |
+|---|---|---|
+| L1 | The test that a partition causes no storm runs whole links, where it ran bare dialers. Pings have taken the place of trial dials, so it counts both | **Too loose; tightened.** Its three bounds are the old ones, and dials have a lower one besides. But a bare dialer stood for any link that wants a connection, and the new test cut only links that still had one. A second test resets them first. It failed: 999 links made 54,000 tries a second, where 4,200 are allowed. |
+| L2 | In the test of a frame that is acknowledged in the middle of its replay, the peer first sends its opening frame | **As strict.** A replay now waits for that frame, so without it there would be no middle. Every assertion is unchanged, including the exact count of bytes that are still written. |
+| L3 | The fake network carries datagrams, and no longer tells a link how far its bytes have got | **As strict, with a remainder.** Cuts drop datagrams, pauses hold them up, and no older test's limit has changed. But the older tests now all run with datagrams, so they say nothing about a network that drops them. There, 40 ms between two cuts are no longer enough. |
+| L4 | `frame_fuzzer` never set the flag of last words | **Too loose; tightened.** It used to try every flag, and this is the one that skips the check of a frame's number. It now sets it again, and expects such frames in any order and all others in order. It also cuts frames and resumes them, and sends any receipt in frames, hellos and pongs. |
+| L5 | The planted bug `failure_declared_early` has moved to `health.cpp` | **As strict.** It takes the same 1.5 s off the same limit, and the simulator makes the same complaint within 100 seeds. |
+| L6 | The simulator's black hole judges a write by what was offered, not by what the socket took | **Sound.** A socket of 204 bytes used to cut a long write into pieces that passed, which no kernel does. More is dropped now, so a short black hole is harder to survive, and a lasting one must still be fatal within 30 s. |
+| L7 | The simulator's two checks for a hang wait while the bottleneck holds traffic up | **Sound.** Only runs with racks have a bottleneck. It queues and drops for at most 60 s, and a hang is still there to be found afterwards. The 30 s after a fatal fault are not excused. A job that only stands still during the congestion would pass. |
+| L8 | 2% of the seeds are congested, with faults, shapes and timers of their own | **As strict, with a remainder.** The choice draws on a generator of its own, so the other 98% keep their scenarios. A seed that once failed may now be one of the 2%. The model spares a path that has been starved for 6 s, so it cannot show what a longer starvation does. |
+| L9 | Where a firewall drops datagrams, repeated cuts were at least 300 ms apart, and not 100 ms | **Too loose; restored.** The old links needed no datagrams to live through these cuts, so the test was right and the links had become weaker. At 100 ms, 8 of 12,000 such seeds lost a healthy job. |
+| L10 | Congestion counted among the faults that may keep a lost rank's name from a machine | **Too loose; tightened.** The reason is true: in 3 of 800 congested runs with a crash, the news did not get across. But the change turned the check off in all of them. Now some machine must name the rank first, and another cause is allowed only 9.5 s after that. 12,000 such runs pass. |
+| L11 | The tests' real network can have a second rack and a slow cable, and the recording client has `--burst-kib` | **No older scenario changed.** Both are off unless a test asks. The one new rule that is always there matches only the cable between the racks, and a packet that crosses it meets the faults on the next bridge. |

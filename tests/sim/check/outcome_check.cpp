@@ -137,15 +137,18 @@ void OutcomeCheck::on_job_started() {
 void OutcomeCheck::on_failure(const JobFailure& failure) {
   SIM_EXPECT(fatal_at_, "P6: the job failed without a fatal fault: {}", failure.cause);
   SIM_EXPECT(failure.exit_code != 0 && !failure.cause.empty(), "P6: the failure says nothing");
-  // A second fault that silences a link, or loses many packets, may keep the failure from a
-  // machine, which then declares one of its own.
+  // A second fault that silences a link may keep the failure from a machine, which then declares
+  // one of its own. So may congestion, but only by a silence after the rank has been named.
   const auto silences = [](const Fault& fault) {
-    return fault.is_fatal() || fault.is_outage() || fault.kind == Fault::Kind::kStall ||
-           fault.kind == Fault::Kind::kCongestion;
+    return fault.is_fatal() || fault.is_outage() || fault.kind == Fault::Kind::kStall;
   };
-  SIM_EXPECT(!lost_rank_ || !must_fail_ ||
-                 std::ranges::count_if(world_.scenario.faults, silences) > 1 ||
-                 failure.cause.find(fmt::format("rank {} ", *lost_rank_)) != std::string::npos,
+  const bool names_rank =
+      lost_rank_ && failure.cause.find(fmt::format("rank {} ", *lost_rank_)) != std::string::npos;
+  if (names_rank && !named_at_) named_at_ = world_.timeline.now();
+  const bool news_was_lost = world_.scenario.racks.exist() && named_at_ &&
+                             world_.timeline.now() - *named_at_ >= kLongestDelay;
+  SIM_EXPECT(!lost_rank_ || !must_fail_ || names_rank || news_was_lost ||
+                 std::ranges::count_if(world_.scenario.faults, silences) > 1,
              "P6: rank {} was lost, but the cause given is: {}", *lost_rank_, failure.cause);
 }
 

@@ -59,6 +59,7 @@ class OutcomeCheck {
   bool must_fail_ = false;
   std::vector<bool> doomed_;  // ranks whose MPI_Finalize must not succeed
   std::optional<RankId> lost_rank_;
+  std::optional<Instant> named_at_;  // by the first machine to do so
   // When each must know how the job has ended; kForever once it does, or if it need not.
   std::vector<Instant> rank_due_;
   std::vector<Instant> agent_due_;

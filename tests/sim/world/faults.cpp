@@ -60,11 +60,9 @@ void Faults::strike(const Fault& fault, NodeId node, int repeats) {
   if (repeats > 0) repeat(fault, node, repeats - 1);
 }
 
-// A cut link needs time to find that its path is back, and more if it has only dials to find it
-// with. A paused process needs only a moment to run.
+// A cut link needs time to find that its path is back; a paused process needs only a moment to run.
 void Faults::repeat(const Fault& fault, NodeId node, int repeats) {
-  const Duration between_cuts = world_.scenario.agent_datagrams.are_blocked ? 300ms : 100ms;
-  const Duration gap = random_.spread(fault.kind <= Kind::kPairCut ? between_cuts : 50ms, 2s);
+  const Duration gap = random_.spread(fault.kind <= Kind::kPairCut ? 100ms : 50ms, 2s);
   spared_until_[node] = world_.timeline.now() + fault.length + gap;
   const Duration delay = fault.overlaps ? random_.up_to(fault.length) : fault.length + gap;
   if (fault.overlaps || random_.percent(30)) node = random_.below(world_.scenario.job.shape.nodes);

@@ -1,6 +1,7 @@
 // What all links of a machine share.
 #pragma once
 
+#include "protocol/agent/link/congestion.h"
 #include "protocol/agent/link/connecting/connection_table.h"
 #include "protocol/agent/link/link_set.h"
 
@@ -20,6 +21,8 @@ struct Context {
   std::uint64_t incarnation = 0;  // tells this agent from any other with its number and key
   BufferPool buffers{};
   ConnectionTable connections{wire};
+  Congestion congestion{};
+  bool has_had_a_datagram = false;  // so no firewall drops them all
   LinkCounters counters{};
   LinkGuests* guests = nullptr;
   std::uint64_t links_awake = 0;

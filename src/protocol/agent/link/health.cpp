@@ -1,5 +1,7 @@
 #include "protocol/agent/link/health.h"
 
+#include "base/mark.h"
+
 namespace sluice::link {
 
 void Health::await(Awaits what, LinkWatch watch, Time now) {
@@ -8,15 +10,33 @@ void Health::await(Awaits what, LinkWatch watch, Time now) {
   watch_ = watch;
   silence_.expect(!is_idle(), now);
   stall_.expect(!is_idle(), now);
+  is_congested_ = context_.congestion.is_present(now);
   if (now - last_answer_ > kRoundTripLifetime && now < doubt_from()) round_trip_ = {};
 }
 
-// While the peer is silent the first rule applies, so that time is not held against the path too.
-void Health::on_heard(Time now) {
-  if (is_idle()) return;
-  stall_.excuse(now - std::min(now, silence_.reaches(kLongestMoment)));
-  silence_.restart(now);
-  was_last_heard_by_hello_ = false;
+void Health::on_new_connection(Time now) {
+  waiting_since_ = last_bytes_ = now;
+  frame_began_ = kNever;
+}
+
+// A longer gap in a frame is more likely a cut that has healed.
+void Health::on_bytes(bool end_a_frame, Time now) {
+  if (frame_began_ <= now - kMoment && now - last_bytes_ < kLongestWait) {
+    SLUICE_MARK("link: a frame crawled in");
+    context_.congestion.on_crawl(now);
+  }
+  last_bytes_ = now;
+  frame_began_ = end_a_frame ? kNever : std::min(frame_began_, now);
+}
+
+void Health::on_moved(Time now) {
+  waiting_since_ = now;
+  if (stall_.is_counting()) stall_.restart(now);
+}
+
+void Health::on_own_pause(Duration length) {
+  silence_.excuse(length);
+  stall_.excuse(length);
 }
 
 // A frame may have waited in the network since before its sender died. So it cannot end a silence
@@ -33,67 +53,54 @@ void Health::on_hello(bool shows_movement, Time now) {
   was_last_heard_by_hello_ = true;
 }
 
-void Health::on_bytes(bool end_a_frame, Time now) {
-  last_bytes_ = now;
-  is_in_a_frame_ = !end_a_frame;
-}
-
-void Health::on_moved(Time now) {
-  waiting_since_ = now;
-  if (stall_.is_counting()) stall_.restart(now);
-}
-
-// A congested path gets fewer new connections, so its stall counts for less: 25 s instead of 17.
 void Health::on_answer(Duration round_trip, Time now) {
   on_heard(now);
-  round_trip_ = round_trip;
-  if (moment() > kShortestMoment && !is_idle()) {
-    stall_.excuse((now - std::max(last_answer_, stall_.since())) / 3);
-  }
   last_answer_ = now;
+  round_trip_ = round_trip;
 }
 
-void Health::on_own_pause(Duration length) {
-  silence_.excuse(length);
-  stall_.excuse(length);
+// A long silence is for the first rule to judge, so it is not held against the path as well.
+void Health::on_heard(Time now) {
+  if (is_idle()) return;
+  stall_.excuse(now - std::min(now, silence_.reaches(kCongestedMoment)));
+  silence_.restart(now);
+  was_last_heard_by_hello_ = false;
 }
 
-Duration Health::moment() const {
-  return std::clamp(kRoundTripsInAMoment * round_trip_, kShortestMoment, kLongestMoment);
-}
-
-// The links of the tree decide between 9.5 and 11.5 s, so they ask promptly on any path. What a
-// link awaits may be behind a frame that is still coming in. But until that frame's tag has come,
-// its bytes may be anybody's, so they put the question off only for a while.
 Time Health::doubt_from() const {
   if (is_idle()) return waiting_since_ + kMissedKeepAlive;
+  // The links of the tree decide between 9.5 and 11.5 s, so they ask promptly on any path.
+  const Duration wait = watch_ == LinkWatch::kAlways ? kMoment : moment();
   const Time since = std::max(std::min(silence_.since(), waiting_since_), last_answer_);
-  const Duration wait = watch_ == LinkWatch::kAlways ? kShortestMoment : moment();
-  return std::min(std::max(since, is_in_a_frame_ ? last_bytes_ : since) + wait,
-                  since + kLongestWait);
+  if (frame_began_ == kNever) return since + wait;
+  // What the link awaits may be behind that frame. But until its tag has come, its bytes may be
+  // anybody's, so they put the question off only for a while.
+  return std::min(std::max(since, last_bytes_) + wait, since + kLongestWait);
 }
 
-// A connection must move both ways. The first answer after a cut tells of bytes that arrived just
-// before it, and those say nothing for the connection now.
+// Both directions count, since the first answer after a cut tells of bytes that arrived just before
+// it. Those say nothing for the connection now.
 bool Health::is_stuck() const {
-  const bool is_no_short_fault = last_answer_ >= stall_.reaches(kDefaultSilenceLimit);
+  const bool is_no_short_fault =
+      !is_congested_ && last_answer_ >= stall_.reaches(kDefaultSilenceLimit);
   const Duration patience = 2 * moment() + (is_no_short_fault ? kLastChance : Duration{});
   return last_answer_ >= std::min(waiting_since_, last_bytes_) + patience;
 }
 
-// A link that asks later gives its peer as long to answer.
+// A link that puts its question off gives the peer as long to answer as any other.
 Time Health::too_silent_at() const {
   if (is_idle()) return kNever;
-  const Duration asks_later =
-      std::max(doubt_from() - kShortestMoment - silence_.since(), Duration{});
-  const Duration limit = context_.silence_limit() + asks_later;
+  const Duration put_off = std::max(doubt_from() - (silence_.since() + kMoment), Duration{});
+  const Duration limit = context_.silence_limit() + put_off;
   return std::max(context_.patient_until, silence_.reaches(limit));
 }
 
-// If the peer has fallen silent well before that, its next word or the first rule decides.
 Time Health::too_stalled_at() const {
-  const Time limit = stall_.reaches(context_.silence_limit() + kLastChance);
-  if (is_idle() || silence_.since() + kLongestWait < limit) return kNever;
+  if (is_idle()) return kNever;
+  const Time limit = std::max(stall_.reaches(context_.silence_limit() + kLastChance),
+                              context_.congestion.last_sign() + kAfterCongestion);
+  // If the peer has fallen silent well before then, its next word or the first rule decides.
+  if (silence_.since() + kLongestWait < limit) return kNever;
   return std::max(context_.patient_until, limit);
 }
 

@@ -4,9 +4,10 @@
 // its answer to a ping. The link pings whenever it has waited in vain for a moment, so the evidence
 // never queues behind data.
 //
-// Would a new connection do better? Only if the peer answers, and its answers show that the
-// connection has not moved for two such moments. A moment grows with the pings' round trip, so a
-// congested path is left to TCP. If new connections do not move either, the path cannot carry data.
+// Would a new connection do better? Only if the peer answers, and the connection has stood still
+// for two such moments, in either direction. If new connections stand still too, the path cannot
+// carry data. But while either machine sees data crawl, the network is congested: a moment is
+// longer, and standing still is no failure.
 #pragma once
 
 #include "protocol/agent/link/context.h"
@@ -24,17 +25,18 @@ enum class Awaits : std::uint8_t {
 
 class Health {
  public:
-  explicit Health(const Context& context) : context_(context) {}
+  explicit Health(Context& context) : context_(context) {}
 
   void await(Awaits what, LinkWatch watch, Time now);
-  void on_heard(Time now);
+  void on_new_connection(Time now);
+  void on_bytes(bool end_a_frame, Time now);
+  void on_moved(Time now);
+  void on_own_pause(Duration length);
+  // The ways in which a peer is heard.
   void on_frame(Time now);
   void on_hello(bool shows_movement, Time now);
-  void on_moved(Time now);
-  void on_bytes(bool end_a_frame, Time now);
   void on_answer(Duration round_trip, Time now);
-  void on_new_connection(Time now) { waiting_since_ = last_bytes_ = now; }
-  void on_own_pause(Duration length);
+  void on_heard(Time now);
 
   bool is_idle() const { return awaits_ == Awaits::kKeepAlives; }
   Duration round_trip() const { return round_trip_; }
@@ -48,19 +50,24 @@ class Health {
   Time too_stalled_at() const;
 
  private:
-  Duration moment() const;
+  Duration moment() const { return is_congested_ ? kCongestedMoment : kMoment; }
 
-  const Context& context_;
+  Context& context_;
   Awaits awaits_ = Awaits::kKeepAlives;
   LinkWatch watch_ = LinkWatch::kWhileInUse;
-  Silence silence_{kDefaultSilenceLimit};  // of the peer, unless the link is idle
-  Silence stall_{kMostExcusedStall};       // of this connection and those before it, likewise
-  Time waiting_since_{};                   // for this connection to move
-  Time last_bytes_{};                      // from it
-  bool is_in_a_frame_ = false;             // of which those were a part
+  bool is_congested_ = false;
+
+  // The peer. An idle link does not count its silence.
+  Silence silence_{kDefaultSilenceLimit};
   Time last_answer_{};
-  bool was_last_heard_by_hello_ = false;
   Duration round_trip_{};  // of that answer, while it is recent
+  bool was_last_heard_by_hello_ = false;
+
+  // The connection. A stall goes on from one connection to the next.
+  Silence stall_{kMostExcusedStall};
+  Time waiting_since_{};  // for this one to move
+  Time last_bytes_{};
+  Time frame_began_ = kNever;  // the one that those bytes left unfinished
 };
 
 }  // namespace sluice::link

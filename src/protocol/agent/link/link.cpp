@@ -63,11 +63,11 @@ void Link::advance(Time now) {
   enter(next_state(now), now);
   // At the end of the turn, so that the receipt covers all that the turn has read.
   if (std::exchange(owes_pong_, false)) {
-    send_ping({.kind = Ping::kPong, .sent = peers_last_ping_, .receipt = stream_.receipt()});
+    send_ping({.kind = Ping::kPong, .sent = peers_last_ping_, .receipt = stream_.receipt(now)});
   }
   const bool pings = ping_due() != kNever;
   context_.links_pinging += pings - std::exchange(is_pinging_, pings);
-  if (now >= ping_due()) send_ping({.sent = last_ping_ = now});
+  if (now >= ping_due()) ping(now);
   if (now >= dial_due()) dialer_.dial(health_.round_trip(), now).link = this;
   check_invariants();
 }
@@ -134,13 +134,21 @@ Time Link::urgent_from() const {
 
 Duration Link::ping_interval() const {
   const Duration share = context_.links_pinging * kPingIntervalForEachLink;
-  return std::max(share,
-                  std::clamp(health_.round_trip() / 2, kShortestPingInterval, kShortestMoment));
+  return std::max(share, std::clamp(health_.round_trip() / 2, kShortestPingInterval, kMoment));
 }
 
 Time Link::ping_due() const {
-  if (state_ <= kConnected || is_lost_) return kNever;
+  if (state_ == kConnected || is_lost_) return kNever;
   return std::max({urgent_from(), health_.doubt_from(), last_ping_ + ping_interval()});
+}
+
+void Link::ping(Time now) {
+  last_ping_ = now;
+  send_ping({.sent = now});
+  // Where datagrams are dropped, dials must catch a short gap between two cuts.
+  if (!context_.has_had_a_datagram && !context_.congestion.is_present(now)) {
+    if (Connection* trial = dialer_.dial_in_between(now)) trial->link = this;
+  }
 }
 
 void Link::send_ping(Ping ping) {
@@ -154,6 +162,7 @@ void Link::on_ping(const Ping& ping, Time now) {
       !ping.is_signed_by({context_.config.key, *peer_incarnation_, context_.incarnation})) {
     return;
   }
+  context_.has_had_a_datagram = true;
   if (ping.kind == Ping::kPing) {
     // A machine whose job has failed does not keep its peer waiting for it.
     owes_pong_ |= ping.sent > peers_last_ping_ && last_words_.empty();
@@ -162,7 +171,8 @@ void Link::on_ping(const Ping& ping, Time now) {
     return;
   }
   // One pong voids all earlier pings, so nobody can save pongs up to hide a death.
-  if (ping.sent <= pongs_count_after_ || ping.sent > now) return;
+  if (ping.sent <= pongs_count_after_ || ping.sent > now || now - ping.sent > kRoundTripLifetime)
+    return;
   pongs_count_after_ = now;
   dialer_.hurry();
   // It vouches for a connection that is slow, never for one that cannot be made.
@@ -172,7 +182,7 @@ void Link::on_ping(const Ping& ping, Time now) {
 void Link::on_answer(Receipt receipt, Duration round_trip, Time now) {
   SLUICE_MARK("link: a peer in doubt answered");
   health_.on_answer(round_trip, now);
-  if (stream_.on_receipt(receipt)) health_.on_moved(now);
+  if (stream_.on_receipt(receipt, now)) health_.on_moved(now);
   health_.await(awaits(), stream_.watch(), now);
 }
 
@@ -187,8 +197,8 @@ Time Link::dial_due() const {
     case kConnected:
       return kNever;
     case kInDoubt:
-      wanted = doubt +
-               std::clamp(kPingsBeforeDialling * ping_interval(), kShortestMoment, kLongestMoment);
+      wanted =
+          doubt + std::clamp(kPingsBeforeDialling * ping_interval(), kMoment, kCongestedMoment);
       break;
     case kDisconnected:
       if (health_.is_idle()) wanted = doubt;
@@ -213,7 +223,7 @@ void Link::set_last_words(ConstBytes record, Time now) {
 // another.
 Time Link::last_words_due() const {
   if (last_words_.empty() || stream_.is_delivered()) return kNever;
-  return last_words_said_ + kShortestMoment;
+  return last_words_said_ + kMoment;
 }
 
 void Link::on_dial_refused(Time now) {
@@ -231,7 +241,7 @@ bool Link::on_hello(const Greeting& hello, Time now) {
   if (!dialer_.on_hello(hello, !is_up(), now)) return false;
   has_found_path_ = true;
   if (stream_.connection()) {
-    health_.on_hello(stream_.on_receipt(hello.receipt), now);
+    health_.on_hello(stream_.on_receipt(hello.receipt, now), now);
     was_asked_ = true;
     stream_.hurry_acknowledgement();
     stream_.flush(now);

@@ -81,6 +81,7 @@ class Link {
 
   Awaits awaits() const;
   void on_answer(Receipt receipt, Duration round_trip, Time now);
+  void ping(Time now);
   void send_ping(Ping ping);
   Duration ping_interval() const;
   void drop_connection(Time now);

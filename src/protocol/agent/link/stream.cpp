@@ -23,7 +23,7 @@ void Stream::watch_always() {
 
 bool Stream::is_quiet() const {
   return is_delivered() && unacknowledged_bytes_ == 0 &&
-         (!connection_ || (receipt().partly_received == 0 && !more_follows_));
+         (!connection_ || (partly_received() == 0 && !more_follows_));
 }
 
 void Stream::attach(Connection& connection, ConstBytes last_words, Time now) {
@@ -38,7 +38,7 @@ void Stream::attach(Connection& connection, ConstBytes last_words, Time now) {
 }
 
 void Stream::detach() {
-  if (receipt().partly_received > 0) kept_ = connection_->session->reader.bequeath();
+  if (partly_received() > 0) kept_ = connection_->session->reader.bequeath();
   connection_ = nullptr;
   ahead_.clear();
   outgoing_.rewind();
@@ -55,7 +55,7 @@ Stream::News Stream::on_bytes(ConstBytes bytes, Time now) {
   });
   if (news.is_corrupt) reader.bequeath();
   // On a slow path one frame takes many seconds, and its sender should see it move.
-  if (receipt().partly_received > 0) owe_acknowledgement(0, now);
+  if (partly_received() > 0) owe_acknowledgement(0, now);
   return news;
 }
 
@@ -84,14 +84,18 @@ bool Stream::on_frame(const FrameHeader& header, ConstBytes records, News& news,
   return true;
 }
 
-Receipt Stream::receipt() const {
+std::uint32_t Stream::partly_received() const {
   const PartialFrame& frame = connection_ ? connection_->session->reader.partial_frame() : kept_;
-  const std::size_t held = frame.header.number == next_expected_ ? frame.record_bytes_held() : 0;
-  return {static_cast<std::uint32_t>(next_expected_ - first_expected_),
-          static_cast<std::uint32_t>(held)};
+  return frame.header.number == next_expected_ ? frame.record_bytes_held() : 0;
 }
 
-bool Stream::on_receipt(Receipt receipt) {
+Receipt Stream::receipt(Time now) const {
+  return {static_cast<std::uint32_t>(next_expected_ - first_expected_), partly_received(),
+          context_.congestion.is_to_be_reported(now)};
+}
+
+bool Stream::on_receipt(Receipt receipt, Time now) {
+  if (receipt.sees_congestion) context_.congestion.on_peers_report(now);
   const std::uint64_t known = outgoing_.acknowledged();
   const auto ahead =
       static_cast<std::int32_t>(receipt.frames - (known - context_.config.counter_origin));
@@ -100,15 +104,15 @@ bool Stream::on_receipt(Receipt receipt) {
   return has_moved;
 }
 
-bool Stream::acknowledge(std::uint64_t next_frame, std::size_t partly_received, bool& has_moved) {
+bool Stream::acknowledge(std::uint64_t next_frame, std::size_t bytes_of_next, bool& has_moved) {
   if (next_frame != outgoing_.acknowledged()) {
     if (precedes(next_frame, outgoing_.acknowledged())) return true;  // a pong has overtaken it
     if (!outgoing_.acknowledge(next_frame)) return false;
     furthest_ = times_spoilt_ = 0;
     has_moved = true;
   }
-  has_moved |= partly_received > furthest_;
-  furthest_ = std::max(furthest_, partly_received);
+  has_moved |= bytes_of_next > furthest_;
+  furthest_ = std::max(furthest_, bytes_of_next);
   return true;
 }
 
@@ -188,7 +192,7 @@ bool Stream::hears_nothing(Time now) const {
 void Stream::seal(Bytes frame, std::uint32_t flags, Time now) {
   FrameHeader header = load_header(frame.data());
   header.acknowledged = next_expected_;
-  header.partly_received = receipt().partly_received;
+  header.partly_received = partly_received();
   header.flags = flags | (watch_ == LinkWatch::kAlways ? kWantsHeartbeats : 0) |
                  (hears_nothing(now) ? kHearsNothing : 0);
   store_header(frame.data(), header);

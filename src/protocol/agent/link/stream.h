@@ -43,9 +43,9 @@ class Stream {
   // May call the listener. After corrupt bytes, the connection is of no use.
   News on_bytes(ConstBytes bytes, Time now);
   void on_writable() { is_blocked_ = false; }
-  Receipt receipt() const;
+  Receipt receipt(Time now) const;
   // For a receipt that came by another way. Returns whether it shows movement.
-  bool on_receipt(Receipt receipt);
+  bool on_receipt(Receipt receipt, Time now);
 
   void hurry_acknowledgement() { must_speak_ |= acknowledgement_due_ != kNever; }
   void flush(Time now);
@@ -53,7 +53,8 @@ class Stream {
 
  private:
   bool on_frame(const FrameHeader& header, ConstBytes records, News& news, Time now);
-  bool acknowledge(std::uint64_t next_frame, std::size_t partly_received, bool& has_moved);
+  bool acknowledge(std::uint64_t next_frame, std::size_t bytes_of_next, bool& has_moved);
+  std::uint32_t partly_received() const;
   void resume(std::size_t bytes_kept, Time now);
   void owe_acknowledgement(std::size_t bytes, Time now);
   bool write_some(Time now);

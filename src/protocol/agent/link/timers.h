@@ -18,19 +18,18 @@ inline constexpr Duration kDeafAfter = 2s;
 
 // Judging: see health.h.
 
-// How long a link waits before it asks. The least is two heartbeats. Two of the longest leave a
-// stalled link time to try several connections.
-inline constexpr Duration kShortestMoment = 2 * kHeartbeatInterval;
-inline constexpr Duration kLongestMoment = 2500ms;
-inline constexpr Duration kLongestWait = 2 * kLongestMoment;
-inline constexpr int kRoundTripsInAMoment = 12;
-inline constexpr Duration kRoundTripLifetime = 10s;
+// How long a link waits before it asks: two heartbeats, and longer on a congested network.
+inline constexpr Duration kMoment = 2 * kHeartbeatInterval;
+inline constexpr Duration kCongestedMoment = 2500ms;
+inline constexpr Duration kLongestWait = 2 * kCongestedMoment;
 inline constexpr Duration kMissedKeepAlive = kKeepAliveInterval + 3s;
 // Once a stall has outlasted any short fault, a connection is left alone for this much longer: some
 // kernels try shorter packets, but only after 3 to 5 s. A stall may exceed the silence limit by as
 // much, and by its excuses. That leaves 5 of P6's 30 s for the news to spread.
 inline constexpr Duration kLastChance = 6s;
 inline constexpr Duration kMostExcusedStall = 8s;
+// No stall is a failure until so long after the last sign of congestion.
+inline constexpr Duration kAfterCongestion = 20s;
 
 // Asking: see link.h.
 
@@ -38,6 +37,7 @@ inline constexpr Duration kMostExcusedStall = 8s;
 // the round trip, and with the number of the machine's links that are in doubt.
 inline constexpr Duration kShortestPingInterval = 20ms;
 inline constexpr Duration kPingIntervalForEachLink = 5ms;
+inline constexpr Duration kRoundTripLifetime = 10s;
 // A firewall may drop all datagrams, so after this many the link also asks by dialling.
 inline constexpr int kPingsBeforeDialling = 8;
 

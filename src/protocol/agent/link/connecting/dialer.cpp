@@ -24,21 +24,36 @@ Time Dialer::next_unhurried_dial() const {
 }
 
 Connection& Dialer::dial(Duration round_trip, Time now) {
-  const Duration handshake = std::min(2 * round_trip, kLongestMoment);
+  const Duration handshake = std::min(2 * round_trip, kCongestedMoment);
   not_before_ = now + std::max(kDialInterval, handshake);
   rested_at_ = now + std::max(kUnhurriedDialInterval, handshake);
+  return begin_attempt(now);
+}
+
+Connection* Dialer::dial_in_between(Time now) {
+  if (!is_unanswered() || now >= not_before_) return nullptr;
+  Connection& trial = begin_attempt(now);
+  trial_ = trial.id;
+  return &trial;
+}
+
+Connection& Dialer::begin_attempt(Time now) {
+  if (is_unanswered() && attempts_.back()->id == trial_) give_up(*attempts_.back());
   if (attempts_.size() == kMaxAttempts) {
     // The oldest stays, so that even a very slow peer finishes one.
     SLUICE_MARK("link: dial given up for a fresh one");
-    Connection& given_up = *attempts_[1];
-    forget(given_up);
-    connections_.close(given_up);
+    give_up(*attempts_[1]);
   }
   Connection& attempt = connections_.dial(peer_, now);
   attempt.transcript.hello.to = peer_;
   attempt.transcript.hello.generation = ++generation_;
   attempts_.push_back(&attempt);
   return attempt;
+}
+
+void Dialer::give_up(Connection& attempt) {
+  forget(attempt);
+  connections_.close(attempt);
 }
 
 void Dialer::hurry() {

@@ -1,6 +1,7 @@
 // One link's attempts at a new connection: when the next is due, and which to give up.
 #pragma once
 
+#include <optional>
 #include <vector>
 
 #include "protocol/agent/link/connecting/connection_table.h"
@@ -18,6 +19,8 @@ class Dialer {
   // The same for a link that can wait: one dial at a time.
   Time next_unhurried_dial() const;
   Connection& dial(Duration round_trip, Time now);
+  // A trial dial, if the last dial is unanswered. It lasts only until the next dial of either kind.
+  Connection* dial_in_between(Time now);
   // The path has just passed a datagram, so it would pass a dial.
   void hurry();
 
@@ -32,11 +35,14 @@ class Dialer {
 
  private:
   bool is_unanswered() const;
+  Connection& begin_attempt(Time now);
+  void give_up(Connection& attempt);
 
   ConnectionTable& connections_;
   NodeId peer_;
   bool gives_way_;
   std::vector<Connection*> attempts_;  // oldest first
+  std::optional<ConnectionId> trial_;  // the last trial dial
   Time not_before_ = Time::min();
   Time rested_at_ = Time::min();  // for unhurried dials
   std::uint64_t generation_ = 0;  // the highest that either end is known to have used

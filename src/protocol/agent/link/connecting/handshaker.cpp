@@ -34,7 +34,7 @@ void Handshaker::on_connected(Connection& connection, Time now) {
   SLUICE_CHECK(connection.stage == Stage::kDialing);
   connection.stage = Stage::kAwaitingWelcome;
   connection.said_hello = now;
-  if (connection.link) connection.transcript.hello.receipt = connection.link->stream().receipt();
+  if (connection.link) connection.transcript.hello.receipt = connection.link->stream().receipt(now);
   sign(connection.transcript, connection.transcript.hello, Purpose::kHello);
   send(connection, bytes_of(connection.transcript.hello));
   if (connection.link) {
@@ -102,7 +102,7 @@ Handshaker::Outcome Handshaker::on_hello(Connection& connection, Time now) {
   connection.stage = Stage::kAwaitingProof;
   transcript.welcome.to = hello.from;
   transcript.welcome.generation = hello.generation;
-  transcript.welcome.receipt = link.stream().receipt();
+  transcript.welcome.receipt = link.stream().receipt(now);
   sign(transcript, transcript.welcome, Purpose::kWelcome);
   send(connection, bytes_of(transcript.welcome));
   return Outcome::kGoesOn;

@@ -30,8 +30,9 @@ static_assert(sizeof(FrameHeader) == 32);
 
 // How much of a link's stream has reached the machine that says so.
 struct Receipt {
-  std::uint32_t frames = 0;           // wraps around
-  std::uint32_t partly_received = 0;  // bytes of the next one's records
+  std::uint32_t frames = 0;                // wraps around
+  std::uint32_t partly_received : 31 = 0;  // bytes of the next one's records
+  std::uint32_t sees_congestion : 1 = 0;
 };
 
 inline constexpr std::size_t kFrameOverhead = sizeof(FrameHeader) + kTagBytes;
