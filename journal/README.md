@@ -31,7 +31,8 @@ The *starting design* is the sketch on paper from which the project began.
 
 | Links | |
 |---|---|
-| [link-redial](link-redial.md) | when to dial again, and how delay is told from death |
+| [congestion](congestion.md) | how a link tells slow from dead, and when a new connection would do better |
+| [link-redial](link-redial.md) | overturned: when to dial again, and how delay is told from death |
 | [cold-start](cold-start.md) | starting on a network that is slow to open its paths |
 | [link-mac](link-mac.md) | what authenticates a frame, and what that costs |
 | [link-tcp-settings](link-tcp-settings.md) | congestion control and the least timeout |

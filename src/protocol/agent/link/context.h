@@ -1,8 +1,8 @@
 // What all links of a machine share.
 #pragma once
 
-#include "protocol/agent/link/congestion.h"
 #include "protocol/agent/link/connecting/connection_table.h"
+#include "protocol/agent/link/health/congestion.h"
 #include "protocol/agent/link/link_set.h"
 
 namespace sluice::link {

@@ -15,12 +15,13 @@ Link::Link(Context& context, NodeId peer)
       peer_(peer),
       stream_(context, peer),
       health_(context),
+      pinger_(context, health_, peer),
       dialer_(context.connections, context.config.self, peer) {}
 
 // The states.
 
 Link::State Link::next_state(Time now) const {
-  if (!is_up()) return may_dial() ? kCalling : kQueued;
+  if (!is_up()) return first_contact_.may_dial() ? kCalling : kQueued;
   if (now >= rest_due()) return kResting;
   if (!stream_.connection()) return state_ == kResting ? kResting : kDisconnected;
   if (now >= last_words_due() || (health_.is_stuck() && !is_lost_)) return kStuck;
@@ -46,11 +47,11 @@ void Link::enter(State next, Time now) {
 
 void Link::check_invariants() const {
   const Connection* connection = stream_.connection();
-  SLUICE_CHECK(is_up() == (state_ >= kConnected));
-  SLUICE_CHECK((connection != nullptr) == (state_ >= kConnected && state_ <= kStuck));
+  const auto is_one_of = [&](auto... states) { return ((state_ == states) || ...); };
+  SLUICE_CHECK(is_up() != is_one_of(kClosed, kQueued, kCalling));
+  SLUICE_CHECK((connection != nullptr) == is_one_of(kConnected, kInDoubt, kStuck));
   SLUICE_CHECK(!connection || (connection->link == this && connection->session));
-  SLUICE_CHECK(!dialer_.is_dialing() || (state_ > kQueued && state_ != kConnected));
-  SLUICE_CHECK(context_.links_pinging >= is_pinging_ && (!is_pinging_ || is_up()));
+  SLUICE_CHECK(!dialer_.is_dialing() || !is_one_of(kClosed, kQueued, kConnected));
 }
 
 void Link::advance(Time now) {
@@ -58,17 +59,17 @@ void Link::advance(Time now) {
   health_.await(awaits(), stream_.watch(), now);
   judge(now);
   // A peer that asks may only have been kept waiting by us. Our frame then saves its connection.
-  if (std::exchange(was_asked_, false)) stream_.hurry_acknowledgement();
+  // But a machine whose job has failed does not keep its peer waiting for it.
+  const bool answers_ping = pinger_.take_debt() && last_words_.empty();
+  if (std::exchange(was_called_, false) || answers_ping) stream_.hurry_acknowledgement();
   stream_.flush(now);
-  enter(next_state(now), now);
   // At the end of the turn, so that the receipt covers all that the turn has read.
-  if (std::exchange(owes_pong_, false)) {
-    send_ping({.kind = Ping::kPong, .sent = peers_last_ping_, .receipt = stream_.receipt(now)});
-  }
-  const bool pings = ping_due() != kNever;
-  context_.links_pinging += pings - std::exchange(is_pinging_, pings);
-  if (now >= ping_due()) ping(now);
-  if (now >= dial_due()) dialer_.dial(health_.round_trip(), now).link = this;
+  if (answers_ping) pinger_.pong(stream_.receipt(now));
+
+  enter(next_state(now), now);
+  pinger_.set_active(ping_due() != kNever);
+  if (now >= ping_due()) ask(now);
+  if (now >= dial_due()) dialer_.dial(health_.handshake_time(now), now).link = this;
   check_invariants();
 }
 
@@ -111,15 +112,9 @@ Time Link::rest_due() const {
   return is_done && state_ != kResting ? last_used_ + context_.config.rest_after : kNever;
 }
 
-bool Link::allow_first_dial(Time now) {
-  if (may_dial()) return false;
-  first_dial_ = now;
-  return true;
-}
-
 std::optional<Duration> Link::time_awaited(Time now) const {
   if (state_ == kClosed) return std::nullopt;
-  if (!is_up()) return now - std::min(now, first_dial_);
+  if (!is_up()) return first_contact_.time_since_turn(now);
   if (now < health_.silence().reaches(kStartNoticeInterval)) return std::nullopt;
   return health_.silence().length(now);
 }
@@ -132,51 +127,26 @@ Time Link::urgent_from() const {
   return context_.patient_until - kDefaultSilenceLimit;
 }
 
-Duration Link::ping_interval() const {
-  const Duration share = context_.links_pinging * kPingIntervalForEachLink;
-  return std::max(share, std::clamp(health_.round_trip() / 2, kShortestPingInterval, kMoment));
-}
-
 Time Link::ping_due() const {
   if (state_ == kConnected || is_lost_) return kNever;
-  return std::max({urgent_from(), health_.doubt_from(), last_ping_ + ping_interval()});
+  return std::max({urgent_from(), health_.doubt_from(), pinger_.next_turn()});
 }
 
-void Link::ping(Time now) {
-  last_ping_ = now;
-  send_ping({.sent = now});
-  // Where datagrams are dropped, dials must catch a short gap between two cuts.
-  if (!context_.has_had_a_datagram && !context_.congestion.is_present(now)) {
-    if (Connection* trial = dialer_.dial_in_between(now)) trial->link = this;
-  }
+// Where datagrams are dropped, dials must catch a short gap between two cuts.
+void Link::ask(Time now) {
+  const bool needs_dials = !context_.has_had_a_datagram && pinger_.has_asked_long() &&
+                           !context_.congestion.is_present(now);
+  Connection* const trial = needs_dials ? dialer_.dial_in_between(now) : nullptr;
+  if (!trial) return pinger_.ping(now);
+  trial->link = this;
+  pinger_.skip_turn(now);
 }
 
-void Link::send_ping(Ping ping) {
-  ping.from = context_.config.self;
-  ping.sign({context_.config.key, context_.incarnation, *peer_incarnation_});
-  context_.wire.send_datagram(peer_, std::as_bytes(std::span(&ping, 1)));
-}
-
-void Link::on_ping(const Ping& ping, Time now) {
-  if (!is_up() ||
-      !ping.is_signed_by({context_.config.key, *peer_incarnation_, context_.incarnation})) {
-    return;
-  }
-  context_.has_had_a_datagram = true;
-  if (ping.kind == Ping::kPing) {
-    // A machine whose job has failed does not keep its peer waiting for it.
-    owes_pong_ |= ping.sent > peers_last_ping_ && last_words_.empty();
-    was_asked_ |= owes_pong_;
-    peers_last_ping_ = std::max(peers_last_ping_, ping.sent);
-    return;
-  }
-  // One pong voids all earlier pings, so nobody can save pongs up to hide a death.
-  if (ping.sent <= pongs_count_after_ || ping.sent > now || now - ping.sent > kRoundTripLifetime)
-    return;
-  pongs_count_after_ = now;
+void Link::on_datagram(const Ping& datagram, Time now) {
+  if (!pinger_.on_datagram(datagram, now)) return;
   dialer_.hurry();
-  // It vouches for a connection that is slow, never for one that cannot be made.
-  if (stream_.connection()) on_answer(ping.receipt, now - ping.sent, now);
+  // A pong vouches for a connection that is slow, never for one that cannot be made.
+  if (stream_.connection()) on_answer(datagram.receipt, now - datagram.sent, now);
 }
 
 void Link::on_answer(Receipt receipt, Duration round_trip, Time now) {
@@ -188,30 +158,21 @@ void Link::on_answer(Receipt receipt, Duration round_trip, Time now) {
 
 // Dialling.
 
-Time Link::dial_due() const {
-  const Time doubt = health_.doubt_from();
-  Time wanted = Time::min();
-  switch (state_) {
-    case kClosed:
-    case kQueued:
-    case kConnected:
-      return kNever;
-    case kInDoubt:
-      wanted =
-          doubt + std::clamp(kPingsBeforeDialling * ping_interval(), kMoment, kCongestedMoment);
-      break;
-    case kDisconnected:
-      if (health_.is_idle()) wanted = doubt;
-      break;
-    case kCalling:
-    case kStuck:
-    case kResting:
-      break;
-  }
-  if (is_lost_) wanted = last_words_due();
+Time Link::connection_wanted_from() const {
   if (!needs_connection() || (health_.is_idle() && context_.closing)) return kNever;
+  if (state_ == kClosed || state_ == kQueued || state_ == kConnected) return kNever;
+  if (is_lost_) return last_words_due();
+  if (state_ == kInDoubt) {  // only to ask, in case datagrams are dropped
+    const Duration pinging = kPingsBeforeDialling * pinger_.interval();
+    return health_.doubt_from() + std::clamp(pinging, kMoment, kCongestedMoment);
+  }
+  // An idle link may have been closed by a peer that rests, or has finished.
+  return state_ == kDisconnected && health_.is_idle() ? health_.doubt_from() : Time::min();
+}
+
+Time Link::dial_due() const {
   const Time hurried = std::max(urgent_from(), dialer_.next_dial());
-  return std::max(wanted, std::min(hurried, dialer_.next_unhurried_dial()));
+  return std::max(connection_wanted_from(), std::min(hurried, dialer_.next_unhurried_dial()));
 }
 
 void Link::set_last_words(ConstBytes record, Time now) {
@@ -226,23 +187,18 @@ Time Link::last_words_due() const {
   return last_words_said_ + kMoment;
 }
 
-void Link::on_dial_refused(Time now) {
-  has_found_path_ = true;
-  refused_since_ = std::min(refused_since_, now);
-}
-
 bool Link::recognises(const Greeting& from_peer) const {
-  return !peer_incarnation_ || *peer_incarnation_ == from_peer.incarnation;
+  return pinger_.peers_incarnation().value_or(from_peer.incarnation) == from_peer.incarnation;
 }
 
 // If the peer dials only because this machine was slow, what is overdue reaches it ahead of the
 // welcome.
 bool Link::on_hello(const Greeting& hello, Time now) {
   if (!dialer_.on_hello(hello, !is_up(), now)) return false;
-  has_found_path_ = true;
+  first_contact_.on_path_found();
   if (stream_.connection()) {
     health_.on_hello(stream_.on_receipt(hello.receipt, now), now);
-    was_asked_ = true;
+    was_called_ = true;
     stream_.hurry_acknowledgement();
     stream_.flush(now);
   }
@@ -273,9 +229,9 @@ void Link::adopt(Connection& connection, const Greeting& from_peer, Time now) {
   if (!comes_up && !dials_crossed) ++context_.counters.reconnects;
   if (!is_up()) stream_.expect_first(from_peer.counter_origin);
 
-  peer_incarnation_ = from_peer.incarnation;
-  has_found_path_ = true;
-  refused_since_ = kNever;
+  pinger_.meet(from_peer.incarnation);
+  first_contact_.on_path_found();
+  first_contact_.on_heard();
   last_used_ = now;
   stream_.attach(connection, last_words_, now);
   last_words_said_ = now;
@@ -292,7 +248,7 @@ void Link::on_bytes(ConstBytes bytes, Time now) {
   const Stream::News news = stream_.on_bytes(bytes, now);
   if (news.peer_is_alive || news.ours_have_moved) {
     health_.on_frame(now);
-    refused_since_ = kNever;
+    first_contact_.on_heard();
   }
   if (news.ours_have_moved || !awaits_receipts) health_.on_moved(now);
   if (news.lets_ours_go) health_.on_new_connection(now);
@@ -323,23 +279,11 @@ void Link::on_gone(Connection& connection, Time now) {
 
 // Losing.
 
-// A link that is opened after the start is only a short cut, and nothing waits for it. And a failed
-// start should name a peer that was tried, not one whose turn never came.
-Time Link::first_contact_due() const {
-  return context_.is_starting && may_dial() ? context_.patient_until : kNever;
-}
-
-// A machine listens from before the job's start until its agent ends, so a slow network does not
-// explain refusals. A firewall's may pass, and get as long as any other fault.
-Time Link::refusals_due() const {
-  const bool counts = context_.is_starting && refused_since_ != kNever;
-  return counts ? refused_since_ + kDefaultSilenceLimit : kNever;
-}
-
 Time Link::loss_due() const {
   if (is_lost_) return kNever;
-  if (!is_up()) return std::min(refusals_due(), first_contact_due());
-  return std::min({refusals_due(), health_.too_silent_at(), health_.too_stalled_at()});
+  const Time refused = first_contact_.refused_too_long_at(context_);
+  if (!is_up()) return std::min(refused, first_contact_.unreached_too_long_at(context_));
+  return std::min({refused, health_.too_silent_at(), health_.too_stalled_at()});
 }
 
 void Link::judge(Time now) {
@@ -347,10 +291,10 @@ void Link::judge(Time now) {
   const auto lose_after = [&](std::string_view what_happened, Duration length) {
     lose(fmt::format("{} for {:.1f} s", what_happened, in_seconds(length)), now);
   };
-  if (now >= refusals_due()) {
+  if (now >= first_contact_.refused_too_long_at(context_)) {
     SLUICE_MARK("link: lost to refusals at the start");
-    lose_after("refused connections", now - refused_since_);
-  } else if (now >= health_.too_stalled_at()) {
+    lose_after("refused connections", now - first_contact_.refused_since());
+  } else if (is_up() && now >= health_.too_stalled_at()) {
     SLUICE_MARK("link: lost to a path that carries no data");
     lose_after("took no data", health_.stall().length(now));
   } else {

@@ -8,9 +8,9 @@
 #include <optional>
 
 #include "protocol/agent/link/connecting/dialer.h"
-#include "protocol/agent/link/health.h"
-#include "protocol/agent/link/ping.h"
-#include "protocol/agent/link/stream.h"
+#include "protocol/agent/link/connecting/first_contact.h"
+#include "protocol/agent/link/framing/stream.h"
+#include "protocol/agent/link/health/pinger.h"
 
 namespace sluice::link {
 
@@ -24,7 +24,8 @@ enum class Need : std::uint8_t {
 
 class Link {
  public:
-  // Link::next_state() has all the transitions.
+  // Opening a link queues it, and adopting a connection connects it. Link::next_state() has all
+  // other transitions, and Link::enter() makes each.
   enum class State : std::uint8_t {
     kClosed,        // neither end has opened it
     kQueued,        // it waits for its turn to dial: see first_dials.h
@@ -45,18 +46,15 @@ class Link {
   void set_last_words(ConstBytes record, Time now);
   NodeId peer() const { return peer_; }
   State state() const { return state_; }
-  bool is_up() const { return peer_incarnation_.has_value(); }
+  bool is_up() const { return pinger_.peers_incarnation().has_value(); }
   const Stream& stream() const { return stream_; }
 
-  // The first contact. Returns whether that sets the link looking for a path.
-  bool allow_first_dial(Time now);
-  bool has_found_path() const { return has_found_path_; }
+  FirstContact& first_contact() { return first_contact_; }
+  const FirstContact& first_contact() const { return first_contact_; }
   // For how long this link has held up the job's start, if it does.
   std::optional<Duration> time_awaited(Time now) const;
 
   // From handshakes.
-  void on_dial_answered() { has_found_path_ = true; }
-  void on_dial_refused(Time now);
   bool recognises(const Greeting& from_peer) const;
   bool on_hello(const Greeting& hello, Time now);
   // Returns whether the link wants that connection. If not, the welcome has served as a pong.
@@ -68,7 +66,7 @@ class Link {
   void on_bytes(ConstBytes bytes, Time now);
   void on_writable() { stream_.on_writable(); }
   void on_gone(Connection& connection, Time now);  // before the table forgets it
-  void on_ping(const Ping& ping, Time now);
+  void on_datagram(const Ping& datagram, Time now);
 
   void on_own_pause(Duration length, Time now);
   void advance(Time now);
@@ -81,23 +79,19 @@ class Link {
 
   Awaits awaits() const;
   void on_answer(Receipt receipt, Duration round_trip, Time now);
-  void ping(Time now);
-  void send_ping(Ping ping);
-  Duration ping_interval() const;
+  void ask(Time now);
   void drop_connection(Time now);
   bool needs_connection() const;
-  bool may_dial() const { return has_found_path_ || first_dial_ != kNever; }
   void judge(Time now);
   void lose(std::string_view what_happened, Time now);
 
   // When each thing is next to be done, or kNever.
   Time urgent_from() const;
   Time ping_due() const;
+  Time connection_wanted_from() const;
   Time dial_due() const;
   Time rest_due() const;
   Time last_words_due() const;
-  Time first_contact_due() const;
-  Time refusals_due() const;
   Time loss_due() const;
 
   Context& context_;
@@ -110,23 +104,13 @@ class Link {
   Time last_used_{};
   Stream stream_;
   Health health_;
-
+  Pinger pinger_;
   Dialer dialer_;
-  std::optional<std::uint64_t> peer_incarnation_;
-  std::uint64_t precedence_ = 0;  // of the last connection adopted
-  Time first_dial_ = kNever;
-  bool has_found_path_ = false;  // something has come from the peer's machine
-  Time refused_since_ = kNever;
-
+  FirstContact first_contact_;
+  std::uint64_t precedence_ = 0;       // of the last connection adopted
+  bool was_called_ = false;            // in this turn
   std::vector<std::byte> last_words_;  // none until the job has failed
   Time last_words_said_{};
-
-  bool is_pinging_ = false;
-  Time last_ping_{};
-  Time pongs_count_after_{};  // only those that answer a later ping are news
-  Time peers_last_ping_ = Time::min();
-  bool owes_pong_ = false;
-  bool was_asked_ = false;  // in this turn, by a ping or a hello
 };
 
 }  // namespace sluice::link

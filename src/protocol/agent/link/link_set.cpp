@@ -1,8 +1,8 @@
 #include "protocol/agent/link/link_set.h"
 
 #include "base/mark.h"
+#include "protocol/agent/link/connecting/first_dials.h"
 #include "protocol/agent/link/connecting/handshaker.h"
-#include "protocol/agent/link/first_dials.h"
 
 namespace sluice {
 namespace {
@@ -45,7 +45,7 @@ struct LinkSet::Parts {
     SLUICE_CHECK(peer >= 0 && peer < context.config.nodes && peer != context.config.self);
     link::Link& link = links.touch(peer);
     link.open(watch, need, last_seen);
-    if (!link.has_found_path()) first_dials.enqueue(peer, watch);
+    if (!link.first_contact().has_found_path()) first_dials.enqueue(peer, watch);
   }
 
   // Null for a connection that was closed here while its event was on the way.
@@ -186,14 +186,15 @@ void LinkSet::on_closed(ConnectionId id, Time now) {
 
 void LinkSet::on_refused(ConnectionId id, Time now) {
   const Connection* connection = parts_->on_event(id, now);
-  if (connection && connection->link) connection->link->on_dial_refused(now);
+  if (connection && connection->link) connection->link->first_contact().on_refused(now);
   on_closed(id, now);
 }
 
 void LinkSet::on_datagram(ConstBytes datagram, Time now) {
   parts_->observe(now);
   const std::optional<link::Ping> ping = link::Ping::parse(datagram);
-  if (ping && parts_->links.find(ping->from)) parts_->links.touch(ping->from).on_ping(*ping, now);
+  if (ping && parts_->links.find(ping->from))
+    parts_->links.touch(ping->from).on_datagram(*ping, now);
 }
 
 Bytes LinkSet::place_for_next_bytes(ConnectionId id) {

@@ -1,4 +1,4 @@
-// Every length of time that a link goes by, apart from the user's silence limit.
+// The lengths of time that a link goes by, apart from the user's silence limit.
 #pragma once
 
 #include "protocol/common/liveness.h"
@@ -7,7 +7,7 @@ namespace sluice::link {
 
 using namespace std::chrono_literals;
 
-// Sending: see stream.h.
+// Sending: see framing/stream.h.
 
 // A packet costs far more than the memory that it would free, so acknowledgements wait for a ride.
 inline constexpr Duration kAcknowledgeAfter = 200ms;
@@ -16,22 +16,24 @@ inline constexpr Duration kKeepAliveInterval = 12s;
 // Frames that are sent after hearing nothing for so long say so.
 inline constexpr Duration kDeafAfter = 2s;
 
-// Judging: see health.h.
+// Judging: see health/health.h.
 
 // How long a link waits before it asks: two heartbeats, and longer on a congested network.
 inline constexpr Duration kMoment = 2 * kHeartbeatInterval;
 inline constexpr Duration kCongestedMoment = 2500ms;
 inline constexpr Duration kLongestWait = 2 * kCongestedMoment;
 inline constexpr Duration kMissedKeepAlive = kKeepAliveInterval + 3s;
-// Once a stall has outlasted any short fault, a connection is left alone for this much longer: some
-// kernels try shorter packets, but only after 3 to 5 s. A stall may exceed the silence limit by as
-// much, and by its excuses. That leaves 5 of P6's 30 s for the news to spread.
-inline constexpr Duration kLastChance = 6s;
+// Under congestion, or once a stall has outlasted any short fault, a connection is left to TCP for
+// this much longer. Some kernels try shorter packets, but only after 3 to 5 s.
+inline constexpr Duration kLeftAlone = 6s;
+// A stall may exceed the silence limit by that much, and by its excuses. That leaves 5 of P6's 30 s
+// for the news to spread.
 inline constexpr Duration kMostExcusedStall = 8s;
-// No stall is a failure until so long after the last sign of congestion.
+// A sign of congestion holds for the first of these, and no stall is a failure before the second.
+inline constexpr Duration kCongestionLasts = 1s;
 inline constexpr Duration kAfterCongestion = 20s;
 
-// Asking: see link.h.
+// Asking: see health/pinger.h.
 
 // Pings follow each other closely, to catch a short gap between two cuts. But they slow down with
 // the round trip, and with the number of the machine's links that are in doubt.

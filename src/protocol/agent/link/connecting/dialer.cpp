@@ -23,8 +23,7 @@ Time Dialer::next_unhurried_dial() const {
   return attempts_.empty() ? std::max(not_before_, rested_at_) : kNever;
 }
 
-Connection& Dialer::dial(Duration round_trip, Time now) {
-  const Duration handshake = std::min(2 * round_trip, kCongestedMoment);
+Connection& Dialer::dial(Duration handshake, Time now) {
   not_before_ = now + std::max(kDialInterval, handshake);
   rested_at_ = now + std::max(kUnhurriedDialInterval, handshake);
   return begin_attempt(now);

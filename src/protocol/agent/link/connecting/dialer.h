@@ -18,7 +18,8 @@ class Dialer {
   Time next_dial() const;
   // The same for a link that can wait: one dial at a time.
   Time next_unhurried_dial() const;
-  Connection& dial(Duration round_trip, Time now);
+  // No other dial follows while this one may still be on its way.
+  Connection& dial(Duration handshake, Time now);
   // A trial dial, if the last dial is unanswered. It lasts only until the next dial of either kind.
   Connection* dial_in_between(Time now);
   // The path has just passed a datagram, so it would pass a dial.

@@ -38,7 +38,7 @@ void Handshaker::on_connected(Connection& connection, Time now) {
   sign(connection.transcript, connection.transcript.hello, Purpose::kHello);
   send(connection, bytes_of(connection.transcript.hello));
   if (connection.link) {
-    links_.touch(connection.link->peer()).on_dial_answered();
+    links_.touch(connection.link->peer()).first_contact().on_path_found();
   } else {
     context_.connections.close(connection);
   }

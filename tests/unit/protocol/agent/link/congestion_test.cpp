@@ -144,18 +144,43 @@ TEST_P(SlowLink, APeerThatSeldomGetsATurnIsOnlySlow) {
   }
 }
 
-TEST(LinkCongestion, ALongRoundTripMakesALinkPatientWithItsConnection) {
-  for (const Duration delay : {1ms, 100ms}) {
-    FakeNetwork network;
-    network.open_both(LinkWatch::kWhileInUse);
-    network.run(1s);
-    network.delay = delay;
-    network.a->drops_long_writes_until = network.now + 2s;  // TCP's fourth retry passes, after 3 s
-    network.a->send(8000);
-    network.run(5s);
-    EXPECT_TRUE(network.b->got_all_from(*network.a));
-    EXPECT_EQ(network.a->links.counters().reconnects > 0, delay == 1ms);
+TEST_P(SlowLink, ACutOfNineAndAHalfSecondsIsOnlyDelayAtAnyMoment) {
+  for (const LinkWatch watch : {LinkWatch::kAlways, LinkWatch::kWhileInUse}) {
+    for (Duration before_cut = 500ms; before_cut < 12s; before_cut += 170ms) {
+      FakeNetwork network;
+      network.passes_datagrams = GetParam();
+      network.open_both(watch);
+      network.run(1s);
+      network.window = 200;
+      network.delay = 100ms;
+      network.a->send(kMaxRecordBytes);
+      network.b->send(kMaxRecordBytes);
+      network.run(before_cut);
+      network.a->is_cut = network.b->is_cut = true;
+      network.run(9500ms);
+      network.a->is_cut = network.b->is_cut = false;
+      network.run(50s);
+      EXPECT_FALSE(network.lost_anything()) << before_cut.count();
+      EXPECT_TRUE(network.a->got_all_from(*network.b) && network.b->got_all_from(*network.a));
+    }
   }
+}
+
+// As if TCP starved one direction, while the other shows that the path is congested.
+TEST_P(SlowLink, AStallIsNoFailureWhileDataCrawls) {
+  connect_slowly(LinkWatch::kWhileInUse);
+  window = 400;
+  a->drops_long_writes_until = now + 1h;
+  a->send(8000);
+  for (int record = 0; record < 4; ++record) b->send(kMaxRecordBytes);
+  const Time began = now;
+  while (!a->got_all_from(*b) && now < began + 200s) run(100ms);
+  ASSERT_TRUE(a->got_all_from(*b));
+  ASSERT_GT(now - began, 60s);
+  EXPECT_FALSE(lost_anything());
+  EXPECT_LE(a->links.counters().reconnects, static_cast<std::uint64_t>((now - began) / 10s + 1));
+  run(25s);
+  EXPECT_EQ(a->records.losses.size(), 1u);
 }
 
 // Random records, windows and resets cut frames at every kind of place.

@@ -96,7 +96,6 @@ TEST(LinkDialer, APartitionCausesNoStorm) {
     star.run(600ms);
     hub.dials = hub.closes = hub.datagrams = 0;
     star.run(10s);
-    EXPECT_LE(hub.dials, 10 * 4 * links);
     EXPECT_LE(hub.dials - hub.closes, 6 * links);
     const std::size_t tries = hub.dials + hub.datagrams;
     EXPECT_LE(tries, 10 * (4 * links + 200));

@@ -11,8 +11,8 @@
 #include "base/check.h"
 #include "protocol/agent/link/connecting/handshake.h"
 #include "protocol/agent/link/framing/frame.h"
+#include "protocol/agent/link/health/ping.h"
 #include "protocol/agent/link/link_set.h"
-#include "protocol/agent/link/ping.h"
 
 namespace sluice::testing {
 

@@ -1,4 +1,4 @@
-#include "protocol/agent/link/stream.h"
+#include "protocol/agent/link/framing/stream.h"
 
 #include "base/mark.h"
 #include "base/wrapping.h"

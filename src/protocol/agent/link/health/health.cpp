@@ -1,4 +1,4 @@
-#include "protocol/agent/link/health.h"
+#include "protocol/agent/link/health/health.h"
 
 #include "base/mark.h"
 
@@ -10,8 +10,10 @@ void Health::await(Awaits what, LinkWatch watch, Time now) {
   watch_ = watch;
   silence_.expect(!is_idle(), now);
   stall_.expect(!is_idle(), now);
-  is_congested_ = context_.congestion.is_present(now);
-  if (now - last_answer_ > kRoundTripLifetime && now < doubt_from()) round_trip_ = {};
+  if (now >= doubt_from()) return;
+  // Only a word from the peer ends that, since a question that was put off cannot be asked sooner.
+  is_congested_ = context_.congestion.is_present(now) || (is_congested_ && !is_idle());
+  if (now - last_answer_ > kRoundTripLifetime) round_trip_ = {};
 }
 
 void Health::on_new_connection(Time now) {
@@ -19,9 +21,9 @@ void Health::on_new_connection(Time now) {
   frame_began_ = kNever;
 }
 
-// A longer gap in a frame is more likely a cut that has healed.
 void Health::on_bytes(bool end_a_frame, Time now) {
-  if (frame_began_ <= now - kMoment && now - last_bytes_ < kLongestWait) {
+  if (now - last_bytes_ > kLongestWait) frame_began_ = kNever;  // more likely a cut that has healed
+  if (frame_began_ <= now - kMoment) {
     SLUICE_MARK("link: a frame crawled in");
     context_.congestion.on_crawl(now);
   }
@@ -56,7 +58,7 @@ void Health::on_hello(bool shows_movement, Time now) {
 void Health::on_answer(Duration round_trip, Time now) {
   on_heard(now);
   last_answer_ = now;
-  round_trip_ = round_trip;
+  round_trip_ = std::min(round_trip, kCongestedMoment);
 }
 
 // A long silence is for the first rule to judge, so it is not held against the path as well.
@@ -64,7 +66,13 @@ void Health::on_heard(Time now) {
   if (is_idle()) return;
   stall_.excuse(now - std::min(now, silence_.reaches(kCongestedMoment)));
   silence_.restart(now);
+  is_congested_ = context_.congestion.is_present(now);
   was_last_heard_by_hello_ = false;
+}
+
+Duration Health::handshake_time(Time now) const {
+  const Duration least = context_.congestion.is_present(now) ? 2 * kMoment : Duration{};
+  return std::clamp(2 * round_trip_, least, kCongestedMoment);
 }
 
 Time Health::doubt_from() const {
@@ -81,23 +89,27 @@ Time Health::doubt_from() const {
 // Both directions count, since the first answer after a cut tells of bytes that arrived just before
 // it. Those say nothing for the connection now.
 bool Health::is_stuck() const {
-  const bool is_no_short_fault =
-      !is_congested_ && last_answer_ >= stall_.reaches(kDefaultSilenceLimit);
-  const Duration patience = 2 * moment() + (is_no_short_fault ? kLastChance : Duration{});
+  const bool is_no_short_fault = last_answer_ >= stall_.reaches(kDefaultSilenceLimit);
+  const Duration patience =
+      2 * moment() + round_trip_ + (is_congested_ || is_no_short_fault ? kLeftAlone : Duration{});
   return last_answer_ >= std::min(waiting_since_, last_bytes_) + patience;
 }
 
-// A link that puts its question off gives the peer as long to answer as any other.
+// A link that puts its question off gives the peer as long to answer as any other. A frame that is
+// still coming in counts until that answer can be back.
 Time Health::too_silent_at() const {
   if (is_idle()) return kNever;
-  const Duration put_off = std::max(doubt_from() - (silence_.since() + kMoment), Duration{});
+  Duration put_off = std::max(doubt_from() - kMoment - silence_.since(), Duration{});
+  if (frame_began_ != kNever) {
+    put_off = std::max(put_off, std::min(last_bytes_ - silence_.since(), kLongestWait + kMoment));
+  }
   const Duration limit = context_.silence_limit() + put_off;
   return std::max(context_.patient_until, silence_.reaches(limit));
 }
 
 Time Health::too_stalled_at() const {
   if (is_idle()) return kNever;
-  const Time limit = std::max(stall_.reaches(context_.silence_limit() + kLastChance),
+  const Time limit = std::max(stall_.reaches(context_.silence_limit() + kLeftAlone),
                               context_.congestion.last_sign() + kAfterCongestion);
   // If the peer has fallen silent well before then, its next word or the first rule decides.
   if (silence_.since() + kLongestWait < limit) return kNever;

@@ -1,4 +1,4 @@
-#include "protocol/agent/link/first_dials.h"
+#include "protocol/agent/link/connecting/first_dials.h"
 
 namespace sluice::link {
 namespace {
@@ -22,11 +22,13 @@ void FirstDials::enqueue(NodeId peer, LinkWatch watch) {
 }
 
 void FirstDials::advance(Time now) {
-  const auto has_path = [&](NodeId peer) { return links_.find(peer)->has_found_path(); };
+  const auto has_path = [&](NodeId peer) {
+    return links_.find(peer)->first_contact().has_found_path();
+  };
   std::erase_if(unanswered_, [&](const Turn& turn) { return has_path(turn.peer); });
   while (deadline() <= now) {
     const NodeId peer = waiting_.extract(waiting_.begin()).value().second;
-    if (links_.touch(peer).allow_first_dial(now)) unanswered_.push_back({peer, now});
+    if (links_.touch(peer).first_contact().take_turn(now)) unanswered_.push_back({peer, now});
   }
 }
 

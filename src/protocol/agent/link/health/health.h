@@ -11,7 +11,7 @@
 #pragma once
 
 #include "protocol/agent/link/context.h"
-#include "protocol/agent/link/silence.h"
+#include "protocol/agent/link/health/silence.h"
 #include "protocol/agent/link/timers.h"
 
 namespace sluice::link {
@@ -40,6 +40,8 @@ class Health {
 
   bool is_idle() const { return awaits_ == Awaits::kKeepAlives; }
   Duration round_trip() const { return round_trip_; }
+  // A guess.
+  Duration handshake_time(Time now) const;
   // From then on the link should ask its peer.
   Time doubt_from() const;
   bool is_stuck() const;

@@ -1,4 +1,4 @@
-#include "protocol/agent/link/ping.h"
+#include "protocol/agent/link/health/ping.h"
 
 #include <sodium.h>
 

@@ -16,8 +16,8 @@ class Congestion {
   void on_peers_report(Time now) { last_sign_ = now; }
 
   // Only what it has seen itself, or two machines would keep a report alive for ever.
-  bool is_to_be_reported(Time now) const { return now < last_crawl_ + kCongestedMoment; }
-  bool is_present(Time now) const { return now < last_sign_ + kLongestWait; }
+  bool is_to_be_reported(Time now) const { return now < last_crawl_ + kCongestionLasts; }
+  bool is_present(Time now) const { return now < last_sign_ + kCongestionLasts; }
   Time last_sign() const { return last_sign_; }
 
  private:

@@ -1,0 +1,48 @@
+// One link's pings and pongs: how fast it may ask, and which datagrams it believes.
+#pragma once
+
+#include <optional>
+
+#include "protocol/agent/link/health/health.h"
+#include "protocol/agent/link/health/ping.h"
+
+namespace sluice::link {
+
+class Pinger {
+ public:
+  Pinger(Context& context, const Health& health, NodeId peer)
+      : context_(context), health_(health), peer_(peer) {}
+
+  // Datagrams are good only between the two agents that made the link's first handshake.
+  void meet(std::uint64_t peers_incarnation) { peers_incarnation_ = peers_incarnation; }
+  std::optional<std::uint64_t> peers_incarnation() const { return peers_incarnation_; }
+
+  // Asking. The links that are active share the machine's rate.
+  void set_active(bool is_active);
+  Duration interval() const;
+  Time next_turn() const { return last_turn_ + interval(); }
+  bool has_asked_long() const;
+  void ping(Time now);
+  void skip_turn(Time now) { last_turn_ = now; }
+
+  // True for a pong that is authentic and fresh. A ping that is both is owed a pong.
+  bool on_datagram(const Ping& datagram, Time now);
+  // Whether one was owed. The caller may send it, or decide not to.
+  bool take_debt() { return std::exchange(owes_pong_, false); }
+  void pong(Receipt receipt);
+
+ private:
+  void send(Ping datagram);
+
+  Context& context_;
+  const Health& health_;
+  const NodeId peer_;
+  std::optional<std::uint64_t> peers_incarnation_;
+  bool is_active_ = false;
+  Time last_turn_{};
+  Time last_pong_{};
+  Time peers_last_ping_ = Time::min();  // on its own clock
+  bool owes_pong_ = false;
+};
+
+}  // namespace sluice::link
