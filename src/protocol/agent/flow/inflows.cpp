@@ -7,7 +7,6 @@ namespace sluice {
 Inflows::Inflows(const FlowConfig& config, LinkSet& links, LocalRanks& ranks,
                  HeavyPairs& heavy_pairs)
     : config_(config),
-      links_(links),
       writer_(links, config.self),
       ranks_(ranks),
       heavy_pairs_(heavy_pairs),
@@ -130,9 +129,7 @@ void Inflows::advance(Time now) {
 
 void Inflows::give_credit(Time now) {
   timer_.advance(now);
-  // What is on its way to a congested machine is slow, not frozen, and more would be sent in vain.
-  slow_ = now < links_.last_congestion() + std::chrono::seconds(20);
-  if (!slow_) find_overdue_loans();
+  find_overdue_loans();
   update_notice();
   do {
     lend();
@@ -191,8 +188,7 @@ std::uint64_t Inflows::batch_for(const Ingress& ingress, std::uint64_t most) con
 void Inflows::lend() {
   if (line_.empty()) return;
   const CreditLimits& limits = config_.credit;
-  const std::uint64_t total =
-      limits.lent_total_under(slow_ ? PoolPressure::kCritical : ranks_.pool_pressure());
+  const std::uint64_t total = limits.lent_total_under(ranks_.pool_pressure());
   const auto link_has_room = [&](const Ingress& ingress, std::uint64_t more) {
     return ingress.lent.has_room(more, limits.lent_per_link, limits.overdue_per_link);
   };

@@ -103,8 +103,6 @@ class Inflows {
   void send_credit(Flow& flow);
 
   const FlowConfig config_;
-  const LinkSet& links_;
-  bool slow_ = false;
   RecordWriter writer_;
   LocalRanks& ranks_;
   HeavyPairs& heavy_pairs_;

@@ -221,8 +221,6 @@ void LinkSet::advance(Time now) {
 
 Time LinkSet::deadline() const { return parts_->deadline(); }
 
-Time LinkSet::last_congestion() const { return parts_->context.congestion.last_sign(); }
-
 LinkCounters LinkSet::counters() const {
   LinkCounters counters = parts_->context.counters;
   counters.buffer_bytes = parts_->context.buffers.bytes_in_use();

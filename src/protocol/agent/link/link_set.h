@@ -112,8 +112,6 @@ class LinkSet {
   void advance(Time now);
   Time deadline() const;
 
-  // When the network around this machine was last seen to be congested.
-  Time last_congestion() const;
   LinkCounters counters() const;
 
  private:
