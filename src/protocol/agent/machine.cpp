@@ -134,7 +134,8 @@ struct Machine::Parts final : LinkListener, Recovery::Traffic, StatusPoll::Subje
   }
   void on_link_lost(NodeId peer, std::string_view what_happened, Time now) override {
     lifecycle.watch_self(now);
-    lifecycle.on_link_lost(peer, what_happened, recovery.is_idle(), now);
+    const bool recovery_needs_it = !recovery.is_idle() || recovery.may_be_awaited_by(peer);
+    lifecycle.on_link_lost(peer, what_happened, recovery_needs_it, now);
   }
 
   void on_stop() override {

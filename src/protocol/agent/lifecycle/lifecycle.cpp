@@ -39,12 +39,12 @@ void Lifecycle::on_link_up(NodeId peer) {
   if (failure_) send_failure(peer);
 }
 
-void Lifecycle::on_link_lost(NodeId peer, std::string_view what_happened, bool recovery_is_idle,
+void Lifecycle::on_link_lost(NodeId peer, std::string_view what_happened, bool recovery_needs_it,
                              Time now) {
   // Once all ranks have finalized, machines leave, and only the tree still has work to do. But
-  // none leaves while a recovery is unfinished here, and that may be waiting for any link.
+  // none leaves while a recovery is unfinished, and that may be waiting for any link.
   const bool in_tree = peer == tree_.parent() || std::ranges::count(tree_.children(), peer) > 0;
-  if (stages_.current() <= Stage::kFinalize || in_tree || !recovery_is_idle) {
+  if (stages_.current() <= Stage::kFinalize || in_tree || recovery_needs_it) {
     fail(fmt::format("{} {}", name_of(peer), what_happened), 1, now);
   }
 }

@@ -34,7 +34,7 @@ class Lifecycle {
   // The job does not start until this link is up.
   void require_link(NodeId peer, LinkWatch watch);
   void on_link_up(NodeId peer);
-  void on_link_lost(NodeId peer, std::string_view what_happened, bool recovery_is_idle, Time now);
+  void on_link_lost(NodeId peer, std::string_view what_happened, bool recovery_needs_it, Time now);
 
   Roster& roster() { return roster_; }
   void on_rank_exited(RankId rank, std::int32_t exit_code, std::string_view how, Time now);

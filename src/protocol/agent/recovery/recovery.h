@@ -64,6 +64,10 @@ class Recovery {
   // How often this machine has resumed.
   std::uint64_t epochs_ended() const { return epochs_ended_; }
   bool is_idle() const { return !is_stopped() && !must_stop() && timing_.is_settled(); }
+  // Even when this machine is idle, that one may still be waiting for its last resume.
+  bool may_be_awaited_by(NodeId peer) const {
+    return epochs_ended_ > 0 && fan_ins_[1].tree().is_root() && peer == fan_ins_[1].superior();
+  }
   // With which it last resumed.
   const Fence& fence() const { return fence_; }
   const RecoveryLog& log() const { return log_; }  // kept by machine 0 alone

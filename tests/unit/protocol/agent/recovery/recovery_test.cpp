@@ -92,6 +92,14 @@ INSTANTIATE_TEST_SUITE_P(, RecoveryTime,
                            return test.param == RecoveryScope::kGlobal ? "Global" : "Strict";
                          });
 
+// Only the second root would notice if its resume were stuck on their link.
+TEST_P(RecoveryTime, TheFirstRootMayAwaitTheSecondEvenWhenThatIsIdle) {
+  EXPECT_FALSE(child.recovery.may_be_awaited_by(0));
+  run_until([&] { return child.resumed_at && child.recovery.is_idle(); });
+  EXPECT_TRUE(child.recovery.may_be_awaited_by(0));
+  EXPECT_FALSE(root.recovery.may_be_awaited_by(1));
+}
+
 TEST_P(RecoveryTime, NoStall) { expect_reported_closely(); }
 
 TEST_P(RecoveryTime, StalledAlertCountsOnce) {
