@@ -1,7 +1,7 @@
 # Redialling, and telling delay from death
 
-**Overturned by [congestion.md](congestion.md).** These rules killed healthy jobs on a congested network. The faults that they
-answer, and the tests that are named here, all still apply.
+*Overturned: these rules killed healthy jobs on a congested network, and [have been replaced](congestion.md). The faults that they
+answer, and the tests that are named here, still apply.*
 
 A fault of 9.5 s must be delay and one of 11.5 s fatal. After a cut heals, TCP's back-off can keep the
 old connection silent for seconds more, so waiting for it would turn the first into the second. A link

@@ -109,12 +109,9 @@ Two were faults of the links that killed a healthy job: [a welcome that was read
 and [a link that rested in the middle of a frame](link-redial.md#a-link-that-rested-in-the-middle-of-a-frame). Each now has a unit test, since one seed in millions is no protection.
 We first took the former for the known limit on pauses that take turns. It was the trace that showed a sound connection being thrown away.
 
-The other three [still fail](../docs/reliability.md#1-the-simulator). To tell a delay from a hang, we built the checker once with longer limits, and all three passed.
-Seed 2759284 looked like a lost wake-up, because one machine stayed stopped for 0.9 s. Tracing its link's reads and writes showed bytes moving all the time.
-The resume was queued behind 54 KB that had been written during the recovery, which were the two roots' drain reports to each other: an update is queued whether or not the last one has left. Two things could mend these seeds:
-
-- The checker could count a link's bytes as activity. But heartbeats are bytes too, and the short limit is there so that they cannot hide a lost wake-up.
-- A machine that learns late that the start is over could keep the start's deadline, where now it counts all silences afresh. That would shorten only the ending of a job that never ran.
+The other three failed a limit on time, and [were mended with the links](congestion.md#the-seeds-that-used-to-fail). To tell a delay from a hang, we had built the checker
+once with longer limits, and all three passed. Seed 2759284 looked like a lost wake-up, because one machine stayed stopped for 0.9 s. Tracing its link's reads and writes
+showed bytes moving all the time. The checker could have counted those as activity. But heartbeats are bytes too, and its short limit is there so that they cannot hide a lost wake-up.
 
 ## A congested link
 
