@@ -395,7 +395,7 @@ The reviewer wrote neither the links nor these changes, and read every change to
 
 | | Change | Verdict |
 |---|---|---|
-| L1 | The test that a partition causes no storm runs whole links, where it ran bare dialers. Pings have taken the place of trial dials, so it counts both | **Too loose; tightened.** Its three bounds are the old ones. But a bare dialer stood for any link that wants a connection, and the new test cut only links that still had one. A second test resets them first. It failed: 999 links made 54,000 tries a second, where 4,200 are allowed. |
+| L1 | The test that a partition causes no storm runs whole links, where it ran bare dialers. Pings have taken the place of trial dials, so it counts both | **Too loose; tightened.** Its upper bounds imply the old ones. A second reviewer found that its floor counted pings that never arrive, so dials alone must now reach the old rate once trial dials have begun, 3 s into the cut. But a bare dialer stood for any link that wants a connection, and the new test cut only links that still had one. A second test resets them first. It failed: 999 links made 54,000 tries a second, where 4,200 are allowed. |
 | L2 | In the test of a frame that is acknowledged in the middle of its replay, the peer first sends its opening frame | **As strict.** A replay now waits for that frame, so without it there would be no middle. Every assertion is unchanged, including the exact count of bytes that are still written. |
 | L3 | The fake network carries datagrams, and no longer tells a link how far its bytes have got | **As strict, with a remainder.** Cuts drop datagrams, pauses hold them up, and no older test's limit has changed. But the older tests now all run with datagrams, so they say nothing about a network that drops them. There, 40 ms between two cuts are enough only if the first has lasted 3 s. |
 | L4 | `frame_fuzzer` never set the flag of last words | **Too loose; tightened.** It used to try every flag, and this is the one that skips the check of a frame's number. It now sets it again, and expects such frames in any order and all others in order. It also cuts frames and resumes them, and sends any receipt in frames, hellos and pongs. |

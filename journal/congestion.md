@@ -26,7 +26,7 @@ belongs to the stream. None of them must tell 9.5 s from 11.5 s, or a starved co
 | A second TCP connection for heartbeats | It backs off like any other. Six losses in a row silence it for 12 s. Not built. |
 | The kernel's count of acknowledged bytes | A stopped process's kernel acknowledges too, and so does a proxy. The count is not authentic, and each new connection's opening raises it. The old links used it; it has been removed. |
 | A dial as the question | It needs no new socket, but ten packets, of which four must pass in turn. The case above then makes 950 dials instead of 580, of which 500 are its start. At 4 Mbit/s it takes 57 s instead of 41. |
-| **A datagram, and a dial if that goes unanswered** | Two packets, and only from a link that has waited in vain. A healthy job sends none. |
+| **A datagram, and a dial if that goes unanswered** | Two packets, and only from a link that has waited in vain. A healthy job sends them only as its first links come up. |
 
 Every answer says how many bytes have arrived, so it settles the second question too.
 
@@ -49,20 +49,23 @@ were replaced every second.
 **No limit on one link's stall is safe.** With 256 connections on 4 Mbit/s, half of all long packets are lost, and a connection gets
 about ten tries in 25 s. Some connection loses them all. Seen from that link, short packets pass and data does not, which must be fatal
 within 30 s. The evidence has to come from other links, and it is that their frames crawl. The price is that a path which drops long
-packets is found only after the congestion has ended. A job's own congestion does end, since the job soon waits for that link.
+packets is found only after the congestion has ended. Most jobs soon wait for that link, and so end their own congestion. A task farm
+may not, so the excuse lasts five minutes at most.
 
 Pings padded to a full packet would test the path directly. They would add to the load and need the path's MTU, and would miss a
 middlebox that drops only long TCP packets. They were not built.
 
 The longer patience costs up to a tenth in time, because the last starved connections wait while the cable is idle. We chose it because
-with it reconnects no longer grow with the load.
+it ends nearly all reconnects in the cases that we aimed at. Under harsher ones they still grow, but only to one in 11 s for each
+end of a link.
 
 ## Where datagrams are dropped
 
 Pings catch a gap of 50 ms between two cuts, so we deleted the trial dials that used to. An outside review showed that this had weakened
 a promise: behind a firewall, 8 of 12,000 seeds with cuts 100 ms apart lost a healthy job. Trial dials from the first second (00f0e75)
 made 17,000 dials at 4 Mbit/s and killed that job, because in its first second congestion looks like a cut. They now begin 2.5 s after the
-first question, and only on a machine that has never had a datagram and sees no congestion.
+first question, and only on a machine that sees no congestion and has never had a datagram. A link pings once as it comes
+up, or that would be nearly every machine.
 
 ## What else went wrong
 
@@ -75,6 +78,8 @@ first question, and only on a machine that has never had a datagram and sees no 
 - **The review found five more,** each now with a test. One flipped bit on a slow path was fatal, since the resend counted as no
   movement. With `--silence-limit off`, a connection was never left alone for the kernel to try shorter packets. A dead path with a
   long round trip took 33 s to fail. Links without a connection pinged outside the machine's budget. Saved hellos could hide a death for 105 s.
+- **A second review found that a link could be its own excuse.** On a slow path that spoils every long frame, each new attempt crawled,
+  and the job hung. A frame that follows a corrupt one is now no sign of congestion.
 
 ## The seeds that used to fail
 

@@ -238,6 +238,7 @@ void Link::adopt(Connection& connection, const Greeting& from_peer, Time now) {
   health_.on_heard(now);
   health_.on_new_connection(now);
   enter(kConnected, now);
+  if (comes_up && !context_.has_had_a_datagram) pinger_.ping(now);  // to learn that they pass
   if (comes_up) context_.listener.on_link_up(peer_);
 }
 
@@ -254,6 +255,7 @@ void Link::on_bytes(ConstBytes bytes, Time now) {
   if (news.lets_ours_go) health_.on_new_connection(now);
   health_.on_bytes(news.had_frame, now);
   if (news.had_records) last_used_ = now;
+  if (news.had_records || news.is_corrupt) health_.set_spoilt(news.is_corrupt);
 
   if (news.breaks_protocol) {
     drop_connection(now);

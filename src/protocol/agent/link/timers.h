@@ -32,6 +32,8 @@ inline constexpr Duration kMostExcusedStall = 8s;
 // A sign of congestion holds for the first of these, and no stall is a failure before the second.
 inline constexpr Duration kCongestionLasts = 1s;
 inline constexpr Duration kAfterCongestion = 20s;
+// But congestion that never ends must not hide a dead path for ever.
+inline constexpr Duration kLongestStarvation = 5min;
 
 // Asking: see health/pinger.h.
 

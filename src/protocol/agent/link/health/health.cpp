@@ -23,7 +23,8 @@ void Health::on_new_connection(Time now) {
 
 void Health::on_bytes(bool end_a_frame, Time now) {
   if (now - last_bytes_ > kLongestWait) frame_began_ = kNever;  // more likely a cut that has healed
-  if (frame_began_ <= now - kMoment) {
+  // A slow path that spoils every frame must not be its own excuse.
+  if (frame_began_ <= now - kMoment && !is_spoilt_) {
     SLUICE_MARK("link: a frame crawled in");
     context_.congestion.on_crawl(now);
   }
@@ -109,8 +110,9 @@ Time Health::too_silent_at() const {
 
 Time Health::too_stalled_at() const {
   if (is_idle()) return kNever;
-  const Time limit = std::max(stall_.reaches(context_.silence_limit() + kLeftAlone),
-                              context_.congestion.last_sign() + kAfterCongestion);
+  const Time usual = stall_.reaches(context_.silence_limit() + kLeftAlone);
+  const Time limit = std::clamp(context_.congestion.last_sign() + kAfterCongestion, usual,
+                                usual + kLongestStarvation);
   // If the peer has fallen silent well before then, its next word or the first rule decides.
   if (silence_.since() + kLongestWait < limit) return kNever;
   return std::max(context_.patient_until, limit);

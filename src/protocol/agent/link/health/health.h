@@ -31,6 +31,8 @@ class Health {
   void on_new_connection(Time now);
   void on_bytes(bool end_a_frame, Time now);
   void on_moved(Time now);
+  // Whether the last frame with records was corrupt.
+  void set_spoilt(bool is_spoilt) { is_spoilt_ = is_spoilt; }
   void on_own_pause(Duration length);
   // The ways in which a peer is heard.
   void on_frame(Time now);
@@ -69,6 +71,7 @@ class Health {
   Silence stall_{kMostExcusedStall};
   Time waiting_since_{};  // for this one to move
   Time last_bytes_{};
+  bool is_spoilt_ = false;
   Time frame_began_ = kNever;  // the one that those bytes left unfinished
 };
 

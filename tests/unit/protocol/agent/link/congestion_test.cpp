@@ -166,6 +166,28 @@ TEST_P(SlowLink, ACutOfNineAndAHalfSecondsIsOnlyDelayAtAnyMoment) {
   }
 }
 
+TEST_P(SlowLink, APathThatSpoilsEveryLongFrameIsNoCongestion) {
+  connect_slowly(LinkWatch::kWhileInUse);
+  tamper = [](NodeId from, std::size_t, Blob& bytes) {
+    if (from == 0 && bytes.size() == 200) bytes[100] ^= std::byte{1};
+  };
+  a->send(3000);
+  run(28s);
+  EXPECT_EQ(a->records.losses.size(), 1u);
+}
+
+TEST_P(SlowLink, CongestionThatNeverEndsDoesNotHideADeadPathForEver) {
+  connect_slowly(LinkWatch::kWhileInUse);
+  window = 400;
+  a->drops_long_writes_until = now + 1h;
+  a->send(8000);
+  for (int record = 0; record < 30; ++record) b->send(kMaxRecordBytes);
+  run(5min);
+  EXPECT_FALSE(lost_anything());
+  run(30s);
+  EXPECT_EQ(a->records.losses.size(), 1u);
+}
+
 // As if TCP starved one direction, while the other shows that the path is congested.
 TEST_P(SlowLink, AStallIsNoFailureWhileDataCrawls) {
   connect_slowly(LinkWatch::kWhileInUse);

@@ -95,7 +95,10 @@ TEST(LinkDialer, APartitionCausesNoStorm) {
     star.is_cut = true;
     star.run(600ms);
     hub.dials = hub.closes = hub.datagrams = 0;
-    star.run(10s);
+    star.run(3s);
+    const std::size_t before_trials = hub.dials;
+    star.run(7s);
+    EXPECT_GE(hub.dials - before_trials, 7 * std::min<std::size_t>(50 * links, 200));
     EXPECT_LE(hub.dials - hub.closes, 6 * links);
     const std::size_t tries = hub.dials + hub.datagrams;
     EXPECT_LE(tries, 10 * (4 * links + 200));
