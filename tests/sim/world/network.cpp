@@ -278,6 +278,11 @@ void Network::close(ConnectionId id) {
   Socket& peer = sockets_[socket.peer];
   if (socket.flow) {
     if (peer.open && !socket.arriving.empty()) reset_soon(socket.peer);
+    // As below: the last acknowledgement of a machine that has left may still have been on its way.
+    const bool peer_has_left = !interfaces_[socket.peer_node]->listening;
+    if (peer_has_left && socket.arriving.size() > 1 && world_.outcome.programs_finished()) {
+      world_.outcome.on_delay(0s);
+    }
     discard_arriving(socket);
   }
   if (!peer.open) return;
