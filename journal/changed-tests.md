@@ -395,7 +395,7 @@ The reviewer wrote neither the links nor these changes, and read every change to
 
 | | Change | Verdict |
 |---|---|---|
-| L1 | The test that a partition causes no storm runs whole links, where it ran bare dialers. Pings have taken the place of trial dials, so it counts both | **Too loose; tightened.** Its upper bounds imply the old ones. A second reviewer found that its floor counted pings that never arrive, so dials alone must now reach the old rate once trial dials have begun, 3 s into the cut. But a bare dialer stood for any link that wants a connection, and the new test cut only links that still had one. A second test resets them first. It failed: 999 links made 54,000 tries a second, where 4,200 are allowed. |
+| L1 | The test that a partition causes no storm runs whole links, where it ran bare dialers. Pings have taken the place of trial dials, so it counts both | **Too loose; tightened.** Its upper bounds imply the old ones. A second reviewer found that its floor counted pings that never arrive, so dials alone must now reach the old rate once trial dials have begun, 3.6 s into the cut. Before then it is weaker, as the documents say of a network without datagrams. But a bare dialer stood for any link that wants a connection, and the new test cut only links that still had one. A second test resets them first. It failed: 999 links made 54,000 tries a second, where 4,200 are allowed. |
 | L2 | In the test of a frame that is acknowledged in the middle of its replay, the peer first sends its opening frame | **As strict.** A replay now waits for that frame, so without it there would be no middle. Every assertion is unchanged, including the exact count of bytes that are still written. |
 | L3 | The fake network carries datagrams, and no longer tells a link how far its bytes have got | **As strict, with a remainder.** Cuts drop datagrams, pauses hold them up, and no older test's limit has changed. But the older tests now all run with datagrams, so they say nothing about a network that drops them. There, 40 ms between two cuts are enough only if the first has lasted 3 s. |
 | L4 | `frame_fuzzer` never set the flag of last words | **Too loose; tightened.** It used to try every flag, and this is the one that skips the check of a frame's number. It now sets it again, and expects such frames in any order and all others in order. It also cuts frames and resumes them, and sends any receipt in frames, hellos and pongs. |
@@ -406,3 +406,4 @@ The reviewer wrote neither the links nor these changes, and read every change to
 | L9 | Where a firewall drops datagrams, repeated cuts were at least 300 ms apart, and not 100 ms | **Too loose; restored.** The old links needed no datagrams to live through these cuts, so the test was right and the links had become weaker. At 100 ms, 8 of 12,000 such seeds lost a healthy job. |
 | L10 | Congestion counted among the faults that may keep a lost rank's name from a machine | **Too loose; tightened.** The reason is true: in 3 of 800 congested runs with a crash, the news did not get across. But the change turned the check off in all of them. Now some machine must name the rank first, and another cause is allowed only 9.5 s after that. 12,000 such runs pass. |
 | L11 | The tests' real network can have a second rack and a slow cable, and the recording client has `--burst-kib` | **No older scenario changed.** Both are off unless a test asks. The one new rule that is always there matches only the cable between the racks, and a packet that crosses it meets the faults on the next bridge. |
+| L12 | Seed 21278 was called a hang. A child's last acknowledgement was still queued at the bottleneck when its parent replaced the connection, so the parent waited out its 10.9 s and ended well. That wait is now excused, as it already was where a reset loses that acknowledgement (72688f1) | **The test was wrong, and the excuse is slightly wider than needed,** says a further reviewer. It needs finished programs, a peer that has left and undelivered data, but like the two older ones it does not check that the peer is a child. It could hide a delay of 12 s after all ranks have entered `MPI_Finalize`, but no lasting hang and no wrong outcome. |
