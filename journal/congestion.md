@@ -130,15 +130,15 @@ shows neither a loss nor its absence.
 
 | | Before | After |
 |---|---|---|
-| `link.cpp` | 354 lines | 321 |
-| the rules of slow and dead | spread over that file | `health/health.cpp`, 119 lines |
+| `link.cpp` | 354 lines | 323 |
+| the rules of slow and dead | spread over that file | `health/health.cpp`, 121 lines |
 | named states | none | 8, with their invariants checked in every turn |
 | fields of `Link` | 30 | 15, with the rest in its parts |
 | clocks of silence | 4 | 2: the peer's silence, and the stall |
-| lengths of time in the layer | 28, in seven files | 22, of which 19 are in `timers.h` |
+| lengths of time in the layer | 28, in seven files | 23, of which 20 are in `timers.h` |
 | invariant checks in the layer | 7 | 14 |
-| **the whole layer** | **2,344 lines** | **3,025** |
-| docs/links.md; "Failure" in docs/limits.md | 2,033 and 364 words | 1,463 and 230 |
+| **the whole layer** | **2,344 lines** | **3,034** |
+| docs/links.md; "Failure" in docs/limits.md | 2,033 and 364 words | 1,515 and 251 |
 
 We meant the layer to shrink, and it grew by 29%. It does four things that it could not do: pings, going on in the middle of a frame, last
 words, and seeing congestion. Every old fault test had to pass unchanged, and several of them pin a behaviour that is a clause in
