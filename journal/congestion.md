@@ -80,6 +80,8 @@ up, or that would be nearly every machine.
   long round trip took 33 s to fail. Links without a connection pinged outside the machine's budget. Saved hellos could hide a death for 105 s.
 - **A second review found that a link could be its own excuse.** On a slow path that spoils every long frame, each new attempt crawled,
   and the job hung. A frame that follows a corrupt one is now no sign of congestion.
+- **A stopped machine's backlog kept it alive.** A test on real processes failed once, with the error after 31 s: the kernel had gone on
+  sending whole frames for 18 s. Under congestion, a frame from a sender with unacknowledged records now only puts the question off.
 
 ## The seeds that used to fail
 

@@ -247,13 +247,15 @@ void Link::adopt(Connection& connection, const Greeting& from_peer, Time now) {
 void Link::on_bytes(ConstBytes bytes, Time now) {
   const bool awaits_receipts = awaits() == Awaits::kReceipts;
   const Stream::News news = stream_.on_bytes(bytes, now);
-  if (news.peer_is_alive || news.ours_have_moved) {
+  // The kernel of a stopped machine goes on sending its backlog, for minutes if it is congested.
+  const bool are_evidence = news.had_fresh_frame || (news.had_frame && !health_.is_congested());
+  if (are_evidence && (news.peer_is_alive || news.ours_have_moved)) {
     health_.on_frame(now);
     first_contact_.on_heard();
   }
   if (news.ours_have_moved || !awaits_receipts) health_.on_moved(now);
   if (news.lets_ours_go) health_.on_new_connection(now);
-  health_.on_bytes(news.had_frame, now);
+  health_.on_bytes(news.had_frame, are_evidence, now);
   if (news.had_records) last_used_ = now;
   if (news.had_records || news.is_corrupt) health_.set_spoilt(news.is_corrupt);
 

@@ -13,10 +13,11 @@ static_assert(std::endian::native == std::endian::little, "the wire format is li
 
 // The flags of a frame.
 inline constexpr std::uint32_t kWantsHeartbeats = 1;
-inline constexpr std::uint32_t kHearsNothing = 2;  // nothing has reached its sender for a while
-inline constexpr std::uint32_t kResumes = 4;       // it omits what an earlier connection carried
-inline constexpr std::uint32_t kLastWords = 8;     // it has no number, and overtakes all others
-inline constexpr std::uint32_t kMoreFollows = 16;  // its sender has a backlog, and holds it back
+inline constexpr std::uint32_t kHearsNothing = 2;    // nothing has reached its sender for a while
+inline constexpr std::uint32_t kResumes = 4;         // it omits what an earlier connection carried
+inline constexpr std::uint32_t kLastWords = 8;       // it has no number, and overtakes all others
+inline constexpr std::uint32_t kMoreFollows = 16;    // its sender has a backlog, and holds it back
+inline constexpr std::uint32_t kMayHaveQueued = 32;  // its sender had unacknowledged records
 
 struct FrameHeader {
   std::uint32_t record_bytes = 0;  // 0 in a frame that only acknowledges; those have no number

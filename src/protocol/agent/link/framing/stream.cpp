@@ -61,6 +61,7 @@ Stream::News Stream::on_bytes(ConstBytes bytes, Time now) {
 
 bool Stream::on_frame(const FrameHeader& header, ConstBytes records, News& news, Time now) {
   news.had_frame = true;
+  news.had_fresh_frame |= !(header.flags & kMayHaveQueued);
   // After a cut in one direction, both ends then reach their limits at about the same time.
   news.peer_is_alive |= !(header.flags & kHearsNothing);
   if (!acknowledge(header.acknowledged, header.partly_received, news.ours_have_moved)) return false;
@@ -195,6 +196,7 @@ void Stream::seal(Bytes frame, std::uint32_t flags, Time now) {
   header.partly_received = partly_received();
   header.flags = flags | (watch_ == LinkWatch::kAlways ? kWantsHeartbeats : 0) |
                  (hears_nothing(now) ? kHearsNothing : 0);
+  if (!is_delivered()) header.flags |= kMayHaveQueued;
   store_header(frame.data(), header);
   connection_->session->sealer.seal(frame);
 

@@ -18,6 +18,7 @@ class Stream {
     bool ours_have_moved = false;
     bool lets_ours_go = false;  // the opening for which they were waiting
     bool had_frame = false;
+    bool had_fresh_frame = false;  // one that cannot have waited behind data
     bool had_records = false;
     bool is_corrupt = false;
     bool breaks_protocol = false;

@@ -18,10 +18,11 @@ void Health::await(Awaits what, LinkWatch watch, Time now) {
 
 void Health::on_new_connection(Time now) {
   waiting_since_ = last_bytes_ = now;
+  are_unproven_ = false;
   frame_began_ = kNever;
 }
 
-void Health::on_bytes(bool end_a_frame, Time now) {
+void Health::on_bytes(bool end_a_frame, bool are_evidence, Time now) {
   if (now - last_bytes_ > kLongestWait) frame_began_ = kNever;  // more likely a cut that has healed
   // A slow path that spoils every frame must not be its own excuse.
   if (frame_began_ <= now - kMoment && !is_spoilt_) {
@@ -29,6 +30,7 @@ void Health::on_bytes(bool end_a_frame, Time now) {
     context_.congestion.on_crawl(now);
   }
   last_bytes_ = now;
+  are_unproven_ = !are_evidence;
   frame_began_ = end_a_frame ? kNever : std::min(frame_began_, now);
 }
 
@@ -81,9 +83,9 @@ Time Health::doubt_from() const {
   // The links of the tree decide between 9.5 and 11.5 s, so they ask promptly on any path.
   const Duration wait = watch_ == LinkWatch::kAlways ? kMoment : moment();
   const Time since = std::max(std::min(silence_.since(), waiting_since_), last_answer_);
-  if (frame_began_ == kNever) return since + wait;
-  // What the link awaits may be behind that frame. But until its tag has come, its bytes may be
-  // anybody's, so they put the question off only for a while.
+  if (!are_unproven_) return since + wait;
+  // What the link awaits may be behind those bytes. But they prove nothing, so they put the
+  // question off only for a while.
   return std::min(std::max(since, last_bytes_) + wait, since + kLongestWait);
 }
 
@@ -101,7 +103,7 @@ bool Health::is_stuck() const {
 Time Health::too_silent_at() const {
   if (is_idle()) return kNever;
   Duration put_off = std::max(doubt_from() - kMoment - silence_.since(), Duration{});
-  if (frame_began_ != kNever) {
+  if (are_unproven_) {
     put_off = std::max(put_off, std::min(last_bytes_ - silence_.since(), kLongestWait + kMoment));
   }
   const Duration limit = context_.silence_limit() + put_off;

@@ -29,7 +29,7 @@ class Health {
 
   void await(Awaits what, LinkWatch watch, Time now);
   void on_new_connection(Time now);
-  void on_bytes(bool end_a_frame, Time now);
+  void on_bytes(bool end_a_frame, bool are_evidence, Time now);
   void on_moved(Time now);
   // Whether the last frame with records was corrupt.
   void set_spoilt(bool is_spoilt) { is_spoilt_ = is_spoilt; }
@@ -41,6 +41,7 @@ class Health {
   void on_heard(Time now);
 
   bool is_idle() const { return awaits_ == Awaits::kKeepAlives; }
+  bool is_congested() const { return is_congested_; }
   Duration round_trip() const { return round_trip_; }
   // A guess.
   Duration handshake_time(Time now) const;
@@ -71,6 +72,7 @@ class Health {
   Silence stall_{kMostExcusedStall};
   Time waiting_since_{};  // for this one to move
   Time last_bytes_{};
+  bool are_unproven_ = false;  // those bytes: they may be old, or anybody's
   bool is_spoilt_ = false;
   Time frame_began_ = kNever;  // the one that those bytes left unfinished
 };

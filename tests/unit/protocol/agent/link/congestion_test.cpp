@@ -188,6 +188,23 @@ TEST_P(SlowLink, CongestionThatNeverEndsDoesNotHideADeadPathForEver) {
   EXPECT_EQ(a->records.losses.size(), 1u);
 }
 
+TEST_P(SlowLink, ABacklogThatOutlivesItsSenderIsNoSignOfLife) {
+  connect_slowly(LinkWatch::kAlways);
+  a->send(4000);
+  run(1500ms);
+  window = kMiB;  // a kernel takes all, and hands on one frame a second
+  for (int frame = 0; frame < 60; ++frame) {
+    delay = 1s * (frame + 1);
+    a->send(100);
+    a->links.advance(now);
+    a->links.on_writable(first_end_at(0), now);
+    a->links.advance(now);
+  }
+  a->is_paused = true;
+  run(25s);
+  EXPECT_EQ(b->records.losses.size(), 1u);
+}
+
 // As if TCP starved one direction, while the other shows that the path is congested.
 TEST_P(SlowLink, AStallIsNoFailureWhileDataCrawls) {
   connect_slowly(LinkWatch::kWhileInUse);
