@@ -132,17 +132,17 @@ shows neither a loss nor its absence.
 
 | | Before | After |
 |---|---|---|
-| `link.cpp` | 354 lines | 323 |
-| the rules of slow and dead | spread over that file | `health/health.cpp`, 121 lines |
+| `link.cpp` | 354 lines | 325 |
+| the rules of slow and dead | spread over that file | `health/health.cpp`, 123 lines |
 | named states | none | 8, with their invariants checked in every turn |
 | fields of `Link` | 30 | 15, with the rest in its parts |
 | clocks of silence | 4 | 2: the peer's silence, and the stall |
 | lengths of time in the layer | 28, in seven files | 23, of which 20 are in `timers.h` |
 | invariant checks in the layer | 7 | 14 |
-| **the whole layer** | **2,344 lines** | **3,034** |
-| docs/links.md; "Failure" in docs/limits.md | 2,033 and 364 words | 1,515 and 251 |
+| **the whole layer** | **2,344 lines** | **3,044** |
+| docs/links.md; "Failure" in docs/limits.md | 2,033 and 364 words | 1,540 and 251 |
 
-We meant the layer to shrink, and it grew by 29%. It does four things that it could not do: pings, going on in the middle of a frame, last
+We meant the layer to shrink, and it grew by 30%. It does four things that it could not do: pings, going on in the middle of a frame, last
 words, and seeing congestion. Every old fault test had to pass unchanged, and several of them pin a behaviour that is a clause in
 `health.cpp`: a link is back half a second after long packets pass, a stuck connection gets five quiet seconds, and trickled bytes count for
 a while.
