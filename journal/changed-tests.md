@@ -407,3 +407,8 @@ The reviewer wrote neither the links nor these changes, and read every change to
 | L10 | Congestion counted among the faults that may keep a lost rank's name from a machine | **Too loose; tightened.** The reason is true: in 3 of 800 congested runs with a crash, the news did not get across. But the change turned the check off in all of them. Now some machine must name the rank first, and another cause is allowed only 9.5 s after that. 12,000 such runs pass. |
 | L11 | The tests' real network can have a second rack and a slow cable, and the recording client has `--burst-kib` | **No older scenario changed.** Both are off unless a test asks. The one new rule that is always there matches only the cable between the racks, and a packet that crosses it meets the faults on the next bridge. |
 | L12 | Seed 21278 was called a hang. A child's last acknowledgement was still queued at the bottleneck when its parent replaced the connection, so the parent waited out its 10.9 s and ended well. That wait is now excused, as it already was where a reset loses that acknowledgement (72688f1) | **The test was wrong, and the excuse is slightly wider than needed,** says a further reviewer. It needs finished programs, a peer that has left and undelivered data, but like the two older ones it does not check that the peer is a child. It could hide a delay of 12 s after all ranks have entered `MPI_Finalize`, but no lasting hang and no wrong outcome. |
+
+## Changes made with the fixes since 1c29f27
+
+| | Change | Verdict |
+|---|---|---|
