@@ -15,11 +15,19 @@ RemotePath::RemotePath(const Attachment& attachment)
 
 std::optional<Bytes> RemotePath::reserve_in_outbox(std::size_t payload_bytes) {
   shm::PacketRing& outbox = attachment_.outbox();
+  // Once it has been full it takes nothing until it is half empty. Else short packets would take
+  // each bit of room as it came free, and a long one would never fit.
+  const auto try_to_reserve = [&]() -> std::optional<shm::PacketRing::Reservation> {
+    if (outbox_was_full_ && !outbox.is_half_empty()) return std::nullopt;
+    auto room = outbox.reserve(payload_bytes, shm::PacketRing::kDataBytes / 2);
+    outbox_was_full_ = !room;
+    return room;
+  };
   attachment_.show_writing_to(&outbox);
-  auto room = outbox.reserve(payload_bytes, shm::PacketRing::kDataBytes / 2);
+  auto room = try_to_reserve();
   if (!room) {
     attachment_.board().awaits_outbox_room.store(true);
-    room = outbox.reserve(payload_bytes, shm::PacketRing::kDataBytes / 2);
+    room = try_to_reserve();
   }
   if (!room) {
     attachment_.show_writing_to(nullptr);

@@ -51,6 +51,7 @@ class RemotePath final : private ShortcutWire {
   Shortcuts shortcuts_;
   shm::PacketRing::Reservation reserved_;
   bool outbox_is_fresh_ = false;
+  bool outbox_was_full_ = false;
   bool may_have_datagram_ = false;
   bool may_open_socket_;
   std::unique_ptr<DatagramSocket> socket_;

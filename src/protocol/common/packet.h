@@ -16,7 +16,7 @@ enum class PacketKind : std::uint8_t {
   kGrantEnd,     // ends the reply to a grant: slots still needed (amount), and by the oldest (id)
   kBacklogSize,  // the same two figures, when a take or a cancel has changed the oldest
   kOffer,        // answers a query with the earliest held message that fits
-  kNoMatch,      // answers a query: nothing fits
+  kNoMatch,      // answers a query: nothing fits, nor has the `id` tags below or `amount` above
   kNewSend,      // sends were added since a kNoMatch: just one (context, tag) if kOneSend
   kChunk,  // the next piece of the oldest unfinished rendezvous; with kRendezvous, it ends here
   kAckRequest,  // copies are running short: acknowledge now

@@ -135,23 +135,16 @@ void Endpoint::on_packet(const PacketHeader& header, ConstBytes payload) {
 void Endpoint::on_recovered() { parts_->receiver.on_recovered(); }
 
 bool Endpoint::pump() {
-  // Thousands of channels may share one full path. Those that fail go to the back of the queue.
-  constexpr std::size_t kFailuresPerPump = 8;
   Parts& parts = *parts_;
   const std::uint64_t sent_before = parts.channels.packets_sent();
   bool progressed = parts.receiver.plan();
   progressed |= parts.paths.advance();
-  Channels::OutputQueue& queue = parts.channels.with_output();
-  std::size_t failures = 0;
-  while (queue.size() > failures && failures < kFailuresPerPump) {
-    Channel& channel = *queue.front();
-    const bool finished = parts.receiver.emit(channel) && parts.sender.emit(channel);
-    queue.erase(channel);
-    if (!finished) {
-      queue.push_back(channel);
-      ++failures;
-    }
-  }
+  parts.channels.with_output().serve([&](Channel& channel) {
+    using enum Channels::OutputQueue::Sent;
+    const std::uint64_t sent_before_turn = parts.channels.packets_sent();
+    if (parts.receiver.emit(channel) && parts.sender.emit(channel)) return kAll;
+    return parts.channels.packets_sent() == sent_before_turn ? kNothing : kSome;
+  });
   progressed |= parts.sender.kept().copy_waiting();
   return progressed || parts.channels.packets_sent() != sent_before;
 }

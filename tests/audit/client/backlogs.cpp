@@ -15,8 +15,7 @@ constexpr double kPatienceSeconds = 8;
 
 void barrier() { CHECKED(MPI_Barrier, MPI_COMM_WORLD); }
 
-// One of the tags has a message, which waits at its sender. Finding it takes a random number of
-// round trips, about as many as there are tags.
+// One of the tags has a message, which waits at its sender.
 void poll_in_turn(Lane& lane, int tags, bool matching, double seconds) {
   bool found = false;
   for (const double end = now() + seconds; !found && now() < end;) {

@@ -6,6 +6,8 @@
 // the front of the list, and it goes away with the last of them.
 #pragma once
 
+#include <algorithm>
+#include <limits>
 #include <map>
 #include <memory>
 
@@ -15,6 +17,13 @@
 namespace sluice {
 
 using TagKey = std::pair<ContextId, Tag>;
+
+struct TagRange {
+  Tag least = 0;
+  Tag greatest = std::numeric_limits<Tag>::max();
+
+  bool contains(Tag tag) const { return least <= tag && tag <= greatest; }
+};
 
 // T has a method tag_key(), whose result does not change while it is in the list.
 template <class T, ListHook<T> T::*kHook>
@@ -66,6 +75,27 @@ class TaggedList : IntrusiveList<T, kHook> {
     if (pattern.tag == kAnyTag) return find(fits);
     const TagKey key{pattern.context, pattern.tag};
     return find(key, key, fits, [](const T&, const T&) { return false; });
+  }
+
+  // The run of tags around this one that no item of its context has. The key must be unused itself.
+  TagRange unused_tags_around(TagKey key) {
+    const auto [context, tag] = key;
+    TagRange unused;
+    const auto leave_out = [&](TagKey used) {
+      if (used.first != key.first) return;
+      if (used < key) unused.least = std::max(unused.least, used.second + 1);
+      if (used > key) unused.greatest = std::min(unused.greatest, used.second - 1);
+    };
+    // A search in vain leaves the whole of a long list in the index.
+    SLUICE_CHECK(!earliest_for({.context = context, .tag = tag}));
+    if (!index_) {
+      for (const T* item = front(); item; item = next(*item)) leave_out(item->tag_key());
+      return unused;
+    }
+    const auto above = index_->items.lower_bound(key);
+    if (above != index_->items.end()) leave_out(above->first);
+    if (above != index_->items.begin()) leave_out(std::prev(above)->first);
+    return unused;
   }
 
   // The earliest item that `fits`, which can only be one with either of these keys.

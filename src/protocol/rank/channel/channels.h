@@ -8,6 +8,7 @@
 #include "protocol/rank/channel/endpoint_config.h"
 #include "protocol/rank/channel/inbound.h"
 #include "protocol/rank/channel/outbound.h"
+#include "protocol/rank/channel/output_turns.h"
 
 namespace sluice {
 
@@ -59,8 +60,10 @@ class Channels {
     return *channel;
   }
 
-  using OutputQueue = IntrusiveList<Channel, &Channel::with_output>;
-  void note_output(Channel& channel) { with_output_.include(channel); }
+  using OutputQueue = OutputTurns<Channel, &Channel::with_output>;
+  void note_output(Channel& channel) {
+    with_output_.include(channel, port_.is_local(channel.peer));
+  }
   OutputQueue& with_output() { return with_output_; }
 
   // Sends one packet, whose payload is written by fill(). False if the path has no room.

@@ -29,6 +29,7 @@ class SendQueue {
   OutgoingMessage* oldest_unsent() const { return unsent_.front(); }
   OutgoingMessage* newest_unsent() const { return unsent_.back(); }
   OutgoingMessage* earliest_unsent(const Pattern& pattern) { return unsent_.earliest_for(pattern); }
+  TagRange unused_tags_around(TagKey key) { return unsent_.unused_tags_around(key); }
   BacklogSize backlog() const {
     return {unsent_slots_, unsent_.empty() ? 0 : pool_slots(*unsent_.front())};
   }
@@ -142,6 +143,7 @@ class RendezvousState {
 
   MessageList streaming_;               // cleared to send, in the order in which they were
   std::uint64_t releases_to_come_ = 0;  // for sends that a path has completed already
+  bool chunks_have_turn_ = false;       // before the channel's messages, when the path has room
 };
 
 struct Outbound {

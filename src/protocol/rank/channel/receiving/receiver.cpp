@@ -115,7 +115,7 @@ void Receiver::on_packet(Channel& channel, const PacketHeader& header, ConstByte
       if (header.has(kWantsAck)) demand_.on_sender_waiting();
       return search_.on_offer(channel, header, payload);
     case PacketKind::kNoMatch:
-      return search_.on_no_match(channel);
+      return search_.on_no_match(channel, header);
     case PacketKind::kNewSend:
       return search_.on_notice(channel, header);
     case PacketKind::kChunk:

@@ -1,5 +1,7 @@
 #include "protocol/rank/channel/receiving/search.h"
 
+#include <utility>
+
 #include "base/mark.h"
 
 namespace sluice {
@@ -12,9 +14,21 @@ PostedEntry* earlier(PostedEntry* one, PostedEntry* other) {
   return other && (!one || other->number < one->number) ? other : one;
 }
 
-bool nothing_fits(const QueryCursor& cursor, const Pattern& pattern) {
-  return std::ranges::any_of(cursor.nothing_fits, [&](const std::optional<Pattern>& answered) {
-    return answered && answered->covers(pattern);
+TagRange unused_tags_in(const PacketHeader& no_match, Tag queried) {
+  if (queried < 0) return {queried, queried};
+  require_of_peer(std::cmp_less_equal(no_match.id, queried) &&
+                      std::cmp_less_equal(no_match.amount, TagRange{}.greatest - queried),
+                  "answer about tags that do not exist");
+  return {queried - static_cast<Tag>(no_match.id), queried + static_cast<Tag>(no_match.amount)};
+}
+
+// Unused tags settle only probes, whose number is bounded. Each receive needs an answer of its own,
+// which allows one notice with a tag; without those, each new send would restart the whole search.
+bool nothing_fits(const QueryCursor& cursor, const PostedEntry& entry) {
+  return std::ranges::any_of(cursor.nothing_fits, [&](const std::optional<NoMatch>& answer) {
+    if (!answer || answer->queried.context != entry.pattern.context) return false;
+    return answer->queried.covers(entry.pattern) ||
+           (!entry.receive && answer->unused_tags.contains(entry.pattern.tag));
   });
 }
 
@@ -95,12 +109,12 @@ void Search::on_offer(Channel& channel, const PacketHeader& header, ConstBytes p
   if (has_data) counters_.bytes_resent += payload.size();
 }
 
-void Search::on_no_match(Channel& channel) {
+void Search::on_no_match(Channel& channel, const PacketHeader& header) {
   const std::optional<Query> asked = accept_reply(channel);
   if (!asked) return;
   QueryCursor& cursor = channel.in.search.cursor_;
   std::shift_right(cursor.nothing_fits.begin(), cursor.nothing_fits.end(), 1);
-  cursor.nothing_fits.front() = asked->pattern;
+  cursor.nothing_fits.front() = NoMatch{asked->pattern, unused_tags_in(header, asked->pattern.tag)};
   cursor.hint_was_in_vain = hints_.drop(channel, asked->pattern);
   next_unanswered(channel);  // moves the cursor on, before a notice can wipe this answer out
 }
@@ -263,7 +277,7 @@ PostedEntry* Search::next_unanswered(Channel& channel) {
   QueryCursor& cursor = channel.in.search.cursor_;
   const auto skip_answered = [&](RankId source, std::uint64_t& done) {
     PostedEntry* entry = matcher_.first_after(source, channel.lane, done);
-    for (; entry && nothing_fits(cursor, entry->pattern); entry = PostedQueue::next(*entry)) {
+    for (; entry && nothing_fits(cursor, *entry); entry = PostedQueue::next(*entry)) {
       done = entry->number;
     }
     return entry;

@@ -35,7 +35,7 @@ class Search {
   void on_left_backlog(Channel& channel, std::uint32_t id);
 
   void on_offer(Channel& channel, const PacketHeader& header, ConstBytes payload);
-  void on_no_match(Channel& channel);
+  void on_no_match(Channel& channel, const PacketHeader& header);
   void on_notice(Channel& channel, const PacketHeader& header);
 
   // Puts the next question to each channel that needs one. True if a probe got its answer.

@@ -28,7 +28,7 @@ void Sender::start(SendRequest& send) {
   // The packet leaves first, so that making the copy adds nothing to its latency.
   const bool copies = !message.rendezvous && kept_.copy_fits(send);
   about_to_be_copied_ = copies ? &message : nullptr;
-  if (!Channels::OutputQueue::is_linked(channel) && !emit(channel)) channels_.note_output(channel);
+  if (!Channels::OutputQueue::is_listed(channel) && !emit(channel)) channels_.note_output(channel);
   about_to_be_copied_ = nullptr;
 
   if (send.done || message.rendezvous) return;
@@ -47,12 +47,28 @@ void Sender::request_acks() {
   }
 }
 
+// A program can supply messages, or large sends, faster than the path takes them. So the two
+// requests go first, of which only one each can be due, and then messages and chunks take turns.
 bool Sender::emit(Channel& channel) {
   Outbound& out = channel.out;
-  if (out.hold.is_held() && !serve_backlog(channel)) return false;
-  if (!out.hold.is_held() && !transmit_unsent(channel)) return false;
   const auto send = channels_.sending_on(channel);
-  return out.queue.send_ack_request(send) && out.cancels.send_next(send) && stream_chunks(channel);
+  if (!out.queue.send_ack_request(send)) return false;
+  if (!out.hold.is_held() && !out.cancels.send_next(send)) return false;  // else with the backlog
+  bool& chunks_have_turn = out.rendezvous.chunks_have_turn_;
+  for (int turns = 0; turns < 2; ++turns) {
+    const std::uint64_t sent_before = channels_.packets_sent();
+    const bool finished = chunks_have_turn ? stream_chunks(channel) : send_messages(channel);
+    if (finished || channels_.packets_sent() != sent_before) chunks_have_turn = !chunks_have_turn;
+    if (!finished) return false;
+  }
+  return true;
+}
+
+// The end of a grant may reopen the channel.
+bool Sender::send_messages(Channel& channel) {
+  const SenderHold& hold = channel.out.hold;
+  if (hold.is_held() && !serve_backlog(channel)) return false;
+  return hold.is_held() || transmit_unsent(channel);
 }
 
 bool Sender::transmit_unsent(Channel& channel) {

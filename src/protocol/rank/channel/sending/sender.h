@@ -48,6 +48,7 @@ class Sender {
  private:
   using Place = OutgoingMessage::Place;
 
+  bool send_messages(Channel& channel);
   bool transmit_unsent(Channel& channel);
   bool serve_backlog(Channel& channel);
   bool serve_grant(Channel& channel);

@@ -3,6 +3,19 @@
 #include "protocol/rank/channel/sending/sender.h"
 
 namespace sluice {
+namespace {
+
+// A program may poll thousands of tags in turn, so the answer speaks for the neighbouring tags too.
+PacketHeader no_match(SendQueue& queue, const Pattern& pattern) {
+  PacketHeader header{.kind = PacketKind::kNoMatch, .urgency = Urgency::kUrgent};
+  if (pattern.tag < 0) return header;
+  const TagRange unused = queue.unused_tags_around({pattern.context, pattern.tag});
+  header.id = static_cast<std::uint32_t>(pattern.tag - unused.least);
+  header.amount = static_cast<std::uint64_t>(unused.greatest - pattern.tag);
+  return header;
+}
+
+}  // namespace
 
 // The packet's ack has been applied, so all that is still in flight was refused.
 void Sender::on_reject(Channel& channel) {
@@ -107,9 +120,8 @@ bool Sender::serve_query(Channel& channel) {
     const PacketHeader offer{.kind = PacketKind::kOffer, .urgency = Urgency::kUrgent};
     const bool with_data = out.hold.query().with_data && !earliest->rendezvous;
     if (!send_message(channel, *earliest, offer, with_data)) return false;
-  } else {
-    const PacketHeader no_match{.kind = PacketKind::kNoMatch, .urgency = Urgency::kUrgent};
-    if (!channels_.send(channel, no_match)) return false;
+  } else if (!channels_.send(channel, no_match(out.queue, out.hold.query().pattern))) {
+    return false;
   }
   out.hold.end_query(earliest != nullptr);
   return true;

@@ -31,10 +31,12 @@ class Polling : public ScriptedEndpoint, public ::testing::WithParamInterface<Ra
     const Tag tag = *std::exchange(queried_, std::nullopt);
     const PacketHeader offer{
         .kind = kOffer, .flags = kRendezvous, .tag = tag, .id = static_cast<std::uint32_t>(tag)};
-    note(feed(is_held(tag) ? offer : PacketHeader{.kind = kNoMatch}));
+    note(feed(is_held(tag) ? offer : no_match(tag)));
     ++answers;
     return true;
   }
+
+  void notify() { note(feed({.kind = kNewSend})); }
 
   // Polls every tag in turn until kSought is found, or until that has taken unreasonably long.
   bool poll(const std::function<void(Tag)>& after_each) {
@@ -48,6 +50,7 @@ class Polling : public ScriptedEndpoint, public ::testing::WithParamInterface<Ra
   }
 
   std::function<bool(Tag)> is_held = [](Tag tag) { return tag == kSought; };
+  std::function<PacketHeader(Tag)> no_match = [](Tag) { return PacketHeader{.kind = kNoMatch}; };
   int answers = 0;
 
  private:
@@ -61,6 +64,31 @@ class Polling : public ScriptedEndpoint, public ::testing::WithParamInterface<Ra
 TEST_P(Polling, AnswerOutlastsARound) {
   EXPECT_TRUE(poll([&](Tag) { answer(); }));
   EXPECT_LE(answers, kSought + kPatterns);
+}
+
+TEST_P(Polling, UnusedTagsCostNoRoundTrips) {
+  no_match = [](Tag tag) {
+    const auto [least, greatest] =
+        tag < kSought ? std::pair(0, kSought - 1) : std::pair(kSought + 1, kPatterns);
+    return PacketHeader{.kind = kNoMatch,
+                        .id = static_cast<std::uint32_t>(tag - least),
+                        .amount = static_cast<std::uint64_t>(greatest - tag)};
+  };
+  EXPECT_TRUE(poll([&](Tag) { answer(); }));
+  EXPECT_EQ(answers, 3);
+}
+
+TEST_P(Polling, AnUnusedTagIsQueriedAfterANewSend) {
+  no_match = [](Tag) { return PacketHeader{.kind = kNoMatch, .amount = kPatterns}; };
+  probe(1);
+  answer();
+  EXPECT_FALSE(probe(kSought));
+  EXPECT_FALSE(answer());
+  notify();
+  no_match = [](Tag) { return PacketHeader{.kind = kNoMatch}; };
+  while (answer()) {
+  }
+  EXPECT_TRUE(probe(kSought));
 }
 
 TEST_P(Polling, AnswerCountsThoughItsPatternHasBeenForgotten) {

@@ -43,6 +43,20 @@ TEST_F(Sending, RejectHoldsTheChannelOnce) {
   EXPECT_EQ(pump(), Kinds{});
 }
 
+TEST_F(Sending, NoMatchNamesTheUnusedTagsAround) {
+  send_two_in_vain();
+  // The second backlog is long enough to get an index.
+  for (const int more : {1, 300}) {
+    for (int i = 0; i < more; ++i) send(100 + i);
+    ASSERT_EQ(feed({.kind = kQuery, .tag = 10}).back(), kNoMatch);
+    EXPECT_EQ(sent.back().id, 10 - 2);
+    EXPECT_EQ(sent.back().amount, 99 - 10);
+    ASSERT_EQ(feed({.kind = kQuery, .context = 2, .tag = 10}).back(), kNoMatch);
+    EXPECT_EQ(sent.back().id, 10);
+    EXPECT_EQ(sent.back().amount, std::numeric_limits<Tag>::max() - 10);
+  }
+}
+
 TEST_F(Sending, RejectOfAnAcknowledgedMessageIsRefused) {
   send(0);
   feed({.kind = kAck}, kFirst + 1);
