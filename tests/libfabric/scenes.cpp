@@ -2,6 +2,7 @@
 // test_libfabric.py says what each must show.
 #include <dlfcn.h>
 #include <sys/prctl.h>
+#include <sys/resource.h>
 #include <sys/wait.h>
 
 #include <csignal>
@@ -53,6 +54,26 @@ void KeepsTheSignals(const std::vector<void (*)(int)>& before_init) {
     const bool is_main = thread.path().filename() == std::to_string(getpid());
     EXPECT(is_main != ((blocked >> (SIGTERM - 1) & 1) != 0));
   }
+}
+
+// The messages are too short for the TCP path to dial, so every new socket is the provider's.
+void ManyPeersLeaveDescriptors() {
+  constexpr int kBytes = 200'000;
+  constexpr rlimit kFewFiles{64, 64};
+  Stream stream(1);
+  if (Rank() != 0) {
+    stream.Send(0, kBytes);
+    stream.Receive(0, kBytes);
+    return;
+  }
+  EXPECT(setrlimit(RLIMIT_NOFILE, &kFewFiles) == 0);
+  const std::size_t before = OpenTcpSockets().size();
+  for (int peer = 1; peer < Size(); ++peer) {
+    stream.Receive(peer, kBytes);
+    stream.Send(peer, kBytes);
+  }
+  EXPECT(OpenTcpSockets().size() <= before + kFewFiles.rlim_cur / 8);
+  EXPECT(std::ofstream("result").good());
 }
 
 void ExposedOnlyWhilePending() {
@@ -214,6 +235,7 @@ int main(int argc, char** argv) {
       {"not-loaded", [] { EXPECT(!Libfabric()); }},
       {"signals", [&] { KeepsTheSignals(handlers); }},
       {"exposure", ExposedOnlyWhilePending},
+      {"many-peers", ManyPeersLeaveDescriptors},
       {"late-read", LateRead},
       {"silence", SilentFabric},
       {"children", [&] { ChildrenGetNoSockets(argv[0]); }},

@@ -110,6 +110,11 @@ class Reads(LibfabricTest):
         self.carried("handler")
 
     @for_each_provider
+    def test_many_peers_leave_the_program_its_descriptors(self):
+        report = self.run_job("libfabric_scenes", "many-peers", ranks=12, nodes=12)
+        self.assertGreater(report["bulk_bytes"]["libfabric"], 0)
+
+    @for_each_provider
     def test_either_side_may_compute(self):
         self.assertEqual(self.carried("computing"), 60 * MIB)
 

@@ -117,6 +117,12 @@ bool LibfabricDevice::is_usable() {
   return !is_shut_down_;
 }
 
+bool LibfabricDevice::admit(std::set<RankId>& admitted, RankId peer) const {
+  if (!admitted.contains(peer) && admitted.size() >= most_peers_each_way(*info_)) return false;
+  admitted.insert(peer);
+  return true;
+}
+
 void LibfabricDevice::close(std::unique_ptr<RdmEndpoint>& endpoint) {
   if (!is_usable() || !endpoint) return;
   // A child of the program may hold a copy, which would keep it in the set.

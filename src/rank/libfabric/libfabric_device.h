@@ -23,6 +23,8 @@ class LibfabricDevice final : public rdma::Device {
   static std::unique_ptr<LibfabricDevice> open_if_wanted(const Attachment& attachment);
   explicit LibfabricDevice(const Attachment& attachment);
 
+  bool admit_reader(RankId peer) override { return admit(admitted_readers_, peer); }
+  bool admit_source(RankId peer) override { return admit(admitted_sources_, peer); }
   std::optional<rdma::Region> expose(std::size_t place, RankId reader, ConstBytes piece) override;
   void conceal(std::size_t place) override;
   void conceal_all() override;
@@ -61,6 +63,7 @@ class LibfabricDevice final : public rdma::Device {
   void close(std::unique_ptr<RdmEndpoint>& endpoint);
   void end_reads_by_hanging_up();
   bool is_usable();
+  bool admit(std::set<RankId>& admitted, RankId peer) const;
   Bytes slot_at(std::size_t slot) const;
 
   static constexpr rdma::Limits kLimits{};
@@ -84,6 +87,8 @@ class LibfabricDevice final : public rdma::Device {
   std::array<RankId, kLimits.exposed_pieces> readers_{};  // of the exposed pieces
   std::set<RankId> connected_readers_;
   std::set<RdmEndpoint::Name> connected_sources_;
+  std::set<RankId> admitted_readers_;
+  std::set<RankId> admitted_sources_;
   bool is_shut_down_ = false;
   Outlook outlook_;
 };

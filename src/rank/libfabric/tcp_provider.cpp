@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <netinet/in.h>
 #include <pthread.h>
+#include <sys/resource.h>
 #include <sys/socket.h>
 #include <unistd.h>
 
@@ -53,6 +54,13 @@ RdmEndpoint::Name name_from(int (*ask)(int, sockaddr*, socklen_t*), int socket) 
 }
 
 }  // namespace
+
+std::size_t most_peers_each_way(const fi_info& info) {
+  constexpr rlim_t kDescriptorsPerPeer = 16;  // so both ways together take an eighth of them
+  rlimit files{};
+  if (!uses_tcp(info) || getrlimit(RLIMIT_NOFILE, &files) != 0) return SIZE_MAX;
+  return files.rlim_cur / kDescriptorsPerPeer;
+}
 
 bool can_close_during_read(const fi_info& info) {
   constexpr std::uint32_t kMended = FI_VERSION(118, 0);  // how the providers of 1.18 are numbered

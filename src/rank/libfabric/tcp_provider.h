@@ -1,5 +1,5 @@
-// Ways round two faults in the providers `tcp` and `net` of libfabric 1.17, which is Debian 12's.
-// Both need the provider's sockets, which libfabric does not show us. But these providers name an
+// Ways round three faults in the providers `tcp` and `net` of libfabric 1.17, which is Debian 12's.
+// Two need the provider's sockets, which libfabric does not show us. But these providers name an
 // endpoint by its socket address, so we can look for them ourselves.
 #pragma once
 
@@ -8,6 +8,10 @@
 #include "rank/libfabric/rdm_endpoint.h"
 
 namespace sluice::libfabric {
+
+// These providers keep a socket for each peer of an endpoint for ever, and the program needs
+// descriptors too. Other providers have no limit.
+std::size_t most_peers_each_way(const fi_info& info);
 
 // If an endpoint is closed when only a part of a read's data has arrived, the provider frees that
 // read twice, and the process may crash. It copes if the connection ends first.

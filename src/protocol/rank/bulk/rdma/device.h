@@ -35,6 +35,11 @@ class Device {
 
   virtual ~Device() = default;
 
+  // A device may have room for only so many peers in each direction. One that it has admitted stays
+  // so, and the others' messages take the TCP path.
+  virtual bool admit_reader(RankId /*peer*/) { return true; }
+  virtual bool admit_source(RankId /*peer*/) { return true; }
+
   // At the sender. `place` is a free one, below Limits::exposed_pieces.
   virtual std::optional<Region> expose(std::size_t place, RankId reader, ConstBytes piece) = 0;
   // Refuses new reads of the piece. One that has begun may go on.

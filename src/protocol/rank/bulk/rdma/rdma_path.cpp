@@ -15,7 +15,8 @@ RdmaPath::RdmaPath(RankId self, const rdma::Config& config, const BulkLimits& li
 std::optional<std::uint64_t> RdmaPath::expose(SendRequest& send) {
   const std::optional<std::uint64_t> tcp_key = tcp_->expose(send);
   const bool is_readable = !send.data.layout && send.data.bytes >= limits_.least_bytes &&
-                           !port_.is_local(send.destination);
+                           !port_.is_local(send.destination) &&
+                           config_.device->admit_reader(send.destination);
   return is_readable ? tcp_key.value_or(0) | kIsReadable : tcp_key;
 }
 
@@ -28,7 +29,8 @@ bool RdmaPath::fetch(ReceiveRequest& receive, std::uint64_t key) {
   if (port_.is_local(receive.matched.source)) return false;  // the key is then an address
   // A message that has begun in chunks is offered again only because a TCP connection has opened.
   const bool is_readable = (key & kIsReadable) != 0 && receive.arrived_bytes == 0 &&
-                           receive.pulled_bytes >= limits_.least_bytes;
+                           receive.pulled_bytes >= limits_.least_bytes &&
+                           config_.device->admit_source(receive.matched.source);
   return (is_readable && reader_.fetch(receive, port_.now())) ||
          tcp_->fetch(receive, key & ~kIsReadable);
 }
