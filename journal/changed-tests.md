@@ -412,3 +412,4 @@ The reviewer wrote neither the links nor these changes, and read every change to
 
 | | Change | Verdict |
 |---|---|---|
+| H1 | `test_large_messages_go_from_rank_to_rank`, under every other launcher, demanded that the second round of messages go wholly by TCP. It still does, unless the report counts a connection that was lost with a message on it. Then the rounds go on, for at most 100 s, until all six messages of one round have come by TCP. See [the bug](bugs/hydra-test-fails-on-a-stall.md) | Not yet reviewed. |

@@ -31,8 +31,9 @@ inline int barrier_count(const JobShape& shape) { return shape.nodes > 1 ? 2 : 1
 // finalizes or dies. The agent's last byte says that all is done.
 inline constexpr char kFarewell = 'F';
 
-// Ends a job that cannot start, with one line. Many processes may have the same to say, so the
-// higher their `turn`, the longer they leave the launcher to kill them first.
+// Ends a job that cannot start, with one line. Many processes may have the same to say. Only one
+// on each host does, and hosts cannot agree before the job has started. So the higher their `turn`,
+// the longer they leave the launcher to kill them first.
 [[noreturn]] void refuse_job(const Client& launcher, int turn, const std::string& line,
                              int exit_code = 1);
 [[noreturn]] void refuse_job(const Client& launcher, const ProcessLost& loss);

@@ -87,6 +87,10 @@ std::vector<pid_t> stopped_programs_under(pid_t wrapper) {
   return found;
 }
 
+[[noreturn]] void blame(const std::string& what_happened) {
+  throw ProcessLost(what_happened + " while the job was starting");
+}
+
 }  // namespace
 
 void StartWatch::add_agent(pid_t agent, NodeId node) {
@@ -160,18 +164,6 @@ std::string StartWatch::name_of(pid_t process) const {
   std::optional<std::string> rank = os::variable_of(process, "PMI_RANK");
   if (!rank) rank = os::variable_of(process, "PMIX_RANK");
   return rank ? "rank " + *rank : "";
-}
-
-void StartWatch::blame(const std::string& what_happened) const {
-  bool is_first = true;
-  try {
-    // Only one process can have the name, and it keeps it until it ends.
-    static const os::FileDescriptor kClaim =
-        os::listen_locally(fmt::format("sluice-stop-seen-{}", launcher_));
-  } catch (const std::system_error&) {
-    is_first = false;
-  }
-  throw ProcessLost(what_happened + " while the job was starting", is_first);
 }
 
 }  // namespace sluice::pmi

@@ -15,9 +15,7 @@
 namespace sluice::pmi {
 
 struct ProcessLost : std::runtime_error {
-  ProcessLost(const std::string& line, bool is_first)
-      : runtime_error(line), is_first_to_see(is_first) {}
-  bool is_first_to_see;  // of those on this host
+  using runtime_error::runtime_error;
 };
 
 class StartWatch {
@@ -40,7 +38,6 @@ class StartWatch {
 
   Duration look();  // returns when to look again
   void look_for_ended(const std::vector<pid_t>& tasks);
-  [[noreturn]] void blame(const std::string& what_happened) const;
   std::string name_of(pid_t process) const;  // empty if it is no part of the job
 
   pid_t launcher_;

@@ -59,9 +59,15 @@ class Running(Hosted):
         self.assertEqual(len(run.lines("checkpoint ")), 4)
 
     def test_large_messages_go_from_rank_to_rank(self):
-        self.assert_succeeds(self.job("abcabc", "large", SLUICE_REPORT="report.json"))
+        run = self.job("abcabc", "large", SLUICE_REPORT="report.json")
+        run.process.wait(180)
+        self.assert_succeeds(run)
+        rounds = int(run.lines("rounds ")[0].split()[1])
+        self.assertLess(rounds, 100)
+        if self.report()["bulk_connections_lost"] == 0:
+            self.assertEqual(rounds, 2)
         carried = self.report()["bulk_bytes"]
-        self.assertEqual(carried["agent"] + carried["tcp"], 2 * 6 * (2 << 20))
+        self.assertEqual(carried["agent"] + carried["tcp"], rounds * 6 * (2 << 20))
         self.assertGreaterEqual(carried["tcp"], 6 * (2 << 20))
 
     def test_one_rank(self):

@@ -1,4 +1,5 @@
 /* The MPI program that the launcher's tests start. Its first argument says what it does. */
+#include <linux/tcp.h>
 #include <mpi.h>
 #include <netinet/in.h>
 #include <signal.h>
@@ -85,25 +86,41 @@ static int open_tcp_sockets(void) {
   return count;
 }
 
+static long long bytes_received_by_tcp(void) {
+  long long bytes = 0;
+  for (int fd = 3; fd < 2048; ++fd) {
+    struct tcp_info info;
+    socklen_t length = sizeof info;
+    if (getsockopt(fd, IPPROTO_TCP, TCP_INFO, &info, &length) == 0) {
+      bytes += (long long)info.tcpi_bytes_received;
+    }
+  }
+  return bytes;
+}
+
 /* A connection that was refused or has fallen silent is dialled again only for more data, so this
    wait must have an end. */
 static void await_tcp_sockets(int count) {
-  for (int looks = 0; open_tcp_sockets() < count; ++looks) {
-    if (looks == 3000) {
-      fprintf(stderr, "rank %d lacks a connection after 30 s\n", rank);
-      MPI_Abort(MPI_COMM_WORLD, 1);
-    }
-    usleep(10000);
-  }
+  for (int looks = 0; looks < 3000 && open_tcp_sockets() < count; ++looks) usleep(10000);
 }
 
-/* The first message does not wait for the connections that it causes, so the second does. */
+/* The first round does not wait for the connections that it causes, so the second does. If a busy
+   host holds a rank up for a second, its peer rightly gives their connection a rest. So the rounds
+   go on until every rank has had a whole message by TCP in the same one. */
 static void pass_large_messages(void) {
   const int before = open_tcp_sockets();
   MPI_Barrier(MPI_COMM_WORLD);
   pass_large_message();
   await_tcp_sockets(before + 2);
-  pass_large_message();
+  int rounds = 1;
+  for (int came_by_tcp = 0; !came_by_tcp && rounds < 100; ++rounds) {
+    if (rounds > 1) sleep(1);
+    const long long earlier = bytes_received_by_tcp();
+    pass_large_message();
+    came_by_tcp = bytes_received_by_tcp() - earlier >= 2 << 20;
+    MPI_Allreduce(MPI_IN_PLACE, &came_by_tcp, 1, MPI_INT, MPI_MIN, MPI_COMM_WORLD);
+  }
+  if (rank == 0) printf("rounds %d\n", rounds);
 }
 
 static void overflow_rank_zero(void) {

@@ -1,0 +1,58 @@
+#include "pmi/speaker.h"
+
+#include <fmt/format.h>
+#include <sys/prctl.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <system_error>
+
+#include "os/clock.h"
+#include "os/local_socket.h"
+#include "os/process_state.h"
+
+namespace sluice::pmi {
+namespace {
+
+// By then every other process that waits has seen the same trouble, and has left.
+constexpr Duration kLongestClaim = std::chrono::seconds(30);
+
+std::string name_of_claim(pid_t launcher) {
+  struct stat pids {};
+  stat("/proc/self/ns/pid", &pids);
+  return fmt::format("sluice-speaker-{}-{}", pids.st_ino, launcher);
+}
+
+// The speaker exits at once, and the launcher may be slow to end the rest. So a process that holds
+// nothing else keeps the name until the launcher has gone.
+void keep_claim(const os::FileDescriptor& claim, pid_t launcher) {
+  if (_Fork() != 0) return;
+  prctl(PR_SET_NAME, "sluice-claim");
+  dup2(claim.get(), 0);
+  closefrom(1);
+  const os::FileDescriptor end = os::open_process(launcher);
+  if (end || errno != ESRCH) os::wait_for_input(end.get(), os::now() + kLongestClaim);
+  _exit(0);
+}
+
+// Any user can take an abstract name.
+bool is_claimed_by_own_user(const std::string& name) try {
+  return os::peer_of(os::connect_locally(name, SOCK_NONBLOCK).get()).is_own_user;
+} catch (const std::system_error&) {
+  return false;
+}
+
+}  // namespace
+
+bool become_speaker(pid_t launcher) {
+  if (launcher == 0) return true;
+  const std::string name = name_of_claim(launcher);
+  try {
+    keep_claim(os::listen_locally(name), launcher);
+    return true;
+  } catch (const std::system_error&) {
+    return !is_claimed_by_own_user(name);
+  }
+}
+
+}  // namespace sluice::pmi
