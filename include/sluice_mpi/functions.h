@@ -287,6 +287,7 @@ SLUICE_FUNCTION(int, Comm_create, (MPI_Comm comm, MPI_Group group, MPI_Comm* new
 SLUICE_FUNCTION(int, Comm_create_group, (MPI_Comm comm, MPI_Group group, int tag,
     MPI_Comm* newcomm))
 SLUICE_FUNCTION(int, Comm_free, (MPI_Comm* comm))
+SLUICE_FUNCTION(int, Comm_disconnect, (MPI_Comm* comm))
 SLUICE_FUNCTION(int, Comm_set_name, (MPI_Comm comm, const char* comm_name))
 SLUICE_FUNCTION(int, Comm_get_name, (MPI_Comm comm, char* comm_name, int* resultlen))
 SLUICE_FUNCTION(int, Comm_set_info, (MPI_Comm comm, MPI_Info info))

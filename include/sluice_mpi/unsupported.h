@@ -101,7 +101,6 @@ SLUICE_FUNCTION(int, Session_set_errhandler, (MPI_Session, MPI_Errhandler))
 SLUICE_FUNCTION(int, Close_port, (const char*))
 SLUICE_FUNCTION(int, Comm_accept, (const char*, MPI_Info, int, MPI_Comm comm, MPI_Comm*))
 SLUICE_FUNCTION(int, Comm_connect, (const char*, MPI_Info, int, MPI_Comm comm, MPI_Comm*))
-SLUICE_FUNCTION(int, Comm_disconnect, (MPI_Comm*))
 SLUICE_FUNCTION(int, Comm_join, (int, MPI_Comm*))
 SLUICE_FUNCTION(int, Comm_spawn, (const char*, char**, int, MPI_Info, int, MPI_Comm comm, MPI_Comm*,
     int*))

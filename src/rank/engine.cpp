@@ -20,11 +20,14 @@ void sleep_until(Time deadline, os::Doorbell& bell, os::Doorbell::Ticket ticket)
   bell.sleep(ticket, std::max(deadline - os::now(), Duration{}));
 }
 
-// A condition may act, as when it claims a message, so once it holds it is not run again.
+// A condition may act, as when it claims a message, so once it holds it is not run again. The
+// caller must then be told, and before the mutex is released, since another thread could make it
+// untrue.
 class Latch {
  public:
   explicit Latch(FunctionRef<bool()> condition) : condition_(condition) {}
   bool operator()() const { return holds_ || (holds_ = condition_()); }
+  bool has_held() const { return holds_; }
 
  private:
   FunctionRef<bool()> condition_;
@@ -48,7 +51,8 @@ Engine::Engine(const Attachment& attachment)
                  .pool = pool_.bytes(),
                  .send_area = send_area_.bytes(),
                  .connections = &connections_,
-                 .rdma = {rdma_.get(), attachment.facts().rdma_key}},
+                 .rdma = {rdma_.get(), attachment.facts().rdma_key},
+                 .on_out_of_memory = [this] { abort(1, "ran out of memory for its messages"); }},
                 port_) {}
 
 Engine::~Engine() = default;
@@ -106,6 +110,7 @@ bool Engine::wait(FunctionRef<bool()> done, FunctionRef<int()> receives_missing)
     if (progress(is_done)) continue;
     // Datagrams come in bursts, and within one there is no need to spin and poll for each.
     if (port_.remote().may_have_datagram() && read_socket(is_done)) continue;
+    if (is_done.has_held()) continue;
     port_.volunteer_to_copy();
     port_.hurry_receivers();
     if (idle(receives_missing) && !has_failed()) read_socket(is_done);
@@ -117,7 +122,9 @@ bool Engine::test(FunctionRef<bool()> done) {
   if (has_failed()) return false;
   const Latch is_done(done);
   if (is_done()) return true;
-  if (progress(is_done) || read_socket(is_done)) return !has_failed() && is_done();
+  if (progress(is_done) || read_socket(is_done) || is_done.has_held()) {
+    return !has_failed() && is_done();
+  }
   port_.hurry_receivers();
   if (attachment_.facts().cores == shm::CoreSupply::kForAll) return false;
   // The caller is likely to loop. If it kept the mutex while it gave up its core, the rank's other
@@ -126,6 +133,11 @@ bool Engine::test(FunctionRef<bool()> done) {
   sched_yield();
   mutex_.lock();
   return false;
+}
+
+void Engine::catch_up(FunctionRef<bool()> has_enough) {
+  progress(has_enough);
+  read_socket(has_enough);
 }
 
 void Engine::leave_call() {

@@ -70,9 +70,10 @@ class Engine {
 
   void start(Task& task);
 
-  // See Runtime::Call for these two.
+  // See Runtime::Call for these three.
   bool wait(FunctionRef<bool()> done, FunctionRef<int()> receives_missing);
   bool test(FunctionRef<bool()> done);
+  void catch_up(FunctionRef<bool()> has_enough);
   // These take and release the mutex. Before it leaves, a thread sends what its call has started,
   // and handles whatever cannot wait for the next call.
   void enter_call() {

@@ -4,6 +4,7 @@
 
 #include <cstdio>
 #include <cstdlib>
+#include <tuple>
 
 #include "pmi/client.h"
 #include "rank/last_words.h"
@@ -74,6 +75,11 @@ std::thread Runtime::start_background_thread(const char* name, std::function<voi
 }
 
 bool Runtime::finalize() {
+  if (Call call(*this, "MPI_Finalize"); call.ok()) {
+    call.endpoint().finalize();
+    std::ignore =
+        call.wait([&] { return call.endpoint().may_end(); });  // pass() tells of a failure
+  }
   if (!parts_->pass(*this, shm::RankPhase::kFinalizing, parts_->attachment.agent().finalized)) {
     return false;
   }
@@ -112,6 +118,9 @@ bool Runtime::Call::wait(FunctionRef<bool()> done, FunctionRef<int()> receives_m
   return runtime_.parts_->engine.wait(done, receives_missing);
 }
 bool Runtime::Call::test(FunctionRef<bool()> done) { return runtime_.parts_->engine.test(done); }
+void Runtime::Call::catch_up(FunctionRef<bool()> has_enough) {
+  runtime_.parts_->engine.catch_up(has_enough);
+}
 void Runtime::Call::start(Task& task) { runtime_.parts_->engine.start(task); }
 
 }  // namespace sluice

@@ -48,7 +48,8 @@ class Runtime {
   // make Calls, in which it never runs the program's code. Join it before finalize().
   std::thread start_background_thread(const char* name, std::function<void()> body);
 
-  // Serves the other ranks until all have called it. False if the job fails.
+  // Serves the other ranks until all have called it, and all the receives that can be matched are
+  // done. False if the job fails.
   bool finalize();
   // Fails the job, with `what` completing "rank 5 ...", and ends this process.
   [[noreturn]] void abort(int exit_code, const std::string& what);
@@ -76,6 +77,8 @@ class Runtime {
     [[nodiscard]] bool wait(FunctionRef<bool()> done, FunctionRef<int()> receives_missing);
     // Makes progress without waiting, and returns done(); false too if the job has failed.
     [[nodiscard]] bool test(FunctionRef<bool()> done);
+    // Handles the packets that have arrived, until has_enough(). It keeps the lock throughout.
+    void catch_up(FunctionRef<bool()> has_enough);
 
     // The task must stay in place until it is done, or the job has failed.
     void start(Task& task);

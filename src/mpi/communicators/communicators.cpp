@@ -4,7 +4,7 @@
 #include "mpi/collectives/collective_call.h"
 #include "mpi/entry.h"
 #include "mpi/objects/info.h"
-#include "mpi/objects/request/transfer.h"
+#include "mpi/objects/request/request.h"
 #include "mpi/text.h"
 
 namespace sluice::mpi {
@@ -135,6 +135,23 @@ SLUICE_MPI(Comm_free)(MPI_Comm* handle) {
       fail(MPI_ERR_COMM, "a predefined communicator cannot be freed");
     if (communicator.is_used_by_program_alone()) communicator.attributes.clear(comm);
     communicator.take_from_program(*handle, MPI_ERR_COMM);
+  });
+}
+
+// All ranks belong to one job, so there is no connection to end.
+SLUICE_MPI(Comm_disconnect)(MPI_Comm* handle) {
+  const MPI_Comm comm = handle ? *handle : MPI_COMM_WORLD;
+  return enter(__func__, comm, [&](const char* name) {
+    const Communicator& communicator = Communicator::from(required(handle, "communicator"));
+    if (communicator.is_predefined()) {
+      fail(MPI_ERR_COMM, "a predefined communicator cannot be disconnected");
+    }
+    {
+      Call call(name);
+      Request::wait_for_all_on(call, communicator);
+    }
+    pass_on(PMPI_Barrier(comm));
+    pass_on(PMPI_Comm_free(handle));
   });
 }
 

@@ -57,6 +57,10 @@ class Call {
     check_job();
     return false;
   }
+  void catch_up(FunctionRef<bool()> has_enough) {
+    call_.catch_up(has_enough);
+    check_job();
+  }
   bool until(WaitMode wait_mode, FunctionRef<bool()> done) {
     if (wait_mode == WaitMode::kTest) return test(done);
     wait(done);

@@ -1,4 +1,4 @@
-// Blocking sends and receives. Their requests live on the stack, and nothing is allocated. They
+// Blocking sends and receives. Their requests live on the stack. They
 // hold references only because another thread may free the communicator or the datatype.
 #include "mpi/entry.h"
 #include "mpi/objects/request/attached_buffer.h"
@@ -14,6 +14,7 @@ int send_and_wait(const char* function, const void* data, MPI_Count count, MPI_D
     const Ref<Datatype> type = Datatype::committed(datatype);
     SendRequest send = send_of(communicator, destination, tag, type->buffer(data, count), mode);
     Call call(name);
+    prepare(call, send);
     start(call, send);
     if (!send.done) call.wait([&] { return send.done; });
   });
@@ -24,19 +25,14 @@ void receive_and_wait(Call& call, ReceiveRequest& receive) {
   if (!receive.done) call.wait([&] { return receive.done; });
 }
 
-// Running out of memory ends the process, since a send on the stack cannot be unwound.
-std::unique_ptr<std::byte[]> allocate_beside_a_pending_send(std::size_t bytes) noexcept {
-  return std::make_unique_for_overwrite<std::byte[]>(bytes);
-}
-
 // For a receive into memory that a pending send is still reading.
-void receive_through_a_copy(Call& call, ReceiveRequest& receive, const SendRequest& send) {
+void receive_through_a_copy(Call& call, ReceiveRequest& receive, const SendRequest& send,
+                            std::byte* copy) {
   const Buffer target = receive.buffer;
-  const auto copy = allocate_beside_a_pending_send(target.bytes);
-  receive.buffer = {copy.get(), target.bytes};
+  receive.buffer = {copy, target.bytes};
   start(call, receive);
   call.wait([&] { return send.done && receive.done; });
-  target.write(0, {copy.get(), std::min(receive.matched.bytes, target.bytes)});
+  target.write(0, {copy, std::min(receive.matched.bytes, target.bytes)});
 }
 
 int send_buffered(const char* function, const void* data, MPI_Count count, MPI_Datatype datatype,
@@ -58,6 +54,7 @@ int receive_message(const char* function, void* buffer, MPI_Count count, MPI_Dat
     const Ref<Datatype> type = Datatype::committed(datatype);
     ReceiveRequest receive{pattern_of(*communicator, source, tag), type->buffer(buffer, count)};
     Call call(name);
+    prepare(call, receive);
     receive_and_wait(call, receive);
     report(*communicator, receive, status);
   });
@@ -76,6 +73,8 @@ int send_and_receive(const char* function, const void* data, MPI_Count send_coun
     ReceiveRequest receive{pattern_of(*communicator, source, receive_tag),
                            receive_type->buffer(buffer, receive_count)};
     Call call(name);
+    prepare(call, receive);
+    prepare(call, send);
     start(call, receive);
     start(call, send);
     call.wait([&] { return send.done && receive.done; });
@@ -92,14 +91,22 @@ int send_and_replace(const char* function, void* buffer, MPI_Count count, MPI_Da
     const Buffer data = type->buffer(buffer, count);
     SendRequest send = send_of(*communicator, destination, send_tag, data, SendMode::kBlocking);
     ReceiveRequest receive{pattern_of(*communicator, source, receive_tag), data};
+    // Once the send has started, it is too late to fail. The memory is touched only if it is
+    // needed.
+    std::unique_ptr<std::byte[]> copy;
+    if (source != MPI_PROC_NULL && destination != MPI_PROC_NULL) {
+      copy = std::make_unique_for_overwrite<std::byte[]>(data.bytes);
+    }
     Call call(name);
+    prepare(call, receive);
+    prepare(call, send);
     start(call, send);
     const auto is_sent = [&] { return send.done; };
     if (source == MPI_PROC_NULL) call.wait(is_sent);
     if (send.done || call.test(is_sent)) {
       receive_and_wait(call, receive);
     } else {
-      receive_through_a_copy(call, receive, send);
+      receive_through_a_copy(call, receive, send, copy.get());
     }
     report(*communicator, receive, status);
   });

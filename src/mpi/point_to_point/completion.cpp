@@ -53,18 +53,25 @@ class RequestList {
     return request && request->done();
   }
 
-  // Each request is found done only once, so the whole wait is linear.
+  // The wait goes on where it left off, which keeps it linear. But another thread's cancel can make
+  // a send pending again, so it ends with a look at all of them. After that no cancel may, although
+  // the callbacks of generalized requests run without the lock.
   bool until_all_done() {
     int index = 0;
     const auto all_done = [&] {
-      for (; index < size(); ++index) {
-        const Request* request = active(index);
-        if (request && !request->done()) return false;
-      }
-      return true;
+      const bool has_skipped = index > 0;
+      index = first_pending_from(index);
+      if (index == size() && has_skipped) index = first_pending_from(0);
+      return index == size();
     };
-    if (wait_mode_ == WaitMode::kTest || has_polled_) return until(all_done);
-    if (!all_done()) call_->wait(all_done, [&] { return pending_receives_from(index); });
+    if (wait_mode_ == WaitMode::kTest || has_polled_) {
+      if (!until(all_done)) return false;
+    } else if (!all_done()) {
+      call_->wait(all_done, [&] { return pending_receives_from(index); });
+    }
+    for (index = 0; index < size(); ++index) {
+      if (Request* request = active(index)) request->was_seen_done = true;
+    }
     return true;
   }
 
@@ -96,7 +103,6 @@ class RequestList {
 
   // Reports on a request that is done, and leaves it as it is.
   void peek(Request& request, MPI_Status* status) {
-    request.was_seen_done = true;
     if (!request.generalized()) return request.report(status);
     const GeneralizedRequest copy = *request.generalized();
     check_callback(without_lock([&] { return copy.query(status); }));
@@ -120,6 +126,14 @@ class RequestList {
   }
 
  private:
+  int first_pending_from(int index) {
+    for (; index < size(); ++index) {
+      const Request* request = active(index);
+      if (request && !request->done()) break;
+    }
+    return index;
+  }
+
   template <class Done>
   bool until(const Done& done) {
     return done() || (has_polled_ ? poll_until(done) : call_->until(wait_mode_, done));

@@ -23,7 +23,7 @@ void create_request(const char* name, Communicator& communicator, Datatype& type
   try {
     request.work.emplace<std::invoke_result_t<Describe>>(InPlace{describe});
     if (use == Use::kOnce) request.start(call);
-  } catch (const Error&) {
+  } catch (const std::exception&) {
     request.release(call);
     throw;
   }

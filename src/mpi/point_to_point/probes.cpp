@@ -7,8 +7,7 @@ namespace {
 
 // What an MPI_Message stands for.
 struct Message : Object<Message, MPI_MESSAGE_NULL> {
-  Message(Communicator& owner, const ClaimedMessage& message)
-      : communicator(owner), claimed(message) {}
+  explicit Message(Communicator& owner) : communicator(owner) {}
 
   Ref<Communicator> communicator;
   ClaimedMessage claimed;
@@ -48,13 +47,16 @@ int claim(const char* function, WaitMode wait_mode, int source, int tag, MPI_Com
       *handle = MPI_MESSAGE_NO_PROC;
       return describe(*communicator, kFromNobody, status);
     }
+    // It is made first, because a message that has been claimed cannot be put back.
+    const Ref<Message> message = Message::create(*communicator);
     std::optional<ClaimedMessage> claimed;
     *flag = call.until(wait_mode, [&] {
       if (!claimed) claimed = call.endpoint().claim(pattern, wait_mode);
       return claimed.has_value();
     });
     if (!*flag) return;
-    *handle = Message::create(*communicator, *claimed)->give_to_program();
+    message->claimed = *claimed;
+    *handle = message->give_to_program();
     describe(*communicator, claimed->envelope, status);
   });
 }

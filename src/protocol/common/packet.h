@@ -36,8 +36,13 @@ enum class PacketKind : std::uint8_t {
   kExpose,   // from the receiver: register and tag the part of message `id` that the payload names
   kExposed,  // from the sender: where to read it, and its tag; or with no payload, a refusal
   kConceal,  // from the receiver: no read of it is under way, or ever will be
+  // See rank/channel/flush.h.
+  kFlush,         // from the sender: tell me all that you have to; `id` numbers the request
+  kFlushAck,      // from the receiver: that was all, as of request `id`
+  kLastFlush,     // from the sender: it is finalizing, and no new message will follow
+  kLastFlushAck,  // from the receiver: so is it, and its receives need nothing more from the sender
 };
-inline constexpr PacketKind kLastPacketKind = PacketKind::kConceal;
+inline constexpr PacketKind kLastPacketKind = PacketKind::kLastFlushAck;
 
 enum PacketFlag : std::uint8_t {
   kCollectiveLane = 1 << 0,

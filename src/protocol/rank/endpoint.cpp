@@ -11,6 +11,7 @@ namespace sluice {
 struct Endpoint::Parts final : BulkPath::Owner {
   Parts(const EndpointConfig& config, Port& port)
       : ranks(config.ranks),
+        on_out_of_memory(config.on_out_of_memory),
         channels(config, port),
         sender(config, port, channels, paths),
         receiver(config, port, channels, paths) {
@@ -41,7 +42,19 @@ struct Endpoint::Parts final : BulkPath::Owner {
                          [&](Bytes room) { std::ranges::copy(payload, room.begin()); });
   }
 
+  template <class Step>
+  [[gnu::always_inline]] auto in_full(const Step& step) const {
+    try {
+      return step();
+    } catch (const std::bad_alloc&) {
+      if (on_out_of_memory) on_out_of_memory();
+      check_failed("there is memory for the state of messages", __FILE__, __LINE__);
+    }
+  }
+  void on_packet(const PacketHeader& header, ConstBytes payload);
+
   std::int32_t ranks;
+  std::function<void()> on_out_of_memory;
   Channels channels;
   RankCounters path_counters;
   BulkPaths paths;
@@ -60,20 +73,45 @@ Endpoint::Endpoint(const EndpointConfig& config, Port& port)
 
 Endpoint::~Endpoint() = default;
 
+void Endpoint::prepare(const SendRequest& send) { parts_->sender.prepare(send); }
+void Endpoint::prepare(const ReceiveRequest& receive) {
+  const Pattern& pattern = receive.pattern;
+  if (pattern.source != kAnySource) parts_->channels.get(pattern.source, lane_of(pattern.context));
+}
+
 void Endpoint::start(SendRequest& send) {
   parts_->bytes_sent += send.data.bytes;
   if (lane_of(send.context) == Lane::kCollective) parts_->receiver.on_collective();
-  parts_->sender.start(send);
+  parts_->in_full([&] { parts_->sender.start(send); });
 }
-void Endpoint::start(ReceiveRequest& receive) { parts_->receiver.start(receive); }
+void Endpoint::start(ReceiveRequest& receive) {
+  parts_->in_full([&] { parts_->receiver.start(receive); });
+}
 void Endpoint::start(ReceiveRequest& receive, const ClaimedMessage& message) {
-  parts_->receiver.start(receive, message);
+  parts_->in_full([&] { parts_->receiver.start(receive, message); });
 }
-void Endpoint::cancel(SendRequest& send) { parts_->sender.cancel(send); }
+void Endpoint::cancel(SendRequest& send) {
+  parts_->in_full([&] { parts_->sender.cancel(send); });
+}
 void Endpoint::cancel(ReceiveRequest& receive) { parts_->receiver.cancel(receive); }
 bool Endpoint::is_cancelling_to(RankId destination) {
   return Sender::is_cancelling(parts_->channels.get(destination, Lane::kProgram).out);
 }
+
+std::uint32_t Endpoint::flush(RankId destination) {
+  Channel& channel = parts_->channels.get(destination, Lane::kProgram);
+  parts_->channels.note_output(channel);
+  return channel.out.flush.request();
+}
+bool Endpoint::is_flushed(RankId destination, std::uint32_t number) {
+  return parts_->channels.get(destination, Lane::kProgram).out.flush.is_answered(number);
+}
+
+void Endpoint::finalize() {
+  parts_->receiver.on_finalizing();
+  parts_->sender.flush_for_the_last_time();
+}
+bool Endpoint::may_end() const { return !parts_->sender.awaits_last_flush(); }
 
 bool Endpoint::has_shortcut_for(RankId destination, std::size_t bytes) const {
   return parts_->channels.port().has_shortcut_for(destination, bytes);
@@ -81,19 +119,22 @@ bool Endpoint::has_shortcut_for(RankId destination, std::size_t bytes) const {
 
 std::optional<Envelope> Endpoint::probe(const Pattern& pattern, WaitMode wait_mode) {
   parts_->last_probed = pattern.source;
-  return parts_->receiver.probe(pattern, wait_mode);
+  return parts_->in_full([&] { return parts_->receiver.probe(pattern, wait_mode); });
 }
 std::optional<ClaimedMessage> Endpoint::claim(const Pattern& pattern, WaitMode wait_mode) {
   parts_->last_probed = pattern.source;
-  return parts_->receiver.claim(pattern, wait_mode);
+  return parts_->in_full([&] { return parts_->receiver.claim(pattern, wait_mode); });
 }
 
 void Endpoint::on_packet(const PacketHeader& header, ConstBytes payload) {
-  require_of_peer(header.source >= 0 && header.source < parts_->ranks, "packet from no rank");
-  Channel& channel = parts_->channels.get(
-      header.source, header.has(kCollectiveLane) ? Lane::kCollective : Lane::kProgram);
-  ++parts_->packets_received;
-  Sender& sender = parts_->sender;
+  parts_->in_full([&] { parts_->on_packet(header, payload); });
+}
+
+void Endpoint::Parts::on_packet(const PacketHeader& header, ConstBytes payload) {
+  require_of_peer(header.source >= 0 && header.source < ranks, "packet from no rank");
+  Channel& channel =
+      channels.get(header.source, header.has(kCollectiveLane) ? Lane::kCollective : Lane::kProgram);
+  ++packets_received;
   sender.on_ack(channel, header.ack);
   switch (header.kind) {
     case PacketKind::kAck:
@@ -121,20 +162,30 @@ void Endpoint::on_packet(const PacketHeader& header, ConstBytes payload) {
     case PacketKind::kCancelAck:
       sender.on_cancel_ack(channel, header.id, header.amount != 0);
       break;
+    case PacketKind::kFlushAck:
+      channel.out.flush.on_answer(header.id);
+      break;
+    case PacketKind::kLastFlushAck:
+      sender.on_last_flush_ack(channel);
+      break;
     case PacketKind::kExpose:
     case PacketKind::kExposed:
     case PacketKind::kConceal:
-      require_of_peer(parts_->rdma_path, "packet for RDMA in a job that has none");
-      parts_->rdma_path->on_packet(header, payload);
+      require_of_peer(rdma_path, "packet for RDMA in a job that has none");
+      rdma_path->on_packet(header, payload);
       break;
     default:
-      parts_->receiver.on_packet(channel, header, payload);
+      receiver.on_packet(channel, header, payload);
   }
 }
 
 void Endpoint::on_recovered() { parts_->receiver.on_recovered(); }
 
 bool Endpoint::pump() {
+  return parts_->in_full([&] { return send_what_is_due(); });
+}
+
+bool Endpoint::send_what_is_due() {
   Parts& parts = *parts_;
   const std::uint64_t sent_before = parts.channels.packets_sent();
   bool progressed = parts.receiver.plan();

@@ -41,21 +41,35 @@ namespace sluice {
 // port, the pool, the send area and whatever else the config points to must outlive the endpoint.
 //
 // When it fails. A peer that breaks the protocol causes a ProtocolViolation. The caller must then
-// fail the job, because the pending requests may never complete.
+// fail the job, because the pending requests may never complete. If memory runs out, only prepare()
+// throws. Elsewhere a message could be left half sent or half matched, so the config's
+// on_out_of_memory ends the job.
 class Endpoint {
  public:
   Endpoint(const EndpointConfig& config, Port& port);
   ~Endpoint();
 
+  // Takes the memory that starting this request next would need, or throws std::bad_alloc and has
+  // no effect. It is for a caller that could still return an error.
+  void prepare(const SendRequest& send);
+  void prepare(const ReceiveRequest& receive);
   void start(SendRequest& send);
   void start(ReceiveRequest& receive);
 
-  // The request becomes done without help from the peer's program, cancelled or not. A send that is
-  // done only because it was copied may become pending again, so its data must still be there.
+  // The outcome is settled without help from the peer's program. A send that is done may become
+  // pending again, but its data is not read any more.
   void cancel(SendRequest& send);
   void cancel(ReceiveRequest& receive);
   // Whether some cancel of a send to this rank still awaits that rank's answer.
   bool is_cancelling_to(RankId destination);
+  // Once is_flushed() holds for the result, this endpoint has let go of every message of the
+  // program's that the destination had received by now. That needs no help from its program.
+  std::uint32_t flush(RankId destination);
+  bool is_flushed(RankId destination, std::uint32_t number);
+  // No more requests will be started. When every rank may_end(), all the receives that could be
+  // matched are done. Until then, each must go on serving the others.
+  void finalize();
+  bool may_end() const;
   // As in Port.
   bool has_shortcut_for(RankId destination, std::size_t bytes) const;
 
@@ -87,6 +101,9 @@ class Endpoint {
 
  private:
   struct Parts;
+
+  bool send_what_is_due();
+
   std::unique_ptr<Parts> parts_;
 };
 

@@ -1,6 +1,18 @@
 #include "mpi/objects/request/attached_buffer.h"
 
+#include <algorithm>
+
 namespace sluice::mpi {
+namespace {
+
+static_assert(alignof(OutgoingMessage) - 1 + sizeof(OutgoingMessage) <= MPI_BSEND_OVERHEAD);
+
+OutgoingMessage* head_of(std::byte* parcel) {
+  const std::size_t padding = -reinterpret_cast<std::uintptr_t>(parcel) % alignof(OutgoingMessage);
+  return reinterpret_cast<OutgoingMessage*>(parcel + padding);
+}
+
+}  // namespace
 
 AttachedBuffer& attached_buffer() {
   static auto& instance = *new AttachedBuffer;
@@ -14,8 +26,9 @@ void AttachedBuffer::attach(Call& /*call*/, Bytes memory) {
 
 Bytes AttachedBuffer::detach(Call& call) {
   call.wait([&] {
-    while (!parcels_.empty() && parcels_.front().send->done) parcels_.pop_front();
-    return parcels_.empty();
+    while (!parcels_.empty() && forget_if_left(parcels_.front())) parcels_.pop_front();
+    while (!overflows_.empty() && forget_if_left(overflows_.front().parcel)) overflows_.pop_front();
+    return parcels_.empty() && overflows_.empty();
   });
   return std::exchange(memory_, std::nullopt).value_or(Bytes());
 }
@@ -24,39 +37,114 @@ std::shared_ptr<SendRequest> AttachedBuffer::send(Call& call, const SendRequest&
   if (original.destination == MPI_PROC_NULL) return nullptr;
   if (!memory_) fail(MPI_ERR_BUFFER, "no buffer is attached");
   const std::size_t bytes = original.data.bytes;
-  const std::size_t needed = bytes + MPI_BSEND_OVERHEAD;
-  Parcel* parcel = place_last(needed);
-  if (!parcel) parcel = place_in_first_gap(needed);
-  if (!parcel) {
-    call.test([] { return false; });  // acknowledgements may be waiting to be read
-    if (memory_) parcel = place_in_first_gap(needed);
+  const std::size_t size = bytes + MPI_BSEND_OVERHEAD;
+  if (!make_room(call, size)) {
+    fail(MPI_ERR_BUFFER, "the attached buffer has no room for {} more bytes", size);
   }
-  if (!parcel) fail(MPI_ERR_BUFFER, "the attached buffer has no room for {} more bytes", needed);
 
-  const Bytes copy = memory_->subspan(parcel->begin, bytes);
-  original.data.read(0, copy);
-  *parcel->send = {original.destination, original.context, original.tag, {copy.data(), bytes}};
-  call.endpoint().start(*parcel->send);
-  return parcel->send;
+  // Whatever may find no memory comes before the start, and leaves no parcel in use.
+  auto send = std::make_shared<SendRequest>(original);
+  call.endpoint().prepare(*send);
+  std::byte* begin = find_gap(size);
+  std::unique_ptr<std::byte[]> overflow;
+  if (!begin) {
+    overflow = std::make_unique_for_overwrite<std::byte[]>(size);
+    begin = overflow.get();
+  }
+  new (head_of(begin)) OutgoingMessage{.place = OutgoingMessage::Place::kFinished};
+  Parcel* parcel = nullptr;
+  const Parcel unused{begin, original.destination, MPI_BSEND_OVERHEAD};
+  if (overflow) {
+    parcel = &overflows_.emplace_back(Overflow{unused, std::move(overflow)}).parcel;
+  } else {
+    parcel = &parcels_.emplace_back(unused);
+    next_ = begin + size;
+  }
+
+  if (bytes <= kMaxPayload) {
+    parcel->eager_size = size;
+    send->room_for_copy = head_of(begin);
+  } else {
+    long_sends_.emplace(begin, send);
+    parcel->eager_size = 0;
+    original.data.read(0, {begin, bytes});
+    send->data = {begin, bytes};
+  }
+  call.endpoint().start(*send);
+  return send;
 }
 
-// The usual case, in constant time.
-AttachedBuffer::Parcel* AttachedBuffer::place_last(std::size_t bytes) {
-  while (!parcels_.empty() && parcels_.front().send->done) parcels_.pop_front();
-  while (!parcels_.empty() && parcels_.back().send->done) parcels_.pop_back();
-  const std::size_t begin = parcels_.empty() ? 0 : parcels_.back().end;
-  if (bytes > memory_->size() - begin) return nullptr;
-  return &parcels_.emplace_back(Parcel{begin, begin + bytes});
+// Word that a message has been received may be slower than the program's own, for example after a
+// recovery. So before it gives up, this has all the receivers tell what they know.
+bool AttachedBuffer::make_room(Call& call, std::size_t size) {
+  const auto has_room = [&] {
+    return memory_ && (find_gap(size) || bytes_in_use() + size <= memory_->size());
+  };
+  if (size > memory_->size()) return false;
+  if (has_room()) return true;
+  std::map<RankId, std::uint32_t> flushes;
+  const auto flush = [&](const Parcel& parcel) {
+    const auto [entry, is_new] = flushes.try_emplace(parcel.destination);
+    if (is_new) entry->second = call.endpoint().flush(parcel.destination);
+  };
+  for (const Parcel& parcel : parcels_) flush(parcel);
+  for (const Overflow& overflow : overflows_) flush(overflow.parcel);
+  call.wait([&] {
+    for (; !flushes.empty(); flushes.erase(flushes.begin())) {
+      const auto [destination, number] = *flushes.begin();
+      if (!call.endpoint().is_flushed(destination, number)) break;
+    }
+    // One receiver's answer may be enough, so a frozen one must not hold up the rest.
+    return flushes.empty() || (memory_ && find_gap(size));
+  });
+  return has_room();
 }
 
-AttachedBuffer::Parcel* AttachedBuffer::place_in_first_gap(std::size_t bytes) {
-  parcels_.remove_if([](const Parcel& parcel) { return parcel.send->done; });
-  std::size_t begin = 0;
-  for (auto next = parcels_.begin(); next != parcels_.end(); ++next) {
-    if (bytes <= next->begin - begin) return &*parcels_.insert(next, {begin, begin + bytes});
-    begin = next->end;
+// Behind the newest message, or else at the start, as in the standard's model. Where the model
+// would give up, this goes on round the buffer.
+std::byte* AttachedBuffer::find_gap(std::size_t size) {
+  std::byte* const start = memory_->data();
+  std::byte* const end = start + memory_->size();
+  for (std::size_t steps = parcels_.size() + 2; steps > 0; --steps) {
+    while (!parcels_.empty() && forget_if_left(parcels_.front())) parcels_.pop_front();
+    if (parcels_.empty()) return size <= memory_->size() ? next_ = start : nullptr;
+    const Parcel ahead = parcels_.front();
+    const bool is_past_all = ahead.begin < next_;
+    if (std::cmp_less_equal(size, (is_past_all ? end : ahead.begin) - next_)) return next_;
+    if (is_past_all) {
+      next_ = start;
+    } else {
+      parcels_.push_back(ahead);
+      parcels_.pop_front();
+      next_ = ahead.begin + size_of(ahead);
+    }
   }
-  return place_last(bytes);
+  return nullptr;
+}
+
+std::size_t AttachedBuffer::bytes_in_use() {
+  std::erase_if(overflows_, [&](const Overflow& each) { return forget_if_left(each.parcel); });
+  std::size_t bytes = 0;
+  for (const Parcel& parcel : parcels_) bytes += has_left(parcel) ? 0 : size_of(parcel);
+  for (const Overflow& overflow : overflows_) bytes += size_of(overflow.parcel);
+  return bytes;
+}
+
+std::size_t AttachedBuffer::size_of(const Parcel& parcel) const {
+  if (parcel.eager_size != 0) return parcel.eager_size;
+  return long_sends_.at(parcel.begin)->data.bytes + MPI_BSEND_OVERHEAD;
+}
+
+bool AttachedBuffer::has_left(const Parcel& parcel) const {
+  if (parcel.eager_size == 0) return long_sends_.at(parcel.begin)->done;
+  return head_of(parcel.begin)->place == OutgoingMessage::Place::kFinished;
+}
+
+// If this is true, the caller must drop the parcel.
+bool AttachedBuffer::forget_if_left(const Parcel& parcel) {
+  if (!has_left(parcel)) return false;
+  if (parcel.eager_size == 0) long_sends_.erase(parcel.begin);
+  return true;
 }
 
 }  // namespace sluice::mpi

@@ -1,7 +1,8 @@
 // The memory that a program lends for buffered sends. The runtime's lock guards it.
 #pragma once
 
-#include <list>
+#include <deque>
+#include <map>
 #include <memory>
 #include <optional>
 #include <utility>
@@ -10,6 +11,8 @@
 
 namespace sluice::mpi {
 
+// A send is refused only if it and the messages that have not been received would exceed the
+// buffer, counting MPI_BSEND_OVERHEAD for each. That is at least what the standard's model holds.
 class AttachedBuffer {
  public:
   void attach(Call& call, Bytes memory);
@@ -21,18 +24,32 @@ class AttachedBuffer {
   std::shared_ptr<SendRequest> send(Call& call, const SendRequest& original);
 
  private:
-  // Each takes MPI_BSEND_OVERHEAD more than its message, which bounds how many there can be.
+  // The room of one message. The endpoint keeps an eager message there, state and all. For a long
+  // one it holds only the data, and long_sends_ has the request.
   struct Parcel {
-    std::size_t begin;
-    std::size_t end;
-    std::shared_ptr<SendRequest> send = std::make_shared<SendRequest>();
+    std::byte* begin;
+    RankId destination;
+    std::uint32_t eager_size;  // with the overhead; 0 for a long message
+  };
+  // One for which there was room enough, but not in one piece.
+  struct Overflow {
+    Parcel parcel;
+    std::unique_ptr<std::byte[]> memory;
   };
 
-  Parcel* place_last(std::size_t bytes);
-  Parcel* place_in_first_gap(std::size_t bytes);
+  std::size_t size_of(const Parcel& parcel) const;
+  bool has_left(const Parcel& parcel) const;
+  bool forget_if_left(const Parcel& parcel);
+  std::byte* find_gap(std::size_t size);
+  std::size_t bytes_in_use();
+  bool make_room(Call& call, std::size_t size);
 
   std::optional<Bytes> memory_;
-  std::list<Parcel> parcels_;  // in order of address
+  // In the order in which one meets them when going round the buffer from next_.
+  std::deque<Parcel> parcels_;
+  std::byte* next_ = nullptr;
+  std::deque<Overflow> overflows_;
+  std::map<const std::byte*, std::shared_ptr<SendRequest>> long_sends_;
 };
 
 AttachedBuffer& attached_buffer();

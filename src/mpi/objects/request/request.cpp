@@ -32,7 +32,7 @@ class RequestPool {
     free_.push_back(&request);
   }
 
-  // QueryCost only when the list has doubled keeps the cost for each request constant.
+  // Sweeping only when the list has doubled keeps the cost for each request constant.
   void put_back_once_done(Request& request) {
     request.communicator = {};  // it will report no error, and MPI_Comm_free must not wait for it
     abandoned_.push_back(&request);
@@ -48,9 +48,16 @@ class RequestPool {
     next_sweep_ = 2 * abandoned_.size() + 1;
   }
 
+  std::size_t size() const { return by_index_.size(); }
+  const Request& at(std::size_t index) const { return *by_index_[index]; }
+
  private:
   Request& grow() {
     if (by_index_.size() == kHandleIndices) fail(MPI_ERR_NO_MEM, "too many requests are pending");
+    // Giving a request back must not fail, since its message has been sent or received by then.
+    for (std::vector<Request*>* list : {&by_index_, &free_, &abandoned_}) {
+      if (list->capacity() <= by_index_.size()) list->reserve(2 * by_index_.size() + 1);
+    }
     Request& request = storage_.emplace_back();
     request.handle = handle_at(MPI_REQUEST_NULL, by_index_.size());
     by_index_.push_back(&request);
@@ -78,12 +85,30 @@ void cancel_send(Call& call, SendRequest& send) {
   if (send.destination == self) call.wait([&] { return !endpoint.is_cancelling_to(self); });
 }
 
+// A program that polls by starting and cancelling receives makes no other call that would read its
+// message from the inbox.
+void cancel_receive(Call& call, ReceiveRequest& receive) {
+  call.catch_up([&] { return receive.done; });
+  if (!receive.done) call.endpoint().cancel(receive);
+}
+
 void cancel_buffered(Call& call, BufferedSend& buffered) {
   if (!buffered.sent) return;
-  // Its room in the attached buffer may be in other use by now, but the program's buffer is intact.
-  if (buffered.sent->done) buffered.sent->data = buffered.original.data;
   buffered.cancelling = true;
   cancel_send(call, *buffered.sent);
+}
+
+// A request that was freed while pending no longer knows its communicator, but its messages do.
+bool is_pending_on(const Request& request, const Communicator& communicator) {
+  if (!request.is_active || request.done()) return false;
+  const ContextId context = communicator.context();
+  const Request::Work& work = request.work;
+  if (const auto* send = std::get_if<SendRequest>(&work)) return send->context == context;
+  if (const auto* receive = std::get_if<ReceiveRequest>(&work)) {
+    return receive->pattern.context == context;
+  }
+  if (const auto* both = std::get_if<BothHalves>(&work)) return (*both)->send.context == context;
+  return request.communicator && &*request.communicator == &communicator;
 }
 
 }  // namespace
@@ -129,14 +154,27 @@ std::optional<GeneralizedRequest> Request::complete_generalized(Call& /*call*/,
 
 void Request::release_abandoned(Call& /*call*/) { pool().sweep(); }
 
+void Request::wait_for_all_on(Call& call, const Communicator& communicator) {
+  std::size_t index = 0;
+  call.wait([&] {
+    while (index < pool().size() && !is_pending_on(pool().at(index), communicator)) ++index;
+    return index == pool().size();
+  });
+  pool().sweep();
+}
+
 void Request::start(Call& call) {
   if (auto* receive = std::get_if<ReceiveRequest>(&work)) {
     if (receive->done) *receive = {receive->pattern, receive->buffer};
+    prepare(call, *receive);
     mpi::start(call, *receive);
   } else if (auto* send = std::get_if<SendRequest>(&work)) {
     if (send->done) *send = {send->destination, send->context, send->tag, send->data, send->mode};
+    prepare(call, *send);
     mpi::start(call, *send);
   } else if (auto* both = std::get_if<BothHalves>(&work)) {
+    prepare(call, (*both)->receive);
+    prepare(call, (*both)->send);
     mpi::start(call, (*both)->receive);
     mpi::start(call, (*both)->send);
   } else if (auto* task = std::get_if<OwnedTask>(&work)) {
@@ -161,7 +199,7 @@ void Request::cancel(Call& call) {
   if (!is_active || was_seen_done) return;
   if (auto* send = std::get_if<SendRequest>(&work)) return cancel_send(call, *send);
   if (auto* buffered = std::get_if<BufferedSend>(&work)) return cancel_buffered(call, *buffered);
-  if (!done()) call.endpoint().cancel(std::get<ReceiveRequest>(work));
+  if (!done()) cancel_receive(call, std::get<ReceiveRequest>(work));
 }
 
 void Request::report(MPI_Status* status) const {

@@ -10,7 +10,8 @@
 
 namespace sluice::mpi {
 
-// A send through the attached buffer. It is done as soon as it has started, unless cancelled.
+// A send through the attached buffer. It is done as soon as it has started, or else as soon as the
+// outcome of its cancel is known.
 struct BufferedSend {
   SendRequest original;
   std::shared_ptr<SendRequest> sent = nullptr;  // of the message's copy in that buffer
@@ -39,6 +40,8 @@ struct Request {
   void release(Call& call);
   // Frees those that were released while pending, and are done by now.
   static void release_abandoned(Call& call);
+  // Waits until the communicator's requests are done, whether or not they have been freed.
+  static void wait_for_all_on(Call& call, const Communicator& communicator);
 
   // Null for a request of any other kind. Its callbacks are for the caller to run, without the
   // lock.
@@ -52,7 +55,7 @@ struct Request {
     if (const auto* receive = std::get_if<ReceiveRequest>(&work)) return receive->done;
     if (const auto* send = std::get_if<SendRequest>(&work)) return send->done;
     if (const auto* buffered = std::get_if<BufferedSend>(&work)) {
-      return !buffered->cancelling || buffered->sent->done;
+      return !buffered->cancelling || buffered->sent->done || buffered->sent->cancel_came_too_late;
     }
     if (const auto* both = std::get_if<std::unique_ptr<SendAndReceive>>(&work)) {
       return (*both)->send.done && (*both)->receive.done;
@@ -68,7 +71,7 @@ struct Request {
   bool is_held_by_program = false;
   bool is_persistent = false;
   bool is_active = false;      // started, and not yet completed by the program
-  bool was_seen_done = false;  // by MPI_Request_get_status, so its buffer may be in other use
+  bool was_seen_done = false;  // by a call that reports so, which no cancel may undo
   Ref<Communicator> communicator;
   Ref<Datatype> datatype;
   Work work;

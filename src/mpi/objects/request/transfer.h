@@ -36,6 +36,16 @@ inline SendRequest send_of(const Communicator& comm, int destination, int tag, c
 
 inline constexpr Envelope kFromNobody{.source = MPI_PROC_NULL, .tag = MPI_ANY_TAG};
 
+// If memory is short, this fails before anything has been sent or received. A call that starts two
+// requests prepares both first.
+inline void prepare(Call& call, const SendRequest& send) {
+  if (send.destination != MPI_PROC_NULL) call.endpoint().prepare(send);
+}
+
+inline void prepare(Call& call, const ReceiveRequest& receive) {
+  if (receive.pattern.source != MPI_PROC_NULL) call.endpoint().prepare(receive);
+}
+
 inline void start(Call& call, SendRequest& send) {
   if (send.destination != MPI_PROC_NULL) return call.endpoint().start(send);
   send.done = true;

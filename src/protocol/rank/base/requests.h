@@ -29,7 +29,8 @@ struct Transmission {
   std::uint64_t generation = 0;  // 0: never transmitted
 };
 
-// A message that its sender still keeps: inside its request, or at the head of its copy.
+// A message that its sender still keeps: inside its request, or at the head of its copy. A copy is
+// in the send area, or else in room that its request has lent, where the data follows the head.
 struct OutgoingMessage {
   enum class Place : std::uint8_t {
     kUnsent,
@@ -37,6 +38,7 @@ struct OutgoingMessage {
     kAwaitingClearToSend,
     kStreaming,
     kHandedOver,  // accepted as an eager message, and now being cancelled
+    kFinished,    // of a copy in lent room, which is now its owner's again
   };
 
   ListHook<OutgoingMessage> hook;
@@ -46,7 +48,6 @@ struct OutgoingMessage {
   Tag tag = 0;
   std::uint32_t id = 0;
   std::uint64_t bytes = 0;
-  std::uint64_t pulled_bytes = 0;
   std::uint64_t copy_number = 0;  // the same in a copy and in the request that it came from
   Transmission transmission;
   Place place = Place::kUnsent;
@@ -55,6 +56,7 @@ struct OutgoingMessage {
   bool recalled = false;  // its receiver would rather fetch the rest than have it in chunks
 
   TagKey tag_key() const { return {context, tag}; }
+  bool is_in_lent_room() const { return !request && copy == kNoSlot; }
 };
 
 // An entry of the unexpected queue: an eager message or a request-to-send. It lies at the head of
@@ -106,18 +108,24 @@ struct SendRequest {
   Buffer data;
   SendMode mode = SendMode::kNonblocking;
   CompletionListener* listener = nullptr;
+  // For a buffered eager send: a finished message with room for the data behind it. If the send
+  // area is full the copy goes there, and the room is in use until that message is finished again.
+  OutgoingMessage* room_for_copy = nullptr;
 
   bool done = false;
   bool cancelled = false;
+  bool cancel_came_too_late = false;  // this may be known long before the send is done
 
   // The endpoint's own.
   bool cancelling = false;
   OutgoingMessage message;
+  OutgoingMessage* displaced_copy = nullptr;  // which has the data while a cancel is undecided
   ListHook<SendRequest> waiting_for_copy;
   ListHook<SendRequest> in_cancel_requests;
   // Of a rendezvous.
   BulkPath* exposed_on = nullptr;
   std::uint64_t bulk_key = 0;
+  std::uint64_t pulled_bytes = 0;
   std::uint64_t streamed_bytes = 0;
   ListHook<SendRequest> serving;  // the path's own
 };

@@ -19,7 +19,9 @@ std::uint64_t bits(SlotIndex first, SlotIndex count) {
 SlotArena::SlotArena(Bytes memory)
     : capacity_(static_cast<SlotIndex>(std::min<std::size_t>(memory.size() / kFootprint, kNoSlot))),
       slots_(memory.data()),
-      table_(reinterpret_cast<SlotIndex*>(slots_ + std::size_t{capacity_} * kSlotBytes)) {}
+      table_(reinterpret_cast<SlotIndex*>(slots_ + std::size_t{capacity_} * kSlotBytes)) {
+  taken_.reserve(capacity_ / kWordBits + 1);  // a free slot must never be short of memory
+}
 
 // The lowest free slots are always taken. That keeps the memory in use small and warm, and freed
 // neighbours merge by themselves, so runs stay long however long the job is.

@@ -91,7 +91,7 @@ void TcpSender::on_request(Outlet& outlet, const FrameHeader& header) {
   stop_serving(*send);
   if (outlet.is_given_up) return;
   send->streamed_bytes = header.offset;
-  send->message.pulled_bytes = header.offset + header.bytes;
+  send->pulled_bytes = header.offset + header.bytes;
   outlet.pulled.push_back(*send);
 }
 
@@ -109,8 +109,7 @@ bool TcpSender::write_frame(Outlet& outlet) {
   const std::optional<std::size_t> written = outlet.writer.write();
   if (!written) {
     give_up(outlet);
-  } else if (send && outlet.writer.is_idle() &&
-             send->streamed_bytes == send->message.pulled_bytes) {
+  } else if (send && outlet.writer.is_idle() && send->streamed_bytes == send->pulled_bytes) {
     outlet.pulled.pop_front();
   }
   return written != 0;
@@ -119,7 +118,7 @@ bool TcpSender::write_frame(Outlet& outlet) {
 void TcpSender::start_frame(Outlet& outlet, SendRequest& send) const {
   const std::uint64_t offset = send.streamed_bytes;
   const std::size_t bytes =
-      std::min<std::uint64_t>(send.message.pulled_bytes - offset, limits_.frame_bytes);
+      std::min<std::uint64_t>(send.pulled_bytes - offset, limits_.frame_bytes);
   if (send.data.layout) {
     outlet.scratch.resize(limits_.frame_bytes);
     send.data.read(offset, Bytes(outlet.scratch).first(bytes));

@@ -1,6 +1,8 @@
 // What an endpoint and its parts are told when they are made.
 #pragma once
 
+#include <functional>
+
 #include "protocol/common/job_settings.h"
 #include "protocol/common/packet.h"
 #include "protocol/rank/bulk/bulk_limits.h"
@@ -32,6 +34,8 @@ struct EndpointConfig {
   RankConnections* connections = nullptr;  // without them, large messages cross machines in chunks
   BulkLimits bulk{};
   rdma::Config rdma{};  // it needs the connections too, to fall back on
+  // It must not return. Without it, the process aborts.
+  std::function<void()> on_out_of_memory{};
 };
 
 }  // namespace sluice

@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "protocol/rank/base/requests.h"
+#include "protocol/rank/channel/flush.h"
 #include "protocol/rank/channel/hold.h"
 
 namespace sluice {
@@ -90,6 +91,7 @@ class MatchQueues {
 class DeliveryState {
  public:
   bool awaits_data() const { return on_paths_ > 0 || !awaiting_chunks_.empty(); }
+  bool is_idle() const { return !awaits_data() && clear_to_send_due_.empty(); }
 
  private:
   friend class Delivery;
@@ -155,6 +157,7 @@ struct Inbound {
   ReceiverHold hold;
   DeliveryState delivery;
   SearchState search;
+  ReceiverFlush flush;
 };
 
 }  // namespace sluice

@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "protocol/rank/base/requests.h"
+#include "protocol/rank/channel/flush.h"
 #include "protocol/rank/channel/hold.h"
 
 namespace sluice {
@@ -153,6 +154,7 @@ struct Outbound {
   RendezvousState rendezvous;
   CancelRequests cancels;
   SenderHold hold;
+  SenderFlush flush;
 };
 
 }  // namespace sluice

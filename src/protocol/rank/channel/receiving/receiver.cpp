@@ -124,6 +124,13 @@ void Receiver::on_packet(Channel& channel, const PacketHeader& header, ConstByte
       return owe_ack(channel, Urgency::kUrgent);
     case PacketKind::kCancel:
       return on_cancel_request(channel, header.id, header.amount);
+    case PacketKind::kFlush:
+      delivery_.send_deferred_releases();
+      channel.in.flush.on_flush(header.id);
+      return channels_.note_output(channel);
+    case PacketKind::kLastFlush:
+      channel.in.flush.on_last_flush();
+      return with_last_flush_.push_back(&channel);
     default:
       throw ProtocolViolation("packet of an unknown kind");
   }
@@ -245,6 +252,17 @@ bool Receiver::serve_held_channels() {
   return answered_probe;
 }
 
+// Every message of such a channel has been matched, or is in the pool, or is in the backlog.
+void Receiver::answer_last_flushes() {
+  std::erase_if(with_last_flush_, [&](Channel* channel) {
+    Inbound& in = channel->in;
+    if (!in.delivery.is_idle() || (in.hold.is_held() && !search_.is_over(*channel))) return false;
+    in.flush.answer_last();
+    channels_.note_output(*channel);
+    return true;
+  });
+}
+
 Time Receiver::deadline() const {
   if (episode_.awaits_recovery()) return delivery_.deadline();
   return std::min({grants_.deadline(), search_.deadline(), delivery_.deadline()});
@@ -262,7 +280,8 @@ bool Receiver::emit(Channel& channel) {
   Inbound& in = channel.in;
   const auto send = channels_.sending_on(channel);
   return in.hold.send_rejection(send) && search_.send_take(channel) &&
-         delivery_.send_due(channel) && in.hold.send_request(send) && in.acks.send_due(send);
+         delivery_.send_due(channel) && in.hold.send_request(send) && in.acks.send_due(send) &&
+         in.flush.send_due(send);
 }
 
 void Receiver::describe(EndpointStatus& status, bool with_peers) const {

@@ -37,12 +37,16 @@ class Receiver {
   void on_path_closed() { delivery_.send_deferred_releases(); }
   void on_recovered() { episode_.on_recovered(); }
   void on_collective() { demand_.on_collective(); }
+  // No more receives will be started.
+  void on_finalizing() { is_finalizing_ = true; }
 
   // Decides what to grant and query, now that receives have freed slots and replies have come.
   // Returns true if that answered a probe.
   bool plan() {
     delivery_.advance();
-    return (!episode_.held().empty() || closed_) && serve_held_channels();
+    const bool answered_probe = (!episode_.held().empty() || closed_) && serve_held_channels();
+    if (is_finalizing_) answer_last_flushes();
+    return answered_probe;
   }
   Time deadline() const;
   // Sends the replies and requests that the channel has due. False if the path filled first.
@@ -66,6 +70,7 @@ class Receiver {
   void release(UnexpectedMessage& message);
   void check_shortage();
   bool serve_held_channels();
+  void answer_last_flushes();
   void publish_closed();
 
   Port& port_;
@@ -79,6 +84,8 @@ class Receiver {
   Grants grants_;
   Search search_;
   bool closed_ = false;
+  bool is_finalizing_ = false;
+  std::vector<Channel*> with_last_flush_;
 };
 
 }  // namespace sluice

@@ -144,6 +144,13 @@ bool Search::advance(const Grants& grants, Time now) {
   return std::exchange(answered_probe_, false);
 }
 
+bool Search::is_over(const Channel& channel) const {
+  const PostedEntry* newest_wildcard = matcher_.wildcard_queue(channel.lane).back();
+  if (!newest_wildcard && !channel.in.queues.has_posted()) return true;
+  return channel.in.hold.is_idle() && !decltype(to_examine_)::is_linked(channel) &&
+         left_in_round_ == 0 && (!newest_wildcard || newest_wildcard->number < eligible_below_);
+}
+
 // Querying thousands of senders is expensive, and needless for a wildcard that the next granted
 // message will satisfy. So a wildcard waits until the grants have stopped, or many have passed it
 // by.

@@ -42,6 +42,9 @@ class Search {
   bool advance(const Grants& grants, Time now);
   Time deadline() const { return data_queries_.deadline(); }
 
+  // Whether a held sender has nothing for the receives that are posted now.
+  bool is_over(const Channel& channel) const;
+
   // Sends the channel's take, if one is due. False if the path has no room.
   bool send_take(Channel& channel);
 

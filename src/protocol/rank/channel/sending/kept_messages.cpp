@@ -1,5 +1,6 @@
 #include "protocol/rank/channel/sending/kept_messages.h"
 
+#include <algorithm>
 #include <set>
 
 #include "base/mark.h"
@@ -13,17 +14,26 @@ KeptMessages::KeptMessages(const EndpointConfig& config, Channels& channels)
 
 bool KeptMessages::copy_fits(const SendRequest& send) const {
   // A nonblocking send is copied only to spare it a round trip, so it takes no more than a little.
-  const std::uint64_t limit =
-      send.mode == SendMode::kBlocking ? arena_.capacity() : arena_.capacity() / 4;
+  const bool is_awaited = send.mode == SendMode::kBlocking || send.cancelling;
+  const std::uint64_t limit = is_awaited ? arena_.capacity() : arena_.capacity() / 4;
   return arena_.used() + SlotArena::slots_for(send.data.bytes) <= limit;
 }
 
 void KeptMessages::copy(SendRequest& send) {
-  const SlotIndex chain = arena_.allocate(send.data.bytes);
-  arena_.for_each_piece(chain, send.data.bytes,
-                        [&](std::uint64_t offset, Bytes piece) { send.data.read(offset, piece); });
+  SlotIndex chain = kNoSlot;
+  void* head = send.room_for_copy;
+  if (copy_fits(send)) {
+    chain = arena_.allocate(send.data.bytes);
+    arena_.for_each_piece(chain, send.data.bytes, [&](std::uint64_t offset, Bytes piece) {
+      send.data.read(offset, piece);
+    });
+    head = arena_.head(chain);
+  } else {
+    SLUICE_CHECK(head);
+    send.data.read(0, {reinterpret_cast<std::byte*>(send.room_for_copy + 1), send.data.bytes});
+  }
   send.message.copy_number = ++copies_made_;
-  auto* copy = new (arena_.head(chain)) OutgoingMessage(send.message);
+  auto* copy = new (head) OutgoingMessage(send.message);
   copy->hook = {};
   copy->request = nullptr;
   copy->copy = chain;
@@ -49,9 +59,19 @@ bool KeptMessages::take_back_copy(SendRequest& send) {
   send.message.transmission = kept->transmission;
   queue.replace(*kept, send.message);
   if (kept->id != 0) by_id_.at(kept->id).message = &send.message;
-  arena_.release(kept->copy);
+  send.displaced_copy = kept;
   send.done = false;
   return true;
+}
+
+void KeptMessages::copy_taken(SendRequest& send) {
+  OutgoingMessage* copy = std::exchange(send.displaced_copy, nullptr);
+  if (!copy) return wait_for_room(send);
+  copy->id = send.message.id;
+  copy->place = send.message.place;
+  copy->accepted = true;
+  by_id_.at(copy->id).message = copy;
+  mark_done(send);
 }
 
 bool KeptMessages::copy_waiting() {
@@ -65,20 +85,33 @@ bool KeptMessages::copy_waiting() {
 }
 
 void KeptMessages::read(const OutgoingMessage& message, std::uint64_t offset, Bytes out) const {
-  if (message.request) return message.request->data.read(offset, out);
+  const SendRequest* send = message.request;
+  if (send && !send->displaced_copy) return send->data.read(offset, out);
+  const OutgoingMessage& copy = send ? *send->displaced_copy : message;
   SLUICE_CHECK(offset == 0);  // a copy always fits in one packet
-  arena_.for_each_piece(message.copy, out.size(), [&](std::uint64_t at, Bytes piece) {
+  if (copy.is_in_lent_room()) {
+    std::copy_n(reinterpret_cast<const std::byte*>(&copy + 1), out.size(), out.data());
+    return;
+  }
+  arena_.for_each_piece(copy.copy, out.size(), [&](std::uint64_t at, Bytes piece) {
     std::memcpy(out.data() + at, piece.data(), piece.size());
   });
 }
 
+// Adding an entry under the id that is never given also makes the table grow, if it has to.
+void KeptMessages::reserve_id() {
+  if (!reserved_id_) reserved_id_ = by_id_.extract(by_id_.try_emplace(0).first);
+}
+
 std::uint32_t KeptMessages::give_id(Channel& channel, OutgoingMessage& message) {
-  while (message.id == 0) {
-    if (++last_id_ != 0 && by_id_.try_emplace(last_id_, Named{&channel, &message}).second) {
-      message.id = last_id_;
-    }
+  if (message.id != 0) return message.id;
+  reserve_id();
+  while (++last_id_ == 0 || by_id_.contains(last_id_)) {
   }
-  return message.id;
+  reserved_id_.key() = last_id_;
+  reserved_id_.mapped() = {&channel, &message};
+  by_id_.insert(std::exchange(reserved_id_, {}));
+  return message.id = last_id_;
 }
 
 OutgoingMessage* KeptMessages::find(const Channel& channel, std::uint32_t id) const {
@@ -96,11 +129,17 @@ SendRequest* KeptMessages::find_exposed(RankId peer, std::uint32_t id) const {
 void KeptMessages::finish(Channel& channel, OutgoingMessage& message) {
   SLUICE_CHECK(!MessageList::is_linked(message));
   if (message.id != 0) by_id_.erase(message.id);
-  if (!message.request) return arena_.release(message.copy);
+  if (!message.request) return release(message);
+  if (auto* copy = std::exchange(message.request->displaced_copy, nullptr)) release(*copy);
   BulkPaths::conceal(*message.request);
   waiting_.exclude(*message.request);
   channel.out.cancels.drop(*message.request);
   mark_done(*message.request);
+}
+
+void KeptMessages::release(OutgoingMessage& copy) {
+  if (!copy.is_in_lent_room()) return arena_.release(copy.copy);
+  copy.place = OutgoingMessage::Place::kFinished;
 }
 
 void KeptMessages::describe(EndpointStatus& status, bool with_peers) const {
@@ -110,8 +149,8 @@ void KeptMessages::describe(EndpointStatus& status, bool with_peers) const {
   if (!with_peers) return;
   for (const Channel* channel : channels_.in_use()) {
     const OutgoingMessage* newest = channel->out.queue.newest_unsent();
-    if (!channel->out.hold.is_held() || !newest || !newest->request) continue;
-    if (decltype(waiting_)::is_linked(*newest->request)) continue;
+    if (!channel->out.hold.is_held() || !newest || newest->copy != kNoSlot) continue;
+    if (newest->request && decltype(waiting_)::is_linked(*newest->request)) continue;
     status.add_send(channel->peer,
                     newest->rendezvous ? SendObstacle::kUnmatched : SendObstacle::kPoolFull);
   }

@@ -27,8 +27,11 @@ class KeptMessages {
   bool copy_fits(const SendRequest& send) const;
   // Puts a copy in the place of the request's message, and completes the request.
   void copy(SendRequest& send);
-  // Undoes that, unless the receiver has accepted or taken the message. True if it did.
+  // Puts the request back in its copy's place, unless the receiver has accepted or taken the
+  // message. True if it did. The data stays in the copy, since the request's may be gone.
   bool take_back_copy(SendRequest& send);
+  // Completes an eager send that a matched probe has taken, as soon as it has a copy.
+  void copy_taken(SendRequest& send);
 
   // Blocking sends at the limit are served from the program's buffer until their copy fits.
   void wait_for_room(SendRequest& send) { waiting_.push_back(send); }
@@ -38,6 +41,8 @@ class KeptMessages {
 
   void read(const OutgoingMessage& message, std::uint64_t offset, Bytes out) const;
 
+  // After this, the next give_id() needs no memory.
+  void reserve_id();
   std::uint32_t give_id(Channel& channel, OutgoingMessage& message);
   OutgoingMessage* find(const Channel& channel, std::uint32_t id) const;
   SendRequest* find_exposed(RankId peer, std::uint32_t id) const;
@@ -55,10 +60,15 @@ class KeptMessages {
     OutgoingMessage* message;
   };
 
+  using ById = std::unordered_map<std::uint32_t, Named>;
+
+  void release(OutgoingMessage& copy);
+
   Channels& channels_;
   SlotArena arena_;
   IntrusiveList<SendRequest, &SendRequest::waiting_for_copy> waiting_;
-  std::unordered_map<std::uint32_t, Named> by_id_;
+  ById by_id_;
+  ById::node_type reserved_id_;
   std::uint32_t last_id_;
   std::uint64_t copies_made_ = 0;
 };

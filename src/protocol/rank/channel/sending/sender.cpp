@@ -11,6 +11,15 @@ Sender::Sender(const EndpointConfig& config, Port& port, Channels& channels, con
       max_payload_(config.max_payload),
       kept_(config, channels) {}
 
+bool Sender::is_rendezvous(const SendRequest& send) const {
+  return send.mode == SendMode::kSynchronous || send.data.bytes > max_payload_;
+}
+
+void Sender::prepare(const SendRequest& send) {
+  channels_.get(send.destination, lane_of(send.context));
+  if (is_rendezvous(send)) kept_.reserve_id();
+}
+
 void Sender::start(SendRequest& send) {
   Channel& channel = channels_.get(send.destination, lane_of(send.context));
   Outbound& out = channel.out;
@@ -19,11 +28,12 @@ void Sender::start(SendRequest& send) {
   message.context = send.context;
   message.tag = send.tag;
   message.bytes = send.data.bytes;
-  message.rendezvous = send.mode == SendMode::kSynchronous || message.bytes > max_payload_;
+  message.rendezvous = is_rendezvous(send);
   // Only a message that is never copied stays in its buffer.
   if (message.rendezvous) paths_.expose(send);
   out.queue.add(message);
   out.hold.note_new_send(message.tag_key());
+  out.flush.note_message();
 
   // The packet leaves first, so that making the copy adds nothing to its latency.
   const bool copies = !message.rendezvous && kept_.copy_fits(send);
@@ -33,8 +43,27 @@ void Sender::start(SendRequest& send) {
 
   if (send.done || message.rendezvous) return;
   if (copies) return kept_.copy(send);
-  if (send.mode == SendMode::kBlocking) kept_.wait_for_room(send);
+  if (send.room_for_copy) {
+    kept_.copy(send);
+  } else if (send.mode == SendMode::kBlocking) {
+    kept_.wait_for_room(send);
+  }
   request_acks();
+}
+
+// A collective's receives are all waited for, so its lane needs none.
+void Sender::flush_for_the_last_time() {
+  for (const Channel* used : channels_.in_use()) {
+    Channel& channel = channels_.get(used->peer, used->lane);
+    if (channel.lane != Lane::kProgram || !channel.out.flush.request_last()) continue;
+    ++last_flushes_;
+    channels_.note_output(channel);
+  }
+}
+
+void Sender::on_last_flush_ack(Channel& channel) {
+  channel.out.flush.on_last_answer();
+  --last_flushes_;
 }
 
 // Receivers acknowledge lazily, so copies of messages long since accepted may be taking up room.
@@ -47,12 +76,12 @@ void Sender::request_acks() {
   }
 }
 
-// A program can supply messages, or large sends, faster than the path takes them. So the two
+// A program can supply messages, or large sends, faster than the path takes them. So the
 // requests go first, of which only one each can be due, and then messages and chunks take turns.
 bool Sender::emit(Channel& channel) {
   Outbound& out = channel.out;
   const auto send = channels_.sending_on(channel);
-  if (!out.queue.send_ack_request(send)) return false;
+  if (!out.queue.send_ack_request(send) || !out.flush.send_due(send)) return false;
   if (!out.hold.is_held() && !out.cancels.send_next(send)) return false;  // else with the backlog
   bool& chunks_have_turn = out.rendezvous.chunks_have_turn_;
   for (int turns = 0; turns < 2; ++turns) {
@@ -61,7 +90,7 @@ bool Sender::emit(Channel& channel) {
     if (finished || channels_.packets_sent() != sent_before) chunks_have_turn = !chunks_have_turn;
     if (!finished) return false;
   }
-  return true;
+  return out.flush.send_last(send);
 }
 
 // The end of a grant may reopen the channel.
@@ -74,7 +103,7 @@ bool Sender::send_messages(Channel& channel) {
 bool Sender::transmit_unsent(Channel& channel) {
   SendQueue& queue = channel.out.queue;
   while (OutgoingMessage* message = queue.oldest_unsent()) {
-    const bool program_waits = message->request && message != about_to_be_copied_;
+    const bool program_waits = message->copy == kNoSlot && message != about_to_be_copied_;
     const bool wants_ack = !message->rendezvous && (program_waits || kept_.has_waiting());
     PacketHeader header{.kind = PacketKind::kMessage, .sequence = queue.next_sequence()};
     if (wants_ack) header.flags |= kWantsAck;
@@ -94,7 +123,7 @@ bool Sender::transmit_unsent(Channel& channel) {
 // The receiver needs to know this to tell how much more a larger pool would have been sent.
 bool Sender::keeps_program_waiting(const Outbound& out) const {
   const OutgoingMessage& newest = *out.queue.newest_unsent();
-  return kept_.has_waiting() || (newest.request && !newest.rendezvous);
+  return kept_.has_waiting() || (newest.copy == kNoSlot && !newest.rendezvous);
 }
 
 bool Sender::send_message(Channel& channel, OutgoingMessage& message, PacketHeader header,
@@ -154,9 +183,11 @@ void Sender::on_clear_to_send(Channel& channel, std::uint32_t id, std::uint64_t 
     kept_.stop_waiting(*send);
     BulkPaths::conceal(*send);
     send->streamed_bytes = offset;
+    send->pulled_bytes = end;
+  } else {
+    message->bytes = end;
   }
   message->place = Place::kStreaming;
-  message->pulled_bytes = end;
   channel.out.rendezvous.streaming_.push_back(*message);
   channels_.note_output(channel);
 }
@@ -192,11 +223,12 @@ bool Sender::stream_chunks(Channel& channel) {
       continue;
     }
     const std::uint64_t offset = send ? send->streamed_bytes : 0;  // a copy fits in one chunk
-    const std::size_t bytes = std::min<std::uint64_t>(message->pulled_bytes - offset, max_payload_);
+    const std::uint64_t end = send ? send->pulled_bytes : message->bytes;
+    const std::size_t bytes = std::min<std::uint64_t>(end - offset, max_payload_);
     const PacketHeader header{.kind = PacketKind::kChunk, .id = message->id, .amount = offset};
     const auto fill = [&](Bytes payload) { kept_.read(*message, offset, payload); };
     if (!channels_.send(channel, header, bytes, fill)) return false;
-    if (offset + bytes == message->pulled_bytes) {
+    if (offset + bytes == end) {
       kept_.finish(channel, streaming.pop_front());
     } else {
       send->streamed_bytes += bytes;

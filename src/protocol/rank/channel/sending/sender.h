@@ -25,9 +25,12 @@ class Sender {
  public:
   Sender(const EndpointConfig& config, Port& port, Channels& channels, const BulkPaths& paths);
 
+  void prepare(const SendRequest& send);
   void start(SendRequest& send);
   void cancel(SendRequest& send);
   static bool is_cancelling(const Outbound& out);
+  void flush_for_the_last_time();
+  bool awaits_last_flush() const { return last_flushes_ > 0; }
 
   void on_ack(Channel& channel, std::uint32_t next_expected);
   void on_reject(Channel& channel);
@@ -39,6 +42,7 @@ class Sender {
   void on_recall(Channel& channel);
   void on_fetched(SendRequest& send);
   void on_cancel_ack(Channel& channel, std::uint32_t id, bool was_in_pool);
+  void on_last_flush_ack(Channel& channel);
 
   // Sends all that the channel has due. False if the path filled first, as with each step below.
   bool emit(Channel& channel);
@@ -48,6 +52,7 @@ class Sender {
  private:
   using Place = OutgoingMessage::Place;
 
+  bool is_rendezvous(const SendRequest& send) const;
   bool send_messages(Channel& channel);
   bool transmit_unsent(Channel& channel);
   bool serve_backlog(Channel& channel);
@@ -61,6 +66,7 @@ class Sender {
                     bool with_data);
 
   void on_accepted(Channel& channel, OutgoingMessage& message);
+  void on_cancel_too_late(OutgoingMessage& message);
   bool reopen_handed_over(SendRequest& send);
   void remove_from_backlog(Channel& channel, OutgoingMessage& message);
   void request_acks();
@@ -72,6 +78,7 @@ class Sender {
   KeptMessages kept_;
   IntrusiveList<Channel, &Channel::unacknowledged> unacknowledged_;
   const OutgoingMessage* about_to_be_copied_ = nullptr;
+  std::size_t last_flushes_ = 0;  // that have not been answered
 };
 
 }  // namespace sluice

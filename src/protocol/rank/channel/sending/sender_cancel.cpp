@@ -14,6 +14,8 @@ void Sender::cancel(SendRequest& send) {
   kept_.stop_waiting(send);
   switch (message.place) {
     case Place::kStreaming:
+    case Place::kFinished:
+      send.cancel_came_too_late = true;
       return;
     case Place::kInFlight:  // tried again once it has been accepted or rejected
       SLUICE_MARK("cancel: of a message in flight");
@@ -64,6 +66,7 @@ void Sender::on_cancel_ack(Channel& channel, std::uint32_t id, bool was_in_pool)
   OutgoingMessage* message = kept_.find(channel, id);
   if (!message || (message->accepted && !was_in_pool)) {
     SLUICE_MARK("cancel: too late");
+    if (message) on_cancel_too_late(*message);
     return;
   }
   require_of_peer(message->place == Place::kAwaitingClearToSend,
@@ -71,6 +74,14 @@ void Sender::on_cancel_ack(Channel& channel, std::uint32_t id, bool was_in_pool)
   SLUICE_MARK("cancel: removed from the receiver");
   message->request->cancelled = true;
   kept_.finish(channel, *message);
+}
+
+// A matched probe may have taken the message, and its receive may be long in coming. A wait for a
+// cancelled send must not depend on that.
+void Sender::on_cancel_too_late(OutgoingMessage& message) {
+  SendRequest& send = *message.request;
+  send.cancel_came_too_late = true;
+  if (!message.rendezvous && message.place == Place::kAwaitingClearToSend) kept_.copy_taken(send);
 }
 
 }  // namespace sluice

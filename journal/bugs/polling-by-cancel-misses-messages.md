@@ -1,0 +1,12 @@
+# A loop of MPI_Irecv, MPI_Cancel and MPI_Wait did not read the inbox
+
+**How it showed.** A program that polled in this way got a message only when the watchdog had the inbox read, every 250
+ms.
+
+**Cause.** A call that does not wait leaves messages in the inbox, and the wait had nothing to wait for.
+
+**Fix.** Cancelling a receive first reads the inbox and the shortcuts, until the receive is done.
+
+**Test.** `e2e.requests.Requests.poll_by_cancelling`.
+
+**Cost.** With shortcuts, one system call in each cancel of a receive.

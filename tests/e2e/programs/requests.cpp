@@ -1,0 +1,477 @@
+// requests CASE POOL_BYTES
+// Requests that are cancelled, freed or refused at awkward moments. No message may be lost,
+// repeated or altered by that.
+#include <algorithm>
+#include <array>
+#include <csignal>
+#include <functional>
+#include <new>
+
+#include "full_pool.h"
+
+using namespace sluice_test;
+
+namespace {
+
+constexpr MPI_Comm kWorld = MPI_COMM_WORLD;
+constexpr int kOtherTag = 7, kLongBytes = 100'000;
+
+thread_local int allocations_until_failure = 0;  // 0: none fails
+thread_local std::int64_t blocks_allocated = 0;  // and not yet freed
+
+}  // namespace
+
+// The library's allocations come here too.
+void* operator new(std::size_t bytes) {
+  if (allocations_until_failure > 0 && --allocations_until_failure == 0) throw std::bad_alloc();
+  ++blocks_allocated;
+  return std::malloc(std::max<std::size_t>(bytes, 1));
+}
+void* operator new[](std::size_t bytes) { return operator new(bytes); }
+[[gnu::noinline]] void operator delete(void* block) noexcept {
+  blocks_allocated -= block ? 1 : 0;
+  std::free(block);
+}
+void operator delete(void* block, std::size_t /*bytes*/) noexcept { operator delete(block); }
+void operator delete[](void* block) noexcept { operator delete(block); }
+void operator delete[](void* block, std::size_t /*bytes*/) noexcept { operator delete(block); }
+
+namespace {
+
+bool WasCancelled(const MPI_Status& status) {
+  int cancelled = 0;
+  MPI_Test_cancelled(&status, &cancelled);
+  return cancelled != 0;
+}
+
+int ClassOf(int code) {
+  int error_class = MPI_SUCCESS;
+  MPI_Error_class(code, &error_class);
+  return error_class;
+}
+
+void Signal(int to, int tag) { MPI_Send(nullptr, 0, MPI_BYTE, to, tag, kWorld); }
+void AwaitSignal(int from, int tag) {
+  MPI_Recv(nullptr, 0, MPI_BYTE, from, tag, kWorld, MPI_STATUS_IGNORE);
+}
+
+// Quicker than any packet or wake-up.
+void SpinUntil(const std::string& flag) {
+  while (!IsRaised(flag)) {
+  }
+}
+
+class Attached {
+ public:
+  // It begins at an odd address, as a program's may.
+  explicit Attached(int bytes) : memory_(bytes + 1) { MPI_Buffer_attach(&memory_[1], bytes); }
+  ~Attached() {
+    void* address = nullptr;
+    int bytes = 0;
+    MPI_Buffer_detach(&address, &bytes);
+    std::ranges::fill(memory_, 0xff);
+  }
+
+ private:
+  Bytes memory_;
+};
+
+int SendBuffered(Stream& stream, int to, int size) {
+  return MPI_Bsend(stream.Next(to, size).data(), size, MPI_BYTE, to, stream.tag(), kWorld);
+}
+
+// Ranks 0 and 1 share a machine, and rank 2 has a shortcut to rank 0. A wildcard receive could take
+// the offer of either. It takes that of rank 1, whose inbox is full, so no packet leaves. Only that
+// frees the other offer, in the middle of an MPI_Improbe.
+void ClaimBesideABlockedTake() {
+  constexpr int kFillers = 64, kBurst = 2000;
+  std::array<int, 4> pids{};
+  const int pid = getpid();
+  MPI_Allgather(&pid, 1, MPI_INT, pids.data(), 1, MPI_INT, kWorld);
+  for (int i = 0; Rank() % 2 == 0 && i < 100; ++i) {
+    Signal(2 - Rank(), kMarkerTag);
+    AwaitSignal(2 - Rank(), kMarkerTag);
+  }
+  const auto size_from = [](int rank) { return rank == 1 ? kLongBytes : 8; };
+  Stream filler(kFillerTag);
+  Stream wanted(kWantedTag);
+  Stream burst(kOtherTag);
+  if (Rank() != 0) {
+    AwaitSignal(0, kMarkerTag);
+    for (int i = 0; i < kFillers; ++i) filler.StartSend(0);
+    if (Rank() != 3) wanted.StartSend(0, size_from(Rank()));
+    for (int i = 0; Rank() == 1 && i < kBurst; ++i) burst.Receive(0, 0);
+    filler.FinishSends();
+    wanted.FinishSends();
+    return;
+  }
+  for (const int sender : {3, 1, 2}) {
+    Signal(sender, kMarkerTag);
+    Sleep(0.2);
+  }
+  for (const int sender : {1, 2}) MPI_Probe(sender, kWantedTag, kWorld, MPI_STATUS_IGNORE);
+  Sleep(0.1);
+  for (const int paused : {1, 3}) kill(pids[paused], SIGSTOP);
+  std::jthread resumer([&] {
+    Sleep(0.5);
+    for (const int paused : {1, 3}) kill(pids[paused], SIGCONT);
+  });
+  Sleep(0.05);
+  for (int i = 0; i < kBurst; ++i) burst.StartSend(1, 0);
+  filler.Receive(3);
+
+  Bytes first(kLongBytes);
+  MPI_Request wildcard = MPI_REQUEST_NULL;
+  MPI_Irecv(first.data(), kLongBytes, MPI_BYTE, MPI_ANY_SOURCE, kWantedTag, kWorld, &wildcard);
+  Sleep(0.03);
+  int found = 0;
+  MPI_Message message = MPI_MESSAGE_NULL;
+  MPI_Improbe(2, kWantedTag, kWorld, &found, &message, MPI_STATUS_IGNORE);
+  MPI_Status status;
+  MPI_Wait(&wildcard, &status);
+  first.resize(size_from(status.MPI_SOURCE));
+  wanted.Check(first, status);
+  const int other = 3 - status.MPI_SOURCE;
+  if (!found) MPI_Mprobe(other, kWantedTag, kWorld, &message, MPI_STATUS_IGNORE);
+  Bytes second(size_from(other));
+  MPI_Mrecv(second.data(), size_from(other), MPI_BYTE, &message, &status);
+  wanted.Check(second, status);
+  for (int i = 1; i < 3 * kFillers; ++i) filler.Receive(MPI_ANY_SOURCE);
+  burst.FinishSends();
+}
+
+// Rank 1 must get the message exactly if rank 0 was told that it was not cancelled.
+void CheckOutcome(const std::function<bool(int* message)>& send_and_cancel) {
+  int value = -1;
+  if (Rank() == 0) {
+    value = send_and_cancel(&value) ? 1 : 0;
+    Sleep(0.02);  // for a cancel that is still under way
+    MPI_Send(&value, 1, MPI_INT, 1, kWantedTag, kWorld);
+    Signal(1, kMarkerTag);
+  } else {
+    AwaitSignal(0, kMarkerTag);
+    MPI_Recv(&value, 1, MPI_INT, 0, kWantedTag, kWorld, MPI_STATUS_IGNORE);
+    const bool has_arrived = value == -1;
+    if (has_arrived) MPI_Recv(&value, 1, MPI_INT, 0, kWantedTag, kWorld, MPI_STATUS_IGNORE);
+    EXPECT(value == (has_arrived ? 0 : 1));
+  }
+  MPI_Barrier(kWorld);
+}
+
+void CancelDuringWaitall() {
+  const auto from_another_thread = [](int* message) {
+    std::array<MPI_Request, 2> requests{};
+    std::array<MPI_Status, 2> statuses{};
+    MPI_Isend(message, 1, MPI_INT, 1, kWantedTag, kWorld, requests.data());
+    MPI_Irecv(nullptr, 0, MPI_INT, 1, kOtherTag, kWorld, &requests[1]);
+    const std::jthread canceller([requests]() mutable {
+      Sleep(0.02);
+      for (MPI_Request& request : requests) MPI_Cancel(&request);
+    });
+    MPI_Waitall(2, requests.data(), statuses.data());
+    return WasCancelled(statuses[0]);
+  };
+  // The wait gives up the lock for this callback, when it has already found the send done.
+  const auto from_a_callback = [](int* message) {
+    std::array<MPI_Request, 2> requests{};
+    std::array<MPI_Status, 2> statuses{};
+    MPI_Isend(message, 1, MPI_INT, 1, kWantedTag, kWorld, &requests[1]);
+    MPI_Grequest_start(
+        [](void* send, MPI_Status*) { return MPI_Cancel(static_cast<MPI_Request*>(send)); },
+        [](void*) { return MPI_SUCCESS; }, [](void*, int) { return MPI_SUCCESS; }, &requests[1],
+        requests.data());
+    MPI_Grequest_complete(requests[0]);
+    MPI_Waitall(2, requests.data(), statuses.data());
+    return WasCancelled(statuses[1]);
+  };
+  for (int round = 0; round < 10; ++round) {
+    CheckOutcome(from_a_callback);
+    CheckOutcome(from_another_thread);
+  }
+}
+
+// Rank 1 cancels just after a matched probe has taken its message, and most often before it has
+// heard so. It then overwrites all that it may, and only then does rank 0 receive.
+void CancelTooLate(const std::string& name, decltype(MPI_Isend) start, int size, bool frees) {
+  Stream wanted(kWantedTag);
+  for (int round = 0; round < 6; ++round) {
+    const std::string flag = name + std::to_string(size) + "-" + std::to_string(round);
+    if (Rank() == 1) {
+      Bytes bytes = wanted.Next(0, size);
+      MPI_Request request = MPI_REQUEST_NULL;
+      MPI_Status status{};
+      start(bytes.data(), size, MPI_BYTE, 0, kWantedTag, kWorld, &request);
+      SpinUntil(flag + "-taken");
+      MPI_Cancel(&request);
+      frees ? MPI_Request_free(&request) : MPI_Wait(&request, &status);
+      EXPECT(!WasCancelled(status));
+      std::ranges::fill(bytes, 0);
+      Raise(flag + "-overwritten");
+    } else {
+      MPI_Message message = MPI_MESSAGE_NULL;
+      MPI_Status status;
+      MPI_Mprobe(1, kWantedTag, kWorld, &message, &status);
+      Raise(flag + "-taken");
+      ComputeUntil(flag + "-overwritten");
+      Bytes bytes(size);
+      MPI_Mrecv(bytes.data(), size, MPI_BYTE, &message, &status);
+      wanted.Check(bytes, status);
+    }
+    MPI_Barrier(kWorld);
+  }
+}
+
+void CancelTooLateAndFree() {
+  const Attached attached(2 * kLongBytes);
+  const FullPool full(0);
+  for (const int size : {1000, 60'000, kLongBytes}) CancelTooLate("free", MPI_Ibsend, size, true);
+}
+
+void CancelTooLateAndWait() {
+  const Attached attached(2 * kLongBytes);
+  const FullPool full(0);
+  for (const int size : {1000, 60'000, kLongBytes}) CancelTooLate("wait", MPI_Ibsend, size, false);
+  for (const int size : {1000, 60'000}) CancelTooLate("standard", MPI_Isend, size, false);
+}
+
+void CancelLongSendTooLate() { CancelTooLate("long", MPI_Isend, kLongBytes, false); }
+
+// On one machine, a message is in its receiver's inbox when its send has returned.
+void PollByCancelling() {
+  for (int round = 0; round < 20; ++round) {
+    const std::string flag = "sent-" + std::to_string(round);
+    if (Rank() == 1) {
+      ComputeUntil(flag + "-may-be");
+      Signal(0, kWantedTag);
+      Raise(flag);
+      continue;
+    }
+    Raise(flag + "-may-be");
+    ComputeUntil(flag);
+    MPI_Request request = MPI_REQUEST_NULL;
+    MPI_Status status;
+    MPI_Irecv(nullptr, 0, MPI_BYTE, 1, kWantedTag, kWorld, &request);
+    MPI_Cancel(&request);
+    MPI_Wait(&request, &status);
+    EXPECT(!WasCancelled(status));
+  }
+}
+
+void ReceiveAndFree(Bytes& bytes, int from, int tag, MPI_Comm comm = kWorld) {
+  MPI_Request request = MPI_REQUEST_NULL;
+  MPI_Irecv(bytes.data(), static_cast<int>(bytes.size()), MPI_BYTE, from, tag, comm, &request);
+  MPI_Request_free(&request);
+}
+
+void SendAndFree(const Bytes& bytes, int to, int tag, MPI_Comm comm = kWorld) {
+  MPI_Request request = MPI_REQUEST_NULL;
+  MPI_Isend(bytes.data(), static_cast<int>(bytes.size()), MPI_BYTE, to, tag, comm, &request);
+  MPI_Request_free(&request);
+}
+
+// Nobody waits for anything. Messages that no receive wants fill the pool, and some receives have
+// no message. One side is in MPI_Finalize before the other has begun.
+int FinalizeWithFreedRequests(bool receiver_is_late) {
+  constexpr int kEach = 40;
+  constexpr std::array kSizes = {8, 60'000, 60'000, 1'000'000};
+  const int rank = Rank();
+  const int senders = Size() - 1;
+  const auto message = [&](int from, int number) {
+    return Payload(from, 0, number, kSizes[number % kSizes.size()]);
+  };
+  const auto tag_of = [](int from) { return kOtherTag + from; };
+  if ((rank == 0) == receiver_is_late) Sleep(0.2);
+  std::deque<Bytes> buffers;
+  for (int i = 0; rank != 0 && i < pool_bytes / kResultBytes + 1 && i < 100; ++i) {
+    SendAndFree(buffers.emplace_back(kResultBytes), 0, kFillerTag);
+  }
+  for (int i = 0; rank != 0 && i < kEach; ++i) {
+    SendAndFree(buffers.emplace_back(message(rank, i)), 0, tag_of(rank));
+  }
+  Bytes unused(8);
+  for (int from = 1; rank == 0 && from <= senders; ++from) {
+    const int source = from % 2 == 0 ? MPI_ANY_SOURCE : from;
+    ReceiveAndFree(unused, source, kMarkerTag);
+    for (int i = 0; i < kEach; ++i) {
+      ReceiveAndFree(buffers.emplace_back(kSizes[i % kSizes.size()]), source, tag_of(from));
+    }
+  }
+  MPI_Finalize();
+  int missing = 0;
+  for (int i = 0; rank == 0 && i < senders * kEach; ++i) {
+    missing += buffers[i] != message(1 + i / kEach, i % kEach) ? 1 : 0;
+  }
+  if (missing > 0) std::fprintf(stderr, "%d messages are missing after MPI_Finalize\n", missing);
+  return missing > 0 ? 1 : 0;
+}
+
+void Disconnect() {
+  MPI_Comm side = MPI_COMM_NULL;
+  MPI_Comm both = MPI_COMM_NULL;
+  MPI_Comm_split(kWorld, Rank(), 0, &side);
+  MPI_Intercomm_create(side, 0, kWorld, 1 - Rank(), 0, &both);
+  Bytes out = Payload(Rank(), 0, 0, 3'000'000);
+  Bytes in(out.size());
+  if (Rank() == 1) Sleep(0.1);
+  SendAndFree(out, 0, kWantedTag, both);
+  ReceiveAndFree(in, 0, kWantedTag, both);
+  MPI_Comm_disconnect(&both);
+  std::ranges::fill(out, 0);
+  EXPECT(in == Payload(1 - Rank(), 0, 0, in.size()));
+  MPI_Comm_disconnect(&side);
+  EXPECT(both == MPI_COMM_NULL && side == MPI_COMM_NULL);
+  MPI_Comm world = kWorld;
+  MPI_Comm_set_errhandler(kWorld, MPI_ERRORS_RETURN);
+  EXPECT(ClassOf(MPI_Comm_disconnect(&world)) == MPI_ERR_COMM);
+}
+
+// Fails each of a call's allocations in turn, and tries again as a program would.
+int refusals = 0;
+void UntilThereIsMemory(const std::function<int()>& call) {
+  for (int nth = 1;; ++nth, ++refusals) {
+    allocations_until_failure = nth;
+    const int code = call();
+    allocations_until_failure = 0;
+    if (code == MPI_SUCCESS) return;
+    EXPECT(ClassOf(code) == MPI_ERR_NO_MEM);
+  }
+}
+
+// Rank 1 stays away meanwhile, since there is no call to refuse if a packet finds no memory.
+void CallsWithoutMemory() {
+  constexpr int kRounds = 30;
+  MPI_Comm_set_errhandler(kWorld, MPI_ERRORS_RETURN);
+  Stream wanted(kWantedTag);
+  Stream back(kOtherTag);
+  if (Rank() == 1) {
+    AwaitSignal(0, kMarkerTag);
+    for (int i = 0; i < kRounds; ++i) back.Send(0, 8);
+    Signal(0, kMarkerTag);
+    ComputeUntil("started");
+    for (int i = 0; i < kRounds; ++i) {
+      for (const int size : {8, kLongBytes, 8}) wanted.Receive(0, size);
+    }
+    back.StartSend(0, kLongBytes);
+    wanted.Receive(0, kLongBytes);
+    return back.FinishSends();
+  }
+  MPI_Ssend(nullptr, 0, MPI_BYTE, 1, kMarkerTag, kWorld);
+  AwaitSignal(1, kMarkerTag);
+  const Attached attached(kRounds * 2 * kLongBytes);
+  std::deque<Bytes> buffers;
+  std::vector<MPI_Request> requests(kRounds);
+  for (MPI_Request& request : requests) {
+    const Bytes& bytes = buffers.emplace_back(wanted.Next(1, 8));
+    UntilThereIsMemory(
+        [&] { return MPI_Issend(bytes.data(), 8, MPI_BYTE, 1, kWantedTag, kWorld, &request); });
+    for (const int size : {kLongBytes, 8}) {
+      const Bytes copied = wanted.Next(1, size);
+      UntilThereIsMemory(
+          [&] { return MPI_Bsend(copied.data(), size, MPI_BYTE, 1, kWantedTag, kWorld); });
+    }
+    MPI_Message message = MPI_MESSAGE_NULL;
+    MPI_Status status;
+    UntilThereIsMemory([&] { return MPI_Mprobe(1, kOtherTag, kWorld, &message, &status); });
+    Bytes in(8);
+    MPI_Mrecv(in.data(), 8, MPI_BYTE, &message, &status);
+    back.Check(in, status);
+  }
+  EXPECT(refusals >= kRounds);
+  Raise("started");
+  MPI_Waitall(kRounds, requests.data(), MPI_STATUSES_IGNORE);
+  Bytes swapped = wanted.Next(1, kLongBytes);
+  MPI_Status status;
+  const auto swap = [&] {
+    return MPI_Sendrecv_replace(swapped.data(), kLongBytes, MPI_BYTE, 1, kWantedTag, 1, kOtherTag,
+                                kWorld, &status);
+  };
+  allocations_until_failure = 1;
+  EXPECT(ClassOf(swap()) == MPI_ERR_NO_MEM);
+  EXPECT(swap() == MPI_SUCCESS);
+  back.Check(swapped, status);
+}
+
+// A positive step sends so many units of a buffer of 100, and a negative one has that message
+// received. Long messages stay in the buffer until then.
+void PlayBufferedSends(const std::vector<int>& steps) {
+  constexpr int kUnit = 20'000;
+  const Attached attached(100 * kUnit);
+  for (const int step : steps) {
+    Stream stream(kOtherTag + std::abs(step));
+    const int size = std::abs(step) * kUnit - MPI_BSEND_OVERHEAD;
+    if (step > 0 && Rank() == 0) SendBuffered(stream, 1, size);
+    if (step < 0 && Rank() == 1) stream.Receive(0, size);
+    MPI_Barrier(kWorld);
+  }
+}
+
+void BufferedSendsThatFit() {
+  PlayBufferedSends({60, 25, -60, 20, 10, -25, 69, -20, -10, -69});  // in the standard's circle
+  PlayBufferedSends({30, 40, -30, 50, 10, -50, -40, -10});           // in no one gap
+  PlayBufferedSends({10, 45, 44, -45, 43, -44, 46, -43, -46, -10});  // past one that stays
+  MPI_Comm_set_errhandler(kWorld, MPI_ERRORS_RETURN);
+  const Attached attached(kLongBytes + MPI_BSEND_OVERHEAD);
+  Stream stream(kWantedTag);
+  if (Rank() == 0) {
+    EXPECT(SendBuffered(stream, 1, kLongBytes) == MPI_SUCCESS);
+    EXPECT(ClassOf(MPI_Bsend(nullptr, 0, MPI_BYTE, 1, kWantedTag, kWorld)) == MPI_ERR_BUFFER);
+    Raise("refused");
+  } else {
+    ComputeUntil("refused");
+    stream.Receive(0, kLongBytes);
+  }
+}
+
+// The flag overtakes the receiver's word that it has taken the message.
+void BufferedSendAfterItsReceipt() {
+  constexpr int kBytes = 60'000;
+  const Attached attached(kBytes + MPI_BSEND_OVERHEAD);
+  const FullPool full(0);
+  Stream wanted(kWantedTag);
+  for (int round = 0; round < 50; ++round) {
+    const std::string flag = "received-" + std::to_string(round);
+    if (Rank() == 1) {
+      SendBuffered(wanted, 0, kBytes);
+      SpinUntil(flag);
+    } else {
+      wanted.Receive(1, kBytes);
+      Raise(flag);
+    }
+  }
+}
+
+void ManyBufferedSends() {
+  constexpr int kMessages = 20'000;
+  const Attached attached(kMessages * (9 + MPI_BSEND_OVERHEAD));
+  const FullPool full(0);
+  Stream wanted(kWantedTag);
+  const std::int64_t blocks_before = blocks_allocated;
+  for (int i = 0; Rank() == 1 && i < kMessages; ++i) SendBuffered(wanted, 0, 9);
+  EXPECT(blocks_allocated - blocks_before < kMessages / 10);
+  MPI_Barrier(kWorld);
+  for (int i = 0; Rank() == 0 && i < kMessages; ++i) wanted.Receive(1, 9);
+}
+
+}  // namespace
+
+int main(int argc, char** argv) {
+  int provided = 0;
+  MPI_Init_thread(&argc, &argv, MPI_THREAD_MULTIPLE, &provided);
+  const std::string name = argv[1];
+  pool_bytes = std::atoi(argv[2]);
+  if (name.starts_with("finalize")) return FinalizeWithFreedRequests(name == "finalize-late");
+  const std::map<std::string, void (*)()> cases = {
+      {"claim-beside-a-blocked-take", ClaimBesideABlockedTake},
+      {"cancel-during-waitall", CancelDuringWaitall},
+      {"cancel-too-late-and-free", CancelTooLateAndFree},
+      {"cancel-too-late-and-wait", CancelTooLateAndWait},
+      {"cancel-long-send-too-late", CancelLongSendTooLate},
+      {"poll-by-cancelling", PollByCancelling},
+      {"disconnect", Disconnect},
+      {"calls-without-memory", CallsWithoutMemory},
+      {"buffered-sends-that-fit", BufferedSendsThatFit},
+      {"buffered-send-after-its-receipt", BufferedSendAfterItsReceipt},
+      {"many-buffered-sends", ManyBufferedSends}};
+  cases.at(name)();
+  return Finish();
+}
