@@ -12,4 +12,8 @@ has come. For sends that cannot be copied, [the bug is still open](wait-after-la
 
 **Test.** `e2e.requests.Requests.cancel_too_late_and_wait`.
 
-**Cost.** None that we could measure.
+**Cost.** None that we know of.
+
+**What failed on the way.** At first a short buffered send also counted as done once the answer had come. If its chunk
+was waiting for a full path just then, its request was destroyed while the endpoint still had it. The unit test
+`Sending.ALateCancelLeavesAnEagerSendPendingOnlyForItsChunk` has that case.

@@ -10,6 +10,7 @@
 #include <atomic>
 #include <csignal>
 #include <list>
+#include <numeric>
 #include <random>
 
 #include "full_pool.h"
@@ -331,6 +332,44 @@ void BlockPaths(MPI_Comm comm, const std::vector<int>& pids, Dice dice,
   }
 }
 
+// All ranks draw the same plan. Nobody waits for any of its messages, some of which are never sent
+// or never asked for. The others must be there after MPI_Finalize.
+int FinalizeWithFreedRequests(Dice plan, Dice own) {
+  constexpr int kMessages = 150;
+  const int rank = Rank();
+  std::vector<int> tags(kMessages);
+  std::iota(tags.begin(), tags.end(), 0);
+  if (own.OneIn(2)) std::ranges::reverse(tags);
+  std::vector<std::array<int, 3>> ways;
+  while (ways.size() < kMessages)
+    ways.push_back({plan.Below(Size()), plan.Below(2), plan.Below(6)});
+  std::deque<Bytes> buffers;
+  std::vector<std::pair<const Bytes*, Bytes>> expected;
+  MPI_Request request = MPI_REQUEST_NULL;
+  Sleep(0.001 * own.Below(30));
+  for (const int tag : tags) {
+    const auto [from, to, lack] = ways[tag];
+    const Bytes message = MessageOf(from, to, tag);
+    const int size = static_cast<int>(message.size());
+    if (rank == from && lack != 0) {
+      (own.OneIn(4) ? MPI_Issend : MPI_Isend)(buffers.emplace_back(message).data(), size, MPI_BYTE,
+                                              to, tag, MPI_COMM_WORLD, &request);
+      MPI_Request_free(&request);
+    }
+    if (rank == to && lack != 1) {
+      MPI_Irecv(buffers.emplace_back(size).data(), size, MPI_BYTE,
+                own.OneIn(2) ? from : MPI_ANY_SOURCE, tag, MPI_COMM_WORLD, &request);
+      MPI_Request_free(&request);
+      expected.emplace_back(&buffers.back(), lack == 0 ? Bytes(size) : message);
+    }
+  }
+  MPI_Finalize();
+  const auto wrong =
+      std::ranges::count_if(expected, [](const auto& each) { return *each.first != each.second; });
+  if (wrong > 0) std::fprintf(stderr, "rank %d lacks %td messages at the end\n", rank, wrong);
+  return wrong > 0 ? 1 : 0;
+}
+
 }  // namespace
 
 int main(int argc, char** argv) {
@@ -373,5 +412,5 @@ int main(int argc, char** argv) {
     EXPECT(!surplus);
     MPI_Comm_free(&comm);
   }
-  return Finish();
+  return FinalizeWithFreedRequests(Dice(std::atoi(argv[1])), Dice(seed_for(-2)));
 }

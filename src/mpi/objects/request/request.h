@@ -11,7 +11,8 @@
 namespace sluice::mpi {
 
 // A send through the attached buffer. It is done as soon as it has started, or else as soon as the
-// outcome of its cancel is known.
+// outcome of its cancel is known. Only a long message's send may outlive it, because the attached
+// buffer shares that.
 struct BufferedSend {
   SendRequest original;
   std::shared_ptr<SendRequest> sent = nullptr;  // of the message's copy in that buffer

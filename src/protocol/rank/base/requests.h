@@ -114,7 +114,7 @@ struct SendRequest {
 
   bool done = false;
   bool cancelled = false;
-  bool cancel_came_too_late = false;  // this may be known long before the send is done
+  bool cancel_came_too_late = false;  // of a rendezvous, which may be done much later
 
   // The endpoint's own.
   bool cancelling = false;

@@ -15,8 +15,7 @@ void Sender::cancel(SendRequest& send) {
   switch (message.place) {
     case Place::kStreaming:
     case Place::kFinished:
-      send.cancel_came_too_late = true;
-      return;
+      return on_cancel_too_late(message);
     case Place::kInFlight:  // tried again once it has been accepted or rejected
       SLUICE_MARK("cancel: of a message in flight");
       channel.out.queue.request_ack();
@@ -80,8 +79,11 @@ void Sender::on_cancel_ack(Channel& channel, std::uint32_t id, bool was_in_pool)
 // cancelled send must not depend on that.
 void Sender::on_cancel_too_late(OutgoingMessage& message) {
   SendRequest& send = *message.request;
-  send.cancel_came_too_late = true;
-  if (!message.rendezvous && message.place == Place::kAwaitingClearToSend) kept_.copy_taken(send);
+  if (message.rendezvous) {
+    send.cancel_came_too_late = true;
+  } else if (message.place == Place::kAwaitingClearToSend) {
+    kept_.copy_taken(send);
+  }
 }
 
 }  // namespace sluice

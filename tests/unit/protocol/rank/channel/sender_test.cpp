@@ -214,6 +214,23 @@ TEST_F(Sending, NumberFromBeforeARejectionIsNotUsed) {
   EXPECT_TRUE(request.done && !request.cancelled);
 }
 
+// Nothing else keeps a short buffered send alive once it seems done, or too late to cancel.
+TEST_F(Sending, ALateCancelLeavesAnEagerSendPendingOnlyForItsChunk) {
+  SendRequest& request = *send_two_in_vain()[0];
+  ASSERT_EQ(feed({.kind = kQuery, .tag = 0}), Kinds{kOffer});
+  const std::uint32_t id = sent.at(0).id;
+  endpoint.cancel(request);
+  pump();
+  for (const PacketKind kind : {kTake, kClearToSend, kCancelAck}) {
+    const std::uint64_t amount = kind == kClearToSend ? kLarge : 0;
+    endpoint.on_packet({.kind = kind, .source = kPeer, .ack = kFirst, .id = id, .amount = amount},
+                       {});
+  }
+  EXPECT_FALSE(request.done || request.cancel_came_too_late);
+  EXPECT_EQ(pump(), Kinds{kChunk});
+  EXPECT_TRUE(request.done && !request.cancelled);
+}
+
 TEST_F(Sending, CancelAckAfterAClearToSendCancelsNothing) {
   SendRequest& request = send(0, SendMode::kSynchronous);
   const std::uint32_t id = sent.at(0).id;
