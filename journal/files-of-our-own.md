@@ -17,7 +17,8 @@ tries the corners of the standard on purpose, so one fault is enough to fail it.
 | Sluice now | 1,000 | 1,000 | 0 | 0 | 0 |
 
 Those counts do not rank the peers, and they raised the question of whether the model was right. With the features that Open MPI lacks or
-mishandles switched off, it agrees with the model on 391 of 400. Eight of the rest are its padding of unaligned structs, and one we could not explain.
+mishandles switched off, it agrees with the model on 391 of 400. Eight of the rest are its padding of unaligned structs, and the last was
+[looked into later](bugs/open-mpi-differs-on-file-sequence.md).
 
 ## Two designs, both built
 
@@ -48,8 +49,8 @@ We would rather use a library for what is not our idea. But to make this one rig
 ## Choices within it
 
 - **Never write a gap.** See the next section for the price. Filling gaps is safe only if every writer of the file takes a lock, and we cannot
-  know that. A header may be written through another handle or by another library, and a file system may grant locks that hold on one machine only. So
-  it is done only when the hint `romio_ds_write` asks for it.
+  know that. A header may be written through another handle or by another library, and a file system may grant locks that hold on one machine only. At
+  first the hint `romio_ds_write` could ask for it, but [that lost data too](bugs/sieving-hint-loses-writes.md).
 - **Nothing is flattened.** A view is walked in batches of at most 4,096 strided runs and 512 KiB. A batch is also the message of a
   two-phase call, so an aggregator needs no list of everybody's pieces, and a round needs no all-to-all. The aggregator learns from
   one allreduce how many bytes will come.
@@ -82,8 +83,8 @@ runs, with the worst in brackets. The first three columns of figures come from o
 | records at the shared pointer | 31 (31) | 31 (31) | | 22 (22) | 30 (28) |
 | small collective writes | 26 (23) | 39 (33) | | 20 (17) | 38 (28) |
 
-The three losses are all writes that leave gaps, and each costs a system call for every piece. On one node the SEG-Y case is worse, at 468 against 1,158. With the hint they
-reach 0.86 to 1.13 times the old speed. We kept the safe default, since a slow write is noticed and a lost one is not. Nothing here was measured on NFS or on a parallel
+The three losses are all writes that leave gaps, and each costs a system call for every piece. On one node the SEG-Y case is worse, at 468 against 1,158. With the hint, which is now gone, they
+reached 0.86 to 1.13 times the old speed. We kept the safe default, since a slow write is noticed and a lost one is not. Nothing here was measured on NFS or on a parallel
 file system, where the costs will differ.
 
 The change also touched the engine and the copying of datatypes. The main job, as 32 ranks on 4 nodes, runs at 1.006 times the speed of `30f0058` over seven

@@ -16,6 +16,7 @@ from recorded_job import ONLY_DELAY_S
 RANKS, VICTIM = 4, 1  # rank 0 shares the victim's node
 SURVIVORS = [rank for rank in range(RANKS) if rank != VICTIM]
 WORDS = 8
+SHADOWS = 1 << 62  # a lock from here on is a waiter's claim to the next turn; see range_lock.h
 
 
 def is_stopped(pid):
@@ -29,7 +30,7 @@ def files_locked_by(pid):
     files = set()
     for info in Path(f"/proc/{pid}/fdinfo").iterdir():
         with contextlib.suppress(OSError):
-            if any(line.startswith("lock:") and "WRITE" in line
+            if any(line.startswith("lock:") and "WRITE" in line and int(line.split()[-2]) < SHADOWS
                    for line in info.read_text().splitlines()):
                 files.add(Path(os.readlink(f"/proc/{pid}/fd/{info.name}")))
     return files

@@ -33,3 +33,20 @@ foreach(case pending_collective_writes pending_collective_reads hindexed_of_one_
            COMMAND ${CMAKE_BINARY_DIR}/bin/sluice run -n 1 $<TARGET_FILE:known_cases> ${case})
   set_tests_properties(files.known.${case} PROPERTIES TIMEOUT 60)
 endforeach()
+
+foreach(subject saving names pointers locks)
+  sluice_test_program(file_faults_${subject} faults/${subject}.c faults/faulty_file_system.c)
+  target_link_libraries(file_faults_${subject} PRIVATE Threads::Threads)
+  set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS faults/${subject}.c)
+  file(STRINGS faults/${subject}.c lines REGEX "^  CASE\\(")
+  string(REGEX MATCHALL "[a-z0-9_]+" cases "${lines}")
+  foreach(case ${cases})
+    add_test(NAME files.${subject}.${case}
+             COMMAND ${CMAKE_BINARY_DIR}/bin/sluice run -n 4 --local-nodes 2
+                     $<TARGET_FILE:file_faults_${subject}> ${case})
+    set_tests_properties(files.${subject}.${case} PROPERTIES TIMEOUT 120 PROCESSORS 2)
+  endforeach()
+endforeach()
+set_tests_properties(files.locks.a_dead_ranks_half_write_is_not_read PROPERTIES
+                     PASS_REGULAR_EXPRESSION "the read failed with the job"
+                     FAIL_REGULAR_EXPRESSION "does not hold|Sanitizer")

@@ -1,5 +1,5 @@
 // Reading and writing files, in all of MPI's forms. Every form takes its place in the file, and
-// moves its file pointer, before it returns.
+// moves its file pointer, before it returns. One that fails takes the move back.
 #include "mpi/entry.h"
 #include "mpi/files/file_request.h"
 #include "mpi/objects/request/status.h"
@@ -18,48 +18,80 @@ struct Arguments {
   MPI_Datatype type;
 };
 
+// Takes back what a call has done to a file pointer, unless the call comes to its end.
+struct AdvanceGuard {
+  ~AdvanceGuard() { file.take_back(name, advance); }
+  void keep() { advance = {}; }
+
+  const char* name;
+  OpenFile& file;
+  OpenFile::Advance advance = {};
+};
+
 // The shared pointer is left to the caller, since how it moves depends on the party.
-Access checked_access(const char* name, OpenFile& file, const Arguments& given) {
+Access checked_access(const char* name, OpenFile& file, const Arguments& given,
+                      AdvanceGuard& guard) {
   file.check_allows(given.direction);
   if (given.start != Start::kAtSharedPointer) file.check_not_sequential();
-  if (file.is_atomic) check_job();  // it may depend on other ranks' locks
+  if (file.atomic_mode.is_on()) check_job();  // it may depend on other ranks' locks
   Access access(name, given.direction, file.place().view, given.data, given.count,
                 Datatype::committed(given.type));
   if (given.start == Start::kAtOffset) access.place_at(given.offset);
   if (given.start == Start::kAtOwnPointer) {
     file.change_place([&](OpenFile::Place& place) {
       access.place_at(place.position);
+      guard.advance.move = {place.position, access.etypes(), place.version + 1};
       place.position += access.etypes();
     });
   }
   return access;
 }
 
-Access independent_access(const char* name, OpenFile& file, const Arguments& given) {
-  Access access = checked_access(name, file, given);
+Access independent_access(const char* name, OpenFile& file, const Arguments& given,
+                          AdvanceGuard& guard) {
+  Access access = checked_access(name, file, given, guard);
   if (given.start == Start::kAtSharedPointer) {
-    access.place_at(file.shared_pointer->advance(name, access.etypes()));
+    guard.advance = {true, file.shared_pointer->advance(name, access.etypes())};
+    access.place_at(guard.advance.move.from);
   }
   return access;
 }
 
+void run_in_rank_order(CollectiveFileCall& call, OpenFile& file, Access* access) {
+  const SharedPointer::OrderedMove move =
+      file.shared_pointer->advance_in_rank_order(call, access ? access->etypes() : 0);
+  call.attempt([&] { access->place_at(move.own_position); });
+  try {
+    file.two_phase.run(call, access);
+  } catch (const Error&) {  // it has failed on all ranks
+    CollectiveFileCall taking_back(call.name(), file.ranks());
+    file.shared_pointer->move(taking_back, [&](MPI_Offset position) {
+      return position - move.of_all.from == move.of_all.etypes ? move.of_all.from : position;
+    });
+    throw;
+  }
+}
+
 // These two return how many bytes of the buffer they have read or written.
 std::uint64_t run_independently(const char* name, OpenFile& file, const Arguments& given) {
-  Access access = independent_access(name, file, given);
-  access.run_alone(file.disk, file.is_atomic);
+  AdvanceGuard guard{name, file};
+  Access access = independent_access(name, file, given, guard);
+  access.run_alone(file.disk, file.atomic_mode);
+  guard.keep();
   return access.buffer_bytes_done();
 }
 
 std::uint64_t run_collectively(CollectiveFileCall call, OpenFile& file, const Arguments& given) {
   file.collective_worker.wait_until_idle(call.name());
+  AdvanceGuard guard{call.name(), file};
   std::optional<Access> access;
-  call.attempt([&] { access = checked_access(call.name(), file, given); });
+  call.attempt([&] { access = checked_access(call.name(), file, given, guard); });
   if (given.start == Start::kAtSharedPointer) {
-    const MPI_Offset position =
-        file.shared_pointer->advance_in_rank_order(call, access ? access->etypes() : 0);
-    call.attempt([&] { access->place_at(position); });
+    run_in_rank_order(call, file, access ? &*access : nullptr);
+  } else {
+    file.two_phase.run(call, access ? &*access : nullptr);
   }
-  file.two_phase.run(call, access ? &*access : nullptr, file.is_atomic);
+  guard.keep();
   return access->buffer_bytes_done();
 }
 
@@ -79,16 +111,18 @@ int nonblocking(const char* function, MPI_File handle, Party party, const Argume
                 MPI_Request* request) {
   return enter_file(function, handle, [&](const char* name, OpenFile& file) {
     CollectiveFileCall call(name, file.ranks());
+    AdvanceGuard guard{name, file};
     std::optional<Access> access;
     call.attempt([&] {
       required(request, "request") = MPI_REQUEST_NULL;
-      access = independent_access(name, file, given);
+      access = independent_access(name, file, given, guard);
     });
     if (!access) {
       if (party == Party::kAllRanks) start_failed_collective(file, call);
       throw Error(*call.own_error());
     }
-    *request = start_file_request(name, file, party, std::move(*access));
+    *request = start_file_request(name, file, party, std::move(*access), guard.advance);
+    guard.keep();
   });
 }
 

@@ -11,8 +11,8 @@ struct FileRequest {
   void run() {
     try {
       CollectiveFileCall collective_call(name, file->ranks());
-      party == Party::kAllRanks ? file->two_phase.run(collective_call, &access, file->is_atomic)
-                                : access.run_alone(file->disk, file->is_atomic);
+      party == Party::kAllRanks ? file->two_phase.run(collective_call, &access)
+                                : access.run_alone(file->disk, file->atomic_mode);
     } catch (const std::exception&) {
       code = code_of_current_exception(name);
     }
@@ -25,13 +25,15 @@ struct FileRequest {
   std::shared_ptr<OpenFile> file;
   Party party;
   Access access;
+  OpenFile::Advance advance;
   MPI_Request handle = MPI_REQUEST_NULL;
   int code = MPI_SUCCESS;
 };
 
 int query(void* state, MPI_Status* status) {
-  const auto& request = *static_cast<FileRequest*>(state);
+  auto& request = *static_cast<FileRequest*>(state);
   if (request.code != MPI_SUCCESS) {
+    request.file->take_back(request.name, std::exchange(request.advance, {}));
     return request.file->error_handler.get()->invoke_for_file(request.file->handle(), request.code);
   }
   set_outcome(*status, request.access.buffer_bytes_done(), false);
@@ -45,12 +47,13 @@ int destroy(void* state) {
 
 }  // namespace
 
-MPI_Request start_file_request(const char* name, OpenFile& file, Party party, Access access) {
+MPI_Request start_file_request(const char* name, OpenFile& file, Party party, Access access,
+                               const OpenFile::Advance& advance) {
   using Freeing = GeneralizedRequest::Freeing;
   const bool is_collective = party == Party::kAllRanks;
   access.prepare_for_background();
   std::unique_ptr<FileRequest> request(
-      new FileRequest{name, OpenFile::find(file.handle()), party, std::move(access)});
+      new FileRequest{name, OpenFile::find(file.handle()), party, std::move(access), advance});
   {
     Call call(name);
     request->handle =
@@ -73,7 +76,7 @@ void start_failed_collective(OpenFile& file, const CollectiveFileCall& call) {
         try {
           CollectiveFileCall collective_call(name, file.ranks());
           collective_call.attempt([&] { throw Error(error_class, text); });
-          file.two_phase.run(collective_call, nullptr, false);
+          file.two_phase.run(collective_call, nullptr);
         } catch (const std::exception&) {  // the program has been told already
         }
       });

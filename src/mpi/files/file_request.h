@@ -9,8 +9,10 @@ namespace sluice::mpi {
 // Whether a call is made by all the ranks that opened the file, and so fails on all or none.
 enum class Party : bool { kOneRank, kAllRanks };
 
-// The access has its place in the file already.
-MPI_Request start_file_request(const char* name, OpenFile& file, Party party, Access access);
+// The access has its place in the file already. The advance is taken back when the program hears
+// that the request has failed.
+MPI_Request start_file_request(const char* name, OpenFile& file, Party party, Access access,
+                               const OpenFile::Advance& advance);
 
 // For a nonblocking collective call whose arguments this rank has refused. The program gets no
 // request, but the other ranks must still hear of the error.

@@ -5,9 +5,24 @@
 namespace sluice::mpi {
 namespace {
 
+void resize(const char* name, OpenFile& file, std::uint64_t size) {
+  file.atomic_mode.run(name, kWholeFile, Direction::kWrite, [&] { file.disk.resize(size); });
+}
+
+// Where the file system cannot reserve space, zeroes are appended. The lock makes a client of a
+// network file system learn the true size first, and the zeroes must have left its cache before
+// any other rank writes over them.
+void preallocate(const char* name, OpenFile& file, std::uint64_t size) {
+  if (file.disk.try_to_reserve(size)) return;
+  run_locked(name, file.disk, {0, size}, Direction::kWrite, LockNeed::kAlways, [&] {
+    file.disk.fill_with_zeroes({file.disk.size(), size});
+    file.disk.sync();
+  });
+}
+
 // The first rank does it, once every rank's earlier accesses are over and before any later one.
 int change_size(const char* function, MPI_File handle, MPI_Offset size,
-                void (DiskFile::*change)(std::uint64_t)) {
+                void (*change)(const char*, OpenFile&, std::uint64_t)) {
   return enter_file(function, handle, [&](const char* name, OpenFile& file) {
     CollectiveFileCall call = file.begin_change(name);
     call.attempt([&] {
@@ -16,7 +31,7 @@ int change_size(const char* function, MPI_File handle, MPI_Offset size,
       file.check_not_sequential();
     });
     call.agree_that_all_gave(size, "sizes");
-    if (call.is_first_rank()) call.attempt([&] { (file.disk.*change)(size); });
+    if (call.is_first_rank()) call.attempt([&] { change(name, file, size); });
     call.agree();
   });
 }
@@ -59,25 +74,21 @@ SLUICE_MPI(File_delete)(const char* name, MPI_Info info) {
 }
 
 SLUICE_MPI(File_set_size)(MPI_File handle, MPI_Offset size) {
-  return change_size(__func__, handle, size, &DiskFile::resize);
+  return change_size(__func__, handle, size, resize);
 }
 
 SLUICE_MPI(File_preallocate)(MPI_File handle, MPI_Offset size) {
-  return change_size(__func__, handle, size, &DiskFile::reserve);
+  return change_size(__func__, handle, size, preallocate);
 }
 
 SLUICE_MPI(File_get_size)(MPI_File handle, MPI_Offset* size) {
   return enter_file(__func__, handle, [&](const char* name, OpenFile& file) {
-    required(size, "size") = static_cast<MPI_Offset>(file.disk.size(name));
+    required(size, "size") = static_cast<MPI_Offset>(file.atomic_mode.file_size(name));
   });
 }
 
-// It does not wait for the other ranks in MPICH, and there are programs that rely on that.
 SLUICE_MPI(File_sync)(MPI_File handle) {
-  return enter_file(__func__, handle, [&](const char* name, OpenFile& file) {
-    file.finish_pending_calls(name);
-    file.disk.sync();
-  });
+  return enter_file(__func__, handle, [&](const char* name, OpenFile& file) { file.sync(name); });
 }
 
 SLUICE_MPI(File_get_group)(MPI_File handle, MPI_Group* group) {
@@ -110,14 +121,15 @@ SLUICE_MPI(File_get_info)(MPI_File handle, MPI_Info* info) {
 
 SLUICE_MPI(File_set_atomicity)(MPI_File handle, int flag) {
   return enter_file(__func__, handle, [&](const char* name, OpenFile& file) {
-    file.begin_change(name).agree_that_all_gave(flag != 0, "flags");
-    file.is_atomic = flag != 0;
+    CollectiveFileCall call = file.begin_change(name);
+    file.atomic_mode.set(call, flag != 0, *file.hidden_files);
   });
 }
 
 SLUICE_MPI(File_get_atomicity)(MPI_File handle, int* flag) {
-  return enter_file(__func__, handle,
-                    [&](const char*, OpenFile& file) { required(flag, "flag") = file.is_atomic; });
+  return enter_file(__func__, handle, [&](const char*, OpenFile& file) {
+    required(flag, "flag") = file.atomic_mode.is_on();
+  });
 }
 
 SLUICE_MPI(Register_datarep)

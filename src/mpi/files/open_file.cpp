@@ -3,11 +3,13 @@
 #include <fcntl.h>
 
 #include <bit>
+#include <climits>
 #include <map>
 #include <random>
 
 #include "mpi/communicators/communicators.h"
 #include "mpi/objects/error/error_codes.h"
+#include "mpi/text.h"
 
 namespace sluice::mpi {
 namespace {
@@ -77,7 +79,10 @@ int run_for_handler(const char* pmpi_name, MPI_File handle, Guarded<Ref<ErrorHan
 }  // namespace
 
 OpenFile::OpenFile(Ref<Communicator> ranks, std::string_view name, int mode)
-    : disk(name, access_flag_for(mode)), ranks_(std::move(ranks)), mode_(mode) {
+    : disk(name, access_flag_for(mode)),
+      atomic_mode(disk, *ranks),
+      ranks_(std::move(ranks)),
+      mode_(mode) {
   Datatype& bytes = Datatype::from(MPI_BYTE);
   place_.view = std::make_shared<FileView>(0, bytes, bytes, "native", true);
   ranks_->error_handler.set(ErrorHandler::create(pass_on_job_failure));
@@ -110,24 +115,48 @@ void OpenFile::open(const char* call, Communicator& parent, const char* name, in
 // then fail, where they would otherwise each write a part of the data to a file of their own.
 void OpenFile::open_on_all_ranks(CollectiveFileCall& call, MPI_Info info) {
   two_phase.update_hints(call, info);
-  std::uint64_t opening_id = 0;
-  std::uint64_t start = 0;
+  struct {
+    std::uint64_t opening;
+    std::uint64_t inode;
+    MPI_Offset start;
+    char path[PATH_MAX];
+  } first{};
   if (call.is_first_rank()) {
     call.attempt([&] {
       const int exclusive = has_mode(MPI_MODE_EXCL) ? O_EXCL : 0;
       disk.open(has_mode(MPI_MODE_CREATE) ? O_CREAT | exclusive : 0);
-      if (has_mode(MPI_MODE_APPEND)) start = disk.size(call.name());
-      opening_id = random_number();
+      if (has_mode(MPI_MODE_APPEND)) first.start = MPI_Offset(atomic_mode.file_size(call.name()));
+      first.opening = random_number();
+      first.inode = disk.shared_inode();
+      copy_out(path_to_hide_beside(disk), first.path, sizeof first.path);
     });
   }
-  // The other ranks give zeroes, so this also broadcasts the two numbers.
-  const Tally first = call.agree({.most = opening_id, .sum = start});
-  place_.position = static_cast<MPI_Offset>(first.sum);
-  shared_pointer.emplace(disk, first.most, place_.position);
-  if (two_phase.is_aggregator() || !two_phase.hints().is_only_collective) {
-    call.attempt([&] { disk.open(); });
-  }
   call.agree();
+  call.broadcast(std::as_writable_bytes(std::span(&first, 1)));
+  call.attempt([&] {
+    if (!call.is_first_rank()) open_same_file(first.inode);
+    place_.position = first.start;
+    hidden_files.emplace(disk, first.path, first.opening);
+    shared_pointer.emplace(disk, ranks(), *hidden_files, first.start);
+  });
+  call.agree();
+}
+
+// Even a rank that may never need the file opens it now, since the name may later be another's.
+void OpenFile::open_same_file(std::uint64_t first_ranks_inode) {
+  // Programs do read copies of their input from each machine's own disk.
+  const auto may_be_a_copy = [&] { return !disk.is_writable() && !disk.is_on_nfs(); };
+  try {
+    disk.open();
+    const std::uint64_t inode = disk.shared_inode();
+    if (inode == 0 || first_ranks_inode == 0 || inode == first_ranks_inode || may_be_a_copy())
+      return;
+    disk.close();
+    fail(MPI_ERR_NOT_SAME, "{} is not the file that rank 0 has opened", disk.path());
+  } catch (const Error& error) {
+    if (two_phase.is_aggregator() || !two_phase.hints().is_only_collective) throw;
+    disk.give_up(error);
+  }
 }
 
 // The handle is closed even if the file system or the job fails, unless the job fails while a
@@ -139,14 +168,45 @@ void OpenFile::close(const char* call, MPI_File& handle) {
     registry().files.erase(std::exchange(handle, MPI_FILE_NULL));
   }
   CollectiveFileCall collective_call(call, ranks());
-  collective_call.attempt([&] { disk.close(); });
-  collective_call.agree();
+  const bool deletes = has_mode(MPI_MODE_DELETE_ON_CLOSE) && collective_call.is_first_rank();
   collective_call.attempt([&] {
-    shared_pointer->remove_hidden_file();
-    if (has_mode(MPI_MODE_DELETE_ON_CLOSE) && collective_call.is_first_rank())
-      DiskFile::remove(disk.path());
+    if (!has_mode(MPI_MODE_DELETE_ON_CLOSE)) disk.sync();
+    if (deletes && disk.is_at(disk.path()) == false) {
+      fail(MPI_ERR_NO_SUCH_FILE, "{} is now another file, and was not deleted", disk.path());
+    }
+    disk.close();
+  });
+  try {
+    shared_pointer->position(collective_call);  // it agrees, and fails if the pointer has split
+  } catch (const Error&) {
+    remove_hidden_files();
+    throw;
+  }
+  collective_call.attempt([&] {
+    remove_hidden_files();
+    if (deletes) DiskFile::remove(disk.path());
   });
   collective_call.agree();
+}
+
+// Not when the job has failed, since a rank that has not yet heard may still use them.
+void OpenFile::remove_hidden_files() {
+  shared_pointer->remove_hidden_file();
+  atomic_mode.remove_hidden_file();
+}
+
+// In MPICH it never waits for the other ranks, and there are programs that rely on that. So it
+// waits only if it must, which is when an aggregator has written another rank's data.
+void OpenFile::sync(const char* call) {
+  CollectiveFileCall collective_call = begin_change(call);
+  const auto sync_own = [&] {
+    disk.sync();
+    shared_pointer->check(call);
+  };
+  if (!two_phase.has_unsynced_writes()) return sync_own();
+  collective_call.attempt(sync_own);
+  collective_call.agree();
+  two_phase.note_that_all_have_synced();
 }
 
 std::shared_ptr<OpenFile> OpenFile::find(MPI_File handle) {
@@ -195,6 +255,22 @@ void OpenFile::change_place(FunctionRef<void(Place&)> change) {
   const Place keeps_the_view = place();  // its types' delete callbacks must not run under the mutex
   const std::lock_guard lock(place_mutex_);
   change(place_);
+  ++place_.version;
+}
+
+void OpenFile::take_back(const char* call, const Advance& advance) {
+  if (advance.move.etypes == 0) return;
+  if (!advance.is_shared) {
+    const std::lock_guard lock(place_mutex_);
+    if (place_.version != advance.move.version) return;
+    place_.position = advance.move.from;
+    ++place_.version;
+    return;
+  }
+  try {
+    shared_pointer->take_back(call, advance.move);
+  } catch (const std::exception&) {  // the program hears of the first failure
+  }
 }
 
 Guarded<Ref<ErrorHandler>>& default_file_error_handler() {

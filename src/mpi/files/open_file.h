@@ -16,6 +16,7 @@ class OpenFile {
   static void open(const char* call, Communicator& parent, const char* name, int mode,
                    MPI_Info info, MPI_File* handle);
   void close(const char* call, MPI_File& handle);
+  void sync(const char* call);
 
   // Null if it is not open.
   static std::shared_ptr<OpenFile> find(MPI_File handle);
@@ -41,14 +42,25 @@ class OpenFile {
   struct Place {
     std::shared_ptr<const FileView> view;
     MPI_Offset position = 0;
+    std::uint64_t version = 0;  // counts the changes
   };
   Place place() const;
   void change_place(FunctionRef<void(Place&)> change);
 
+  // A read or write moves its pointer before it starts. If it fails, a retry must find the pointer
+  // where it was. That is not possible once another call has moved it.
+  struct Advance {
+    bool is_shared = false;
+    PointerMove move;
+  };
+  void take_back(const char* call, const Advance& advance);
+
   DiskFile disk;
-  TwoPhase two_phase{disk};
-  std::optional<SharedPointer> shared_pointer;  // there from the end of open()
-  std::atomic<bool> is_atomic = false;
+  AtomicMode atomic_mode;
+  TwoPhase two_phase{disk, atomic_mode};
+  // These two are there from the end of open().
+  std::optional<HiddenFiles> hidden_files;
+  std::optional<SharedPointer> shared_pointer;
   Guarded<Ref<ErrorHandler>> error_handler;
   // The bytes done by a split collective call that has begun and not yet ended.
   std::optional<std::uint64_t> split_call;
@@ -58,6 +70,8 @@ class OpenFile {
 
  private:
   void open_on_all_ranks(CollectiveFileCall& call, MPI_Info info);
+  void open_same_file(std::uint64_t first_ranks_inode);
+  void remove_hidden_files();
 
   MPI_File handle_ = MPI_FILE_NULL;
   Ref<Communicator> ranks_;

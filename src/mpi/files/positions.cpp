@@ -11,7 +11,8 @@ std::optional<MPI_Offset> origin_of_seek(const char* name, OpenFile& file, int w
   file.check_not_sequential();
   if (whence == MPI_SEEK_SET) return 0;
   if (whence == MPI_SEEK_CUR) return std::nullopt;
-  if (whence == MPI_SEEK_END) return file.place().view->position_of_end(file.disk.size(name));
+  if (whence == MPI_SEEK_END)
+    return file.place().view->position_of_end(file.atomic_mode.file_size(name));
   fail(MPI_ERR_ARG, "{} is not MPI_SEEK_SET, MPI_SEEK_CUR or MPI_SEEK_END", whence);
 }
 
@@ -57,8 +58,8 @@ SLUICE_MPI(File_set_view)
           displacement, Datatype::committed(etype), Datatype::committed(filetype),
           &required(representation, "data representation"), !file.has_mode(MPI_MODE_RDONLY));
     });
-    file.shared_pointer->move_to_first_ranks(call, 0);
-    file.change_place([&](OpenFile::Place& place) { place = {view, 0}; });
+    file.shared_pointer->move(call, [](MPI_Offset) { return MPI_Offset{0}; });
+    file.change_place([&](OpenFile::Place& place) { place = {view, 0, place.version}; });
     file.two_phase.update_hints(call, info);
   });
 }
@@ -110,19 +111,15 @@ SLUICE_MPI(File_seek_shared)(MPI_File handle, MPI_Offset offset, int whence) {
   return enter_file(__func__, handle, [&](const char* name, OpenFile& file) {
     file.collective_worker.wait_until_idle(name);
     CollectiveFileCall call(name, file.ranks());
-    MPI_Offset position = file.shared_pointer->position(call);
-    if (call.is_first_rank()) {
-      call.attempt([&] {
-        position = moved_by(origin_of_seek(name, file, whence).value_or(position), offset);
-      });
-    }
-    file.shared_pointer->move_to_first_ranks(call, position);
+    file.shared_pointer->move(call, [&](MPI_Offset position) {
+      return moved_by(origin_of_seek(name, file, whence).value_or(position), offset);
+    });
   });
 }
 
 SLUICE_MPI(File_get_position_shared)(MPI_File handle, MPI_Offset* position) {
   return enter_file(__func__, handle, [&](const char* name, OpenFile& file) {
-    required(position, "offset") = file.shared_pointer->advance(name, 0);
+    required(position, "offset") = file.shared_pointer->advance(name, 0).from;
   });
 }
 

@@ -1,63 +1,121 @@
 #include "mpi/files/shared_pointer.h"
 
-#include <fcntl.h>
-#include <fmt/format.h>
-#include <unistd.h>
+#include <numeric>
+#include <vector>
 
-#include <filesystem>
-
+#include "mpi/files/transfer/range_lock.h"
 #include "mpi/objects/process.h"
 
 namespace sluice::mpi {
-namespace {
 
-std::string hidden_name(const std::filesystem::path& file, std::uint64_t opening) {
-  constexpr int kLongestStem = 200;  // so that the whole name is not too long for a file system
-  const std::string name = file.filename().string().substr(0, kLongestStem);
-  return file.parent_path() / fmt::format(".{}.shfp.{:016x}", name, opening);
+SharedPointer::SharedPointer(const DiskFile& file, const Communicator& ranks,
+                             const HiddenFiles& hidden, MPI_Offset position)
+    : counts_(file, hidden.path_for("shfp")),
+      rank_(ranks.rank()),
+      ranks_(ranks.size()),
+      position_less_count_(position) {}
+
+PointerMove SharedPointer::advance(const char* call, MPI_Offset etypes) {
+  const std::lock_guard lock(mutex_);
+  check_job();  // the pointer depends on other ranks
+  if (!counts_.was_opened()) counts_.open(O_CREAT);
+  PointerMove move{.etypes = etypes, .version = collective_moves_};
+  with_count(call, [&](std::uint64_t count) {
+    move.from = static_cast<MPI_Offset>(position_less_count_ + count);
+    if (etypes > 0) add_to_count(count, etypes);
+  });
+  return move;
 }
 
-}  // namespace
+void SharedPointer::take_back(const char* call, const PointerMove& move) {
+  const std::lock_guard lock(mutex_);
+  if (move.etypes == 0 || move.version != collective_moves_ || !counts_.was_opened()) return;
+  check_job();
+  with_count(call, [&](std::uint64_t count) {
+    if (position_less_count_ + count == std::uint64_t(move.from) + move.etypes) {
+      add_to_count(count, -move.etypes);
+    }
+  });
+}
 
-SharedPointer::SharedPointer(const DiskFile& file, std::uint64_t opening, MPI_Offset position)
-    : count_(hidden_name(file.path(), opening), O_RDWR | O_CREAT), position_less_count_(position) {}
+void SharedPointer::with_count(const char* call, FunctionRef<void(std::uint64_t)> work) {
+  run_locked(call, counts_, kWholeFile, Direction::kWrite, LockNeed::kAlways, [&] {
+    std::uint64_t count = 0;
+    counts_.read(0, std::as_writable_bytes(std::span(&count, 1)));
+    work(count);
+  });
+}
 
-MPI_Offset SharedPointer::advance(const char* call, MPI_Offset etypes) {
-  check_job();  // the pointer depends on other ranks
-  std::uint64_t count = 0;
-  const Bytes stored = std::as_writable_bytes(std::span(&count, 1));
-  const DiskFile::Lock lock(call, count_, {0, sizeof count}, Direction::kWrite,
-                            DiskFile::Lock::Need::kAlways);
-  count_.read(0, stored);
-  const auto position = static_cast<MPI_Offset>(position_less_count_ + count);
-  count += etypes;
-  if (etypes > 0) count_.write(0, stored);
+// The rank's share in the file must never be more than the count has of it, even if a write fails.
+void SharedPointer::add_to_count(std::uint64_t count, MPI_Offset etypes) {
+  const auto store = [&](std::size_t index, std::uint64_t value) {
+    counts_.write(index * sizeof value, std::as_bytes(std::span(&value, 1)));
+  };
+  if (etypes < 0) store(1 + rank_, added_here_ + etypes);
+  store(0, count + etypes);
+  last_count_written_ = count + etypes;
   added_here_ += etypes;
-  return position;
+  if (etypes > 0) store(1 + rank_, added_here_);
+}
+
+void SharedPointer::check(const char* call) {
+  const std::lock_guard lock(mutex_);
+  if (added_here_ == 0) return;
+  if (counts_.is_at(counts_.path()) == false) fail_as_split();
+  with_count(call, [&](std::uint64_t count) {
+    std::vector<std::uint64_t> shares(ranks_);
+    counts_.read(sizeof count, std::as_writable_bytes(std::span(shares)));
+    shares[rank_] = added_here_;
+    if (count < std::reduce(shares.begin(), shares.end())) fail_as_split();
+  });
+}
+
+// Places that do not overlap cannot all end before the sum of their lengths.
+std::uint64_t SharedPointer::agree_on_count(CollectiveFileCall& call) {
+  const Tally all = call.agree({.most = last_count_written_, .sum = added_here_});
+  if (all.most < all.sum) fail_as_split();
+  return all.sum;
+}
+
+void SharedPointer::fail_as_split() const {
+  fail(MPI_ERR_IO,
+       "accesses at the shared file pointer have overlapped, since {} was removed, or it or its "
+       "locks are not shared by all machines",
+       counts_.path());
 }
 
 MPI_Offset SharedPointer::position(CollectiveFileCall& call) {
-  return static_cast<MPI_Offset>(position_less_count_ + call.agree({.sum = added_here_}).sum);
+  call.agree();
+  const std::lock_guard lock(mutex_);
+  return static_cast<MPI_Offset>(position_less_count_ + agree_on_count(call));
 }
 
-MPI_Offset SharedPointer::advance_in_rank_order(CollectiveFileCall& call, MPI_Offset etypes) {
-  const MPI_Offset start = position(call);
+SharedPointer::OrderedMove SharedPointer::advance_in_rank_order(CollectiveFileCall& call,
+                                                                MPI_Offset etypes) {
+  const std::uint64_t total = call.agree({.sum = std::uint64_t(etypes)}).sum;
   const std::uint64_t before = call.sum_of_lower_ranks(etypes);
-  position_less_count_ += call.agree({.sum = std::uint64_t(etypes)}).sum;
-  return static_cast<MPI_Offset>(start + before);
+  const std::lock_guard lock(mutex_);
+  const std::uint64_t start = position_less_count_ + agree_on_count(call);
+  position_less_count_ += total;
+  return {{MPI_Offset(start), MPI_Offset(total), ++collective_moves_}, MPI_Offset(start + before)};
 }
 
-void SharedPointer::move_to_first_ranks(CollectiveFileCall& call, MPI_Offset position) {
-  const Tally all =
-      call.agree({.most = call.is_first_rank() ? std::uint64_t(position) : 0, .sum = added_here_});
-  position_less_count_ = all.most - all.sum;
+void SharedPointer::move(CollectiveFileCall& call,
+                         FunctionRef<MPI_Offset(MPI_Offset)> destination) {
+  call.agree();
+  const std::lock_guard lock(mutex_);
+  const std::uint64_t count = agree_on_count(call);
+  std::uint64_t position = 0;
+  if (call.is_first_rank()) {
+    call.attempt([&] { position = destination(MPI_Offset(position_less_count_ + count)); });
+  }
+  position_less_count_ = call.agree({.most = position}).most - count;
+  ++collective_moves_;
 }
 
-// Another rank may have removed it already.
 void SharedPointer::remove_hidden_file() {
-  if (!count_.was_opened()) return;
-  count_.close();
-  unlink(count_.path().c_str());
+  const std::lock_guard lock(mutex_);
+  HiddenFiles::remove(counts_);
 }
 
 }  // namespace sluice::mpi

@@ -1,37 +1,69 @@
 // The file pointer that all ranks of a file share.
 //
 // A rank must be able to move it while the others compute. So the etypes by which single ranks have
-// advanced it are counted in a hidden file beside the real one, under a lock. That count only ever
-// grows. What collective calls do to the pointer is kept apart, in a number that every rank knows,
-// and those calls learn the count by adding up what each rank has added. A program that uses only
-// them therefore needs neither the hidden file nor locks.
+// advanced it are counted in a hidden file beside the real one, under a lock. What collective calls
+// do to the pointer is kept apart, in a number that every rank knows, and those calls learn the
+// count by adding up what each rank has added. A program that uses only them therefore needs
+// neither the hidden file nor locks.
+//
+// If the locks hold on one machine only, or the hidden file is removed, two accesses can get the
+// same place. The count then falls short of what the ranks have added, which every collective
+// function here and check() take for an error.
 #pragma once
 
 #include "mpi/files/transfer/collective_file_call.h"
-#include "mpi/files/transfer/disk_file.h"
+#include "mpi/files/transfer/hidden_files.h"
 
 namespace sluice::mpi {
 
+// How a call has moved a file pointer, for taking that back if the call fails.
+struct PointerMove {
+  MPI_Offset from = 0;
+  MPI_Offset etypes = 0;
+  std::uint64_t version = 0;  // of the pointer, afterwards
+};
+
 class SharedPointer {
  public:
-  // The ranks give the same number, which tells this opening of the file from any other.
-  SharedPointer(const DiskFile& file, std::uint64_t opening, MPI_Offset position);
+  SharedPointer(const DiskFile& file, const Communicator& ranks, const HiddenFiles& hidden,
+                MPI_Offset position);
 
-  // Returns where it was.
-  MPI_Offset advance(const char* call, MPI_Offset etypes);
+  PointerMove advance(const char* call, MPI_Offset etypes);
+  // Does nothing if the pointer has moved since.
+  void take_back(const char* call, const PointerMove& move);
+  // Without the other ranks, so it sees only what they have written to the same hidden file.
+  void check(const char* call);
 
   // Collective, and each begins with an agreement.
-  MPI_Offset advance_in_rank_order(CollectiveFileCall& call, MPI_Offset etypes);
+  struct OrderedMove {
+    PointerMove of_all;
+    MPI_Offset own_position;
+  };
+  OrderedMove advance_in_rank_order(CollectiveFileCall& call, MPI_Offset etypes);
   MPI_Offset position(CollectiveFileCall& call);
-  void move_to_first_ranks(CollectiveFileCall& call, MPI_Offset position);
+  // The first rank says where to, given where it is.
+  void move(CollectiveFileCall& call, FunctionRef<MPI_Offset(MPI_Offset)> destination);
 
   // Once no rank uses the pointer any more.
   void remove_hidden_file();
 
  private:
-  DiskFile count_;
-  std::atomic<std::uint64_t> added_here_ = 0;
-  std::atomic<std::uint64_t> position_less_count_;  // the pointer minus the count, modulo 2^64
+  // These need the mutex.
+  void with_count(const char* call, FunctionRef<void(std::uint64_t)> work);
+  void add_to_count(std::uint64_t count, MPI_Offset etypes);
+  std::uint64_t agree_on_count(CollectiveFileCall& call);
+  [[noreturn]] void fail_as_split() const;
+
+  // Keeps other threads out from when a collective call reads the pointer until it has moved it.
+  // Such a call takes it only once all ranks have come, since one may be waiting for that thread.
+  std::mutex mutex_;
+  DiskFile counts_;  // the count, and then what each rank has added to it
+  std::size_t rank_;
+  std::size_t ranks_;
+  std::uint64_t added_here_ = 0;
+  std::uint64_t last_count_written_ = 0;
+  std::uint64_t position_less_count_;  // the pointer minus the count, modulo 2^64
+  std::uint64_t collective_moves_ = 0;
 };
 
 }  // namespace sluice::mpi

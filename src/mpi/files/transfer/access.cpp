@@ -30,11 +30,13 @@ void Access::place_at(MPI_Offset position) {
   end_ = next_ + bytes_;
 }
 
-void Access::run_alone(DiskFile& disk, bool is_atomic) {
+void Access::run_alone(DiskFile& disk, AtomicMode& atomic_mode) {
   if (!has_more()) return;
-  using Need = DiskFile::Lock::Need;
-  const DiskFile::Lock lock(call_, disk, is_increasing() ? range_left() : FileRange{0, INT64_MAX},
-                            direction_, is_atomic ? Need::kAlways : Need::kWhereUnsafeWithout);
+  atomic_mode.run(call_, is_increasing() ? range_left() : kWholeFile, direction_,
+                  [&] { transfer_all(disk); });
+}
+
+void Access::transfer_all(DiskFile& disk) {
   const bool is_in_place = !buffer_.layout && !converter_ && !is_in_background_;
   for (Batch batch; has_more();) {
     list_next(batch, is_in_place ? bytes_left() : Batch::kMostBytes);

@@ -5,7 +5,7 @@
 #include <optional>
 
 #include "mpi/datatypes/external32.h"
-#include "mpi/files/transfer/disk_file.h"
+#include "mpi/files/transfer/atomic_mode.h"
 #include "mpi/files/transfer/file_view.h"
 
 namespace sluice::mpi {
@@ -24,7 +24,7 @@ class Access {
   void prepare_for_background() { is_in_background_ = true; }
 
   // Does all of it, without the other ranks.
-  void run_alone(DiskFile& disk, bool is_atomic);
+  void run_alone(DiskFile& disk, AtomicMode& atomic_mode);
   // For the status: how much of the buffer has been read or written.
   std::uint64_t buffer_bytes_done() const;
 
@@ -49,6 +49,7 @@ class Access {
   void take(ConstBytes present, std::uint64_t listed);
 
  private:
+  void transfer_all(DiskFile& disk);
   void touch_buffer(FunctionRef<void()> copy) const;
   bool is_next_in_buffer(ConstBytes bytes) const {
     return !buffer_.layout && bytes.data() == buffer_.base + bytes_done_;

@@ -1,16 +1,15 @@
 #include "mpi/files/transfer/disk_file.h"
 
-#include <fcntl.h>
 #include <linux/magic.h>
+#include <sys/stat.h>
 #include <sys/vfs.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <filesystem>
-#include <thread>
+#include <vector>
 
-#include "mpi/objects/process.h"
-#include "os/clock.h"
+#include "base/check.h"
 
 namespace sluice::mpi {
 namespace {
@@ -57,6 +56,32 @@ bool is_said_to_be_on_nfs(std::string_view name) {
   return name.starts_with("nfs:") || (forced && std::string_view(forced) == "nfs:");
 }
 
+// An NFS client trusts what it remembers of a folder's names for up to a minute, or until the
+// folder is opened. Another machine may have made or renamed the file, or any folder above it.
+void refresh_folders_above(const std::filesystem::path& file) {
+  std::filesystem::path folder;
+  for (const std::filesystem::path& part : file.parent_path()) {
+    const int opened = open((folder /= part).c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC);
+    if (opened >= 0) close(opened);
+  }
+}
+
+void refresh_name(const std::filesystem::path& file) {
+  refresh_folders_above(file);
+  std::error_code error;
+  const std::filesystem::path real = std::filesystem::weakly_canonical(file, error);
+  if (!error && real != file) refresh_folders_above(real);
+}
+
+// Some others, such as many that use FUSE, make up their own numbers on each machine.
+bool has_shared_inode_numbers(const struct statfs& system) {
+  constexpr std::uint32_t kLustre = 0x0bd00bd0;
+  constexpr std::uint32_t kGpfs = 0x47504653;
+  constexpr std::uint32_t kKinds[] = {
+      kLustre, kGpfs, EXT4_SUPER_MAGIC, XFS_SUPER_MAGIC, BTRFS_SUPER_MAGIC, TMPFS_MAGIC};
+  return std::ranges::count(kKinds, std::uint32_t(system.f_type)) > 0;
+}
+
 // Runs a system call again if a signal has interrupted it.
 auto uninterrupted(const auto& system_call) {
   while (true) {
@@ -65,14 +90,14 @@ auto uninterrupted(const auto& system_call) {
   }
 }
 
-// Short runs that lie close together are moved in one piece, gaps and all, by way of an image.
+// Short runs that lie close together are read in one piece, gaps and all, by way of an image.
 struct RunGroup {
   static constexpr std::uint64_t kLongestGap = 8 * kKiB;
   static constexpr std::uint64_t kLongestImage = 256 * kKiB;
 
   // Takes at least one run from the cursor.
-  RunGroup(RunCursor& runs, bool may_have_gaps) : first(runs), range(*runs), bytes(range.bytes()) {
-    for (++runs; runs && may_have_gaps; ++runs) {
+  explicit RunGroup(RunCursor& runs) : first(runs), range(*runs), bytes(range.bytes()) {
+    for (++runs; runs; ++runs) {
       const FileRange run = *runs;
       const std::uint64_t end = std::max(range.end, run.end);
       if (run.start < range.start || run.start > range.end + kLongestGap) break;
@@ -98,6 +123,12 @@ struct RunGroup {
 DiskFile::DiskFile(std::string_view name, int flags)
     : path_(path_in(name)), flags_(flags), is_on_nfs_(is_said_to_be_on_nfs(name)) {}
 
+DiskFile::DiskFile(const DiskFile& beside, std::string path)
+    : path_(std::move(path)),
+      flags_(O_RDWR | O_NOFOLLOW),
+      permissions_(0600),
+      is_on_nfs_(beside.is_on_nfs_) {}
+
 DiskFile::~DiskFile() {
   if (was_opened()) ::close(descriptor_);
 }
@@ -109,24 +140,48 @@ void DiskFile::fail_with(int system_error) const {
 
 void DiskFile::remove(std::string_view name) {
   const DiskFile file(name, 0);
+  refresh_name(file.path_);
   if (unlink(file.path_.c_str()) < 0) file.fail_with(errno);
 }
 
 void DiskFile::open(int extra_flags) {
-  const std::lock_guard lock(opening_);
-  if (was_opened()) return;
-  if (fills_gaps_ && flags_ == O_WRONLY) flags_ = O_RDWR;
-  const int opened =
-      uninterrupted([&] { return ::open(path_.c_str(), flags_ | extra_flags | O_CLOEXEC, 0666); });
+  SLUICE_CHECK(!was_opened());
+  refresh_name(path_);
+  const int opened = uninterrupted(
+      [&] { return ::open(path_.c_str(), flags_ | extra_flags | O_CLOEXEC, permissions_); });
   if (opened < 0) fail_with(errno);
   struct statfs system {};
   is_on_nfs_ |= fstatfs(opened, &system) == 0 && system.f_type == NFS_SUPER_MAGIC;
+  struct stat status {};
+  is_regular_ = fstat(opened, &status) == 0 && S_ISREG(status.st_mode);
+  if (is_regular_ && (is_on_nfs_ || has_shared_inode_numbers(system))) {
+    shared_inode_ = status.st_ino;
+  }
   descriptor_ = opened;
 }
 
+// Another thread may be about to use the descriptor's number, so that must not become free.
+void DiskFile::give_up(const Error& reason) {
+  if (refusal_class_ != MPI_SUCCESS) return;
+  refusal_text_ = reason.what();
+  refusal_class_ = reason.error_class;
+  if (!was_opened()) return;
+  const int useless = ::open("/", O_PATH | O_CLOEXEC);
+  if (useless < 0) return close();
+  dup3(useless, descriptor_, O_CLOEXEC);
+  ::close(useless);
+}
+
 int DiskFile::descriptor() {
-  if (!was_opened()) open();
+  if (refusal_class_ != MPI_SUCCESS) throw Error(refusal_class_, refusal_text_);
   return descriptor_;
+}
+
+std::optional<bool> DiskFile::is_at(const std::string& path) {
+  struct stat own {};
+  struct stat named {};
+  if (fstat(descriptor(), &own) < 0 || stat(path.c_str(), &named) < 0) return std::nullopt;
+  return own.st_dev == named.st_dev && own.st_ino == named.st_ino;
 }
 
 // A network file system may report a full disk only now.
@@ -150,7 +205,7 @@ std::size_t DiskFile::read(RunCursor runs, Bytes out) {
   std::unique_ptr<std::byte[]> memory;
   std::size_t done = 0;
   while (runs) {
-    const RunGroup group(runs, true);
+    const RunGroup group(runs);
     const Bytes part = out.subspan(done, group.bytes);
     const Bytes image = group.is_one_run() ? part : group.image_in(memory);
     std::size_t present = read(group.range.start, image);
@@ -175,29 +230,14 @@ void DiskFile::write(std::uint64_t offset, ConstBytes in) {
 }
 
 void DiskFile::write(RunCursor runs, ConstBytes in) {
-  std::unique_ptr<std::byte[]> memory;
-  while (runs) {
-    RunGroup group(runs, fills_gaps_ && (flags_ & O_ACCMODE) == O_RDWR);
-    ConstBytes part = in.first(group.bytes);
-    in = in.subspan(group.bytes);
-    if (group.is_one_run()) {
-      write(group.range.start, part);
-      continue;
-    }
-    const Bytes image = group.image_in(memory);
-    std::ranges::fill(image.subspan(read(group.range.start, image)), std::byte{0});
-    for (RunCursor& next = group.first; !part.empty(); ++next) {
-      const FileRange run = *next;
-      std::copy_n(part.data(), run.bytes(), &image[run.start - group.range.start]);
-      part = part.subspan(run.bytes());
-    }
-    write(group.range.start, image);
+  for (; runs; ++runs) {
+    const FileRange run = *runs;
+    write(run.start, in.first(run.bytes()));
+    in = in.subspan(run.bytes());
   }
 }
 
-std::uint64_t DiskFile::size(const char* call) {
-  const Direction allowed = (flags_ & O_ACCMODE) == O_WRONLY ? Direction::kWrite : Direction::kRead;
-  const Lock lock(call, *this, {0, 1}, allowed, Lock::Need::kWhereUnsafeWithout);
+std::uint64_t DiskFile::size() {
   const off_t end = lseek(descriptor(), 0, SEEK_END);
   if (end < 0) fail_with(errno);
   return end;
@@ -207,52 +247,39 @@ void DiskFile::resize(std::uint64_t bytes) {
   if (uninterrupted([&] { return ftruncate(descriptor(), off_t(bytes)); }) < 0) fail_with(errno);
 }
 
-void DiskFile::reserve(std::uint64_t bytes) {
-  if (bytes == 0) return;
-  const auto allocate = [&] {
-    return (errno = posix_fallocate(descriptor(), 0, off_t(bytes))) ? -1 : 0;
-  };
-  if (uninterrupted(allocate) < 0) fail_with(errno);
+// Not posix_fallocate, which would fall back on writing zeroes among the file's data.
+bool DiskFile::try_to_reserve(std::uint64_t bytes) {
+  if (bytes == 0) return true;
+  if (uninterrupted([&] { return fallocate(descriptor(), 0, 0, off_t(bytes)); }) == 0) return true;
+  if (errno != EOPNOTSUPP && errno != ENOSYS) fail_with(errno);
+  return false;
 }
 
-// Devices have nothing to flush.
-void DiskFile::sync() {
-  if (!was_opened() || (flags_ & O_ACCMODE) == O_RDONLY) return;
-  if (uninterrupted([&] { return fsync(descriptor()); }) < 0 && errno != EINVAL) fail_with(errno);
-}
-
-DiskFile::Lock::Lock(const char* call, DiskFile& file, FileRange range, Direction direction,
-                     Need need)
-    : file_(file), range_(range) {
-  constexpr Duration kLongestSleep = std::chrono::milliseconds(20);
-  file.descriptor();
-  const bool is_unsafe = file.is_on_nfs_ || (file.fills_gaps_ && direction == Direction::kWrite);
-  if (need != Need::kAlways && !is_unsafe) return;
-  among_threads_ = std::unique_lock(file.locking_);
-  const Time began = os::now();
-  while (!try_to_set(direction == Direction::kRead ? F_RDLCK : F_WRLCK)) {
-    if (errno != EAGAIN && errno != EACCES) {
-      fail(MPI_ERR_IO, "{} cannot be locked: {}", file.path_,
-           std::generic_category().message(errno));
-    }
-    // Sleeping for a fraction of the time already waited adds at most that fraction to the wait.
-    std::this_thread::sleep_for(std::min((os::now() - began) / 8, kLongestSleep));
-    const Call fails_if_the_job_has(call);
+void DiskFile::fill_with_zeroes(FileRange range) {
+  const std::vector<std::byte> zeroes(Batch::kMostBytes);
+  for (; range.start < range.end; range.start += zeroes.size()) {
+    write(range.start, std::span(zeroes).first(std::min(zeroes.size(), range.bytes())));
   }
 }
 
-DiskFile::Lock::~Lock() {
-  if (among_threads_) try_to_set(F_UNLCK);
+// Linux reports a failed write-back only once, and does not try that data again. So a later fsync
+// would succeed without it. Devices have nothing to flush, and say EINVAL.
+void DiskFile::sync() {
+  if (!was_opened() || !is_writable()) return;
+  if (uninterrupted([&] { return fsync(descriptor()); }) < 0 && errno != EINVAL) {
+    sync_error_ = errno;
+  }
+  if (sync_error_ != 0) fail_with(sync_error_);
 }
 
-// The lock belongs to the descriptor. One that belonged to the process would be lost as soon as the
-// program closed any other descriptor of the same file.
-bool DiskFile::Lock::try_to_set(short type) const {
-  struct flock request {
-    .l_type = type, .l_whence = SEEK_SET, .l_start = off_t(range_.start),
-    .l_len = off_t(range_.bytes())
-  };
-  return uninterrupted([&] { return fcntl(file_.descriptor_, F_OFD_SETLK, &request); }) == 0;
+int DiskFile::control_lock(int command, struct flock& request) {
+  return uninterrupted([&] { return fcntl(descriptor(), command, &request); }) == 0 ? 0 : errno;
+}
+
+// With one mutex, a thread that locks again at once would always beat the one that it has woken.
+std::unique_lock<std::mutex> DiskFile::exclude_other_threads() {
+  const std::lock_guard is_next(next_to_lock_);
+  return std::unique_lock(locking_);
 }
 
 }  // namespace sluice::mpi

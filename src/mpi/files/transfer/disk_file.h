@@ -1,14 +1,19 @@
 // A file as the operating system offers it, with failures as MPI's errors.
 //
 // Every function may wait for the disk, so hold no Call around any. The progress thread then serves
-// the rank's messages, as it does while the program computes. Any thread may call them.
+// the rank's messages, as it does while the program computes. Any thread may call them, but for
+// those that open and close.
 #pragma once
+
+#include <fcntl.h>
 
 #include <atomic>
 #include <mutex>
+#include <optional>
 #include <string>
 
 #include "mpi/files/transfer/batch.h"
+#include "mpi/objects/error/error.h"
 
 namespace sluice::mpi {
 
@@ -16,9 +21,10 @@ enum class Direction : bool { kRead, kWrite };
 
 class DiskFile {
  public:
-  // The name is as the program gave it. The flags are those of open(2), which is called at the
-  // first use.
+  // The name is as the program gave it. The flags are those of open(2).
   DiskFile(std::string_view name, int flags);
+  // A file of our own beside one of the program's. No other user can open it, or hold its locks.
+  DiskFile(const DiskFile& beside, std::string path);
 
   static void remove(std::string_view name);
 
@@ -26,61 +32,57 @@ class DiskFile {
   const std::string& path() const { return path_; }
   void open(int extra_flags = 0);
   bool was_opened() const { return descriptor_.load() >= 0; }
+  // Drops all of its locks. Every later use fails for this reason.
+  void give_up(const Error& reason);
   void close();
   ~DiskFile();
+
+  bool is_on_nfs() const { return is_on_nfs_; }
+  bool is_readable() const { return (flags_ & O_ACCMODE) != O_WRONLY; }
+  bool is_writable() const { return (flags_ & O_ACCMODE) != O_RDONLY; }
+  bool is_regular() const { return is_regular_; }
+  // Its inode number if that is known to be the same on all machines, and otherwise 0.
+  std::uint64_t shared_inode() const { return shared_inode_; }
+  // Nothing if the path leads to no file.
+  std::optional<bool> is_at(const std::string& path);
 
   // Reads stop at the end of the file, and return how many bytes they have read.
   std::size_t read(std::uint64_t offset, Bytes out);
   std::size_t read(RunCursor runs, Bytes out);
+  // A write touches no byte between its runs. It would be faster to read short gaps and write them
+  // back, but that would undo whatever someone else wrote there meanwhile.
   void write(std::uint64_t offset, ConstBytes in);
   void write(RunCursor runs, ConstBytes in);
 
-  // Normally a write touches no byte between its runs. It is faster to read short gaps and write
-  // them back, but that would undo whatever someone else wrote there meanwhile. So it is done only
-  // if the program asks for it, and then every write locks its range.
-  void set_fills_gaps(bool fills_gaps) { fills_gaps_ = fills_gaps; }
-
-  std::uint64_t size(const char* call);
+  // On NFS it may be out of date, unless a lock is held.
+  std::uint64_t size();
   void resize(std::uint64_t bytes);
-  void reserve(std::uint64_t bytes);
+  // False if the file system has no way to do it.
+  bool try_to_reserve(std::uint64_t bytes);
+  void fill_with_zeroes(FileRange range);
+  // Once it has failed, it always does.
   void sync();
 
-  // Keeps other processes' and threads' locked accesses out of a range, unless both only read.
-  //
-  // The holder of a lock may be frozen, and a wait in the kernel could not be ended when the job
-  // fails for that. So a waiter keeps asking, and throws JobFailed. For the same reason, never wait
-  // for another rank while holding one.
-  class Lock {
-   public:
-    enum class Need : bool {
-      // Only on NFS, whose clients see each other's writes only around a lock, and for writes to a
-      // file that fills gaps. Otherwise this does nothing.
-      kWhereUnsafeWithout,
-      kAlways,
-    };
-    // `call` is the MPI function, for `sluice status`.
-    Lock(const char* call, DiskFile& file, FileRange range, Direction direction, Need need);
-    Lock(const Lock&) = delete;
-    ~Lock();
-
-   private:
-    bool try_to_set(short type) const;
-
-    DiskFile& file_;
-    FileRange range_;
-    std::unique_lock<std::mutex> among_threads_;  // they share the descriptor, and so its locks
-  };
+  // For range_lock.h. This is fcntl(2), and returns its errno or 0.
+  int control_lock(int command, struct flock& request);
+  // Threads share the descriptor, and so its locks. They take turns at having any.
+  std::unique_lock<std::mutex> exclude_other_threads();
 
  private:
   int descriptor();
   [[noreturn]] void fail_with(int system_error) const;
 
   std::string path_;
-  std::atomic<int> flags_;
+  int flags_;
+  mode_t permissions_ = 0666;
   bool is_on_nfs_;
-  std::atomic<bool> fills_gaps_ = false;
-  std::mutex opening_;
+  bool is_regular_ = false;
+  std::uint64_t shared_inode_ = 0;
   std::atomic<int> descriptor_ = -1;
+  std::atomic<int> sync_error_ = 0;
+  std::atomic<int> refusal_class_ = MPI_SUCCESS;  // set by give_up(), after the text
+  std::string refusal_text_;
+  std::mutex next_to_lock_;
   std::mutex locking_;
 };
 

@@ -31,7 +31,6 @@ void apply(Hints& hints, std::string_view key, std::string_view value) {
   }
   if (key == "romio_cb_read") parse(value, hints.two_phase_reads);
   if (key == "romio_cb_write") parse(value, hints.two_phase_writes);
-  if (key == "romio_ds_write") parse(value, hints.filling_gaps);
   if (key == "romio_no_indep_rw" && (value == "true" || value == "false")) {
     hints.is_only_collective = value == "true";
   }
@@ -55,7 +54,6 @@ Ref<Info> Hints::as_info(const Communicator& ranks) const {
       {"cb_config_list", "*:" + (is_every_rank ? "*" : std::to_string(aggregators_per_machine))},
       {"romio_cb_read", std::string(kUseNames[int(two_phase_reads)])},
       {"romio_cb_write", std::string(kUseNames[int(two_phase_writes)])},
-      {"romio_ds_write", std::string(kUseNames[int(filling_gaps)])},
       {"romio_no_indep_rw", is_only_collective ? "true" : "false"}});
 }
 

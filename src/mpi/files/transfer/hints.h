@@ -27,7 +27,6 @@ struct Hints {
   int aggregators_per_machine = 1;
   Use two_phase_reads = Use::kAutomatic;
   Use two_phase_writes = Use::kAutomatic;
-  Use filling_gaps = Use::kAutomatic;  // which is never: see DiskFile::set_fills_gaps
   // The program makes only collective calls, so only aggregators need to see the file.
   int is_only_collective = false;
 };

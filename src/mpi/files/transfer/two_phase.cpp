@@ -19,7 +19,6 @@ Tally work_left_in(const Access* access) {
 void TwoPhase::update_hints(CollectiveFileCall& call, MPI_Info info) {
   const Hints before = hints_;
   hints_.update(call, info);
-  disk_.set_fills_gaps(hints_.filling_gaps == Hints::Use::kAlways);
   if (hints_ == before && !aggregators_.empty()) return;
   aggregators_ = hints_.aggregators(call.ranks());
   own_turn_ = std::ranges::find(aggregators_, call.ranks().rank()) - aggregators_.begin();
@@ -41,18 +40,19 @@ std::uint64_t TwoPhase::window_bytes_for(FileRange range) const {
   return std::min<std::uint64_t>(stripes * kMiB, hints_.window_bytes);
 }
 
-void TwoPhase::run(CollectiveFileCall& call, Access* access, bool is_atomic) {
+void TwoPhase::run(CollectiveFileCall& call, Access* access) {
   Tally all = call.agree(work_left_in(access));
   SLUICE_CHECK(access);
   // Only a lock around each rank's whole access can make it atomic.
-  const bool is_two_phase = !is_atomic && is_worthwhile(access->direction(), all);
+  const bool is_two_phase = !atomic_mode_.is_on() && is_worthwhile(access->direction(), all);
   if (!is_two_phase || !access->is_increasing()) {
-    call.attempt([&] { access->run_alone(disk_, is_atomic); });
+    call.attempt([&] { access->run_alone(disk_, atomic_mode_); });
   }
   if (!is_two_phase) {
     call.agree();
     return;
   }
+  if (access->direction() == Direction::kWrite) has_unsynced_writes_ = true;
   const std::uint64_t window_bytes = window_bytes_for({all.least, all.most});
   std::unique_ptr<Buffers> buffers(spare_buffers_.exchange(nullptr));
   call.attempt([&] {
@@ -94,11 +94,8 @@ void TwoPhase::exchange(CollectiveFileCall& call, Access& access, Buffers& buffe
   const Direction direction = access.direction();
   Window& window = buffers.window;
   const auto on_disk = [&](FunctionRef<void()> work) {
-    call.attempt([&] {
-      const DiskFile::Lock lock(call.name(), disk_, window.range(), direction,
-                                DiskFile::Lock::Need::kWhereUnsafeWithout);
-      work();
-    });
+    call.attempt(
+        [&] { run_locked(call.name(), disk_, window.range(), direction, LockNeed::kOnNfs, work); });
   };
   // A window of which little is wanted is not read whole.
   constexpr std::uint64_t kMostReadPerByteWanted = 16;

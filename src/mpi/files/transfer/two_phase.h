@@ -23,7 +23,7 @@ namespace sluice::mpi {
 // Each open file has one. It runs one call at a time.
 class TwoPhase {
  public:
-  explicit TwoPhase(DiskFile& disk) : disk_(disk) {}
+  TwoPhase(DiskFile& disk, AtomicMode& atomic_mode) : disk_(disk), atomic_mode_(atomic_mode) {}
 
   const Hints& hints() const { return hints_; }
   // Collective.
@@ -31,7 +31,11 @@ class TwoPhase {
   bool is_aggregator() const { return own_turn_ < aggregators_.size(); }
 
   // Collective. `access` may be null only if the call has noted an error.
-  void run(CollectiveFileCall& call, Access* access, bool is_atomic);
+  void run(CollectiveFileCall& call, Access* access);
+
+  // Whether some rank's data may be in another's cache. It is the same on all ranks.
+  bool has_unsynced_writes() const { return has_unsynced_writes_; }
+  void note_that_all_have_synced() { has_unsynced_writes_ = false; }
 
  private:
   // Over 20 MiB, and a program may have hundreds of files open. So a call holds them only while it
@@ -56,6 +60,8 @@ class TwoPhase {
                 std::uint64_t served_bytes);
 
   DiskFile& disk_;
+  AtomicMode& atomic_mode_;
+  std::atomic<bool> has_unsynced_writes_ = false;
   Hints hints_;
   std::vector<int> aggregators_;
   std::size_t own_turn_ = 0;  // this rank's index in that list, or its length

@@ -1,0 +1,162 @@
+#include "mpi/files/transfer/range_lock.h"
+
+#include <unistd.h>
+
+#include <algorithm>
+#include <thread>
+
+#include "mpi/objects/process.h"
+#include "os/clock.h"
+
+namespace sluice::mpi {
+namespace {
+
+using std::chrono::milliseconds;
+
+// The shadow of a byte is this far behind it. All data from here on shares the lock of one byte.
+constexpr std::uint64_t kShadows = std::uint64_t{1} << 62;
+
+// The locks belong to the descriptor. One that belonged to the process would be lost as soon as the
+// program closed any other descriptor of the same file.
+class RangeLock {
+ public:
+  RangeLock(DiskFile& file, FileRange range, Direction direction, LockNeed need)
+      : file_(file),
+        range_{std::min(range.start, kShadows - 2), std::min(range.end, kShadows - 1)},
+        type_(direction == Direction::kRead ? F_RDLCK : F_WRLCK),
+        need_(need) {}
+
+  void acquire(const char* call);
+  // Also after an acquire() that has failed.
+  void release();
+
+ private:
+  FileRange shadow() const { return {kShadows + range_.start, kShadows + range_.end}; }
+  static struct flock request_for(FileRange range, short type) {
+    return {.l_type = type,
+            .l_whence = SEEK_SET,
+            .l_start = off_t(range.start),
+            .l_len = off_t(range.bytes())};
+  }
+  int set(FileRange range, short type) {
+    struct flock request = request_for(range, type);
+    return file_.control_lock(F_OFD_SETLK, request);
+  }
+
+  std::optional<struct flock> obstacle_in(FileRange range);
+  bool is_anothers_turn();
+  bool try_to_lock(FileRange range);
+  void unlock(FileRange range);
+
+  DiskFile& file_;
+  FileRange range_;
+  short type_;
+  LockNeed need_;
+  bool may_hold_range_ = false;
+  bool has_turn_ = false;
+};
+
+std::optional<struct flock> RangeLock::obstacle_in(FileRange range) {
+  struct flock found = request_for(range, type_);
+  if (file_.control_lock(F_OFD_GETLK, found) != 0 || found.l_type == F_UNLCK) return std::nullopt;
+  return found;
+}
+
+// A program's lock that has no end reaches the shadows too, but claims no turn. And a waiter may be
+// waiting for a lock of this very process.
+bool RangeLock::is_anothers_turn() {
+  const auto claim = obstacle_in(shadow());
+  if (!claim || std::uint64_t(claim->l_start) < kShadows) return false;
+  const auto holder = obstacle_in(range_);
+  return !holder || holder->l_pid != getpid();
+}
+
+// The program may have locked a part of the range itself, with lockf or fcntl. Its lock conflicts
+// with ours, but keeps other processes out just as well, so we lock only what is on either side.
+bool RangeLock::try_to_lock(FileRange range) {
+  if (range.start >= range.end) return true;
+  const int error = set(range, type_);
+  if (error == 0) return may_hold_range_ = true;
+  if (error != EAGAIN && error != EACCES) {
+    fail(MPI_ERR_IO, "{} cannot be locked: {}", file_.path(),
+         std::generic_category().message(error));
+  }
+  const auto holder = obstacle_in(range);
+  if (!holder || holder->l_pid != getpid()) return false;
+  if (holder->l_type == F_RDLCK && need_ == LockNeed::kAlways) {
+    fail(MPI_ERR_FILE_IN_USE, "{} cannot be locked for writing under the program's own read lock",
+         file_.path());
+  }
+  may_hold_range_ = true;  // on NFS it is the unlock that sends the data off
+  const std::uint64_t end = holder->l_len == 0 ? range.end : holder->l_start + holder->l_len;
+  return try_to_lock({range.start, std::uint64_t(holder->l_start)}) &&
+         try_to_lock({end, range.end});
+}
+
+void RangeLock::acquire(const char* call) {
+  // The rank whose turn it is may be waiting for a program's lock, whose holder waits for us.
+  const Time stays_back_until = os::now() + milliseconds(2000);
+  const auto try_once = [&] {
+    if (!has_turn_ && os::now() < stays_back_until && is_anothers_turn()) return false;
+    if (try_to_lock(range_)) return true;
+    if (std::exchange(may_hold_range_, false)) unlock(range_);
+    has_turn_ = has_turn_ || set(shadow(), type_) == 0;
+    return false;
+  };
+  bool is_locked = false;
+  poll_until(call, [&] { return (is_locked = try_once()) || has_turn_; });
+  // The others now wait for this rank, so it starts again with short sleeps.
+  if (!is_locked) poll_until(call, try_once);
+  if (std::exchange(has_turn_, false)) unlock(shadow());
+}
+
+void RangeLock::release() {
+  if (std::exchange(has_turn_, false)) unlock(shadow());
+  if (std::exchange(may_hold_range_, false)) unlock(range_);
+}
+
+// A lock that stayed would keep the other ranks waiting for ever.
+void RangeLock::unlock(FileRange range) {
+  const int error = set(range, F_UNLCK);
+  if (error == 0) return;
+  const Error failure(MPI_ERR_IO, fmt::format("{} cannot be unlocked: {}", file_.path(),
+                                              std::generic_category().message(error)));
+  for (auto pause = milliseconds(1); pause < milliseconds(500); pause *= 4) {
+    std::this_thread::sleep_for(pause);
+    if (set(range, F_UNLCK) != 0) continue;
+    // Any other error may be NFS's report that it could not send the data off.
+    if (error == ENOLCK) return;
+    throw Error(failure);
+  }
+  file_.give_up(failure);
+  throw Error(failure);
+}
+
+}  // namespace
+
+void run_locked(const char* call, DiskFile& file, FileRange range, Direction direction,
+                LockNeed need, FunctionRef<void()> work) {
+  if (need == LockNeed::kOnNfs && !file.is_on_nfs()) return work();
+  const std::unique_lock among_threads = file.exclude_other_threads();
+  RangeLock lock(file, range, direction, need);
+  try {
+    lock.acquire(call);
+    work();
+  } catch (...) {
+    lock.release();
+    throw;
+  }
+  lock.release();
+}
+
+void poll_until(const char* call, FunctionRef<bool()> is_done) {
+  constexpr Duration kLongestSleep = milliseconds(20);
+  const Time began = os::now();
+  while (!is_done()) {
+    // Sleeping for a fraction of the time already waited adds at most that fraction to the wait.
+    std::this_thread::sleep_for(std::min((os::now() - began) / 8, kLongestSleep));
+    const Call fails_if_the_job_has(call);
+  }
+}
+
+}  // namespace sluice::mpi

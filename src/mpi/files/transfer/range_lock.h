@@ -1,0 +1,32 @@
+// The file system's locks, which keep other processes' and threads' locked accesses out of a range
+// of a file, unless both only read.
+//
+// The holder of a lock may be frozen, and a wait in the kernel could not be ended when the job
+// fails for that. So a waiter keeps asking, and throws JobFailed. For the same reason, never wait
+// for a live rank while holding one.
+//
+// The kernel keeps no queue of those who keep asking, so ranks that lock a range again and again
+// could keep a waiter out for ever. A waiter therefore claims its turn by locking the range's
+// shadow, which lies far beyond any data. Others stay back from a range whose shadow is locked.
+#pragma once
+
+#include "base/function_ref.h"
+#include "mpi/files/transfer/disk_file.h"
+
+namespace sluice::mpi {
+
+inline constexpr FileRange kWholeFile{0, INT64_MAX};
+
+enum class LockNeed : bool {
+  kOnNfs,  // whose clients see each other's writes only around a lock
+  kAlways,
+};
+
+// `call` is the MPI function, for `sluice status`.
+void run_locked(const char* call, DiskFile& file, FileRange range, Direction direction,
+                LockNeed need, FunctionRef<void()> work);
+
+// Asks less and less often, and throws JobFailed if the job fails meanwhile.
+void poll_until(const char* call, FunctionRef<bool()> is_done);
+
+}  // namespace sluice::mpi

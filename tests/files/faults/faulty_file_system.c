@@ -1,0 +1,174 @@
+#define _GNU_SOURCE
+#undef _FORTIFY_SOURCE
+#include "faulty_file_system.h"
+
+#include <errno.h>
+#include <fcntl.h>
+#include <limits.h>
+#include <mpi.h>
+#include <stdarg.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+Faults faults;
+
+static char root[PATH_MAX / 2];
+static atomic_int has_root;
+
+void enter_faulty_folder(void) {
+  int rank;
+  char made[PATH_MAX / 2];
+  MPI_Comm_rank(MPI_COMM_WORLD, &rank);
+  snprintf(made, sizeof made, "%s/faults-XXXXXX", getenv("TMPDIR") ? getenv("TMPDIR") : "/tmp");
+  if (rank == 0 && !mkdtemp(made)) abort();
+  MPI_Bcast(made, sizeof made, MPI_CHAR, 0, MPI_COMM_WORLD);
+  if (chdir(made) < 0 || !getcwd(root, sizeof root)) abort();
+  has_root = 1;
+}
+
+/* Null if the path is elsewhere, and "." for the root itself. */
+static const char* below_root(const char* path) {
+  if (!has_root || strncmp(path, root, strlen(root)) != 0) return NULL;
+  return path[strlen(root)] ? path + strlen(root) + 1 : ".";
+}
+
+typedef enum { kElsewhere, kHidden, kProgramsOwn } Kind;
+
+static Kind kind_of(int descriptor) {
+  char link[32], path[PATH_MAX] = "";
+  snprintf(link, sizeof link, "/proc/self/fd/%d", descriptor);
+  if (readlink(link, path, sizeof path - 1) < 0 || !below_root(path)) return kElsewhere;
+  return strrchr(path, '/')[1] == '.' ? kHidden : kProgramsOwn;
+}
+
+static int fail_with(int error) {
+  errno = error;
+  return -1;
+}
+
+static int use_up(atomic_int* count) { return *count > 0 && (*count)-- > 0; }
+
+/* The cache of names. */
+
+static const char *_Atomic stale_name, *_Atomic stale_file, *_Atomic stale_folder;
+
+void remember_name(const char* name, const char* stands_for, const char* folder) {
+  stale_file = stands_for;
+  stale_folder = folder;
+  stale_name = name;
+}
+
+static int is_named(const char* path, const char* name) {
+  return name && below_root(path) && strcmp(below_root(path), name) == 0;
+}
+
+int open(const char* path, int flags, ...) {
+  va_list rest;
+  va_start(rest, flags);
+  const int mode = (flags & O_CREAT) || (flags & O_TMPFILE) == O_TMPFILE ? va_arg(rest, int) : 0;
+  va_end(rest);
+  if (is_named(path, stale_folder)) stale_name = NULL;
+  if (is_named(path, stale_name)) path = stale_file;
+  return syscall(SYS_openat, AT_FDCWD, path, flags, mode);
+}
+
+/* The cache of data. */
+
+typedef struct KeptWrite {
+  struct KeptWrite* earlier;
+  off_t offset;
+  size_t bytes;
+  char data[];
+} KeptWrite;
+static KeptWrite* last_kept;
+static off_t trusted_size;
+
+static int is_cached(int descriptor) {
+  return faults.caches && kind_of(descriptor) == kProgramsOwn;
+}
+
+static void keep(const void* data, size_t bytes, off_t offset) {
+  KeptWrite* kept = malloc(sizeof *kept + bytes);
+  *kept = (KeptWrite){last_kept, offset, bytes};
+  memcpy(kept->data, data, bytes);
+  last_kept = kept;
+  if (offset + (off_t)bytes > trusted_size) trusted_size = offset + bytes;
+}
+
+static void write_back(int descriptor, KeptWrite* kept) {
+  if (!kept) return;
+  write_back(descriptor, kept->earlier);
+  if (syscall(SYS_pwrite64, descriptor, kept->data, kept->bytes, kept->offset) < 0) abort();
+  free(kept);
+}
+
+static void ask_server(int descriptor) {
+  if (!is_cached(descriptor)) return;
+  write_back(descriptor, last_kept);
+  last_kept = NULL;
+  trusted_size = syscall(SYS_lseek, descriptor, 0L, SEEK_END);
+}
+
+off_t lseek(int descriptor, off_t offset, int whence) {
+  if (whence == SEEK_END && is_cached(descriptor)) return trusted_size + offset;
+  return syscall(SYS_lseek, descriptor, offset, whence);
+}
+
+/* Reading and writing. */
+
+ssize_t pread(int descriptor, void* data, size_t bytes, off_t offset) {
+  const FileHook hook = faults.before_read;
+  if (hook && kind_of(descriptor) == kProgramsOwn) hook(descriptor);
+  if (is_cached(descriptor) && offset >= trusted_size) return 0;
+  return syscall(SYS_pread64, descriptor, data, bytes, offset);
+}
+
+ssize_t pwrite(int descriptor, const void* data, size_t bytes, off_t offset) {
+  const FileHook hook = faults.before_write;
+  if (hook && kind_of(descriptor) == kProgramsOwn) hook(descriptor);
+  if (faults.is_full && kind_of(descriptor) == kProgramsOwn) return fail_with(ENOSPC);
+  if (!is_cached(descriptor)) return syscall(SYS_pwrite64, descriptor, data, bytes, offset);
+  keep(data, bytes, offset);
+  return bytes;
+}
+
+int fsync(int descriptor) {
+  if (kind_of(descriptor) == kProgramsOwn && use_up(&faults.failing_syncs)) return fail_with(EIO);
+  ask_server(descriptor);
+  return syscall(SYS_fsync, descriptor);
+}
+
+int fallocate(int descriptor, int mode, off_t offset, off_t bytes) {
+  if (faults.has_no_fallocate && kind_of(descriptor) == kProgramsOwn) return fail_with(EOPNOTSUPP);
+  return syscall(SYS_fallocate, descriptor, mode, offset, bytes);
+}
+
+/* The C library's would go past the functions above. Like it, this falls back on writing a zero
+   into each block in which it sees no data. */
+int posix_fallocate(int descriptor, off_t offset, off_t bytes) {
+  if (fallocate(descriptor, 0, offset, bytes) == 0) return 0;
+  if (errno != EOPNOTSUPP) return errno;
+  const off_t end = lseek(descriptor, 0, SEEK_END);
+  for (off_t at = offset + (bytes - 1) % 4096; at < offset + bytes; at += 4096) {
+    char byte = 0;
+    if (at < end && pread(descriptor, &byte, 1, at) < 0) return errno;
+    if (byte == 0 && pwrite(descriptor, &byte, 1, at) < 0) return errno;
+  }
+  return 0;
+}
+
+int fcntl(int descriptor, int command, ...) {
+  va_list rest;
+  va_start(rest, command);
+  void* argument = va_arg(rest, void*);
+  va_end(rest);
+  if (command == F_OFD_SETLK && kind_of(descriptor) != kElsewhere) {
+    const int is_unlock = ((struct flock*)argument)->l_type == F_UNLCK;
+    if (is_unlock && use_up(&faults.failing_unlocks)) return fail_with(ENOLCK);
+    ask_server(descriptor);
+  }
+  return syscall(SYS_fcntl, descriptor, command, argument);
+}

@@ -1,0 +1,31 @@
+/* A file system that misbehaves on demand, for the process that sets these variables.
+
+   It stands in for the C library's functions in a program that is linked with it. So it needs
+   neither root nor LD_PRELOAD, and works under the sanitizers. It alters only what is done to files
+   under the working directory. */
+#pragma once
+
+#include <stdatomic.h>
+
+typedef void (*FileHook)(int descriptor);
+
+typedef struct {
+  /* These concern the program's files, and not the hidden ones. */
+  _Atomic FileHook before_read, before_write;
+  atomic_int is_full;       /* writes fail with ENOSPC */
+  atomic_int failing_syncs; /* so many fail with EIO. Linux reports a lost write-back once */
+  atomic_int has_no_fallocate;
+  /* As an NFS client does, it keeps writes until a lock, an unlock or a sync. Until then
+     it also trusts the size that it saw at the last of those. For one file and one thread. */
+  atomic_int caches;
+
+  atomic_int failing_unlocks; /* so many fail with ENOLCK */
+} Faults;
+extern Faults faults;
+
+/* As an NFS client does, it takes `name` for the file `stands_for` until `folder` is opened, or for
+   ever if that is null. All are relative to the working directory. */
+void remember_name(const char* name, const char* stands_for, const char* folder);
+
+/* Call it first. It makes a folder that all ranks share, and enters it. */
+void enter_faulty_folder(void);

@@ -1,0 +1,218 @@
+/* A file pointer gives each write a place of its own, and leaves no hole. */
+#include <glob.h>
+#include <pthread.h>
+
+#include "fault_case.h"
+
+static int append(const char* text) {
+  return MPI_File_write_shared(file, text, strlen(text), MPI_CHAR, MPI_STATUS_IGNORE);
+}
+
+static int append_in_order(const char* text) {
+  return MPI_File_write_ordered(file, text, strlen(text), MPI_CHAR, MPI_STATUS_IGNORE);
+}
+
+static void append_in_turn(int first, int last) {
+  for (int turn = first; turn <= last; ++turn) {
+    if (rank == turn) SUCCEEDS(append(own_letter()));
+    MPI_Barrier(WORLD);
+  }
+}
+
+static int for_each_hidden_file(void (*action)(const char*)) {
+  glob_t found;
+  if (glob(".data*", 0, NULL, &found) != 0) return 0;
+  const int count = found.gl_pathc;
+  for (int i = 0; i < count; ++i) action(found.gl_pathv[i]);
+  globfree(&found);
+  return count;
+}
+
+static void remove_file(const char* name) { CHECK(unlink(name) == 0); }
+
+static void links_lead_to_one_shared_pointer(void) {
+  const char* names[] = {"data", "own/symbolic", "own/hard", "hard"};
+  if (rank == 0) {
+    make_file("data", "");
+    CHECK(mkdir("own", 0700) == 0 && symlink("../data", names[1]) == 0);
+    CHECK(link("data", names[2]) == 0 && link("data", names[3]) == 0);
+  }
+  for (int shift = 0; shift < size; ++shift) {
+    open_file(names[(rank + shift) % size]);
+    SUCCEEDS(MPI_File_set_size(file, 0));
+    append_in_turn(0, 3);
+    SUCCEEDS(MPI_File_close(&file));
+    CHECK(holds("data", "abcd"));
+  }
+}
+
+static void a_removed_count_is_noticed(void) {
+  open_file("data");
+  append_in_turn(0, 1);
+  if (rank == 0) CHECK(for_each_hidden_file(remove_file) == 1);
+  MPI_Barrier(WORLD);
+  append_in_turn(2, 3);
+  const int code = MPI_File_sync(file);
+  CHECK(rank > 1 || class_of(code) == MPI_ERR_IO); /* those whose letters are lost */
+  CHECK_CLASS(MPI_ERR_IO, append_in_order("x"));
+  CHECK_CLASS(MPI_ERR_IO, MPI_File_close(&file));
+  MPI_Barrier(WORLD);
+  CHECK(for_each_hidden_file(remove_file) == 0);
+}
+
+/* With locks that hold on one machine only, one rank's update of the count can undo another's. */
+static void forget_the_count(const char* name) {
+  const long long zero = 0;
+  const int hidden = open(name, O_WRONLY);
+  CHECK(pwrite(hidden, &zero, sizeof zero, 0) == sizeof zero && close(hidden) == 0);
+}
+
+static void a_lost_update_of_the_count_is_noticed(void) {
+  open_file("data");
+  append_in_turn(0, 0);
+  if (rank == 0) CHECK(for_each_hidden_file(forget_the_count) == 1);
+  MPI_Barrier(WORLD);
+  append_in_turn(1, 3);
+  CHECK_CLASS(MPI_ERR_IO, MPI_File_sync(file));
+  CHECK_CLASS(MPI_ERR_IO, MPI_File_close(&file));
+}
+
+static void check_is_private(const char* name) {
+  struct stat status;
+  CHECK(stat(name, &status) == 0 && (status.st_mode & 077) == 0);
+}
+
+static void no_other_user_can_open_a_hidden_file(void) {
+  umask(0);
+  open_atomic("data");
+  append_in_turn(0, 3);
+  CHECK(for_each_hidden_file(check_is_private) > 0);
+  MPI_Barrier(WORLD);
+  SUCCEEDS(MPI_File_close(&file));
+}
+
+static void* append_while_rank_0_waits(void* unused) {
+  usleep(200000);
+  SUCCEEDS(append("t"));
+  tell(1);
+  return unused;
+}
+
+static void an_ordered_write_leaves_room_for_another_threads(void) {
+  pthread_t thread;
+  open_file("data");
+  if (rank == 0) CHECK(pthread_create(&thread, NULL, append_while_rank_0_waits, NULL) == 0);
+  if (rank == 1) hear_from(0);
+  SUCCEEDS(append_in_order(own_letter()));
+  if (rank == 0) pthread_join(thread, NULL);
+  SUCCEEDS(MPI_File_close(&file));
+  CHECK(holds("data", "tabcd"));
+}
+
+static atomic_int may_stop, appended;
+
+static void* keep_appending(void* unused) {
+  for (; !may_stop && appended < 10000; ++appended) SUCCEEDS(append("t"));
+  return unused;
+}
+
+static void collective_moves_lose_no_other_threads_write(void) {
+  enum { kRounds = 100 };
+  pthread_t thread;
+  open_file("data");
+  CHECK(pthread_create(&thread, NULL, keep_appending, NULL) == 0);
+  for (int round = 0; round < kRounds; ++round) {
+    SUCCEEDS(append_in_order("o"));
+    SUCCEEDS(MPI_File_seek_shared(file, 0, MPI_SEEK_CUR));
+  }
+  may_stop = 1;
+  pthread_join(thread, NULL);
+  SUCCEEDS(MPI_File_close(&file));
+  int letters = appended + kRounds;
+  MPI_Allreduce(MPI_IN_PLACE, &letters, 1, MPI_INT, MPI_SUM, WORLD);
+  CHECK((int)strlen(text_of("data")) == letters);
+}
+
+static int write_in_form(int form, const char* text) {
+  MPI_Request request;
+  MPI_Status status;
+  if (form == 0) return MPI_File_write(file, text, 1, MPI_CHAR, &status);
+  if (form == 1) return MPI_File_write_all(file, text, 1, MPI_CHAR, &status);
+  if (form == 2) {
+    const int code = MPI_File_write_all_begin(file, text, 1, MPI_CHAR);
+    return code == MPI_SUCCESS ? MPI_File_write_all_end(file, text, &status) : code;
+  }
+  SUCCEEDS((form == 3 ? MPI_File_iwrite : MPI_File_iwrite_all)(file, text, 1, MPI_CHAR, &request));
+  return MPI_Wait(&request, &status);
+}
+
+static void a_retry_lands_where_the_failed_write_should_have(void) {
+  open_file("data");
+  view_every(size, rank);
+  for (int form = 0; form < 5; ++form) {
+    faults.is_full = 1;
+    CHECK_CLASS(MPI_ERR_NO_SPACE, write_in_form(form, "x"));
+    faults.is_full = 0;
+    SUCCEEDS(write_in_form(form, own_letter()));
+  }
+  /* Another rank's mistake fails the call too. */
+  CHECK_CLASS(MPI_ERR_COUNT,
+              MPI_File_write_all(file, "x", rank == 1 ? -1 : 1, MPI_CHAR, MPI_STATUS_IGNORE));
+  SUCCEEDS(write_in_form(1, own_letter()));
+  SUCCEEDS(MPI_File_close(&file));
+  CHECK(holds("data", "abcdabcdabcdabcdabcdabcd"));
+}
+
+static void a_retry_at_the_shared_pointer_does_too(void) {
+  MPI_Request request;
+  open_file("data");
+  faults.is_full = 1;
+  if (rank == 1) {
+    CHECK_CLASS(MPI_ERR_NO_SPACE, append("x"));
+    SUCCEEDS(MPI_File_iwrite_shared(file, "x", 1, MPI_CHAR, &request));
+    CHECK_CLASS(MPI_ERR_NO_SPACE, MPI_Wait(&request, MPI_STATUS_IGNORE));
+  }
+  CHECK_CLASS(MPI_ERR_NO_SPACE, append_in_order("x"));
+  faults.is_full = 0;
+  append_in_turn(0, 3);
+  SUCCEEDS(append_in_order(own_letter()));
+  SUCCEEDS(MPI_File_sync(file));
+  SUCCEEDS(MPI_File_close(&file));
+  CHECK(holds("data", "abcdabcd"));
+}
+
+/* The seek is to where the failed write has left the pointer. */
+static void a_failed_write_undoes_no_later_move(void) {
+  MPI_Request requests[2];
+  MPI_Offset position;
+  open_file("data");
+  faults.is_full = rank == 0;
+  if (rank == 0) {
+    SUCCEEDS(MPI_File_iwrite(file, "x", 1, MPI_CHAR, &requests[0]));
+    SUCCEEDS(MPI_File_seek(file, 1, MPI_SEEK_SET));
+    SUCCEEDS(MPI_File_iwrite_shared(file, "x", 1, MPI_CHAR, &requests[1]));
+  }
+  MPI_Barrier(WORLD);
+  append_in_turn(1, 1);
+  if (rank == 0) {
+    CHECK_CLASS(MPI_ERR_NO_SPACE, MPI_Wait(&requests[0], MPI_STATUS_IGNORE));
+    CHECK_CLASS(MPI_ERR_NO_SPACE, MPI_Wait(&requests[1], MPI_STATUS_IGNORE));
+    CHECK(MPI_File_get_position(file, &position) == MPI_SUCCESS && position == 1);
+    CHECK(MPI_File_get_position_shared(file, &position) == MPI_SUCCESS && position == 2);
+  }
+  SUCCEEDS(MPI_File_close(&file));
+}
+
+int main(int count, char** arguments) {
+  const char* chosen = start_case(count, arguments);
+  CASE(links_lead_to_one_shared_pointer);
+  CASE(a_removed_count_is_noticed);
+  CASE(a_lost_update_of_the_count_is_noticed);
+  CASE(no_other_user_can_open_a_hidden_file);
+  CASE(an_ordered_write_leaves_room_for_another_threads);
+  CASE(collective_moves_lose_no_other_threads_write);
+  CASE(a_retry_lands_where_the_failed_write_should_have);
+  CASE(a_retry_at_the_shared_pointer_does_too);
+  CASE(a_failed_write_undoes_no_later_move);
+  return 2;
+}

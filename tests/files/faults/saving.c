@@ -1,0 +1,120 @@
+/* What a call has confirmed is in the file, and nothing else has changed. */
+#include "fault_case.h"
+
+static void close_reports_a_failed_write_back(void) {
+  open_file("data");
+  SUCCEEDS(write_at(rank, own_letter()));
+  faults.failing_syncs = rank == 2;
+  CHECK_CLASS(MPI_ERR_IO, MPI_File_close(&file));
+  CHECK(file == MPI_FILE_NULL);
+}
+
+static void a_failed_write_back_is_not_forgotten(void) {
+  open_file("data");
+  SUCCEEDS(write_at(rank, own_letter()));
+  faults.failing_syncs = 1;
+  CHECK_CLASS(MPI_ERR_IO, MPI_File_sync(file));
+  CHECK_CLASS(MPI_ERR_IO, MPI_File_sync(file));
+  CHECK_CLASS(MPI_ERR_IO, MPI_File_close(&file));
+}
+
+static void sync_reports_an_aggregators_failure(void) {
+  for (int is_blocking = 0; is_blocking <= 1; ++is_blocking) {
+    MPI_Request request = MPI_REQUEST_NULL;
+    open_file("data");
+    view_every(size, rank);
+    SUCCEEDS(is_blocking ? MPI_File_write_all(file, "xyz", 3, MPI_CHAR, MPI_STATUS_IGNORE)
+                         : MPI_File_iwrite_all(file, "xyz", 3, MPI_CHAR, &request));
+    SUCCEEDS(MPI_Wait(&request, MPI_STATUS_IGNORE));
+    faults.failing_syncs = rank == 0;
+    CHECK_CLASS(MPI_ERR_IO, MPI_File_sync(file));
+    CHECK_CLASS(MPI_ERR_IO, MPI_File_sync(file));
+    MPI_File_close(&file);
+  }
+}
+
+static void sync_of_a_ranks_own_writes_waits_for_nobody(void) {
+  open_file("data");
+  view_every(size, rank);
+  SUCCEEDS(MPI_File_write_all(file, "xyz", 3, MPI_CHAR, MPI_STATUS_IGNORE));
+  SUCCEEDS(MPI_File_sync(file));
+  SUCCEEDS(write_at(0, own_letter()));
+  if (rank == 1) SUCCEEDS(MPI_File_sync(file));
+  MPI_Barrier(WORLD);
+  SUCCEEDS(MPI_File_close(&file));
+}
+
+static void write_into_the_gap(int descriptor) {
+  faults.before_write = NULL;
+  CHECK(pwrite(descriptor, "!", 1, 1) == 1);
+}
+
+static void no_hint_makes_a_write_touch_its_gaps(void) {
+  if (rank == 0) make_file("data", "...");
+  SUCCEEDS(try_to_open("data", MPI_MODE_RDWR, "romio_ds_write", "enable"));
+  view_every(2, 0);
+  faults.before_write = write_into_the_gap;
+  if (rank == 0) SUCCEEDS(write_at(0, "ab"));
+  SUCCEEDS(MPI_File_close(&file));
+  CHECK(holds("data", "a!b"));
+}
+
+enum { kBlock = 8192 };
+
+static void write_own_block(void) {
+  char block[kBlock + 1] = "";
+  memset(block, *own_letter(), kBlock);
+  SUCCEEDS(write_at(rank * kBlock, block));
+  SUCCEEDS(MPI_File_sync(file));
+}
+
+static void close_and_check_blocks(const char* name, off_t bytes) {
+  struct stat status;
+  SUCCEEDS(MPI_File_sync(file));
+  SUCCEEDS(MPI_File_close(&file));
+  CHECK(strspn(text_of(name) + rank * kBlock, own_letter()) == kBlock);
+  CHECK(stat(name, &status) == 0 && status.st_size == bytes);
+}
+
+/* Rank 0 is the one that preallocates, and it comes last. */
+static void preallocation_leaves_no_zeroes_in_a_cache(void) {
+  faults.has_no_fallocate = faults.caches = 1;
+  open_file("data");
+  SUCCEEDS(MPI_File_preallocate(file, size * kBlock));
+  if (rank != 0) write_own_block();
+  MPI_Barrier(WORLD);
+  if (rank == 0) write_own_block();
+  close_and_check_blocks("data", size * kBlock);
+}
+
+static void preallocation_trusts_no_old_size(void) {
+  faults.has_no_fallocate = faults.caches = 1;
+  open_file("data");
+  if (rank == 0) write_own_block();
+  MPI_Barrier(WORLD);
+  if (rank != 0) write_own_block();
+  SUCCEEDS(MPI_File_preallocate(file, (size + 1) * kBlock + 1));
+  close_and_check_blocks("data", (size + 1) * kBlock + 1);
+}
+
+static void preallocation_needs_no_right_to_read(void) {
+  faults.has_no_fallocate = 1;
+  SUCCEEDS(try_to_open("data", MPI_MODE_CREATE | MPI_MODE_WRONLY, NULL, NULL));
+  write_own_block();
+  SUCCEEDS(MPI_File_preallocate(file, 1 << 15 | 1 << 14));
+  SUCCEEDS(MPI_File_preallocate(file, 1));
+  close_and_check_blocks("data", 1 << 15 | 1 << 14);
+}
+
+int main(int count, char** arguments) {
+  const char* chosen = start_case(count, arguments);
+  CASE(close_reports_a_failed_write_back);
+  CASE(a_failed_write_back_is_not_forgotten);
+  CASE(sync_reports_an_aggregators_failure);
+  CASE(sync_of_a_ranks_own_writes_waits_for_nobody);
+  CASE(no_hint_makes_a_write_touch_its_gaps);
+  CASE(preallocation_leaves_no_zeroes_in_a_cache);
+  CASE(preallocation_trusts_no_old_size);
+  CASE(preallocation_needs_no_right_to_read);
+  return 2;
+}
