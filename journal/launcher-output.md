@@ -14,8 +14,8 @@ that is when its last words matter.
 3. One process for each `sluice run`, which is sent each rank's pipes over a socket. When it nears the
    hard limit on open files it forks a successor for the further ranks.
 
-Ranks also inherit the reading ends of their own pipes, so killing every Sluice process gives them no
-SIGPIPE.
+While its watchdog runs, a rank also holds reading ends of its own pipes, so killing every Sluice process gives it no
+SIGPIPE. It [used to hold them for good](bugs/ranks-left-after-kill-9.md).
 
 **Figures**, with both limits on open files at 1,024, on 32 cores that other work kept at a load of
 about 80: start, `MPI_Init`, a barrier, `MPI_Finalize` and exit took 2.0 s for 4,096 ranks as 1,000

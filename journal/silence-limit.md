@@ -32,6 +32,6 @@ holds a lock that the program's threads need before they can learn of a failure.
 each machine blames itself, so each left the line to the other. Machine 0 now waits up to 5 s for machine 1's
 verdict, and prints if that shows that machine 1 has not. The first attempt also printed when nothing came. That
 gave two lines when only machine 0 had been stopped, because a machine sends no verdict to a peer that it has
-given up. So the line is still lost if machine 1 is resumed more than 5 s after machine 0.
+given up. So when nothing comes, machine 0 [asks whether machine 1 is still there](bugs/resumed-job-fails-without-a-line.md).
 
 The cause had also been reported as printed twice. None of these runs did that.

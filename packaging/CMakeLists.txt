@@ -5,7 +5,10 @@ set(home lib/sluice)
 install(TARGETS sluice RUNTIME DESTINATION ${home}/bin)
 install(TARGETS mpich LIBRARY DESTINATION ${home}/lib)
 install(TARGETS path_check RUNTIME DESTINATION ${home}/libexec)
-set_target_properties(path_check PROPERTIES INSTALL_RPATH "$ORIGIN/../lib")
+# The same path serves in the build. Were it changed at installation, CMake would make room for that
+# with an empty element, which to the loader means the working directory.
+set_target_properties(path_check PROPERTIES INSTALL_RPATH "$ORIGIN/../lib"
+                                            BUILD_WITH_INSTALL_RPATH TRUE)
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/include DESTINATION ${home})
 
 # Relative, so that an installed tree can be moved.

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <sys/epoll.h>
 #include <sys/eventfd.h>
+#include <sys/wait.h>
 
 #include "agent/core_supply.h"
 #include "agent/crash_watch.h"
@@ -175,7 +176,7 @@ struct Agent::Parts {
            (all_have_called_init || board.pid.load() != 0);
   }
 
-  void on_rank_gone(RankId rank, int exit_code, std::string_view how) {
+  void on_rank_gone(RankId rank, int exit_code, std::string_view how, bool was_killed = false) {
     const Time now = os::now();
     segment.machine().has_news.store(true);  // its last words come first
     ranks.read_news(machine, now);
@@ -183,7 +184,7 @@ struct Agent::Parts {
     if (exit_code == 0 && is_in_init(rank)) {
       return machine.on_rank_exited(rank, 1, "ended during MPI_Init", now);
     }
-    machine.on_rank_exited(rank, exit_code, how, now);
+    machine.on_rank_exited(rank, exit_code, how, now, was_killed);
   }
 
   os::EventLoop& loop;
@@ -225,7 +226,8 @@ void Agent::on_rank_exited(RankId rank, int wait_status) {
   if (const auto crash = parts_->crashes.crash_below(rank)) {
     return parts_->on_rank_gone(rank, crash->exit_code, crash->how);
   }
-  parts_->on_rank_gone(rank, os::exit_code_of(wait_status), os::describe_exit(wait_status));
+  parts_->on_rank_gone(rank, os::exit_code_of(wait_status), os::describe_exit(wait_status),
+                       WIFSIGNALED(wait_status));
 }
 
 void Agent::on_rank_left(RankId rank) { parts_->on_rank_gone(rank, 0, "ended"); }

@@ -1,9 +1,36 @@
 #include "launch/ending.h"
 
+#include "launch/process/signals.h"
+#include "launch/report/report_file.h"
 #include "os/clock.h"
 #include "os/exit_status.h"
 
 namespace sluice::launch {
+
+bool do_last_errand(Ending& ending, std::function<void()> errand) {
+  constexpr Duration kLookEvery = std::chrono::milliseconds(20);
+  static Duration time_when_interrupted = std::chrono::seconds(5);
+  Errands work;
+  work.add(std::move(errand));
+  Time deadline = ending.interrupted ? os::now() + time_when_interrupted : kNever;
+  int signal = 0;
+  while (!work.are_done_within(kLookEvery)) {
+    if (const int interrupt = wait_for_interrupt({})) {
+      signal = interrupt;
+      deadline = os::now() +
+                 (std::exchange(ending.interrupted, true) ? Duration{} : time_when_interrupted);
+    }
+    if (os::now() < deadline) continue;
+    work.abandon();
+    time_when_interrupted = std::chrono::milliseconds(200);  // the next may well block too
+    if (ending.exit_code == 0) {
+      ending.exit_code = signal != 0 ? os::exit_code_for_signal(signal) : kExitFailure;
+      ending.cause = "sluice run was interrupted while it wrote the report";
+    }
+    return false;
+  }
+  return true;
+}
 
 void Countdown::kill_within(Duration grace) { kill_at_ = std::min(kill_at_, os::now() + grace); }
 
@@ -29,10 +56,21 @@ FinalReport::FinalReport(const RunOptions& options, NodeId self) : options_(opti
 }
 
 std::optional<std::string> FinalReport::write(const Report& report) const try {
-  if (is_ours(report.failure)) write_report(options_.report_path, report);
+  if (is_ours(report.failure)) write_report(options_.report_path, report_json(report));
   return std::nullopt;
 } catch (const LaunchError& error) {
   return error.what();
+}
+
+void FinalReport::write_at_the_end(const Report& report, Ending& ending, Console& console) const {
+  if (options_.report_path.empty()) return;
+  const auto trouble = std::make_shared<std::optional<std::string>>();
+  if (!do_last_errand(ending, [copy = *this, report, trouble] { *trouble = copy.write(report); })) {
+    console.say("the report could not be written before sluice run was interrupted");
+  } else if (*trouble) {
+    console.say(**trouble);
+    if (ending.exit_code == 0) ending = {kExitFailure, ending.interrupted, **trouble};
+  }
 }
 
 // The deputy leaves a file alone that has changed during the job. Machine 0 may only be cut off
@@ -40,12 +78,17 @@ std::optional<std::string> FinalReport::write(const Report& report) const try {
 bool FinalReport::is_ours(const std::optional<JobFailure>& failure) const {
   if (!change_before_job_.valid()) return self_ == 0 && !options_.report_path.empty();
   const std::filesystem::file_time_type before = change_before_job_.get();  // joins its thread
-  return failure && announcer_of(*failure, options_.job.shape) == self_ &&
-         !is_stream(options_.report_path) && last_change() == before;
+  if (!failure || announcer_of(*failure, options_.job.shape) != self_ ||
+      is_stream(options_.report_path)) {
+    return false;
+  }
+  // Our first look may have seen a cached trace of the file that machine 0 had removed.
+  const std::filesystem::file_time_type now = last_change();
+  return now == before || now == std::filesystem::file_time_type::min();
 }
 
 std::filesystem::file_time_type FinalReport::last_change() const {
-  std::error_code missing;  // then the answer is always the same
+  std::error_code missing;  // then the answer is the earliest time
   return std::filesystem::last_write_time(options_.report_path, missing);
 }
 

@@ -8,10 +8,12 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <future>
 #include <optional>
 
 #include "base/function_ref.h"
+#include "launch/output/console.h"
 #include "launch/report/report.h"
 #include "launch/run_options.h"
 
@@ -26,7 +28,16 @@ inline constexpr Duration kFarewellLimit = std::chrono::seconds(1);
 struct Ending {
   int exit_code = 0;
   bool interrupted = false;  // the user is waiting, so we do not wait long for a slow reader
+  std::string cause;         // for the report, if the exit code has changed since that was made
 };
+
+inline constexpr const char* kOutputWasLost = "some of the ranks' output was lost";
+
+// Does work that may block for ever, such as writing the report, when no loop reads our signals any
+// more. Once the user has interrupted us it gets a few seconds, and none after a further interrupt.
+// Returns false if it was abandoned, and then marks the ending as a failure. So the work must own
+// all that it uses, or use only what lives until _exit.
+bool do_last_errand(Ending& ending, std::function<void()> errand);
 
 // The timetable of a job that must end although its processes may not want to. They first get a
 // grace period, and are then killed. The supervisor leaves kFarewellLimit after that, even if the
@@ -63,6 +74,8 @@ class FinalReport {
   // Returns a line for the user if the file could not be written. This may wait for a file server,
   // and may be called on any thread.
   std::optional<std::string> write(const Report& report) const;
+  // The same as a last errand. Trouble is told to the user, and changes the ending.
+  void write_at_the_end(const Report& report, Ending& ending, Console& console) const;
 
  private:
   bool is_ours(const std::optional<JobFailure>& failure) const;

@@ -1,5 +1,6 @@
 #include "launch/run.h"
 
+#include <fmt/format.h>
 #include <sodium.h>
 
 #include <csignal>
@@ -10,40 +11,43 @@
 #include "launch/net/sockets.h"
 #include "launch/node/node_supervisor.h"
 #include "launch/process/file_limit.h"
+#include "launch/report/report_delivery.h"
+#include "launch/report/report_file.h"
 #include "os/host_name.h"
 
 namespace sluice::launch {
 namespace {
 
-bool is_machine_zero(const RunOptions& options) { return !options.join || options.join->self == 0; }
+// Not even one rank can start with fewer.
+constexpr std::size_t kLeastFileLimit = 17;
 
-void prepare_process() {
-  // Were a standard stream closed, a socket of ours would take its number.
-  for (int fd = 0; fd <= STDERR_FILENO; ++fd) {
-    if (fcntl(fd, F_GETFD) < 0) os::checked(open("/dev/null", O_RDWR), "opening /dev/null");
-  }
-  std::signal(SIGINT, SIG_DFL);  // a shell ignores it for background commands
-  disregard_user_signals();
-  raise_file_limit();
-  start_libsodium();
-}
+bool is_machine_zero(const RunOptions& options) { return !options.join || options.join->self == 0; }
 
 [[noreturn]] void run_with_console(const RunOptions& options, const std::vector<Program>& programs,
                                    const std::function<Ending(const Launch&)>& run) {
+  const ReportDelivery report(is_machine_zero(options) ? options.report_path : "");
+  RunOptions for_job = options;
+  if (is_machine_zero(options)) for_job.report_path = report.path_for_job();
   hold_signals();
-  Console console;
-  Ending ending{kExitFailure};
+  Console console(options.is_below_srun);
+  Ending ending;
   try {
-    ending = run({options, programs, console});
+    ending = run({for_job, programs, console});
   } catch (const std::exception& error) {
-    console.say(error.what());
+    ending = {.exit_code = kExitFailure, .cause = error.what()};
+    console.say(ending.cause);
   }
   const bool output_is_whole = console.finish(ending.interrupted);
-  if (output_is_whole || ending.exit_code != 0) _exit(ending.exit_code);
-  if (is_machine_zero(options) && !options.report_path.empty()) {
-    mark_report_as_failed(options.report_path, "some of the ranks' output was lost");
+  ending.interrupted |= console.was_interrupted();
+  if (!output_is_whole && ending.exit_code == 0) {
+    ending.exit_code = kExitFailure;
+    ending.cause = kOutputWasLost;
   }
-  _exit(kExitFailure);
+  report.finish(ending, console);
+  if (ending.exit_code == 0 && options.is_below_srun) {
+    do_last_errand(ending, [&console] { console.say_goodbye_to_srun(); });
+  }
+  _exit(ending.exit_code);
 }
 
 [[noreturn]] void run_this_machine(const RunOptions& options, const std::vector<Program>& programs,
@@ -64,8 +68,23 @@ void prepare_process() {
 
 }  // namespace
 
+void prepare_process() {
+  // Were a standard stream closed, a socket of ours would take its number.
+  for (int fd = 0; fd <= STDERR_FILENO; ++fd) {
+    if (fcntl(fd, F_GETFD) < 0) os::checked(open("/dev/null", O_RDWR), "opening /dev/null");
+  }
+  std::signal(SIGINT, SIG_DFL);  // a shell ignores it for background commands
+  disregard_user_signals();
+  if (const std::size_t limit = raise_file_limit(); limit < kLeastFileLimit) {
+    throw LaunchError(
+        fmt::format("`ulimit -n` allows {} open files, and sluice run needs at least {}; raise it",
+                    limit, kLeastFileLimit));
+  }
+  start_libsodium();
+}
+
 void check_report_and_metrics(const RunOptions& options) {
-  if (!options.report_path.empty()) check_report_path(options.report_path);
+  if (!options.report_path.empty()) claim_report_path(options.report_path, options.job);
   if (options.metrics) listen_for_metrics(*options.metrics);  // only to try
 }
 
@@ -80,8 +99,8 @@ AgentSetup only_machine(const RunOptions& options) {
 
 void run_job(const RunOptions& options) {
   prepare_process();
-  const std::vector<Program> programs = find_programs(options);
   if (is_machine_zero(options)) check_report_and_metrics(options);
+  const std::vector<Program> programs = find_programs(options);
 
   if (options.local_nodes) run_with_console(options, programs, run_local_nodes);
   os::EventLoop loop;

@@ -74,7 +74,8 @@ struct RunOptions {
   std::string report_path;               // empty for none
   std::string interface;                 // for the links; empty for the one that reaches machine 0
   Duration grace = std::chrono::seconds(10);
-  bool local_nodes = false;  // every machine of the job is a process here
+  bool local_nodes = false;    // every machine of the job is a process here
+  bool is_below_srun = false;  // that of a `sluice run` which has spread itself over an allocation
   std::optional<JoinOptions> join;
   std::optional<HostAndPort> metrics;
   OnDeadlock on_deadlock = OnDeadlock::kWarn;

@@ -52,6 +52,7 @@ ProcessState state_of(pid_t process) {
     if (line.starts_with("SigCgt:") || line.starts_with("SigBlk:")) {
       const std::uint64_t signals = std::strtoull(line.c_str() + line.find('\t'), nullptr, 16);
       state.expects_sigterm |= (signals >> (SIGTERM - 1) & 1) != 0;
+      if (line.starts_with("SigCgt:")) state.caught_signals = signals;
     }
     if (line == "CoreDumping:\t1") state.life = Life::kDumpingCore;
     // A first thread that has exited is a zombie too, while the others run on.

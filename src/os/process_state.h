@@ -16,6 +16,9 @@ struct ProcessState {
   Life life = Life::kEnded;
   bool expects_sigterm = false;  // it has a handler, or blocks the signal in order to wait for it
   pid_t parent = 0;              // 0 once the process has been collected
+  std::uint64_t caught_signals = 0;
+
+  bool catches(int signal) const { return (caught_signals >> (signal - 1) & 1) != 0; }
 };
 ProcessState state_of(pid_t process);
 

@@ -5,6 +5,7 @@
 
 #include "os/clock.h"
 #include "os/fatal_line.h"
+#include "os/process_state.h"
 #include "protocol/common/liveness.h"
 #include "rank/library_thread.h"
 
@@ -26,12 +27,19 @@ bool can_print_at_once() {
   return poll(&error, 1, 0) > 0;
 }
 
+bool is_ancestor(pid_t process) {
+  pid_t ancestor = getppid();
+  while (ancestor > 1 && ancestor != process) ancestor = os::state_of(ancestor).parent;
+  return process != 0 && ancestor == process;
+}
+
 }  // namespace
 
 Watchdog::Watchdog(const Attachment& attachment, Engine& engine)
     : attachment_(attachment),
       engine_(engine),
       agent_is_parent_(getppid() == attachment.facts().agent_pid),
+      agent_is_ancestor_(is_ancestor(attachment.facts().agent_pid)),
       thread_(start_library_thread("sluice-watchdog", {}, attachment.facts().bound_to,
                                    [this] { run(); })) {
   has_started_.wait(false);  // it must have its descriptors before the program can close them
@@ -138,7 +146,7 @@ Watchdog::Loss Watchdog::look_at_agent(Time now) {
     const AgentLine::State state = line->state();
     if (state == AgentLine::State::kFinished) return Loss::kNone;
     if (state == AgentLine::State::kBroken && !facts.agent_is_supervised) return Loss::kDied;
-  } else if (agent_is_parent_ && getppid() != facts.agent_pid) {
+  } else if (has_agent_died(now)) {
     return Loss::kDied;
   }
 
@@ -149,6 +157,15 @@ Watchdog::Loss Watchdog::look_at_agent(Time now) {
         std::max(now + (line ? kOtherMachinesHeadStart : Duration{}), awake_since_ + kTimeToWake);
   }
   return now >= silence_counts_at_ ? Loss::kFellSilent : Loss::kNone;
+}
+
+// Below a wrapper our parent stays the same, so there we must ask the kernel.
+bool Watchdog::has_agent_died(Time now) const {
+  const pid_t agent = attachment_.facts().agent_pid;
+  if (agent_is_parent_) return getppid() != agent;
+  const bool is_late = now - attachment_.agent().heartbeat.load() > 2 * kHeartbeatInterval;
+  return agent_is_ancestor_ && is_late &&
+         os::state_of(agent).life == os::ProcessState::Life::kEnded;
 }
 
 bool Watchdog::announce(const std::string& cause) const {

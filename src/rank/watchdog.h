@@ -15,6 +15,7 @@
 
 #include <thread>
 
+#include "os/output_pipes.h"
 #include "rank/engine.h"
 
 namespace sluice {
@@ -37,11 +38,14 @@ class Watchdog {
   void tick(Time now);
   void watch_agent(Time now);
   Loss look_at_agent(Time now);
+  bool has_agent_died(Time now) const;
   bool announce(const std::string& cause) const;
 
   const Attachment& attachment_;
   Engine& engine_;
   bool agent_is_parent_;
+  bool agent_is_ancestor_;  // so its process id means the same to us
+  std::array<os::KeptDescriptor, 2> output_pipes_ = os::hold_output_pipes();
   unsigned ticks_ = 0;
   Time last_look_{};
   Time awake_since_{};

@@ -20,5 +20,5 @@ if(SLUICE_SANITIZE)
   # Thousands of sanitized processes do not fit in memory, and others' faults are not ours.
   set_tests_properties(launch.scale launch.system_library launch.slurm
                        launch.slurm_silence launch.slurm_start
-                       launch.slurm_pmix PROPERTIES DISABLED TRUE)
+                       launch.slurm_allocation launch.slurm_pmix PROPERTIES DISABLED TRUE)
 endif()

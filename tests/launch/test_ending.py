@@ -5,7 +5,7 @@ import signal
 import time
 
 from harness import FATAL, LaunchTest, subject, wait_until
-from job_test import SLUICE
+from job_test import SANITIZED, SLUICE
 
 
 class ExitCodes(LaunchTest):
@@ -16,6 +16,13 @@ class ExitCodes(LaunchTest):
     def test_a_code_returned_after_finalize(self):
         for runs in self.each_form(4, subject(), "return", 5):
             self.assertEqual([run.code for run in runs], [5] * len(runs))
+
+    def test_no_code_returned_after_finalize_ends_a_rank_that_is_still_saving(self):
+        script = f"{subject()} sum; [ $PMI_RANK = 2 ] && exit 255; sleep 1; echo saved"
+        for library in ("sluice",) if SANITIZED else ("sluice", "system"):
+            for runs in self.each_form(3, "--grace", 0, "--library", library, "sh", "-c", script):
+                self.assertEqual([(run.code, run.err) for run in runs], [(255, "")] * len(runs))
+                self.assertEqual(sum(len(run.lines("saved")) for run in runs), 2)
 
     def test_abort_gives_its_code(self):
         for runs in self.each_form(6, subject(), "abort", 42):
@@ -86,6 +93,25 @@ class Grace(LaunchTest):
                 os.kill(pid, signal_number)
         wait_until(lambda: not self.processes(), "the ranks to end")
         self.assertEqual(self.survivors(), [0, 1, 2, 3])
+
+    def test_a_wrapped_rank_ends_with_its_launcher_whatever_the_silence_limit(self):
+        run = self.start("-n", 2, "--silence-limit", "off", "sh", "-c",
+                         f"{subject()} until never; exit $?")
+        run.wait_ready(2)
+        os.kill(run.pid, signal.SIGKILL)
+        wait_until(lambda: not self.processes(), "the ranks to end")
+        self.assertIn("the agent of machine 0 has died", run.err)
+
+    def test_a_rank_that_prints_after_finalize_is_not_left_blocked(self):
+        script = f"{subject()} sum; echo finalized; until [ -e go ]; do sleep 0.05; done; seq 99999"
+        run = self.start("-n", 2, "sh", "-c", script)
+        wait_until(lambda: len(run.lines("finalized")) == 2, "the ranks")
+        ours = [pid for pid, name in self.processes().items() if name.startswith("sluice")]
+        for signal_number in (signal.SIGSTOP, signal.SIGKILL):
+            for pid in ours:
+                os.kill(pid, signal_number)
+        (self.directory / "go").touch()
+        wait_until(lambda: not self.processes(), "the ranks to end")
 
     def test_losing_the_output_process_ends_the_job(self):
         run, _ = self.start_survivors()

@@ -30,6 +30,13 @@ class Output(LaunchTest):
         counts = [list(collections.Counter(line.split()).values()) for line in lines]
         self.assertEqual(counts, [[20000]] * 120)
 
+    def test_too_few_open_files_are_named(self):
+        run = self.start_command("prlimit", "--nofile=14", SLUICE, "run", "-n", 1, "true")
+        wait_until(lambda: run.process.poll() is not None or len(self.processes()) > 20, "its end")
+        if run.process.poll() is None:
+            os.killpg(run.pid, signal.SIGKILL)  # it would fork until the host is full
+        self.assert_refused(run, "ulimit -n")
+
     def test_a_last_line_without_an_end_is_kept_and_kept_apart(self):
         one, three = (self.start("-n", ranks, "printf", "end") for ranks in (1, 3))
         self.assert_succeeds(one, three)

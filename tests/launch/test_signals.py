@@ -33,6 +33,33 @@ class Signals(hosted.Hosted, hydra.HydraTest):
                     os.kill(run.pid, number)
                 self.assert_checkpoints(runs, number)
 
+    def test_a_user_signal_before_init_is_kept_for_the_program_and_spares_its_wrapper(self):
+        script = ("trap 'echo cleaned' EXIT; echo waiting; until [ -e go ]; do sleep 0.05; done; "
+                  f"{subject()} checkpoint; exit $?")
+        runs = [self.start("-n", 6, shell, "-c", script) for shell in ("sh", "bash")]
+        for run in runs:
+            wait_until(lambda: len(run.lines("waiting")) == 6, "the wrappers")
+            os.kill(run.pid, signal.SIGUSR1)
+        (self.directory / "go").touch()
+        for run in runs:
+            self.assert_checkpoints([run], signal.SIGUSR1)
+
+    def test_a_user_signal_reaches_a_script_that_asks_for_it(self):
+        script = "trap 'echo told; exit' USR2; echo waiting; while :; do sleep 0.05; done"
+        run = self.start("-n", 2, "sh", "-c", script)
+        wait_until(lambda: len(run.lines("waiting")) == 2, "the scripts")
+        os.kill(run.pid, signal.SIGUSR2)
+        self.assertEqual((run.code, run.lines("told")), (0, ["told"] * 2))
+
+    def test_a_user_signal_spares_a_wrapper_whose_program_has_exited(self):
+        script = f"{subject()} sum; echo over; until [ -e go ]; do sleep 0.05; done"
+        run = self.start("-n", 2, "sh", "-c", script)
+        wait_until(lambda: len(run.lines("over")) == 2, "the programs to end")
+        os.kill(run.pid, signal.SIGUSR1)
+        time.sleep(0.5)
+        (self.directory / "go").touch()
+        self.assert_sums([run], 2)
+
     def test_a_user_signal_to_every_process(self):
         for runs in self.each_ready_form(subject(), "checkpoint"):
             for run in runs:

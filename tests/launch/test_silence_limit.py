@@ -56,6 +56,19 @@ class SilenceLimit(hosted.Hosted, hydra.HydraTest):
                 self.assert_fatal(run, f"machine {machines[0]} ")
         wait_until(lambda: not self.processes(), "the jobs to end")
 
+    def test_so_does_one_whose_second_machine_stays_suspended(self):
+        run = self.job("ab", "until", "stop")
+        run.wait_ready(2)
+        first, second = ([pid for pid, name in self.processes().items()
+                          if name in ("subject", "sluice-agent")
+                          and processes.environment(pid)["PMI_RANK"] == rank] for rank in "01")
+        processes.send_signal(second, signal.SIGSTOP)
+        self.pause(first)
+        wait_until(lambda: not any(map(processes.is_alive, first)), "machine 0 to end")
+        processes.send_signal(second, signal.SIGCONT)
+        self.assert_fatal(run, "machine 0 ")
+        wait_until(lambda: not self.processes(), "the job to end")
+
     def test_a_higher_limit_makes_every_kind_of_stop_a_delay(self):
         under_hydra = self.job("aabb", "until", "stop", SLUICE_SILENCE_LIMIT="1m")
         jobs, stopped = [[under_hydra]], [under_hydra.wait_ready(4)[1][0], self.agents()[2]]

@@ -31,6 +31,15 @@ class StoppedBeforeInit(LaunchTest):
 
 
 class StoppedAgent(LaunchTest):
+    def test_the_launcher_notices_where_no_other_machine_can(self):
+        runs = [self.start("-n", 2, "--local-nodes", nodes, "--grace", 1, subject(), "until", "x")
+                for nodes in (1, 2)]
+        for run in runs:
+            for _, agent in run.wait_ready(2).values():
+                os.kill(agent, signal.SIGSTOP)
+        for run in runs:
+            self.assert_fatal(run, "the agent of machine ", "has been stopped", code=1)
+
     def test_one_line_says_what_and_when_though_the_agent_comes_back(self):
         run = self.start("-n", 3, subject(), "until", "never")
         run.wait_ready(3)

@@ -48,6 +48,16 @@ class Installed(Scratch):
         self.assertEqual(Path(library).resolve().parent, self.prefix / "lib/sluice/lib")
         self.assertIn("2 ranks on Sluice", run(self.prefix / "bin/mpiexec.sluice", "-n", 2, program))
 
+    def test_nothing_looks_for_libraries_in_the_working_directory(self):
+        """An empty or relative element of a RUNPATH would."""
+        for folder in (BUILD / "bin", BUILD / "lib", BUILD / "libexec", self.prefix):
+            for file in folder.rglob("*"):
+                if not file.is_file() or not file.read_bytes().startswith(b"\x7fELF"):
+                    continue
+                for paths in re.findall(r"PATH\).*\[(.*)\]", run("readelf", "-d", file)):
+                    for path in paths.split(":"):
+                        self.assertRegex(path, r"^(/|\$ORIGIN)", file)
+
     def test_programs_built_for_mpich(self):
         self.assert_runs_mpichs_programs(self.prefix)
 

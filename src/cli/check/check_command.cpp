@@ -54,6 +54,7 @@ RunRequest job_of_two_ranks(const std::vector<std::string>& arguments, bool join
     words.insert(words.end(), {"--local-nodes", "2"});
   }
   const auto home = std::filesystem::path(own_library_directory()).parent_path();
+  words.insert(words.end(), {"--report", "/dev/null"});  // leave a job's SLUICE_REPORT alone
   words.insert(words.end(), {"-n", "2", "--library", "sluice", home / "libexec/path_check"});
   return request;
 }

@@ -341,9 +341,11 @@ std::optional<RunOptions> parse_run_command(const RunRequest& request) {
   std::vector<AppContext> applications = request.applications;
   if (applications.empty()) applications = read_programs(app, {program, arguments.end()}, values);
   RunOptions options = read_options(values, std::move(applications), secret);
+  options.is_below_srun = take_srun_mark_from_environment();
   const int machines = machines_for(options.job.shape.ranks, available, request);
   if (!nodes && machines > 1) {
-    spread_over_slurm_allocation(machines, hide_colons_from_srun(request.as_typed), secret);
+    spread_over_slurm_allocation(options, machines, hide_colons_from_srun(request.as_typed),
+                                 secret);
   }
   return options;
 }

@@ -3,13 +3,11 @@
 #include <fmt/format.h>
 #include <unistd.h>
 
-#include <cstring>
-#include <filesystem>
 #include <memory>
 
+#include "launch/allocation/allocation.h"
 #include "launch/net/keys.h"
 #include "launch/run_options.h"
-#include "os/argument_list.h"
 #include "pmi/client.h"
 
 namespace sluice::cli {
@@ -76,28 +74,20 @@ int nodes_to_spread_over() {
   return is_in_step() ? 1 : number_in("SLURM_JOB_NUM_NODES").value_or(1);
 }
 
-void spread_over_slurm_allocation(int nodes, const std::vector<std::string>& arguments,
+void spread_over_slurm_allocation(const launch::RunOptions& options, int nodes,
+                                  const std::vector<std::string>& arguments,
                                   const std::string& secret) {
-  std::vector<std::string> command{"srun",
-                                   fmt::format("--nodes={}", nodes),
-                                   fmt::format("--ntasks={}", nodes),
-                                   "--ntasks-per-node=1",
-                                   "--whole",
-                                   "--mpi=none",
-
-                                   "--export=ALL",
-                                   "--input=0",
-                                   "--kill-on-bad-exit=0",
-                                   std::filesystem::read_symlink("/proc/self/exe")};
-  command.insert(command.end(), arguments.begin(), arguments.end());
   setenv("SLUICE_SECRET", (secret.empty() ? launch::random_text() : secret).c_str(), 1);
   // These were meant for one rank, and this task holds them all.
   unsetenv("SRUN_CPUS_PER_TASK");
   unsetenv("SLURM_CPU_BIND");
-  execvp("srun", os::pointers_to(command).data());
-  throw launch::LaunchError(fmt::format(
-      "cannot run srun to reach the allocation's {} nodes: {}; give --local-nodes 1 to stay here",
-      nodes, std::strerror(errno)));
+  launch::run_in_allocation(options, nodes, arguments);
+}
+
+bool take_srun_mark_from_environment() {
+  const bool is_marked = std::getenv(launch::kBelowSrunVariable) != nullptr;
+  unsetenv(launch::kBelowSrunVariable);
+  return is_marked;
 }
 
 }  // namespace sluice::cli

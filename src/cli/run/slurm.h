@@ -5,6 +5,8 @@
 #include <string>
 #include <vector>
 
+#include "launch/run_options.h"
+
 namespace sluice::cli {
 
 // What --nodes, --node-id and --join would say.
@@ -20,9 +22,13 @@ std::optional<SlurmPlace> place_in_slurm_step();
 // In a batch script or salloc's shell, how many nodes the allocation has. Anywhere else, 1.
 int nodes_to_spread_over();
 
-// Becomes an srun that runs `sluice` with these arguments on each of so many nodes.
-[[noreturn]] void spread_over_slurm_allocation(int nodes, const std::vector<std::string>& arguments,
+// Has srun run `sluice` with these arguments on each of so many nodes, and ends with that job.
+[[noreturn]] void spread_over_slurm_allocation(const launch::RunOptions& options, int nodes,
+                                               const std::vector<std::string>& arguments,
                                                const std::string& secret);
+
+// Whether this is one of the processes that were started in that way. The ranks must not think so.
+bool take_srun_mark_from_environment();
 
 // "gpu[03-07,9],cpu1" begins with "gpu03".
 std::string first_host_in(std::string_view list);

@@ -1,7 +1,11 @@
 #include "launch/hosted/hosted_supervisor.h"
 
+#include <poll.h>
+#include <sys/socket.h>
+
 #include <cstdio>
 
+#include "launch/net/sockets.h"
 #include "os/clock.h"
 #include "os/fatal_line.h"
 #include "protocol/common/liveness.h"
@@ -16,6 +20,21 @@ constexpr Duration kDeputyTimeout = std::chrono::seconds(5);
 constexpr Duration kWritersHeadStart = std::chrono::seconds(2);
 constexpr Duration kLongestPause = std::chrono::milliseconds(10);  // between turns of the agent
 
+// The kernel still takes calls for a suspended agent, and refuses them for one that has left. When
+// in doubt we say no, since two lines are better than none.
+bool has_left(const os::SocketAddress& agent) try {
+  constexpr int kTimeoutMs = 500;
+  const os::FileDescriptor call = start_connecting(agent);
+  pollfd answer{.fd = call.get(), .events = POLLOUT};
+  poll(&answer, 1, kTimeoutMs);
+  int error = 0;
+  socklen_t length = sizeof error;
+  getsockopt(call.get(), SOL_SOCKET, SO_ERROR, &error, &length);
+  return error == ECONNREFUSED;
+} catch (const std::system_error& error) {
+  return error.code().value() == ECONNREFUSED;
+}
+
 AgentSetup for_hosting(AgentSetup setup) {
   setup.is_supervised = setup.job.shape.nodes > 1;  // by the other machines
   setup.owner_fails_ranks = true;
@@ -28,6 +47,7 @@ HostedSupervisor::HostedSupervisor(const RunOptions& options, AgentSetup setup, 
                                    os::EventLoop& loop)
     : options_(options),
       self_(setup.self),
+      deputys_address_(setup.addresses.size() > 1 ? setup.addresses[1] : os::SocketAddress{}),
       final_report_(options, self_),
       ranks_(ranks),
       loop_(loop),
@@ -78,7 +98,7 @@ void HostedSupervisor::notice_failure() {
 // All machines share one standard error, so only one speaks. If machine 0 blames itself, that is
 // normally machine 1. But when the whole job has been suspended, every machine blames itself. So
 // machine 0 waits to hear what machine 1 thinks, and until then there is no answer. A machine 1
-// that has given us up sends nothing, and has spoken.
+// that says nothing has either given us up, spoken and left, or is still suspended.
 std::optional<bool> HostedSupervisor::is_announcer(const JobFailure& failure) {
   const NodeId announcer = announcer_of(failure, options_.job.shape);
   if (self_ != 0 || announcer == 0 || failure.declared_by != 0) return announcer == self_;
@@ -86,7 +106,8 @@ std::optional<bool> HostedSupervisor::is_announcer(const JobFailure& failure) {
     return announcer_of(*deputys, options_.job.shape) == 0;
   }
   deputy_heard_by_ = std::min(deputy_heard_by_, os::now() + kDeputyTimeout);
-  return os::now() >= deputy_heard_by_ ? std::optional(false) : std::nullopt;
+  if (os::now() < deputy_heard_by_) return std::nullopt;
+  return !has_left(deputys_address_);
 }
 
 bool HostedSupervisor::is_over() {

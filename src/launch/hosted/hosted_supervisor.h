@@ -36,6 +36,7 @@ class HostedSupervisor {
 
   const RunOptions& options_;
   const NodeId self_;
+  const os::SocketAddress deputys_address_;
   const FinalReport final_report_;
   RankLines& ranks_;
   os::EventLoop& loop_;

@@ -64,6 +64,10 @@ bool LocalBoard::launcher_is_alive() const {
   return notices_[0].alarm.exit_code != 0 || poll(&alarm, 1, 0) == 0;
 }
 
+void LocalBoard::post_ending_cause(const std::string& cause) {
+  if (!notices_[0].has_ending.exchange(true)) notices_[0].ending = Note::of({.cause = cause});
+}
+
 void LocalBoard::post_failure(const JobFailure& failure) {
   static_assert(sizeof(Note) <= PIPE_BUF, "agents' notes must not mix");
   const Note note = Note::of(failure);

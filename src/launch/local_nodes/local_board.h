@@ -59,6 +59,8 @@ class LocalBoard {
   void watch_failures(os::EventLoop& loop, Handler handler);
   void raise_alarm(const JobFailure& why);  // once at most
   bool has_ended(NodeId node) const { return ended_[node]; }
+  // Once the agents are gone. Empty unless one has failed after the job was over.
+  std::string ending_cause() const { return notices_[0].ending.cause; }
 
   // For an agent.
   bool wait_for_start();  // false if the launcher died first
@@ -66,6 +68,7 @@ class LocalBoard {
   void watch_alarm(os::EventLoop& loop, Handler handler);
   bool launcher_is_alive() const;
   void post_failure(const JobFailure& failure);
+  void post_ending_cause(const std::string& cause);      // the first one stands
   void mark_ended(NodeId self) { ended_[self] = true; }  // in good order
 
  private:
@@ -79,6 +82,8 @@ class LocalBoard {
   struct Notices {
     std::atomic<bool> started = false;
     Note alarm;
+    std::atomic<bool> has_ending = false;
+    Note ending;
   };
 
   JobKey key_;

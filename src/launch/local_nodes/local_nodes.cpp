@@ -17,6 +17,7 @@ namespace {
 
 // An agent that is still there this long after its ranks were due to be killed is stuck or stopped.
 constexpr Duration kAgentEndLimit = kFarewellLimit + std::chrono::seconds(1);
+constexpr Duration kOtherMachinesHeadStart = std::chrono::seconds(5);
 
 Ending serve_as_agent(const Launch& launch, LocalBoard& board, NodeId self,
                       os::FileDescriptor listener) {
@@ -38,7 +39,7 @@ Ending serve_as_agent(const Launch& launch, LocalBoard& board, NodeId self,
                              .host_names = std::vector(job.shape.nodes, os::host_name()),
                              .nodes_on_host = job.shape.nodes,
                              .grace = launch.options.grace,
-                             .is_supervised = job.shape.nodes > 1,
+                             .is_supervised = true,
                              .start_timeout = launch.options.start_timeout()},
                             loop, on_failure);
   board.watch_alarm(loop,
@@ -47,7 +48,8 @@ Ending serve_as_agent(const Launch& launch, LocalBoard& board, NodeId self,
       status_service && self == 0 && !launch.options.report_path.empty()) {
     status_service->pass_figures_to(std::bind_front(&LastFigures::store, &board.last_figures()));
   }
-  const Ending ending = supervisor.run();
+  Ending ending = supervisor.run();
+  if (!ending.cause.empty()) board.post_ending_cause(ending.cause);
   board.mark_ended(self);  // before any wait for a core dump, which the launcher may take over
   return ending;
 }
@@ -77,13 +79,22 @@ class LocalLauncher {
   Ending run() {
     start_agents();
     os::EventLoop loop;
-    const SignalWatch signals(
+    SignalWatch signals(
         loop,
         {.on_interrupt = [this](int signal) { on_interrupt(signal); },
          .on_child_exited = [this](pid_t child, int status) { on_child_exited(child, status); },
+         .on_child_stopped_or_continued =
+             [this](pid_t child, bool is_stopped) {
+               on_child_stopped_or_continued(child, is_stopped);
+             },
          .on_user_signal = [this](int signal) { pass_on(signal); }});
     board_.watch_failures(loop, [this](const JobFailure& failure) { on_failure(failure); });
-    while (is_waiting() && os::now() < countdown_.deadline()) loop.run_once(countdown_.deadline());
+    while (is_waiting() && os::now() < countdown_.deadline()) {
+      loop.run_once(std::min(countdown_.deadline(), first_stop_limit()));
+      const Time now = os::now();
+      signals.poll();  // we may have been paused ourselves while an agent was continued
+      give_up_stopped_agents(now);
+    }
     loop.run_once(Time{});  // a failure posted just before the last exit
     descendants_.kill_all();
     return conclude();
@@ -111,6 +122,7 @@ class LocalLauncher {
 
   void on_child_exited(pid_t child, int wait_status) {
     if (const auto agent = agents_.extract(child)) {
+      stopped_.erase(child);
       if (!board_.has_ended(agent.mapped())) {
         raise_alarm(fmt::format("the agent of machine {} {}", agent.mapped(),
                                 os::describe_exit(wait_status)));
@@ -120,6 +132,32 @@ class LocalLauncher {
     } else if (child == launch_.console.forwarder()) {
       raise_alarm(forwarder_death_cause(wait_status));
     }
+  }
+
+  // Other machines notice a stopped agent first. But there may be none, or none that still runs.
+  void on_child_stopped_or_continued(pid_t child, bool is_stopped) {
+    stopped_.erase(child);
+    if (!is_stopped || !agents_.contains(child)) return;
+    stopped_[child] =
+        os::now() + launch_.options.job.silence_limit.with_slack() + kOtherMachinesHeadStart;
+  }
+
+  Time first_stop_limit() const {
+    Time first = kNever;
+    for (const auto& [agent, limit] : stopped_) first = std::min(first, limit);
+    return first;
+  }
+
+  void give_up_stopped_agents(Time now) {
+    std::erase_if(stopped_, [&](const auto& entry) {
+      const auto& [agent, limit] = entry;
+      if (limit > now) return false;
+      if (failure_) return true;  // the countdown has begun
+      raise_alarm(fmt::format("the agent of machine {} has been stopped for more than {}",
+                              agents_.at(agent), launch_.options.job.silence_limit.text()));
+      kill(agent, SIGKILL);
+      return true;
+    });
   }
 
   // The agents would notice a dead one only by its silence, ten seconds later.
@@ -159,21 +197,21 @@ class LocalLauncher {
       on_failure(
           {0, os::exit_code_for_signal(interrupted_by_), interruption_cause(interrupted_by_)});
     }
-    const int exit_code = failure_ ? shell_exit_code(failure_->exit_code) : exit_code_;
-    if (!board_.has_ended(0)) write_report_for_machine_zero(exit_code);
-    return {exit_code, interrupted_by_ != 0 && failure_};
+    Ending ending{exit_code_, false, board_.ending_cause()};
+    if (failure_)
+      ending = {shell_exit_code(failure_->exit_code), interrupted_by_ != 0, failure_->cause};
+    if (!board_.has_ended(0)) write_report_for_machine_zero(ending);
+    return ending;
   }
 
-  void write_report_for_machine_zero(int exit_code) {
+  void write_report_for_machine_zero(Ending& ending) {
     const Report report{.job = launch_.options.job,
                         .host_names = std::vector(launch_.options.job.shape.nodes, os::host_name()),
                         .elapsed = os::now() - began_,
-                        .exit_code = exit_code,
+                        .exit_code = ending.exit_code,
                         .failure = failure_,
                         .measurements = board_.last_figures().load()};
-    if (const auto trouble = FinalReport(launch_.options, 0).write(report)) {
-      launch_.console.say(*trouble);
-    }
+    FinalReport(launch_.options, 0).write_at_the_end(report, ending, launch_.console);
   }
 
   const Launch& launch_;
@@ -181,8 +219,9 @@ class LocalLauncher {
   Descendants descendants_;
   LocalBoard board_;
   std::unordered_map<pid_t, NodeId> agents_;
-  std::optional<JobFailure> alarm_;    // what we told the agents
-  std::optional<JobFailure> failure_;  // what we told the user
+  std::unordered_map<pid_t, Time> stopped_;  // until when that is only delay
+  std::optional<JobFailure> alarm_;          // what we told the agents
+  std::optional<JobFailure> failure_;        // what we told the user
   int exit_code_ = 0;
   int interrupted_by_ = 0;
   Countdown countdown_;  // we have no other machine to tell, so we leave as soon as we have killed

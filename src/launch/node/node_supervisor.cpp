@@ -7,6 +7,7 @@
 
 #include "base/quantity.h"
 #include "launch/binding/binding.h"
+#include "launch/process/filters.h"
 #include "os/clock.h"
 #include "os/exit_status.h"
 #include "os/process_state.h"
@@ -51,7 +52,7 @@ NodeSupervisor::NodeSupervisor(const Launch& launch, AgentSetup setup, os::Event
                       [this](pid_t child, bool stopped) {
                         on_child_stopped_or_continued(child, stopped);
                       },
-                      [this](int signal) { pass_on(signal); }}),
+                      [this](int signal) { on_user_signal(signal); }}),
       trap_(std::in_place, loop, std::bind_front(&NodeSupervisor::on_other_mpi, this)),
       first_rank_(launch.options.job.shape.first_rank(self_)),
       end_rank_(launch.options.job.shape.first_rank(self_ + 1)),
@@ -65,19 +66,21 @@ NodeSupervisor::NodeSupervisor(const Launch& launch, AgentSetup setup, os::Event
 Ending NodeSupervisor::run() {
   do {
     const Time next_start = start_ranks();
-    service_->turn(std::min({next_start, check_stopped_at_, countdown_.deadline()}));
+    service_->turn(
+        std::min({next_start, check_stopped_at_, user_signals_.deadline(), countdown_.deadline()}));
     if (check_stopped_at_ != kNever && os::now() >= check_stopped_at_) {
       check_stopped_ranks();
       service_->turn(kAtOnce);
     }
     if (status_service_) status_service_->turn();
-    if (trap_ && service_->has_started()) trap_.reset();
+    if (trap_ && service_->has_started()) on_started();
+    if (user_signals_.is_due()) user_signals_.deliver(recipients());
     if (Machine* machine = service_->machine(); machine && machine->is_terminating()) {
       begin_termination();
     }
     notice_failure();
   } while (!is_over());
-  return {conclude(), interrupted_by_ != 0 && failed_};
+  return conclude();
 }
 
 void NodeSupervisor::fail(const std::string& what, int exit_code) {
@@ -216,6 +219,30 @@ pid_t NodeSupervisor::process_to_signal(pid_t child, RankId rank) {
   return program != 0 ? program : child;
 }
 
+void NodeSupervisor::on_started() {
+  trap_.reset();
+  for (const auto& [child, rank] : running_) {
+    if (service_->wrapped_program(rank) != 0) wrapped_.insert(rank);
+  }
+  user_signals_.on_job_started();
+}
+
+void NodeSupervisor::on_user_signal(int signal) {
+  // The system's MPICH never tells us which process is the program.
+  if (!service_->machine()) return pass_on(signal);
+  user_signals_.pass_on(signal, recipients());
+}
+
+std::vector<UserSignals::Recipient> NodeSupervisor::recipients() {
+  std::vector<UserSignals::Recipient> all;
+  for (const auto& [child, rank] : running_) {
+    const pid_t program = service_->wrapped_program(rank);
+    all.push_back(
+        {.child = child, .program = program != 0 || wrapped_.contains(rank) ? program : child});
+  }
+  return all;
+}
+
 void NodeSupervisor::pass_on(int signal) {
   for (const auto& [child, rank] : running_) kill(process_to_signal(child, rank), signal);
 }
@@ -258,21 +285,42 @@ bool NodeSupervisor::is_over() {
   return countdown_.advance(kill_ranks) || (running_.empty() && service_->exit_code().has_value());
 }
 
-int NodeSupervisor::conclude() {
-  int exit_code =
-      shell_exit_code(service_->failure() ? service_->failure()->exit_code
-                                          : service_->exit_code().value_or(kExitFailure));
+Ending NodeSupervisor::conclude() {
+  const std::optional<JobFailure>& failure = service_->failure();
+  Ending ending{.exit_code = shell_exit_code(
+                    failure ? failure->exit_code : service_->exit_code().value_or(kExitFailure)),
+                .interrupted = interrupted_by_ != 0 && failed_};
   // Whatever the wrapper was to do after the program has not been done.
-  if (exit_code == 0 && has_lost_a_wrapper_) exit_code = os::exit_code_for_signal(SIGTERM);
+  if (ending.exit_code == 0 && has_lost_a_wrapper_)
+    ending.exit_code = os::exit_code_for_signal(SIGTERM);
   Report report{.job = launch_.options.job,
                 .host_names = host_names_,
                 .elapsed = os::now() - began_,
-                .exit_code = exit_code,
-                .failure = service_->failure()};
+                .exit_code = ending.exit_code,
+                .failure = failure};
   if (status_service_ && self_ == 0) report.measurements = status_service_->measurements();
-  const std::optional<std::string> trouble = final_report_.write(report);
-  if (trouble) launch_.console.say(*trouble);
-  return trouble && exit_code == 0 ? kExitFailure : exit_code;
+  final_report_.write_at_the_end(report, ending, launch_.console);
+  let_filters_finish(ending);
+  return ending;
+}
+
+// After a failure they get only a moment, in which to pass on the ranks' last words.
+void NodeSupervisor::let_filters_finish(Ending& ending) {
+  if (ending.interrupted) return;
+  const FilterWait wait = wait_for_filters(
+      descendants_, launch_.console, std::max(launch_.options.grace, kLeastFilterPatience),
+      failed_ ? os::now() + kFarewellLimit / 2 : countdown_.deadline());
+  if (wait.interrupted_by != 0) {
+    ending.interrupted = true;
+    descendants_.stop_sparing_core_dumps();
+  }
+  if (!wait.unfinished || failed_) return;
+  ending.cause = fmt::format(
+      "{} outlived its rank and has been killed, so output may be lost; have the rank end it or "
+      "wait for it",
+      *wait.unfinished);
+  launch_.console.say(ending.cause);
+  if (ending.exit_code == 0) ending.exit_code = kExitFailure;
 }
 
 }  // namespace sluice::launch

@@ -8,6 +8,7 @@
 #include "launch/ending.h"
 #include "launch/node/node_service.h"
 #include "launch/node/other_mpi_trap.h"
+#include "launch/node/user_signals.h"
 #include "launch/output/console.h"
 #include "launch/process/descendants.h"
 #include "launch/process/signals.h"
@@ -63,12 +64,16 @@ class NodeSupervisor {
   void begin_termination();
   void fail_as_interrupted(int signal);
   pid_t process_to_signal(pid_t child, RankId rank);
+  void on_started();
+  void on_user_signal(int signal);
+  std::vector<UserSignals::Recipient> recipients();
   void pass_on(int signal);
   void pass_on_sigterm();
   bool outlive_wrapper(RankId rank);
   void notice_failure();
   bool is_over();
-  int conclude();
+  Ending conclude();
+  void let_filters_finish(Ending& ending);
 
   const Launch& launch_;
   const NodeId self_;
@@ -95,6 +100,8 @@ class NodeSupervisor {
   int interrupted_by_ = 0;       // the first signal that this process itself was sent
   bool is_terminating_ = false;  // SIGTERM has reached some machine of the job
   std::set<RankId> sent_sigterm_;
+  std::set<RankId> wrapped_;  // ranks whose program was below a wrapper when the job started
+  UserSignals user_signals_;
   bool has_lost_a_wrapper_ = false;
   Countdown countdown_;
 };

@@ -1,8 +1,8 @@
 #include "launch/output/console.h"
 
+#include <fmt/format.h>
 #include <sys/prctl.h>
 #include <sys/socket.h>
-#include <sys/stat.h>
 #include <sys/wait.h>
 
 #include <algorithm>
@@ -22,17 +22,15 @@ using namespace std::chrono_literals;
 constexpr LineSink::Author kLauncher = 1;
 constexpr Duration kTimeoutWhenInterrupted = 1s;
 
-bool output_and_error_are_one_file() {
-  struct stat output {};
-  struct stat error {};
-  fstat(STDOUT_FILENO, &output);
-  fstat(STDERR_FILENO, &error);
-  return output.st_dev == error.st_dev && output.st_ino == error.st_ino;
-}
-
 }  // namespace
 
-Console::Console() : error_sink_(sinks_[output_and_error_are_one_file() ? 0 : 1]) {
+Console::Console(bool is_below_srun)
+    : is_below_srun_(is_below_srun), error_sink_(sinks_[output_and_error_are_one_file() ? 0 : 1]) {
+  if (is_below_srun) {
+    for (LineSink& sink : sinks_) sink.wrap_for_srun();
+    const char* const node = std::getenv("SLURMD_NODENAME");
+    tell_srun(SrunPacket::kHello, fmt::format("{}={}", node ? node : "", getpid()));
+  }
   int ends[2];
   os::checked(socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_NONBLOCK | SOCK_CLOEXEC, 0, ends),
               "making a socket");
@@ -67,11 +65,24 @@ void Console::say(const std::string& line) {
   });
 }
 
+int Console::print(int fd, std::string_view text) {
+  return (fd == STDOUT_FILENO ? sinks_[0] : error_sink_).write(fd, kLauncher, text);
+}
+
+void Console::tell_srun(SrunPacket kind, std::string_view body) const {
+  if (!is_below_srun_) return;
+  for (const int fd : {STDOUT_FILENO, STDERR_FILENO}) write_all(fd, srun_packet(kind, body));
+}
+
 bool Console::finish(bool interrupted) {
   intake_ = {};
   Time deadline = interrupted ? os::now() + kTimeoutWhenInterrupted : kNever;
   os::EventLoop loop;
-  const SignalWatch signals(loop, {[&](int) { deadline = os::now(); }, [](pid_t, int) {}});
+  const auto on_interrupt = [&](int) {
+    was_interrupted_ = true;
+    deadline = os::now();
+  };
+  const SignalWatch signals(loop, {on_interrupt, [](pid_t, int) {}});
 
   // A pipe that closes after our last line lets us wait for that on the loop too.
   Pipe spoken;

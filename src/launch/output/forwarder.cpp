@@ -23,7 +23,6 @@ namespace {
 
 constexpr std::size_t kSpareDescriptors = 16;
 constexpr Duration kPromptDelay = std::chrono::milliseconds(100);
-constexpr Duration kPromptTimeout = std::chrono::seconds(2);
 
 class Forwarder {
  public:
@@ -89,8 +88,11 @@ class Forwarder {
     Line line = Line::kNothing;
   };
 
-  // The hard limit on open files may be lower than two for each rank.
-  bool is_full() const { return streams_.size() + kSpareDescriptors > file_limit_; }
+  // The hard limit on open files may be lower than two for each rank. A successor would have no
+  // more room than a forwarder without streams.
+  bool is_full() const {
+    return !streams_.empty() && streams_.size() + kSpareDescriptors > file_limit_;
+  }
 
   void take_pipes() {
     while (!is_full() && os::wait_for_input(intake_.get(), Time{})) {

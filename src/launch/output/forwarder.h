@@ -14,6 +14,8 @@ namespace sluice::launch {
 
 // A longer line is passed on in pieces.
 inline constexpr std::size_t kLongestLine = 1 * kMiB;
+// How long other lines wait for the end of one that has been shown in part.
+inline constexpr Duration kPromptTimeout = std::chrono::seconds(2);
 
 // Takes pipes from the intake socket. Returns when that and all the pipes have been closed.
 // Throws if text may have been lost in a way that the sinks do not know of.

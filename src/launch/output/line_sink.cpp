@@ -1,14 +1,15 @@
 #include "launch/output/line_sink.h"
 
 #include <poll.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <cerrno>
 
-namespace sluice::launch {
-namespace {
+#include "launch/output/srun_packets.h"
 
-// Returns 0 or the error.
+namespace sluice::launch {
+
 int write_all(int fd, std::string_view text) {
   while (!text.empty()) {
     const ssize_t written = ::write(fd, text.data(), text.size());
@@ -24,7 +25,13 @@ int write_all(int fd, std::string_view text) {
   return 0;
 }
 
-}  // namespace
+bool output_and_error_are_one_file() {
+  struct stat output {};
+  struct stat error {};
+  fstat(STDOUT_FILENO, &output);
+  fstat(STDERR_FILENO, &error);
+  return output.st_dev == error.st_dev && output.st_ino == error.st_ino;
+}
 
 LineSink::LineSink() {
   pthread_mutexattr_t attributes;
@@ -35,14 +42,21 @@ LineSink::LineSink() {
   pthread_mutexattr_destroy(&attributes);
 }
 
+int LineSink::put(int fd, std::string_view text) const {
+  return wraps_for_srun_ ? write_all(fd, srun_packet(SrunPacket::kText, text))
+                         : write_all(fd, text);
+}
+
 int LineSink::write(int fd, Author author, std::string_view text) {
   if (text.empty()) return 0;
   if (pthread_mutex_lock(&mutex_) == EOWNERDEAD) pthread_mutex_consistent(&mutex_);
-  if (unfinished_by_ != 0 && unfinished_by_ != author) write_all(fd, "\n");
+  is_writing_ = true;
+  if (unfinished_by_ != 0 && unfinished_by_ != author) put(fd, "\n");
   unfinished_by_ = author;  // in case we are killed part of the way
-  const int error = write_all(fd, text);
+  const int error = put(fd, text);
   if (error != 0) has_lost_text_ = true;
   if (text.back() == '\n') unfinished_by_ = 0;
+  is_writing_ = false;
   pthread_mutex_unlock(&mutex_);
   return error;
 }

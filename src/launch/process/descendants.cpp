@@ -50,7 +50,11 @@ Descendants::Descendants() : spared_(children()) {
   os::checked(prctl(PR_SET_CHILD_SUBREAPER, 1), "becoming a subreaper");
 }
 
-bool Descendants::any_left() const { return !std::ranges::includes(spared_, children()); }
+std::vector<pid_t> Descendants::of_first_generation() const {
+  std::vector<pid_t> ours;
+  std::ranges::set_difference(children(), spared_, std::back_inserter(ours));
+  return ours;
+}
 
 bool Descendants::must_spare(pid_t process) const {
   return spares_core_dumps_ && os::is_dumping_core(process);
@@ -61,8 +65,7 @@ void Descendants::kill_all() {
   while (true) {
     std::vector<pid_t> killed;
     bool awaits_a_dump = false;
-    for (const pid_t child : children()) {
-      if (spared_.contains(child)) continue;
+    for (const pid_t child : of_first_generation()) {
       if (must_spare(child)) {
         awaits_a_dump = true;
       } else if (kill(child, SIGKILL) == 0) {

@@ -4,6 +4,7 @@
 #include <sys/types.h>
 
 #include <set>
+#include <vector>
 
 namespace sluice::launch {
 
@@ -16,7 +17,9 @@ class Descendants {
   Descendants();
   ~Descendants() { kill_all(); }
 
-  bool any_left() const;
+  // Our children, some of which may have ended.
+  std::vector<pid_t> of_first_generation() const;
+  bool any_left() const { return !of_first_generation().empty(); }
   // SIGKILL would cut a core dump short, so a process that is writing one is left to finish,
   // unless the user has run out of patience.
   bool must_spare(pid_t process) const;

@@ -38,6 +38,9 @@ class Errands {
     }
   }
 
+  // The destructor will not wait for those given so far.
+  void abandon() { latest_ = {}; }
+
   bool are_done_within(Duration timeout) const {
     return !latest_.valid() || latest_.wait_for(timeout) == std::future_status::ready;
   }

@@ -4,6 +4,7 @@
 
 #include "launch/process/file_limit.h"
 #include "os/argument_list.h"
+#include "os/output_pipes.h"
 #include "os/resource_limits.h"
 
 namespace sluice::launch {
@@ -42,6 +43,8 @@ pid_t spawn_rank(const Program& program, const RankStreams& streams,
                  const RankInheritance& inheritance, ExecError& exec_error) {
   std::vector<std::string> environment = program.environment;
   for (const std::string& entry : inheritance.environment) set_variable(environment, entry);
+  set_variable(environment,
+               os::name_output_pipes(streams.output.writer.get(), streams.error.writer.get()));
   const os::FileDescriptor nothing(
       os::checked(open("/dev/null", O_RDONLY | O_CLOEXEC), "opening /dev/null"));
 
@@ -55,10 +58,6 @@ pid_t spawn_rank(const Program& program, const RankStreams& streams,
             .file_limit = original_file_limit(),
             .cpus = inheritance.cpus};
   if (inheritance.handed_over) plan.kept.push_back(inheritance.handed_over.get());
-  // A rank holds the reading ends of its own pipes. So even if all our processes are killed, it can
-  // print without dying of SIGPIPE, and gets to handle the error.
-  plan.kept.push_back(streams.output.reader.get());
-  plan.kept.push_back(streams.error.reader.get());
 
   // Not vfork or posix_spawn, which wait for the exec. On a slow file server that can take longer
   // than an agent may be silent.

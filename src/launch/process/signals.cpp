@@ -19,7 +19,7 @@ sigset_t set_of(std::initializer_list<int> members, sigset_t signals = {}) {
 }
 
 sigset_t interrupts() {
-  sigset_t signals = set_of({SIGINT, SIGTERM});
+  sigset_t signals = set_of({SIGINT, SIGTERM, relayed_sigterm()});
   struct sigaction hangup {};
   sigaction(SIGHUP, nullptr, &hangup);
   const bool under_nohup = hangup.sa_handler == SIG_IGN;
@@ -29,17 +29,24 @@ sigset_t interrupts() {
 
 sigset_t watched_signals() { return set_of({SIGUSR1, SIGUSR2, SIGCHLD}, interrupts()); }
 
-// The memory is the process's, since an echo may arrive after its SignalWatch has gone.
-bool is_echo(int signal) {
+// The interrupt that a signal stands for, or 0 if it only repeats an earlier request. The memory is
+// the process's, since an echo may arrive after its SignalWatch has gone.
+int as_new_interrupt(int signal) {
   static int latest = 0;
   static Time latest_at{};
-  if (signal == latest && os::now() - latest_at < kEchoWindow) return true;
+  if (signal == relayed_sigterm()) {
+    if (latest != 0) return 0;
+    signal = SIGTERM;
+  }
+  if (signal == latest && os::now() - latest_at < kEchoWindow) return 0;
   latest = signal;
   latest_at = os::now();
-  return false;
+  return signal;
 }
 
 }  // namespace
+
+int relayed_sigterm() { return SIGRTMIN + SIGTERM; }
 
 void disregard_user_signals() {
   const sigset_t signals = set_of({SIGUSR1, SIGUSR2});
@@ -57,11 +64,12 @@ void hold_signals() {
   while (sigtimedwait(&stale, nullptr, &at_once) > 0) continue;
 }
 
-bool wait_for_interrupt(Duration timeout) {
+int wait_for_interrupt(Duration timeout) {
   const sigset_t signals = interrupts();
   const auto seconds = std::chrono::floor<std::chrono::seconds>(timeout);
   const timespec limit{seconds.count(), std::chrono::nanoseconds(timeout - seconds).count()};
-  return sigtimedwait(&signals, nullptr, &limit) > 0;
+  const int signal = sigtimedwait(&signals, nullptr, &limit);
+  return signal > 0 ? as_new_interrupt(signal) : 0;
 }
 
 SignalWatch::SignalWatch(os::EventLoop& loop, Handlers handlers)
@@ -79,8 +87,8 @@ void SignalWatch::poll() {
       const int signal = static_cast<int>(info.ssi_signo);
       if (signal == SIGUSR1 || signal == SIGUSR2) {
         if (handlers_.on_user_signal) handlers_.on_user_signal(signal);
-      } else if (signal != SIGCHLD && !is_echo(signal)) {
-        handlers_.on_interrupt(signal);
+      } else if (signal != SIGCHLD) {
+        if (const int interrupt = as_new_interrupt(signal)) handlers_.on_interrupt(interrupt);
       }
     }
   };

@@ -7,14 +7,18 @@
 
 namespace sluice::launch {
 
+// A signal that counts as SIGTERM, unless the process has had an interrupt already. It is for
+// passing on a SIGTERM that the scheduler may have sent to everybody.
+int relayed_sigterm();
+
 // SIGUSR1 and SIGUSR2 are meant for the ranks. Until there are any, they must not end this process.
 void disregard_user_signals();
 
 // From here on, the signals wait for a SignalWatch, in this process and in those that it forks.
 void hold_signals();
 
-// For a process that has no more use for its loop. False if the time passed without one.
-bool wait_for_interrupt(Duration timeout);
+// For a process that has no more use for its loop. Returns the signal, or 0 if none came.
+int wait_for_interrupt(Duration timeout);
 
 // Call hold_signals() first. A process has one of these at a time, because it reaps every child.
 // The handlers run from the loop or from poll(), never in a signal handler, so they may do

@@ -1,20 +1,12 @@
 #include "launch/report/report.h"
 
-#include <fcntl.h>
-#include <fmt/format.h>
-
 #include <bit>
 #include <cmath>
-#include <filesystem>
-#include <fstream>
 
 #include "launch/option_values.h"
-#include "os/file_descriptor.h"
 
 namespace sluice::launch {
 namespace {
-
-namespace fs = std::filesystem;
 
 Json describe(const Stall& stall, const Report& report) {
   if (stall.kind == Stall::Kind::kNone) return nullptr;
@@ -148,36 +140,6 @@ Json describe(const JobTotals& totals, const Report& report) {
           {"heaviest_senders", describe(totals.senders, report)}};
 }
 
-void write_to(const fs::path& file, int flags, std::string_view text) {
-  os::FileDescriptor fd(
-      os::checked(open(file.c_str(), O_WRONLY | O_CLOEXEC | flags, 0666), "open"));
-  while (!text.empty()) {
-    text.remove_prefix(os::checked(write(fd.get(), text.data(), text.size()), "write"));
-  }
-  os::checked(close(fd.release()), "close");  // a file server may report a full disk only now
-}
-
-// A new file beside the report, which is removed unless it takes the report's place.
-class Draft {
- public:
-  explicit Draft(const std::string& path)
-      : target_(fs::weakly_canonical(path)),
-        draft_(fmt::format("{}.{}.tmp", target_.string(), getpid())) {}
-  ~Draft() { unlink(draft_.c_str()); }
-
-  void write(std::string_view text) const { write_to(draft_, O_CREAT | O_EXCL, text); }
-  void publish() const { fs::rename(draft_, target_); }
-
- private:
-  fs::path target_;
-  fs::path draft_;
-};
-
-LaunchError cannot_write(const std::string& path, const std::error_code& why) {
-  return LaunchError(fmt::format("cannot write the report {}: {}; give --report another path", path,
-                                 why.message()));
-}
-
 }  // namespace
 
 double milliseconds(Duration duration) {
@@ -221,44 +183,6 @@ Json report_fields(const Report& report) {
 
 std::string report_json(const Report& report) {
   return report_fields(report).dump(2, ' ', false, Json::error_handler_t::replace) + "\n";
-}
-
-bool is_stream(const std::string& path) {
-  std::error_code ignored;
-  return path.starts_with("/dev/fd/") || path.starts_with("/dev/std") ||
-         fs::is_other(path, ignored);
-}
-
-void check_report_path(const std::string& path) try {
-  if (fs::is_directory(path)) throw std::system_error(EISDIR, std::generic_category());
-  if (is_stream(path)) {
-    os::checked(access(path.c_str(), W_OK), "access");
-  } else {
-    Draft(path).write("");
-  }
-} catch (const std::system_error& error) {
-  throw cannot_write(path, error.code());
-}
-
-void write_report(const std::string& path, const Report& report) try {
-  if (is_stream(path)) return write_to(path, O_APPEND, report_json(report));
-  const Draft draft(path);
-  draft.write(report_json(report));
-  draft.publish();
-} catch (const std::system_error& error) {
-  throw cannot_write(path, error.code());
-}
-
-void mark_report_as_failed(const std::string& path, const std::string& cause) try {
-  if (is_stream(path)) return;
-  Json report = Json::parse(std::ifstream(path));
-  report["exit_code"] = kExitFailure;
-  report["fatal_error"] = cause;
-  const Draft draft(path);
-  draft.write(report.dump(2) + "\n");
-  draft.publish();
-} catch (const std::exception&) {
-  unlink(path.c_str());
 }
 
 }  // namespace sluice::launch

@@ -1,4 +1,4 @@
-// The file that `--report` asks for. docs/launching.md lists its fields.
+// What the file that `--report` asks for says. docs/launching.md lists its fields.
 #pragma once
 
 #include <nlohmann/json.hpp>
@@ -45,16 +45,5 @@ Json describe_machines(const std::vector<NodeId>& nodes, const Report& report);
 
 Json report_fields(const Report& report);
 std::string report_json(const Report& report);
-
-// A device or a pipe, such as /dev/stdout, is written to and never replaced.
-bool is_stream(const std::string& path);
-
-// Both throw LaunchError. A reader of the file sees the old report or the new one, never a part.
-void check_report_path(const std::string& path);
-void write_report(const std::string& path, const Report& report);
-
-// For a failure that comes to light after a report of success was written. If the file cannot be
-// corrected, it is removed.
-void mark_report_as_failed(const std::string& path, const std::string& cause);
 
 }  // namespace sluice::launch

@@ -1,6 +1,7 @@
 // `--library system`: the ranks move their own data. We only help them find each other, and end the
 // job if one fails. Machine 0 decides when a barrier, or the job, is over.
 #include <fmt/format.h>
+#include <sys/wait.h>
 
 #include "launch/ending.h"
 #include "launch/node/node_service.h"
@@ -13,9 +14,9 @@ namespace sluice::launch {
 namespace {
 
 // Each message is an object with one of these keys, both up to machine 0 and down from it.
-constexpr const char* kBarrier = "barrier";  // with the entries put since the last one
-constexpr const char* kAbsent = "absent";    // a rank that exited without MPI_Init; only up
-constexpr const char* kFinished = "finished";
+constexpr const char* kBarrier = "barrier";    // with the entries put since the last one
+constexpr const char* kAbsent = "absent";      // a rank that exited without MPI_Init; only up
+constexpr const char* kFinished = "finished";  // with the exit code
 constexpr const char* kFailed = "failed";
 
 constexpr int kLeastErrorCode = 1 << 16;
@@ -55,7 +56,9 @@ class PmiService : public NodeService {
   void on_rank_exited(RankId rank, int wait_status) override {
     const PmiServer::Stage stage = server_.disconnect(rank);
     if (stage == PmiServer::Stage::kAborted) return;
-    if (wait_status != 0) {
+    if (stage == PmiServer::Stage::kFinalized && WIFEXITED(wait_status)) {
+      if (ranks_code_ == 0) ranks_code_ = WEXITSTATUS(wait_status);  // the others may be saving
+    } else if (wait_status != 0) {
       fail(fmt::format("rank {} {}", rank, os::describe_exit(wait_status)),
            os::exit_code_of(wait_status));
     } else if (stage == PmiServer::Stage::kInitialized) {
@@ -64,7 +67,7 @@ class PmiService : public NodeService {
       absent_ = rank;
       star_.report({{kAbsent, rank}});
     }
-    if (++ranks_exited_ == shape_.ranks_on(self_)) star_.report({{kFinished, true}});
+    if (++ranks_exited_ == shape_.ranks_on(self_)) star_.report({{kFinished, ranks_code_}});
   }
 
   void fail(const std::string& what, int exit_code) override {
@@ -113,7 +116,8 @@ class PmiService : public NodeService {
     } else if (message.contains(kAbsent)) {
       absent_ = message.at(kAbsent).get<RankId>();
     } else if (message.contains(kFinished)) {
-      if (++nodes_finished_ == shape_.nodes) star_.announce_last(message);
+      if (nodes_code_ == 0) nodes_code_ = message.at(kFinished).get<int>();
+      if (++nodes_finished_ == shape_.nodes) star_.announce_last({{kFinished, nodes_code_}});
     } else {
       gathered_.update(message.at(kBarrier));
       if (++nodes_in_barrier_ < shape_.nodes) return;
@@ -134,7 +138,7 @@ class PmiService : public NodeService {
       const Message& failure = message.at(kFailed);
       failure_ = JobFailure{failure.at(0), failure.at(1), failure.at(2)};
     }
-    exit_code_ = failure_ ? failure_->exit_code : 0;
+    exit_code_ = failure_ ? failure_->exit_code : message.value(kFinished, 0);
     leave_at_ = os::now() + kFarewellLimit;
   }
 
@@ -148,6 +152,7 @@ class PmiService : public NodeService {
   Star star_;
 
   std::int32_t ranks_exited_ = 0;
+  int ranks_code_ = 0;  // the first exit code that was not 0
   std::optional<RankId> absent_;
   std::string suspect_;
   Time blame_at_ = kNever;
@@ -159,6 +164,7 @@ class PmiService : public NodeService {
   Message gathered_ = Message::object();
   std::int32_t nodes_in_barrier_ = 0;
   std::int32_t nodes_finished_ = 0;
+  int nodes_code_ = 0;
 };
 
 }  // namespace

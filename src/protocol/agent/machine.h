@@ -82,7 +82,9 @@ class Machine {
   void on_rank_joined(RankId rank);
   void on_rank_finalizing(RankId rank);
   // `how` completes "rank 5 ...", as in "was killed by SIGSEGV".
-  void on_rank_exited(RankId rank, std::int32_t exit_code, std::string_view how, Time now);
+  // A rank that returns 137 has the exit code of one that was killed, so the code cannot tell that.
+  void on_rank_exited(RankId rank, std::int32_t exit_code, std::string_view how, Time now,
+                      bool was_killed = false);
   // Ends the job. `what` is completed with this machine's name and the time.
   void fail(std::string_view what, std::int32_t exit_code, Time now);
 

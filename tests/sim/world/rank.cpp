@@ -373,7 +373,7 @@ void Rank::exit(int code, const char* how) {
   connections_.close_all();
   world_.faults.on(Milestone::kExit, host_.node());
   host_.tell([=, this](Machine& machine, Time now) {
-    machine.on_rank_exited(self_, code, how, now);
+    machine.on_rank_exited(self_, code, how, now, /*was_killed=*/code > 128);
     host_.on_rank_reaped();
   });
 }

@@ -49,9 +49,9 @@ void Lifecycle::on_link_lost(NodeId peer, std::string_view what_happened, bool r
   }
 }
 
-void Lifecycle::on_rank_exited(RankId rank, std::int32_t exit_code, std::string_view how,
-                               Time now) {
-  if (roster_.on_exited(rank, exit_code, stages_.current())) return;
+void Lifecycle::on_rank_exited(RankId rank, std::int32_t exit_code, std::string_view how, Time now,
+                               bool was_killed) {
+  if (roster_.on_exited(rank, exit_code, was_killed, stages_.current())) return;
   const bool was_early = stages_.current() <= Stage::kFinalize && exit_code == 0;
   fail(fmt::format("rank {} {}{}", world_rank_of(config_.world_ranks, rank), how,
                    was_early ? " before MPI_Finalize" : ""),

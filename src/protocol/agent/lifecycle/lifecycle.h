@@ -37,7 +37,8 @@ class Lifecycle {
   void on_link_lost(NodeId peer, std::string_view what_happened, bool recovery_needs_it, Time now);
 
   Roster& roster() { return roster_; }
-  void on_rank_exited(RankId rank, std::int32_t exit_code, std::string_view how, Time now);
+  void on_rank_exited(RankId rank, std::int32_t exit_code, std::string_view how, Time now,
+                      bool was_killed);
   void on_record(NodeId from, RecordKind kind, ConstBytes body, Time now);
   void fail(std::string_view what, std::int32_t exit_code, Time now);
   // `from` is the neighbour that told us, or this machine.

@@ -17,12 +17,11 @@ void Roster::on_joined(RankId rank) {
 
 void Roster::on_finalizing(RankId rank) { move_up(rank, State::kFinalizing); }
 
-bool Roster::on_exited(RankId rank, std::int32_t exit_code, Stage job_stage) {
-  constexpr std::int32_t kKilledBySignal = 128;
+bool Roster::on_exited(RankId rank, std::int32_t exit_code, bool was_killed, Stage job_stage) {
   const bool never_joined = states_.at(rank - first_rank_) == State::kStarting;
   move_up(rank, State::kExited);
   if (summary_.exit_code == 0) summary_.exit_code = exit_code;
-  if (!never_joined) return job_stage > Stage::kFinalize && exit_code <= kKilledBySignal;
+  if (!never_joined) return job_stage > Stage::kFinalize && !was_killed;
   summary_.an_absent_rank = rank;
   return exit_code == 0;  // perhaps no MPI program at all
 }

@@ -19,7 +19,7 @@ class Roster {
   void on_joined(RankId rank);
   void on_finalizing(RankId rank);
   // False if the exit is a crash, which ends the job.
-  bool on_exited(RankId rank, std::int32_t exit_code, Stage job_stage);
+  bool on_exited(RankId rank, std::int32_t exit_code, bool was_killed, Stage job_stage);
 
   bool has_reached(Stage stage) const;
   const StageSummary& summary() const { return summary_; }

@@ -1,0 +1,16 @@
+# SIGUSR1 before `MPI_Init` killed a wrapper
+
+**How it showed.** The job failed although its program had a handler. The same happened to a wrapper whose program had
+already exited.
+
+**Cause.** The launcher knows a wrapped program only from its `MPI_Init` to its exit, and signalled the wrapper at other
+times.
+
+**Fix.** `launch/node/user_signals.h`. At those times the signal goes only to a process that has asked for it. An early
+one is also kept for the program.
+
+**Test.** The three tests in `tests/launch/test_signals.py` of a signal before `MPI_Init`, after the program's exit, and
+to a script with a `trap`.
+
+**Cost.** A program that never calls `MPI_Init` and has no handler no longer gets these signals. With `--library system`
+the program is never known, so the signal still goes to the wrapper.

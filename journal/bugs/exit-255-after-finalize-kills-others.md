@@ -1,0 +1,13 @@
+# `return -1` after `MPI_Finalize` was taken for a crash
+
+**How it showed.** When one rank returned a code above 128, a rank that was still saving results was killed after the
+grace. With `--library system` any code but 0 did that.
+
+**Cause.** The roster inferred a signal from the exit code.
+
+**Fix.** The agent tells the roster whether a signal killed the rank. The PMI service follows the same rule.
+
+**Test.** `test_no_code_returned_after_finalize_ends_a_rank_that_is_still_saving` in `tests/launch/test_ending.py`.
+
+**Cost.** A program that crashes after `MPI_Finalize` below a wrapper no longer ends the other ranks; the job still
+exits with the wrapper's code. With `--library system`, the machines' last message now carries the exit code.

@@ -1,0 +1,305 @@
+#include "launch/allocation/allocation.h"
+
+#include <fmt/format.h>
+#include <sys/prctl.h>
+
+#include <csignal>
+#include <cstring>
+#include <deque>
+#include <filesystem>
+
+#include "launch/allocation/srun_output.h"
+#include "launch/ending.h"
+#include "launch/process/errands.h"
+#include "launch/process/file_limit.h"
+#include "launch/process/pipe.h"
+#include "launch/process/signals.h"
+#include "launch/report/report_file.h"
+#include "launch/run.h"
+#include "os/argument_list.h"
+#include "os/clock.h"
+#include "os/exit_status.h"
+#include "os/fatal_line.h"
+#include "os/resource_limits.h"
+
+namespace sluice::launch {
+namespace {
+
+using namespace std::chrono_literals;
+using Command = std::vector<std::string>;
+
+constexpr LineSink::Author kLauncher = 1;
+constexpr Duration kLookEvery = 20ms;
+// A signal waits this long for machines whose greeting may be on its way.
+constexpr Duration kGreetingTimeout = 2s;
+// Beyond the ranks' own time: for Slurm to deliver a signal, and for the machines to end.
+constexpr Duration kSigtermSlack = 30s;
+constexpr Duration kInterruptSlack = 10s;
+// For an srun that has been told to kill the job.
+constexpr Duration kSrunEndLimit = 5s;
+constexpr Duration kTimeoutWhenInterrupted = 1s;
+
+// Its arguments are a signal and the greetings.
+constexpr const char* kSignalScript =
+    R"(signal=$1; shift; for each; do [ "${each%=*}" != "$SLURMD_NODENAME" ] || )"
+    R"(kill -"$signal" "${each##*=}" 2> /dev/null; done; exit 0)";
+
+// In a session of its own, since it must not get the signals that are sent to our process group.
+pid_t start_srun(const Command& command, std::array<int, 3> streams) {
+  const std::vector<char*> arguments = os::pointers_to(command);
+  Pipe trouble;
+  const pid_t child = os::make_process();
+  if (child == 0) {
+    setsid();
+    prctl(PR_SET_PDEATHSIG, SIGTERM);
+    for (int fd = 0; fd < 3; ++fd) dup2(streams.at(fd), fd);
+    setrlimit(RLIMIT_NOFILE, &original_file_limit());  // Slurm gives it to the tasks
+    sigset_t none;
+    sigemptyset(&none);
+    sigprocmask(SIG_SETMASK, &none, nullptr);
+    execvp("srun", arguments.data());
+    const int error = errno;
+    std::ignore = write(trouble.writer.get(), &error, sizeof error);
+    _exit(kExitNoProgram);
+  }
+  trouble.writer = {};
+  if (int error = 0; read(trouble.reader.get(), &error, sizeof error) == sizeof error) {
+    throw std::system_error(error, std::generic_category());
+  }
+  return child;
+}
+
+// Call run() once. It never returns, because its threads may be waiting for a reader.
+class AllocationLauncher {
+ public:
+  AllocationLauncher(const RunOptions& options, int nodes) : options_(options), nodes_(nodes) {}
+
+  [[noreturn]] void run(const Command& arguments) {
+    start_job(arguments);
+    {
+      os::EventLoop loop;
+      const SignalWatch signals(
+          loop,
+          {.on_interrupt = [this](int signal) { on_interrupt(signal); },
+           .on_child_exited = [this](pid_t child, int status) { on_child_exited(child, status); },
+           .on_user_signal = [this](int signal) { relay(signal); }});
+      while (!srun_code_) {
+        loop.run_once(to_relay_.empty() ? kill_at_ : os::now() + kLookEvery);
+        relay_next_signal();
+        if (os::now() >= kill_at_) kill_job();
+      }
+    }
+    _exit(conclude());
+  }
+
+ private:
+  struct Stream {
+    Errands copying;
+    std::atomic<int> complete_machines = 0;
+  };
+
+  void start_job(const Command& arguments) {
+    Command command{"srun",
+                    fmt::format("--nodes={}", nodes_),
+                    fmt::format("--ntasks={}", nodes_),
+                    "--ntasks-per-node=1",
+                    "--whole",
+                    "--mpi=none",
+                    "--export=ALL",
+                    "--input=0",
+                    "--label",
+                    "--kill-on-bad-exit=0",
+                    std::filesystem::read_symlink("/proc/self/exe")};
+    command.insert(command.end(), arguments.begin(), arguments.end());
+    Pipe input;
+    Pipe output;
+    Pipe error;
+    // Outside our session srun would take a terminal's input even while we are in the background.
+    const bool reads_terminal = isatty(STDIN_FILENO) != 0;
+    try {
+      srun_ = start_srun(command, {reads_terminal ? input.reader.get() : STDIN_FILENO,
+                                   output.writer.get(), error.writer.get()});
+    } catch (const std::system_error& why) {
+      throw LaunchError(
+          fmt::format("cannot run srun to reach the allocation's {} nodes: {}; give --local-nodes "
+                      "1 to stay here",
+                      nodes_, why.what()));
+    }
+    if (reads_terminal) std::thread(copy_input, std::move(input.writer)).detach();
+    copy(output.reader.release(), STDOUT_FILENO, sinks_[0]);
+    copy(error.reader.release(), STDERR_FILENO, error_sink_);
+  }
+
+  static void copy_input(const os::FileDescriptor& pipe) {
+    std::array<char, 4 * kKiB> chunk;
+    for (ssize_t count; (count = read(STDIN_FILENO, chunk.data(), chunk.size())) > 0;) {
+      if (write_all(pipe.get(), {chunk.data(), static_cast<std::size_t>(count)}) != 0) return;
+    }
+  }
+
+  void copy(int pipe, int destination, LineSink& sink) {
+    Stream& stream = streams_.at(destination - STDOUT_FILENO);
+    stream.copying.add([this, pipe, destination, &sink, &stream] {
+      const auto on_trouble = [this](int error) { on_output_lost(std::strerror(error)); };
+      stream.complete_machines = SrunOutput(destination, sink, greetings_, on_trouble).run(pipe);
+    });
+  }
+
+  void on_output_lost(const std::string& why) {
+    if (has_lost_output_.exchange(true)) return;
+    error_sink_.write(STDERR_FILENO, kLauncher,
+                      fmt::format("sluice: the ranks' output is being lost: {}\n", why));
+  }
+
+  void on_child_exited(pid_t child, int wait_status) {
+    if (child == srun_) srun_code_ = os::exit_code_of(wait_status);
+    if (child == messenger_) messenger_ = 0;
+  }
+
+  void on_interrupt(int signal) {
+    const bool is_first = interrupted_by_ == 0;
+    if (is_first) interrupted_by_ = signal;
+    is_user_waiting_ = !is_first || signal != SIGTERM;
+    if (is_user_waiting_) {
+      // To the machines a second SIGTERM might look like an echo of the first.
+      relay(is_first ? signal : SIGINT);
+    } else {
+      relay(relayed_sigterm());
+    }
+    kill_at_ = std::min(kill_at_, os::now() + (is_user_waiting_ ? kInterruptSlack
+                                                                : options_.grace + kSigtermSlack));
+  }
+
+  void relay(int signal) {
+    if (to_relay_.empty()) greeted_by_ = os::now() + kGreetingTimeout;
+    if (std::ranges::count(to_relay_, signal) == 0) to_relay_.push_back(signal);
+  }
+
+  // Slurm can only signal every process of a step, which kills wrapper scripts and filters. So a
+  // step of its own, the messenger, signals just the `sluice run` on each node.
+  void relay_next_signal() {
+    if (to_relay_.empty() || messenger_ != 0) return;
+    const std::vector<std::string> machines = greetings_.all();
+    if (std::ssize(machines) < nodes_ && os::now() < greeted_by_) return;
+    const int signal = to_relay_.front();
+    to_relay_.pop_front();
+    if (machines.empty()) {  // no rank has started, so there is nothing to save
+      if (signal != SIGUSR1 && signal != SIGUSR2) kill_job();
+      return;
+    }
+    std::string nodes;
+    for (const std::string& machine : machines)
+      nodes += machine.substr(0, machine.rfind('=')) + ',';
+    nodes.pop_back();
+    Command command{"srun",
+                    "--quiet",
+                    "--overlap",
+                    "--whole",
+                    "--mem=0",
+                    "--mpi=none",
+                    "--input=none",
+                    "--job-name=sluice-signal",
+                    "--nodelist=" + nodes,
+                    fmt::format("--nodes={}", machines.size()),
+                    fmt::format("--ntasks={}", machines.size()),
+                    "--ntasks-per-node=1",
+                    "/bin/sh",
+                    "-c",
+                    kSignalScript,
+                    "sh",
+                    std::to_string(signal)};
+    command.insert(command.end(), machines.begin(), machines.end());
+    try {
+      messenger_ = start_srun(command, {STDIN_FILENO, STDERR_FILENO, STDERR_FILENO});
+    } catch (const std::system_error&) {
+      to_relay_.push_front(signal);  // we may be out of processes just now
+    }
+  }
+
+  void kill_job() {
+    kill(srun_, std::exchange(has_killed_job_, true) ? SIGKILL : SIGTERM);
+    kill_at_ = os::now() + kSrunEndLimit;
+  }
+
+  // False if the user has not let us wait for a slow reader.
+  bool wait_for_output(bool is_user_waiting) const {
+    Time deadline = is_user_waiting ? os::now() + kTimeoutWhenInterrupted : kNever;
+    for (const Stream& stream : streams_) {
+      while (!stream.copying.are_done_within(kLookEvery)) {
+        if (os::now() >= deadline) return false;
+        if (wait_for_interrupt({}) != 0) deadline = os::now();
+      }
+    }
+    return true;
+  }
+
+  int conclude() {
+    if (messenger_ != 0) kill(messenger_, SIGTERM);
+    Ending ending{*srun_code_};
+    ending.interrupted = is_user_waiting_ || (interrupted_by_ != 0 && ending.exit_code != 0);
+    const bool has_copied_all = wait_for_output(ending.interrupted);
+    // srun drops what is left a minute after the job's end, however slow our reader is.
+    const bool is_whole = std::ranges::all_of(
+        streams_, [this](const Stream& stream) { return stream.complete_machines == nodes_; });
+    std::string line;
+    if (has_killed_job_) {
+      ending = {os::exit_code_for_signal(interrupted_by_), true,
+                interruption_cause(interrupted_by_)};
+      line = os::fatal_line(ending.cause);
+    } else if (ending.exit_code == 0 && (has_lost_output_ || !is_whole)) {
+      ending = {kExitFailure, ending.interrupted || !has_copied_all, kOutputWasLost};
+      if (!has_lost_output_) line = ending.cause;
+    }
+    if (!ending.cause.empty() && !options_.report_path.empty()) {
+      do_last_errand(ending, [this, ending] {
+        correct_report(options_.report_path, ending.exit_code, ending.cause);
+      });
+    }
+    if (!line.empty() && has_copied_all) {
+      do_last_errand(ending, [this, line] {
+        error_sink_.write(STDERR_FILENO, kLauncher, "sluice: " + line + "\n");
+      });
+    }
+    return ending.exit_code;
+  }
+
+  const RunOptions& options_;
+  const int nodes_;
+  std::array<LineSink, 2> sinks_;
+  LineSink& error_sink_ = sinks_[output_and_error_are_one_file() ? 0 : 1];
+  std::atomic<bool> has_lost_output_ = false;
+  Greetings greetings_;
+  std::array<Stream, 2> streams_;
+
+  pid_t srun_ = 0;
+  std::optional<int> srun_code_;
+  pid_t messenger_ = 0;  // one at a time, so that signals keep their order
+  std::deque<int> to_relay_;
+  Time greeted_by_{};
+  int interrupted_by_ = 0;
+  bool is_user_waiting_ = false;
+  Time kill_at_ = kNever;  // in case no messenger gets through
+  bool has_killed_job_ = false;
+};
+
+}  // namespace
+
+void run_in_allocation(const RunOptions& options, int nodes, const Command& arguments) {
+  prepare_process();
+  setenv(kBelowSrunVariable, "1", 1);
+  // These would have srun write our packets somewhere else, or in another way.
+  for (const char* name : {"SLURM_STDOUTMODE", "SLURM_STDERRMODE", "SLURM_UNBUFFEREDIO",
+                           "SRUN_OUTPUT", "SRUN_ERROR"}) {
+    unsetenv(name);
+  }
+  try {
+    if (!options.report_path.empty())
+      claim_report_path(options.report_path, options.job);  // srun may fail
+  } catch (const LaunchError&) {
+    // Machine 0 may be another host, and is the one to judge the path.
+  }
+  hold_signals();
+  AllocationLauncher(options, nodes).run(arguments);
+}
+
+}  // namespace sluice::launch

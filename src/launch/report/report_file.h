@@ -1,0 +1,30 @@
+// Where the report goes, and how it gets there. Every function here may wait for a file server.
+//
+// A reader of the file sees a whole report or none, and never an earlier job's. The folder may be
+// one like /tmp, so nothing that another user puts there is followed or written to.
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "protocol/common/job_settings.h"
+
+namespace sluice::launch {
+
+// Our own descriptor that the path stands for, as /dev/stdout does, or a file that our output has
+// been sent to.
+std::optional<int> descriptor_named(const std::string& path);
+// A descriptor, a device or a pipe is written to, and never replaced.
+bool is_stream(const std::string& path);
+
+// Before the job: sees that the report can be written, and does away with an earlier one. Throws
+// LaunchError, as write_report() does.
+void claim_report_path(const std::string& path, const JobSettings& job);
+void write_report(const std::string& path, std::string_view json);
+
+// The exit code can change after the report was made. These two make the report agree with it. An
+// empty cause leaves the report's own. A file that cannot be corrected is removed.
+std::string corrected_report(const std::string& json, int exit_code, const std::string& cause);
+void correct_report(const std::string& path, int exit_code, const std::string& cause);
+
+}  // namespace sluice::launch

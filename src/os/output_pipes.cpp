@@ -1,0 +1,38 @@
+#include "os/output_pipes.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/stat.h>
+
+#include <cstdlib>
+
+namespace sluice::os {
+namespace {
+
+constexpr const char* kVariable = "SLUICE_OUTPUT_PIPES";
+
+std::string identity_of(int fd) {
+  struct stat file {};
+  fstat(fd, &file);
+  return fmt::format("[{}:{}]", file.st_dev, file.st_ino);
+}
+
+KeptDescriptor hold(int stream) {
+  const char* const pipes = std::getenv(kVariable);
+  if (!pipes || std::string_view(pipes).find(identity_of(stream)) == std::string_view::npos)
+    return {};
+  const std::string path = fmt::format("/proc/self/fd/{}", stream);
+  return KeptDescriptor(FileDescriptor(open(path.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC)));
+}
+
+}  // namespace
+
+std::string name_output_pipes(int output, int error) {
+  return fmt::format("{}={}{}", kVariable, identity_of(output), identity_of(error));
+}
+
+std::array<KeptDescriptor, 2> hold_output_pipes() {
+  return {hold(STDOUT_FILENO), hold(STDERR_FILENO)};
+}
+
+}  // namespace sluice::os

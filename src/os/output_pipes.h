@@ -1,0 +1,22 @@
+// The pipes through which `sluice run` takes a rank's output.
+//
+// If all of Sluice's processes are killed, a rank should live to handle its error, and not die of
+// SIGPIPE when it prints. So it holds reading ends of its own. But nobody reads from those, so a
+// rank that prints much blocks for ever. It therefore holds them only while it has a watchdog,
+// which ends it after the grace.
+#pragma once
+
+#include <array>
+#include <string>
+
+#include "os/kept_descriptor.h"
+
+namespace sluice::os {
+
+// For the launcher: NAME=VALUE, by which the rank tells these from pipes of the user's.
+std::string name_output_pipes(int output, int error);
+
+// For the rank: reading ends for those of its standard streams that are still these pipes.
+std::array<KeptDescriptor, 2> hold_output_pipes();
+
+}  // namespace sluice::os

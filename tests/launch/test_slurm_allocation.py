@@ -1,0 +1,96 @@
+"""A `sluice run` that spreads itself over an allocation keeps its promises on signals and output."""
+
+import json
+import os
+import random
+import signal
+import subprocess
+import time
+
+import slurm
+from harness import subject, wait_until
+from job_test import SLUICE
+
+WRAPPER = ("sh", "-c", '"$@"; exit $?', "sh")
+
+
+class Allocation(slurm.SlurmTest):
+    def spread(self, *arguments, redirection="", **streams):
+        """The launcher's own process id goes to the file `pid`."""
+        return self.start_command("salloc", "--quiet", "-N", 3, "sh", "-c",
+                                  f'echo $$ > pid; exec "$@" {redirection}', "sh", SLUICE, "run",
+                                  "--report", "report", *arguments, **streams)
+
+    def send(self, number):
+        os.kill(int((self.directory / "pid").read_text()), number)
+
+    def report(self):
+        return json.loads((self.directory / "report").read_text())
+
+    def assert_ends_with(self, run, code):
+        self.assertEqual(run.code, code, run.err)
+        wait_until(lambda: not self.processes(), "the job to end")
+        self.assertEqual(self.report()["exit_code"], code)
+
+    def test_a_signal_reaches_the_programs_and_spares_their_wrappers(self):
+        for number in (signal.SIGTERM, signal.SIGUSR1):
+            run = self.spread("-n", 6, "--grace", 600, *WRAPPER, subject(), "checkpoint")
+            run.wait_ready(6)
+            self.send(number)
+            self.assert_ends_with(run, 0)
+            self.assertEqual(run.lines("checkpoint"),
+                             [f"checkpoint {rank} on {number}: 15" for rank in range(6)])
+
+    def test_a_sigterm_that_the_machines_have_had_already_is_no_second_one(self):
+        script = f"trap '' TERM; exec {subject()} until stop"
+        run = self.spread("-n", 3, "--grace", 600, "sh", "-c", script)
+        for _, machine in run.wait_ready(3).values():
+            os.kill(machine, signal.SIGTERM)
+        time.sleep(1)
+        self.send(signal.SIGTERM)
+        time.sleep(2)
+        (self.directory / "stop").touch()
+        self.assert_ends_with(run, 0)
+
+    def test_ctrl_c_or_a_second_sigterm_ends_the_job(self):
+        for numbers in ([signal.SIGINT], [signal.SIGTERM] * 2):
+            run = self.spread("-n", 3, "--grace", 600, subject(), "stubborn")
+            run.wait_ready(3)
+            for number in numbers:
+                self.send(number)
+                if number == signal.SIGTERM:
+                    wait_until(lambda: "SIGTERM" in run.err, "the signal to arrive")
+                    time.sleep(1)
+            self.assert_ends_with(run, 128 + numbers[0])
+            self.assertIn(f"interrupted by {numbers[0].name}", run.err)
+
+    def test_a_full_disk_fails_the_run(self):
+        with open("/dev/full", "w") as full:
+            run = self.spread("-n", 3, "seq", 100000, stdout=full)
+        self.assert_ends_with(run, 1)
+        self.assert_refused(run, "No space left")
+
+    def test_long_lines_stay_whole(self):
+        script = 'yes $(printf "%05000d" 0 | tr 0 $PMI_RANK) | head -n 300 | tee /dev/stderr'
+        run = self.spread("-n", 6, "sh", "-c", script)
+        self.assert_ends_with(run, 0)
+        for text in (run.out, run.err):
+            self.assertTrue(sorted(text.splitlines()) ==
+                            [str(rank) * 5000 for rank in range(6) for _ in range(300)])
+
+    def test_any_bytes_pass_both_ways_unchanged(self):
+        data = b"\n\n0: x\n" + random.Random(1).randbytes(3 << 20) + b"no end"
+        run = self.spread("-n", 3, "cat", stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+        self.assertTrue(run.process.communicate(data)[0] == data)
+        self.assert_ends_with(run, 0)
+
+    def test_a_prompt_is_shown_and_can_be_answered_from_a_terminal(self):
+        keyboard, terminal = os.openpty()
+        self.addCleanup(os.close, keyboard)
+        self.addCleanup(os.close, terminal)
+        script = '[ $PMI_RANK = 0 ] || exit 0; printf "Name: "; read name; echo "$name"'
+        run = self.spread("-n", 3, "sh", "-c", script, redirection=f"< {os.ttyname(terminal)}")
+        wait_until(lambda: run.out == "Name: ", "the prompt")
+        os.write(keyboard, b"x\n")
+        self.assert_ends_with(run, 0)
+        self.assertEqual(run.out, "Name: x\n")
