@@ -242,6 +242,8 @@ void Network::close(ConnectionId connection) {
   parts_->remove(connection);
 }
 
+std::size_t Network::descriptor_limit() const { return sysconf(_SC_OPEN_MAX); }
+
 void Network::fill_random(Bytes out) { randombytes_buf(out.data(), out.size()); }
 
 }  // namespace sluice

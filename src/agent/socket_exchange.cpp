@@ -10,6 +10,7 @@
 #include "agent/link_socket.h"
 #include "os/clock.h"
 #include "os/local_socket.h"
+#include "os/unwanted_sockets.h"
 #include "shm/broker_line.h"
 
 namespace sluice {
@@ -34,6 +35,7 @@ SocketExchange::SocketExchange(os::EventLoop& loop, const shm::Segment& segment,
 SocketExchange::~SocketExchange() {
   for (const auto& [fd, line] : lines_) loop_.remove(fd);
   if (listener_) loop_.remove(listener_.get());
+  os::discard_socket(std::move(listener_));
 }
 
 void SocketExchange::serve(ConnectionBroker& broker) {
@@ -47,11 +49,11 @@ void SocketExchange::serve(ConnectionBroker& broker) {
 // Any user can call a socket with an abstract name, so the kernel is asked who it is. Returns
 // whether a caller was taken off the queue.
 bool SocketExchange::accept_line() {
-  os::FileDescriptor socket(
-      accept4(listener_.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
-  if (!socket) return false;
+  os::FileDescriptor socket = os::accept_own_user(listener_.get(), SOCK_NONBLOCK);
+  const int error = socket ? 0 : errno;
+  if (error != 0 && error != EPERM && error != EBUSY) return false;
   loop_.change(listener_.get(), EPOLLIN | EPOLLET);  // reports the next caller, if there is one
-  if (!os::peer_of(socket.get()).is_own_user) return true;
+  if (!socket) return error == EPERM;
   if (lines_.size() + copies_.size() >= most_descriptors_) return true;
   const int fd = socket.get();
   lines_[fd] = {std::move(socket)};

@@ -61,6 +61,8 @@ bool is_machine_zero(const RunOptions& options) { return !options.join || option
     if (std::optional<StatusService>& status_service = supervisor.status_service();
         host && status_service) {
       host->pass_status_requests_to(std::bind_front(&StatusService::on_request, &*status_service));
+      host->check_wholeness_with(
+          std::bind_front(&StatusService::ask_whether_whole, &*status_service));
     }
     return supervisor.run();
   });

@@ -53,6 +53,7 @@ struct JoinOptions {
   std::string secret;
   std::vector<std::string> other_hosts;  // more addresses of machine 0, to be tried in turn
   bool is_by_invitation = false;         // through another launcher; the user gave no --join
+  std::string job_name;                  // empty if the commands tell one job from another
 };
 
 // One of the job's programs, which MPI calls an application context. There are two in

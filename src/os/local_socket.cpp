@@ -8,6 +8,7 @@
 
 #include "base/check.h"
 #include "os/clock.h"
+#include "os/unwanted_sockets.h"
 
 namespace sluice::os {
 namespace {
@@ -68,6 +69,18 @@ Peer peer_of(int socket) {
   socklen_t length = sizeof peer;
   if (getsockopt(socket, SOL_SOCKET, SO_PEERCRED, &peer, &length) != 0) return {};
   return {peer.pid, peer.uid == geteuid()};
+}
+
+FileDescriptor accept_own_user(int listener, int socket_flags) {
+  if (!can_discard_sockets()) {
+    errno = EBUSY;
+    return {};
+  }
+  FileDescriptor caller(accept4(listener, nullptr, nullptr, SOCK_CLOEXEC | socket_flags));
+  if (!caller || peer_of(caller.get()).is_own_user) return caller;
+  discard_socket(std::move(caller));
+  errno = EPERM;
+  return {};
 }
 
 bool shares_our_pids(pid_t process) {

@@ -34,6 +34,10 @@ struct Peer {
   bool is_own_user = false;
 };
 Peer peer_of(int socket);
+// The next caller, if there is one and it is this user. Others are discarded (unwanted_sockets.h),
+// and so must the listener be in the end. Without a socket, errno is EPERM if a caller was
+// discarded, and EBUSY if callers must wait.
+FileDescriptor accept_own_user(int listener, int socket_flags = 0);
 bool shares_our_pids(pid_t process);
 
 // One byte travels with the descriptors, which the two sides may use as a note.

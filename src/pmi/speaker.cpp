@@ -10,6 +10,7 @@
 #include "os/clock.h"
 #include "os/local_socket.h"
 #include "os/process_state.h"
+#include "os/unwanted_sockets.h"
 
 namespace sluice::pmi {
 namespace {
@@ -37,7 +38,10 @@ void keep_claim(const os::FileDescriptor& claim, pid_t launcher) {
 
 // Any user can take an abstract name.
 bool is_claimed_by_own_user(const std::string& name) try {
-  return os::peer_of(os::connect_locally(name, SOCK_NONBLOCK).get()).is_own_user;
+  os::FileDescriptor holder = os::connect_locally(name, SOCK_NONBLOCK);
+  if (os::peer_of(holder.get()).is_own_user) return true;
+  os::discard_socket(std::move(holder));
+  return false;
 } catch (const std::system_error&) {
   return false;
 }

@@ -156,6 +156,11 @@ class LaunchTest(unittest.TestCase):
         self.assert_succeeds(*runs)
         self.assertEqual(sorted(line for run in runs for line in run.lines("rank ")), sums(ranks))
 
+    def assert_late_sums(self, runs, ranks):
+        """For a start that may take long enough for a notice."""
+        self.assertEqual([run.code for run in runs], [0] * len(runs), [run.err for run in runs])
+        self.assertEqual(sorted(line for run in runs for line in run.lines("rank ")), sums(ranks))
+
     def assert_refused(self, run, *words):
         """It failed with exactly one line, which has these words."""
         self.assertGreater(run.code, 0)

@@ -72,7 +72,7 @@ struct Value {
 
 struct Values {
   Value ranks, local_nodes, pool, send_limit, recovery, report, grace, library;
-  Value nodes, node_id, join, secret_file, join_timeout, interface, bulk;
+  Value nodes, node_id, join, job_name, secret_file, join_timeout, interface, bulk;
   Value shortcuts, routing, tree_radix;
   Value silence_limit, on_deadlock, bind_to, metrics;
   std::vector<std::string> environment;
@@ -121,6 +121,7 @@ void declare(CLI::App& app, Values& values) {
   shape(values.nodes, "--nodes", "N", "How many machines the job has");
   shape(values.node_id, "--node-id", "I", "Which of them this is, from 0");
   shape(values.join, "--join", "HOST:PORT", "Machine 0. Links use the next free ports above PORT");
+  setting(values.job_name, "--job-name", "NAME", "Tells jobs apart (their commands do)");
   setting(values.secret_file, "--secret-file", "FILE", "Holds the secret that all machines share");
   setting(values.join_timeout, "--join-timeout", "SECONDS", "The wait for the rest (60 + N/4)");
   setting(values.interface, "--interface", "NAME", "For the links (the one that reaches HOST)");
@@ -192,6 +193,7 @@ JoinOptions read_join(const Values& values, const JobShape& shape, std::string s
   }
   join.port = Value{"the port of --join", address.substr(colon + 1)}.number(1, 65534);
   join.self = values.node_id.number(0, shape.nodes - 1);
+  join.job_name = values.job_name.text.value_or("");
   join.secret = values.secret_file ? read_secret_file(*values.secret_file.text) : std::move(secret);
   if (join.secret.empty()) {
     refuse_usage(
@@ -330,6 +332,7 @@ std::optional<RunOptions> parse_run_command(const RunRequest& request) {
     values.nodes.text = place->nodes;
     values.node_id.text = place->node_id;
     values.join.text = place->join;
+    if (!values.job_name) values.job_name.text = place->job_name;
   }
   const Value& nodes = values.nodes ? values.nodes : values.local_nodes;
   const int allocated = is_placed ? 1 : nodes_to_spread_over();

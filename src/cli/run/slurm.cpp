@@ -67,7 +67,9 @@ std::optional<SlurmPlace> place_in_slurm_step() {
         "for separate jobs");
   }
   return SlurmPlace{std::to_string(nodes), std::to_string(number_in("SLURM_NODEID").value_or(-1)),
-                    fmt::format("{}:{}", address_of(first_host_in(list)), join_port())};
+                    fmt::format("{}:{}", address_of(first_host_in(list)), join_port()),
+                    fmt::format("{}.{}", number_in("SLURM_JOB_ID").value_or(0),
+                                number_in("SLURM_STEP_ID").value_or(0))};
 }
 
 int nodes_to_spread_over() {

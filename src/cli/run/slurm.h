@@ -14,6 +14,7 @@ struct SlurmPlace {
   std::string nodes;
   std::string node_id;
   std::string join;
+  std::string job_name;
 };
 
 // If srun has started this process on each of several nodes. Throws LaunchError.

@@ -17,6 +17,7 @@
 #include "os/host_name.h"
 #include "os/local_socket.h"
 #include "os/process_state.h"
+#include "os/unwanted_sockets.h"
 #include "pmi/meeting.h"
 
 namespace sluice::launch {
@@ -36,9 +37,9 @@ void RankLines::gather(Duration timeout) {
                                     lines_.size(), count_, os::host_name(),
                                     format_duration(timeout)));
     }
-    admit(os::FileDescriptor(accept4(listener_.get(), nullptr, nullptr, SOCK_CLOEXEC)), deadline);
+    admit(os::accept_own_user(listener_.get()), deadline);
   }
-  listener_ = {};
+  os::discard_socket(std::move(listener_));
 }
 
 // Any user can call a socket with an abstract name, so the kernel is asked who it is.

@@ -24,6 +24,7 @@ std::string rank_counts_of(const RunOptions& options) {
 std::map<std::string, std::string> terms_of(const RunOptions& options) {
   const JobSettings& job = options.job;
   return {{kVersionTerm, version()},
+          {"--job-name", options.join->job_name.empty() ? "unset" : options.join->job_name},
           {"-n", rank_counts_of(options)},
           {"--nodes", std::to_string(job.shape.nodes)},
           {"--pool", format_size(job.pool_bytes)},
@@ -34,6 +35,13 @@ std::map<std::string, std::string> terms_of(const RunOptions& options) {
           {"--routing", name_of(job.routing, kRoutingNames)},
           {"--tree-radix", std::to_string(job.tree_radix)},
           {"--library", name_of(options.library, kLibraryNames)}};
+}
+
+std::vector<std::vector<std::string>> commands_of(const RunOptions& options) {
+  std::vector<std::vector<std::string>> commands;
+  if (!options.join->job_name.empty()) return commands;  // the name says which job this is
+  for (const AppContext& each : options.applications) commands.push_back(each.command);
+  return commands;
 }
 
 // Loopback needs no naming: a machine that machine 0 sees there is reached as machine 0 is.
@@ -73,6 +81,7 @@ Applicant::Applicant(const RunOptions& options)
       link_address(chosen_address(*this)),
       link_listener(listen_for_links(*this)),
       application{.terms = terms_of(options),
+                  .commands = commands_of(options),
                   .node = options.join->self,
                   .attempt = random_bytes(16),
                   .host_name = os::host_name(),
@@ -100,7 +109,11 @@ AgentSetup Applicant::take_place_in(const JoinRoster& roster) {
                    .start_timeout = options.start_timeout()};
   for (NodeId node = 0; node < options.job.shape.nodes; ++node) {
     const std::uint16_t port = roster.link_ports.at(node);
-    const os::SocketAddress seen = resolve(roster.hosts.at(node), port);
+    const std::string& host = roster.hosts.at(node);
+    // A link-local address ends in machine 0's name for the interface, which is not ours.
+    const std::size_t zone = application.node == 0 ? std::string::npos : host.find('%');
+    os::SocketAddress seen = resolve(host.substr(0, zone), port);
+    if (zone != std::string::npos) seen.v6.sin6_scope_id = join_address.v6.sin6_scope_id;
     // Loopback there means machine 0's host, which we reach as we reached machine 0.
     setup.addresses.push_back(is_loopback(seen) ? with_port(join_address, port) : seen);
   }

@@ -19,6 +19,7 @@ inline constexpr const char* kVersionTerm = "Sluice version";
 struct Application {
   // What all machines must agree on, by the name that the user knows it by.
   std::map<std::string, std::string> terms;
+  std::vector<std::vector<std::string>> commands;  // each program, with its arguments
   NodeId node = 0;
   std::string attempt;  // random; tells a process that calls again from another with its node id
   std::string host_name;
@@ -26,8 +27,8 @@ struct Application {
   std::string link_host;  // empty: the address that this message comes from
   std::uint16_t link_port = 0;
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Application, terms, node, attempt, host_name, boot_id, link_host,
-                                   link_port)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Application, terms, commands, node, attempt, host_name, boot_id,
+                                   link_host, link_port)
 
 // Columns by machine, which keeps it small: everyone gets all of it.
 struct JoinRoster {
@@ -44,6 +45,10 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(JoinRoster, seed, host_names, hosts, link_por
 // Machine 0's answer has one of these keys.
 inline constexpr const char* kRosterKey = "roster";
 inline constexpr const char* kRefusalKey = "refusal";  // a line for the user
+// Beside a refusal that may not last, as when the port still belongs to the job before.
+inline constexpr const char* kCallAgainKey = "call again";
+// Not an answer, but a question to a guest that waits for one. The guest sends it back.
+inline constexpr const char* kRollCallKey = "roll call";
 
 // The key of the join's port.
 Key join_key(const std::string& secret);

@@ -81,9 +81,10 @@ class Guest {
           "every machine",
           where_);
     };
-    SecureConnection connection(loop_, start_connecting(applicant_.join_address),
-                                SecureConnection::Role::kCaller, applicant_.key,
-                                {[this](const Message& answer) { on_answer(answer); }, on_closed});
+    SecureConnection connection(
+        loop_, start_connecting(applicant_.join_address), SecureConnection::Role::kCaller,
+        applicant_.key, {[&](const Message& answer) { on_answer(answer, connection); }, on_closed});
+    connection.send(nullptr);  // to prove the key, since a stranger may send only a short message
     connection.send(applicant_.application);
     const Time greeting_due =
         os::now() + greeting_limit(unanswered_calls_, options_.join->other_hosts.size() + 1);
@@ -104,8 +105,13 @@ class Guest {
     trouble_ = error.code().message();
   }
 
-  void on_answer(const Message& answer) {
-    if (answer.contains(kRefusalKey)) {
+  void on_answer(const Message& answer, SecureConnection& connection) {
+    if (answer.contains(kRollCallKey)) {
+      connection.send(answer);
+    } else if (answer.contains(kCallAgainKey)) {
+      put_off_with_ = answer.at(kRefusalKey).get<std::string>();
+      put_off_at_ = os::now();
+    } else if (answer.contains(kRefusalKey)) {
       refusal_ = answer.at(kRefusalKey).get<std::string>();
     } else {
       roster_ = answer.at(kRosterKey).get<JoinRoster>();
@@ -114,6 +120,9 @@ class Guest {
 
   std::string timeout_line() const {
     const std::string timeout = format_duration(options_.start_timeout());
+    if (put_off_with_ && os::now() - put_off_at_ < kAnswerAllowance) {
+      return fmt::format("the join timed out after {}: {}", timeout, *put_off_with_);
+    }
     if (reached_) {
       return fmt::format(
           "the join timed out after {}: machine 0 at {} did not start the job ({}); its output "
@@ -141,6 +150,8 @@ class Guest {
   std::size_t unanswered_calls_ = 0;
   bool reached_ = false;
   std::string trouble_ = "no answer";
+  std::optional<std::string> put_off_with_;  // the last refusal that said to call again
+  Time put_off_at_{};
   std::optional<std::string> refusal_;
   std::optional<JoinRoster> roster_;
 };

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "launch/join/same_launch.h"
 #include "launch/net/sockets.h"
 #include "launch/option_values.h"
 #include "launch/process/file_limit.h"
@@ -18,6 +19,8 @@ using namespace std::chrono_literals;
 // But it may be a leftover of another job, so the right machine gets this long to take its seat.
 constexpr Duration kDisagreementLimit = 3s;
 constexpr Duration kAnswerLimit = 1s;
+// A guest that answers later than this loses its seat, and nothing else: it calls again.
+constexpr Duration kRollCallLimit = 3s;
 constexpr std::size_t kSpareDescriptors = 16;
 
 os::FileDescriptor listen_for_guests(const Applicant& own) {
@@ -27,12 +30,30 @@ os::FileDescriptor listen_for_guests(const Applicant& own) {
   }
   const std::uint16_t port = own.options.join->port;
   try {
-    return listen_on(own.listening_address(port));
+    os::FileDescriptor listener = listen_on(own.listening_address(port));
+    // The guests' sockets inherit it, so that one which has lost power gives up its seat.
+    probe_when_silent(listener, 3);
+    return listener;
   } catch (const std::system_error& error) {
     throw LaunchError(fmt::format(
         "cannot listen on port {}: {}; give --join another port, and --node-id 0 to one machine",
         port, error.code().message()));
   }
+}
+
+std::string quoted_commands(const Application& application) {
+  constexpr std::size_t kLongest = 300;
+  std::vector<std::string> commands;
+  for (const auto& words : application.commands) {
+    commands.push_back(fmt::format("{}", fmt::join(words, " ")));
+  }
+  std::string text = fmt::format("{}", fmt::join(commands, " : "));
+  std::ranges::replace(text, '\n', ' ');
+  return fmt::format("`{}{}`", text.substr(0, kLongest), text.size() > kLongest ? "..." : "");
+}
+
+Message call_again(const std::string& reason) {
+  return {{kRefusalKey, reason}, {kCallAgainKey, true}};
 }
 
 std::optional<std::string> disagreement(const Application& ours, const Application& theirs) {
@@ -48,7 +69,12 @@ std::optional<std::string> disagreement(const Application& ours, const Applicati
   for (const auto& [name, value] : ours.terms) {
     if (auto line = differs(name)) return line;
   }
-  return std::nullopt;
+  if (run_the_same_commands(ours, theirs)) return std::nullopt;
+  return fmt::format(
+      "machine {} ({}) runs {}, but machine 0 ({}) runs {}; if they belong to one job, give every "
+      "machine the same --job-name",
+      theirs.node, theirs.host_name, quoted_commands(theirs), ours.host_name,
+      quoted_commands(ours));
 }
 
 }  // namespace
@@ -61,6 +87,8 @@ JoinHost::JoinHost(const RunOptions& options, os::EventLoop& loop)
       seats_{{0, Seat{own_.application, host_of(loopback_address())}}},
       door_(loop, listen_for_guests(own_), own_.key, options.job.shape.nodes,
             {[this](Door::Caller caller, const Message& message) {
+               if (message.is_null()) return;
+               if (message.contains(kRollCallKey)) return on_roll_call_answered(caller);
                if (message.contains(kStatusKey)) return on_status_request(caller, message);
                on_application(caller, message.get<Application>());
              },
@@ -68,16 +96,17 @@ JoinHost::JoinHost(const RunOptions& options, os::EventLoop& loop)
 
 AgentSetup JoinHost::gather() {
   StartNotice notice(options_);
-  while (std::ssize(seats_) < options_.job.shape.nodes) {
-    if (os::now() >= deadline()) {
+  while (std::ssize(seats_) < options_.job.shape.nodes || !roll_calls_.empty()) {
+    if (roll_calls_.empty() && os::now() >= deadline()) {
       const std::string line = failure_line();
       answer_everyone({{kRefusalKey, line}});
       throw LaunchError(line);
     }
-    if (notice.take_turn(os::now())) {
+    if (notice.take_turn(os::now()) && !missing_machines().empty()) {
       notice.print("the join waits for " + name_machines(missing_machines()));
     }
-    loop_.run_once(std::min(deadline(), notice.due()));
+    loop_.run_once(std::min(roll_calls_.empty() ? deadline() : next_roll_call_due(), notice.due()));
+    unseat_the_silent();
   }
   const JoinRoster roster = make_roster();
   answer_everyone({{kRosterKey, roster}});
@@ -86,15 +115,77 @@ AgentSetup JoinHost::gather() {
 
 void JoinHost::on_application(Door::Caller caller, const Application& application) {
   if (seat_of_.contains(caller)) return;  // a second seat would stay taken after it has hung up
-  if (const auto refusal = reason_to_refuse(application)) {
+  const auto seat = seats_.find(application.node);
+  if (seat != seats_.end() && seat->second.application.attempt == application.attempt) {
+    if (outcome_) return answer(caller, *outcome_);
+    unseat(application.node);  // it has given up its earlier call
+  } else if (outcome_) {
+    return on_latecomer(caller);
+  } else if (const auto refusal = reason_to_refuse(application)) {
     return answer(caller, {{kRefusalKey, *refusal}});
+  } else if (seat != seats_.end()) {
+    return on_rival(caller, application, seat->second);
   }
-  if (outcome_) return answer(caller, *outcome_);
-  Seat& seat = seats_[application.node];
-  if (seat_of_.erase(seat.caller) > 0) door_.connection(seat.caller).hang_up();
-  seat = {application, host_of(door_.address(caller)), caller};
+  seats_[application.node] = {application, host_of(door_.address(caller)), caller};
   seat_of_[caller] = application.node;
   disagreements_.erase(application.node);
+}
+
+// It may be a machine that has left this job and has come for the next. Turned away for good, it
+// would get ahead of the others. So that takes proof that no machine has left.
+void JoinHost::on_latecomer(Door::Caller caller) {
+  if (outcome_->contains(kRefusalKey)) return answer(caller, call_again(outcome_->at(kRefusalKey)));
+  const std::string line = fmt::format(
+      "the job at {}:{} has already begun, and a machine cannot join or rejoin it; restart the "
+      "whole job, or give --join another port",
+      options_.join->host, options_.join->port);
+  if (!ask_whether_whole_) return answer(caller, call_again(line));
+  ask_whether_whole_([this, caller, line](bool is_whole) {
+    if (!door_.is_inside(caller)) return;
+    answer(caller, is_whole ? Message{{kRefusalKey, line}} : call_again(line));
+  });
+}
+
+// The seat's holder may be the same machine before a loss of power, which closes no connection.
+void JoinHost::on_rival(Door::Caller caller, const Application& rival, Seat& seat) {
+  const std::string line = fmt::format("--node-id {} is taken by {}; give each machine its own",
+                                       rival.node, seat.application.host_name);
+  if (rival.node == 0 || seat.outlasted.erase(rival.attempt) > 0) {
+    claimed_twice_ = rival.node;
+    return answer(caller, {{kRefusalKey, line}});
+  }
+  const RollCall roll_call{rival.attempt, os::now() + kRollCallLimit};
+  if (os::now() < deadline() && roll_calls_.try_emplace(rival.node, roll_call).second) {
+    door_.connection(seat.caller).send({{kRollCallKey, true}});
+  }
+  answer(caller, call_again(line));
+}
+
+void JoinHost::on_roll_call_answered(Door::Caller caller) {
+  const auto node = seat_of_.find(caller);
+  if (node == seat_of_.end()) return;
+  if (const auto roll_call = roll_calls_.extract(node->second)) {
+    seats_.at(node->second).outlasted.insert(roll_call.mapped().rival);
+  }
+}
+
+Time JoinHost::next_roll_call_due() const {
+  Time earliest = kNever;
+  for (const auto& [node, roll_call] : roll_calls_) earliest = std::min(earliest, roll_call.due);
+  return earliest;
+}
+
+void JoinHost::unseat_the_silent() {
+  for (const auto& [node, roll_call] : std::map(roll_calls_)) {
+    if (os::now() >= roll_call.due) unseat(node);
+  }
+}
+
+void JoinHost::unseat(NodeId node) {
+  const Door::Caller caller = seats_.at(node).caller;
+  if (seat_of_.erase(caller) > 0) door_.connection(caller).hang_up();
+  seats_.erase(node);
+  roll_calls_.erase(node);
 }
 
 void JoinHost::on_status_request(Door::Caller caller, const Message& request) {
@@ -116,32 +207,20 @@ std::vector<NodeId> JoinHost::missing_machines() const {
 }
 
 void JoinHost::on_closed(Door::Caller caller) {
-  if (const auto left = seat_of_.extract(caller)) seats_.erase(left.mapped());
+  if (const auto left = seat_of_.extract(caller)) unseat(left.mapped());
 }
 
 std::optional<std::string> JoinHost::reason_to_refuse(const Application& application) {
   const NodeId node = application.node;
-  const auto seat = seats_.find(node);
-  const bool is_seated = seat != seats_.end();
-  if (is_seated && seat->second.application.attempt == application.attempt) return std::nullopt;
-  if (outcome_ && outcome_->contains(kRosterKey)) {
-    return fmt::format(
-        "the job at {}:{} has already begun, and a machine cannot join or rejoin it; restart the "
-        "whole job, or give --join another port",
-        options_.join->host, options_.join->port);
-  }
   const bool is_in_job = node >= 0 && node < options_.job.shape.nodes;
   if (auto line = disagreement(own_.application, application)) {
-    if (is_in_job && !is_seated) {
+    if (is_in_job && !seats_.contains(node)) {
       disagreements_.try_emplace(node, Disagreement{*line, os::now() + kDisagreementLimit});
     }
     return line;
   }
   if (!is_in_job) return fmt::format("the job has no machine {}; lower --node-id", node);
-  if (!is_seated) return std::nullopt;
-  claimed_twice_ = node;
-  return fmt::format("--node-id {} is taken by {}; give each machine its own", node,
-                     seat->second.application.host_name);
+  return std::nullopt;
 }
 
 void JoinHost::answer(Door::Caller caller, const Message& message) {

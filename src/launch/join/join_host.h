@@ -10,7 +10,8 @@ namespace sluice::launch {
 // The options and the loop must outlive this object, and all of it runs on the loop's thread.
 //
 // Each machine has a seat, which it takes by applying. It gives the seat up if it hangs up before
-// the roster is sent, so a machine may be restarted until then.
+// the roster is sent, or is silent when another asks for it. So a machine may be restarted until
+// then.
 //
 // Keep this object for the whole job, while the agent runs the same loop. It then repeats the
 // roster to a machine whose first copy was lost, turns away those that come too late, and keeps
@@ -28,11 +29,21 @@ class JoinHost {
   using StatusHandler = std::function<void(Door&, Door::Caller, const Message&)>;
   void pass_status_requests_to(StatusHandler handler) { on_status_ = std::move(handler); }
 
+  // Finds out afresh whether the job runs on with all of its machines, and calls back later.
+  // Without this, whoever comes too late is told to call again.
+  using WholenessCheck = std::function<void(std::function<void(bool is_whole)>)>;
+  void check_wholeness_with(WholenessCheck check) { ask_whether_whole_ = std::move(check); }
+
  private:
   struct Seat {
     Application application;
     std::string host;
     Door::Caller caller = 0;
+    std::set<std::string> outlasted;  // attempts for whose sake it has answered a roll call
+  };
+  struct RollCall {
+    std::string rival;  // the attempt that wants the seat
+    Time due;
   };
   struct Disagreement {
     std::string line;
@@ -40,6 +51,12 @@ class JoinHost {
   };
 
   void on_application(Door::Caller caller, const Application& application);
+  void on_latecomer(Door::Caller caller);
+  void on_rival(Door::Caller caller, const Application& rival, Seat& seat);
+  void on_roll_call_answered(Door::Caller caller);
+  Time next_roll_call_due() const;
+  void unseat_the_silent();
+  void unseat(NodeId node);
   void on_status_request(Door::Caller caller, const Message& request);
   std::vector<NodeId> missing_machines() const;
   void on_closed(Door::Caller caller);
@@ -56,10 +73,12 @@ class JoinHost {
   const Time timeout_at_;
   std::map<NodeId, Seat> seats_;
   std::map<Door::Caller, NodeId> seat_of_;
+  std::map<NodeId, RollCall> roll_calls_;
   std::map<NodeId, Disagreement> disagreements_;
   std::optional<NodeId> claimed_twice_;
   std::optional<Message> outcome_;  // the answer, once there is one
   StatusHandler on_status_;
+  WholenessCheck ask_whether_whole_;
   Door door_;
 };
 

@@ -10,9 +10,9 @@
 namespace sluice::launch {
 
 // Anybody can call a port, so a caller is a stranger until its first message has proved the key.
-// Strangers cost a bounded number of descriptors: the oldest makes way for the newest. The owner
-// never hears of them. `expected` is how many genuine callers may come at once, on top of that
-// bound.
+// Strangers cost a bounded number of descriptors, for a bounded time. A newcomer pushes out one
+// from the address that holds most places. The owner never hears of them. `expected` is how many
+// genuine callers may come at once, on top of that bound.
 //
 // The door owns the listener and every connection. The handlers run from the loop, on its thread. A
 // caller's first on_message introduces it. From then until its on_closed, the owner may use its
@@ -27,7 +27,7 @@ class Door {
 
   Door(os::EventLoop& loop, os::FileDescriptor listener, const Key& key, std::size_t expected,
        Handlers handlers);
-  ~Door() { loop_.remove(listener_.get()); }
+  ~Door();
   bool is_inside(Caller caller) const { return callers_.contains(caller); }
   // For a caller that has not closed yet.
   SecureConnection& connection(Caller caller) { return *callers_.at(caller).connection; }
@@ -43,19 +43,28 @@ class Door {
     std::unique_ptr<SecureConnection> connection;
     os::SocketAddress address;
   };
+  struct Stranger {
+    std::uint64_t origin;
+    Time expires;
+  };
   void accept_callers();
   void admit(os::FileDescriptor socket, const os::SocketAddress& address);
-  void drop_oldest_stranger();
+  void drop_a_stranger();
+  void drop_overdue_strangers();
+  void drop(Caller stranger);
+  void set_timer();
 
   os::EventLoop& loop_;
   os::FileDescriptor listener_;
+  const bool is_local_;
+  os::FileDescriptor timer_;  // for the oldest stranger
   const Key key_;
   const std::size_t room_for_strangers_;
   std::size_t still_expected_;  // they may all call at once, and look like strangers at first
   const Handlers handlers_;
   Caller last_caller_ = 0;
   std::map<Caller, Entry> callers_;
-  std::set<Caller> strangers_;
+  std::map<Caller, Stranger> strangers_;  // oldest first
   std::string wrong_key_from_;
 };
 

@@ -84,6 +84,13 @@ bool is_loopback(const os::SocketAddress& address) {
   return ntohl(address.v4.sin_addr.s_addr) >> IN_CLASSA_NSHIFT == IN_LOOPBACKNET;
 }
 
+void probe_when_silent(const os::FileDescriptor& socket, int probes) {
+  set_option(socket, SOL_SOCKET, SO_KEEPALIVE, 1);
+  set_option(socket, IPPROTO_TCP, TCP_KEEPIDLE, 5);
+  set_option(socket, IPPROTO_TCP, TCP_KEEPINTVL, 2);
+  set_option(socket, IPPROTO_TCP, TCP_KEEPCNT, probes);
+}
+
 os::FileDescriptor listen_on(const os::SocketAddress& address) {
   os::FileDescriptor fd = open_socket(address);
   os::checked(bind(fd.get(), &address.any, address.length()), "binding a socket");
@@ -94,9 +101,7 @@ os::FileDescriptor listen_on(const os::SocketAddress& address) {
 os::FileDescriptor start_connecting(const os::SocketAddress& address) {
   os::FileDescriptor fd = open_socket(address);
   // A caller may wait long in silence. This finds out if the other side has forgotten it meanwhile.
-  set_option(fd, SOL_SOCKET, SO_KEEPALIVE, 1);
-  set_option(fd, IPPROTO_TCP, TCP_KEEPIDLE, 5);
-  set_option(fd, IPPROTO_TCP, TCP_KEEPINTVL, 2);
+  probe_when_silent(fd, 9);
   if (connect(fd.get(), &address.any, address.length()) < 0 && errno != EINPROGRESS) {
     os::checked(-1, "connecting");
   }

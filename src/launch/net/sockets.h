@@ -20,6 +20,9 @@ std::uint16_t port_of(const os::SocketAddress& address);
 std::string host_of(const os::SocketAddress& address);  // in numbers
 bool is_loopback(const os::SocketAddress& address);
 
+// After 5 s of silence the kernel probes every 2 s, and gives up when so many go unanswered.
+void probe_when_silent(const os::FileDescriptor& socket, int probes);
+
 // These throw std::system_error.
 os::FileDescriptor listen_on(const os::SocketAddress& address);
 os::FileDescriptor start_connecting(const os::SocketAddress& address);

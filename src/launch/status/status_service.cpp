@@ -42,7 +42,7 @@ void StatusService::on_request(Door& door, Door::Caller caller, const Message& r
   // a poll that nobody waits for any more has answers from before this request.
   std::erase_if(waiting_,
                 [](const Request& other) { return !other.door->is_inside(other.caller); });
-  if (waiting_.empty()) machine_.poll_status(os::now());
+  if (waiting_.empty() && await_this_poll_.empty()) machine_.poll_status(os::now());
   waiting_.push_back(asked);
 }
 
@@ -52,7 +52,8 @@ void StatusService::turn() {
     on_figures_(machine_.totals(), machine_.recoveries().figures());
     figures_due_ = os::now() + std::chrono::seconds(1);
   }
-  if (const std::unique_ptr<JobSnapshot> snapshot = machine_.take_snapshot()) {
+  const std::unique_ptr<JobSnapshot> snapshot = machine_.take_snapshot();
+  if (snapshot) {
     for (const Request& request : std::exchange(waiting_, {})) {
       answer(request, status_from(*snapshot, request.detail));
     }
@@ -61,6 +62,22 @@ void StatusService::turn() {
     for (const Request& request : std::exchange(waiting_, {})) {
       answer(request, status_without_poll());
     }
+  }
+  tell_whether_whole(snapshot.get());
+}
+
+void StatusService::tell_whether_whole(const JobSnapshot* snapshot) {
+  if (await_next_poll_.empty() && await_this_poll_.empty()) return;
+  if (machine_.has_ended()) {
+    for (const WholenessHandler& handler : std::exchange(await_next_poll_, {})) handler(false);
+  }
+  if (snapshot || machine_.has_ended()) {
+    const bool is_whole = !machine_.has_ended() && snapshot->silent_machines().empty();
+    for (const WholenessHandler& handler : std::exchange(await_this_poll_, {})) handler(is_whole);
+  }
+  if (await_this_poll_.empty() && !await_next_poll_.empty()) {
+    await_this_poll_.swap(await_next_poll_);
+    machine_.poll_status(os::now());
   }
 }
 

@@ -25,6 +25,11 @@ class StatusService {
   // For a request at any door, such as the join's. The door must exist for as long as turn() is
   // called.
   void on_request(Door& door, Door::Caller caller, const Message& request);
+  // A later turn() says whether every machine has answered a poll that began after this call.
+  using WholenessHandler = std::function<void(bool is_whole)>;
+  void ask_whether_whole(WholenessHandler handler) {
+    await_next_poll_.push_back(std::move(handler));
+  }
   void turn();
 
   Report report_so_far() const;  // without measurements
@@ -43,6 +48,7 @@ class StatusService {
   Json status_from(const JobSnapshot& snapshot, StatusDetail detail) const;
   Json status_without_poll() const;
   void answer(const Request& request, Json status) const;
+  void tell_whether_whole(const JobSnapshot* snapshot);
   void announce_awaited_links();
   void announce_deadlock(const JobSnapshot& snapshot);
 
@@ -56,6 +62,8 @@ class StatusService {
   std::optional<Door> local_door_;
   std::optional<MetricsServer> metrics_;
   std::vector<Request> waiting_;
+  std::vector<WholenessHandler> await_next_poll_;
+  std::vector<WholenessHandler> await_this_poll_;
   bool has_announced_deadlock_ = false;
   FiguresHandler on_figures_;
   Time figures_due_{};

@@ -7,6 +7,7 @@
 #include <sstream>
 
 #include "os/local_socket.h"
+#include "os/unwanted_sockets.h"
 
 namespace sluice::launch {
 namespace {
@@ -41,7 +42,9 @@ os::FileDescriptor call_for_status(const std::string& job_id, NodeId node) {
   const os::AbstractAddress address = address_of(job_id, node);
   os::FileDescriptor fd = open_socket();
   if (connect(fd.get(), address.any(), address.length) < 0) return {};
-  return os::peer_of(fd.get()).is_own_user ? std::move(fd) : os::FileDescriptor();
+  if (os::peer_of(fd.get()).is_own_user) return fd;
+  os::discard_socket(std::move(fd));
+  return {};
 }
 
 std::map<std::string, std::vector<NodeId>> find_local_jobs() {

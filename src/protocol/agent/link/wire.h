@@ -23,6 +23,8 @@ class Wire {
   // Frames that are not across yet may be dropped.
   virtual void close(ConnectionId connection) = 0;
   virtual void fill_random(Bytes out) = 0;
+  // For all that the process has open.
+  virtual std::size_t descriptor_limit() const { return SIZE_MAX; }
 };
 
 // Connections that share the links' wire and port, but belong to no link. A call about a connection

@@ -1,6 +1,7 @@
 // Owns a machine's connections, and bounds the number and age of those not yet authenticated.
 #pragma once
 
+#include <algorithm>
 #include <unordered_map>
 
 #include "protocol/agent/link/connecting/connection.h"
@@ -9,6 +10,11 @@ namespace sluice::link {
 
 inline constexpr std::size_t kLobbySize = 256;
 inline constexpr Duration kHandshakeLimit = std::chrono::seconds(10);
+
+// Strangers at one port get a small share of the process's descriptors.
+constexpr std::size_t lobby_size_for(std::size_t descriptor_limit) {
+  return std::clamp<std::size_t>(descriptor_limit / 16, 2, kLobbySize);
+}
 
 // An accepted connection waits in the lobby, where newcomers push out the oldest. A hello that
 // only a real peer can have made takes it out of there, beyond the reach of any flood.
@@ -27,7 +33,7 @@ class ConnectionTable {
 
   Connection* find(ConnectionId id);
   Connection* oldest_in_lobby() const { return lobby_.front(); }
-  bool lobby_is_full() const { return lobby_.size() >= kLobbySize; }
+  bool lobby_is_full() const { return lobby_.size() >= lobby_size_for(wire_.descriptor_limit()); }
   Connection* next_to_expire() const;
 
  private:

@@ -85,6 +85,19 @@ bool ReplayBuffer::acknowledge(std::uint64_t next_expected) {
   return true;
 }
 
+std::size_t ReplayBuffer::oldest_record_bytes() const {
+  for (const Block& block : blocks_) {
+    const bool is_last = &block == &blocks_.back();
+    const std::size_t closed = is_last ? open_frame_at_.value_or(block.used) : block.used;
+    for (std::size_t offset = 0; offset < closed;) {
+      const FrameHeader header = load_header(&block.buffer[offset]);
+      if (header.number == acknowledged_) return header.record_bytes;
+      offset += frame_bytes(header);
+    }
+  }
+  return 0;
+}
+
 void ReplayBuffer::release_acknowledged() {
   auto block = blocks_.begin();
   for (; block != blocks_.end() && !precedes(acknowledged_, block->end_number); ++block) {

@@ -112,8 +112,11 @@ bool Stream::acknowledge(std::uint64_t next_frame, std::size_t bytes_of_next, bo
     furthest_ = times_spoilt_ = 0;
     has_moved = true;
   }
-  has_moved |= bytes_of_next > furthest_;
-  furthest_ = std::max(furthest_, bytes_of_next);
+  // The peer counts bytes whose tag it has yet to see. More than we sent are somebody else's.
+  if (bytes_of_next > furthest_ && bytes_of_next <= outgoing_.oldest_record_bytes()) {
+    furthest_ = bytes_of_next;
+    has_moved = true;
+  }
   return true;
 }
 

@@ -122,6 +122,28 @@ TEST_F(LinkStrangers, TrickledBytesCannotPutOffTheFailureForLong) {
   }
 }
 
+// Someone on the path swallows a short frame, and feeds its receiver a long one in its place.
+TEST_F(LinkStrangers, TrickledBytesAreNotTakenForOursMoving) {
+  const ConnectionId connection = first_end_at(1);
+  std::size_t next_position = overheard[0].size();  // other connections are left alone
+  tamper = [&](NodeId from, std::size_t position, Blob& bytes) {
+    if (from != 0 || position != next_position) return;
+    next_position += bytes.size();
+    bytes.clear();
+  };
+  a->send(100);
+  const link::FrameHeader header = link::header_for(256 * kKiB, 1);
+  b->links.on_bytes(connection, std::as_bytes(std::span(&header, 1)), now);
+  for (int turn = 0; turn < 400 && is_open(connection); ++turn) {
+    b->links.on_bytes(connection, Blob(1), now);
+    run(250ms);
+  }
+  run(5s);
+  EXPECT_FALSE(is_open(connection));
+  EXPECT_TRUE(b->got_all_from(*a));
+  EXPECT_FALSE(lost_anything());
+}
+
 // Someone on the path holds back the pongs of a machine, and plays them once it is gone.
 TEST_F(LinkStrangers, SavedAlteredAndReflectedDatagramsCannotHideADeath) {
   std::vector<Blob> saved;

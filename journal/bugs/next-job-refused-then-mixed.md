@@ -1,0 +1,20 @@
+# A series of jobs on one port mixed its launches
+
+**How it showed.** Machine 2 paused for 0.3 s as a job ended. Machine 1 had left, and each of its next launches was told that the job
+had "already begun". A later one then joined machine 0's second job, which ran on two sets of arguments and exited with 0.
+
+**Cause.** A refusal was final although the job that gave it was over. And nothing in an application told one launch from another.
+
+**Fix.** A latecomer is refused for good only after a status poll, begun after its call, has found the job running with all of its
+machines. Otherwise it is told to call again, until its `--join-timeout`. That also covers a machine that was killed, of which machine 0
+does not know yet, and a join that has just failed. Secondly, machines must run the same commands (`launch/join/same_launch.h`), or have
+the same `--job-name`. Launches that differ only in variables, directories or input can be told apart by that name alone. So can two whose
+only difference is that each has its machine's number, as shot 0 on machine 0 and shot 1 on machine 1 have.
+
+**Test.** `Series` in `tests/launch/test_series.py`, and `SameLaunch` among the unit tests.
+
+**Cost.** The join's messages have changed. Commands that differ on purpose, other than in the program's folder, a wrapper, or the
+machine's number or host name, now need `--job-name`. Under `--library system` there is no poll, so a latecomer learns of its mistake only
+at its timeout.
+
+**What failed on the way.** Commands cannot simply be required to be equal: our own audit gives each machine a folder of its own.

@@ -1,0 +1,71 @@
+#include "launch/join/same_launch.h"
+
+#include <algorithm>
+
+namespace sluice::launch {
+namespace {
+
+// What is left of one machine's word, as the comparison moves along it.
+struct Word {
+  std::string_view rest;
+  const Application& machine;
+
+  // A number stays whole, so that "shot10" is not taken for machine 1's.
+  std::string_view next_token() const {
+    return rest.substr(0, std::max<std::size_t>(rest.find_first_not_of("0123456789"), 1));
+  }
+
+  // These give the length of what the rest begins with, or 0.
+  std::size_t own_number() const {
+    const std::string_view token = next_token();
+    const std::size_t padding = std::min(token.find_first_not_of('0'), token.size() - 1);
+    return token.substr(padding) == std::to_string(machine.node) ? token.size() : 0;
+  }
+  std::size_t own_host_name() const {
+    const std::string_view whole = machine.host_name;
+    for (const std::string_view name : {whole, whole.substr(0, whole.find('.'))}) {
+      if (rest.starts_with(name)) return name.size();
+    }
+    return 0;
+  }
+};
+
+bool are_alike(Word one, Word other) {
+  const auto skip = [&](std::size_t in_one, std::size_t in_other) {
+    if (in_one == 0 || in_other == 0) return false;
+    one.rest.remove_prefix(in_one);
+    other.rest.remove_prefix(in_other);
+    return true;
+  };
+  while (one.rest != other.rest) {
+    if (one.rest.empty() || other.rest.empty()) return false;
+    const std::size_t common = one.next_token() == other.next_token() ? one.next_token().size() : 0;
+    if (!skip(one.own_host_name(), other.own_host_name()) &&
+        !skip(one.own_number(), other.own_number()) && !skip(common, common)) {
+      return false;
+    }
+  }
+  return true;
+}
+
+std::string_view without_folder(std::string_view path) { return path.substr(path.rfind('/') + 1); }
+
+}  // namespace
+
+bool run_the_same_commands(const Application& one, const Application& other) {
+  using Command = std::vector<std::string>;
+  return std::ranges::equal(one.commands, other.commands, [&](const Command& a, const Command& b) {
+    // From the end, since a wrapper comes first.
+    const std::size_t words = std::min(a.size(), b.size());
+    for (std::size_t back = 1; back <= words; ++back) {
+      const auto word = [&](const Command& command) {
+        const std::string_view text = command[command.size() - back];
+        return back == words ? without_folder(text) : text;
+      };
+      if (!are_alike({word(a), one}, {word(b), other})) return false;
+    }
+    return true;
+  });
+}
+
+}  // namespace sluice::launch

@@ -1,0 +1,37 @@
+"""Crowds of idle callers at a job's ports."""
+
+import contextlib
+
+from harness import LaunchTest, subject
+from job_test import free_port
+from test_join import connect
+
+
+class Crowds(LaunchTest):
+    def setUp(self):
+        super().setUp()
+        self.port = free_port()
+
+    def call(self, port, first_byte):
+        caller = self.enterContext(connect(port))
+        with contextlib.suppress(ConnectionError):
+            caller.send(first_byte)
+        return caller
+
+    def test_they_leave_a_job_its_descriptors(self):
+        def start(node):
+            return self.start_node(node, 2, self.port, "-n", 16, subject(), "sum",
+                                   under=("prlimit", "--nofile=100"))
+        host = start(0)
+        for _ in range(120):
+            self.call(self.port, b"S")
+            self.call(self.port + 1, b"s")
+        self.assert_late_sums([host, start(1)], 16)
+
+    def test_an_idle_caller_at_the_joins_port_is_hung_up_on(self):
+        host = self.start_node(0, 2, self.port, "-n", 2, "--join-timeout", 300, subject(), "sum")
+        caller = self.call(self.port, b"S")
+        caller.settimeout(30)
+        while caller.recv(4096):
+            continue
+        self.assert_late_sums([host, self.start_node(1, 2, self.port, "-n", 2, subject(), "sum")], 2)

@@ -1,0 +1,114 @@
+"""Jobs that follow each other on one port, and machines that come back to a join."""
+
+import os
+import signal
+import time
+
+import network
+from harness import LaunchTest, subject, wait_until
+from job_test import free_port
+
+
+class Series(LaunchTest):
+    def setUp(self):
+        super().setUp()
+        self.port = free_port()
+
+    def node(self, node, *line, nodes=2):
+        return self.start_node(node, nodes, self.port, "-n", nodes, *line)
+
+    def test_a_machine_that_has_left_waits_for_a_job_that_is_still_ending(self):
+        first = [self.node(node, subject(), "until", "stop", nodes=3) for node in range(3)]
+        for run in first:
+            run.wait_ready(1)
+        # Machine 1 leaves before machine 0 can know that the job is over.
+        os.killpg(first[1].pid, signal.SIGKILL)
+        early = self.node(1, subject(), "sum", nodes=3)
+        self.assertTrue(first[0].code and first[2].code)
+        self.assert_late_sums([early, *(self.node(node, subject(), "sum", nodes=3) for node in (0, 2))], 3)
+
+    def test_a_job_that_has_succeeded_says_to_call_again(self):
+        # Rank 2 leaves at once, and the others wait for a file.
+        script = (f"{subject()} sum; echo ready $PMI_RANK 0 0; "
+                  "[ $PMI_RANK = 2 ] || until [ -e go ]; do sleep 0.02; done")
+        first = [self.node(node, "--silence-limit", 60, "sh", "-c", script, nodes=3) for node in range(3)]
+        for run in first:
+            run.wait_ready(1)
+        time.sleep(1)
+        os.kill(first[2].pid, signal.SIGSTOP)  # machine 0 will wait for its last acknowledgement
+        (self.directory / "go").touch()
+        early = self.node(1, subject(), "sum", nodes=3) if self.has_left(first[1]) else None
+        time.sleep(1)
+        os.kill(first[2].pid, signal.SIGCONT)
+        self.assert_succeeds(*first)
+        early = early or self.node(1, subject(), "sum", nodes=3)
+        self.assert_late_sums([early, *(self.node(node, subject(), "sum", nodes=3) for node in (0, 2))], 3)
+
+    @staticmethod
+    def has_left(run):
+        """On a very busy host machine 2 was stopped before its report, and so the job goes on."""
+        deadline = time.monotonic() + 3
+        wait_until(lambda: run.process.poll() is not None or time.monotonic() > deadline, "3 s")
+        return run.process.poll() is not None
+
+    def test_machines_of_different_launches_form_no_job(self):
+        for run in [self.node(node, "touch", f"shots/{shot}") for node, shot in enumerate((7, 8))]:
+            self.assert_refused(run, "touch shots/7", "touch shots/8", "--job-name")
+
+    def test_a_machine_may_have_its_own_folder_number_and_wrapper(self):
+        (self.directory / "subject").symlink_to(subject())
+        long = "x" * 20000
+        self.assert_sums([self.node(0, subject(), "sum", "scratch-0", long),
+                          self.node(1, "env", "A=b", "./subject", "sum", "scratch-1", long)], 2)
+
+    def test_a_name_stands_for_the_commands(self):
+        self.assert_sums([self.node(node, "--job-name", "first", subject(), "sum", word)
+                          for node, word in enumerate(("north", "south"))], 2)
+        for run in [self.node(node, "--job-name", name, "true") for node, name in enumerate("ab")]:
+            self.assert_refused(run, "--job-name a", "--job-name b")
+
+
+class OnANetwork(LaunchTest):
+    def setUp(self):
+        super().setUp()
+        self.network = network.Network(3)
+        for holder in self.network.holders:
+            self.addCleanup(holder.wait)
+            self.addCleanup(holder.kill)
+
+    def node(self, node, on, host=network.address(0)):
+        return self.start_node(node, 3, 7000, "-n", 3, "--join-timeout", 40, subject(), "sum",
+                               host=host, under=self.network.on(on))
+
+    def unsent_to_first_guest(self):
+        """The bytes in machine 0's socket for it, or None if there is no such socket."""
+        row = network.run(*self.network.on(0), "ss", "-Htn", "state", "established",
+                          "dst", network.address(1)).split()
+        return int(row[1]) if row else None
+
+    def lose_power_in_the_join(self):
+        """Returns machine 0, where a machine 1 that is gone has a seat."""
+        host, lost = self.node(0, on=0), self.node(1, on=1)
+        wait_until(lambda: self.unsent_to_first_guest() == 0, "machine 1")
+        time.sleep(1)
+        self.network.cut([1], 600)
+        lost.process.kill()
+        return host
+
+    def test_a_machine_that_has_lost_power_may_join_again(self):
+        host = self.lose_power_in_the_join()
+        again = self.node(1, on=2)
+        wait_until(lambda: self.unsent_to_first_guest() != 0 or again.process.poll(), "the roll call")
+        self.assert_late_sums([host, again, self.node(2, on=0)], 3)
+
+    def test_a_machine_that_has_lost_power_gives_up_its_seat(self):
+        host = self.lose_power_in_the_join()
+        wait_until(lambda: self.unsent_to_first_guest() is None, "machine 0 to notice")
+        self.assert_late_sums([host, self.node(2, on=0), self.node(1, on=2)], 3)
+
+    def test_link_local_addresses_on_interfaces_with_different_names(self):
+        for machine in range(3):
+            network.run(*self.network.on(machine), "ip", "-batch", "-", script="link set eth0 down\n"
+                        f"link set eth0 name wire{machine} addrgenmode none\nlink set wire{machine} up\n"
+                        f"address add fe80::{machine + 1}/64 dev wire{machine} nodad\n")
+        self.assert_sums([self.node(node, on=node, host=f"[fe80::1%wire{node}]") for node in range(3)], 3)

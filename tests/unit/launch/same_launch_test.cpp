@@ -1,0 +1,33 @@
+#include "launch/join/same_launch.h"
+
+#include <gtest/gtest.h>
+
+namespace sluice::launch {
+namespace {
+
+using Command = std::vector<std::string>;
+
+bool are_one_launch(const Command& on_zero, const Command& on_twelve) {
+  return run_the_same_commands({.commands = {on_zero}, .node = 0, .host_name = "head.site"},
+                               {.commands = {on_twelve}, .node = 12, .host_name = "n7.site"});
+}
+
+TEST(SameLaunch, AMachineMayDifferInWhatIsItsOwn) {
+  EXPECT_TRUE(are_one_launch({"/opt/migrate", "", "12"}, {"./migrate", "", "12"}));
+  EXPECT_TRUE(are_one_launch({"migrate", "/disk000/shot0"}, {"migrate", "/disk012/shot0"}));
+  EXPECT_TRUE(
+      are_one_launch({"migrate", "head.log", "head.site"}, {"migrate", "n7.log", "n7.site"}));
+  EXPECT_TRUE(are_one_launch({"migrate", "5"}, {"gdb", "--args", "./migrate", "5"}));
+}
+
+TEST(SameLaunch, AnyOtherDifferenceMakesAnotherLaunch) {
+  EXPECT_FALSE(are_one_launch({"migrate"}, {"stack"}));
+  EXPECT_FALSE(are_one_launch({"migrate", "north/in"}, {"migrate", "south/in"}));
+  EXPECT_FALSE(are_one_launch({"migrate", "shot10"}, {"migrate", "shot112"}));
+  EXPECT_FALSE(are_one_launch({"migrate", "shot1"}, {"migrate", "shot12"}));
+  EXPECT_FALSE(are_one_launch({"migrate", "5"}, {"migrate", "5", "5"}));
+  EXPECT_FALSE(are_one_launch({"migrate", "5"}, {"migrate", ""}));
+}
+
+}  // namespace
+}  // namespace sluice::launch
