@@ -204,6 +204,7 @@ bool Engine::read_socket(FunctionRef<bool()> has_enough) {
 bool Engine::send_what_is_due(bool progressed) {
   progressed |= pump();
   while (tasks_.has_unfinished() && tasks_.run(on_progress_thread_ || is_background_thread)) {
+    if (has_failed()) return true;  // a task may have failed the job, and freed its requests
     pump();
     publish_tasks();
     progressed = true;
@@ -359,6 +360,16 @@ void Engine::wake_other_waiters() {
   if (idle_threads_ == 0) return;
   ++progress_count_;
   board_.program_bell.ring();
+}
+
+void Engine::fail(std::string_view what) {
+  if (!attachment_.has_agent()) abort(1, what);
+  attachment_.report_abort(1, what);
+  // The agent writes the cause, which the program may ask for as soon as its call has returned.
+  while (!has_failed()) {
+    const os::Doorbell::Ticket ticket = board_.program_bell.arm();
+    if (!has_failed()) board_.program_bell.sleep(ticket, std::chrono::milliseconds(10));
+  }
 }
 
 void Engine::abort(int exit_code, std::string_view what) const {

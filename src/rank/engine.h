@@ -98,6 +98,8 @@ class Engine {
   // Without the mutex, every 2 s. It undoes what a stray store may have done to this rank's hints
   // and wake-ups. The rank's threads then try again whatever they are waiting to do.
   void renew_hints();
+  // See Runtime::fail.
+  void fail(std::string_view what);
   [[noreturn]] void abort(int exit_code, std::string_view what) const;
 
  private:

@@ -98,6 +98,8 @@ void Runtime::print_fatal_error(std::string_view error) const {
   sluice::print_fatal_error(parts_->attachment, error);
 }
 
+void Runtime::fail(std::string_view what) { parts_->engine.fail(what); }
+
 void Runtime::abort(int exit_code, const std::string& what) {
   parts_->engine.abort(exit_code, what);
 }

@@ -53,6 +53,9 @@ class Runtime {
   bool finalize();
   // Fails the job, with `what` completing "rank 5 ...", and ends this process.
   [[noreturn]] void abort(int exit_code, const std::string& what);
+  // The same, but the process goes on, and its calls return the job-fatal error. The caller has the
+  // runtime's lock, so no request is touched from here on. It needs no memory.
+  void fail(std::string_view what);
   // Names the error for which this rank is about to abort, unless another rank has named it.
   void print_fatal_error(std::string_view error) const;
 

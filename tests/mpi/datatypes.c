@@ -137,6 +137,19 @@ static void a_lower_bound_alone_leaves_the_upper_at_zero(void) {
   MPI_Type_free(&type);
 }
 
+/* The standard's rule, and Open MPI's. MPICH 4.0.2 forgets that the bounds were set. */
+static void a_resized_member_sets_the_bounds_of_its_struct(void) {
+  MPI_Datatype member, type;
+  MPI_Aint lower, extent;
+  MPI_Type_create_resized(MPI_INT, 0, 8, &member);
+  MPI_Type_create_struct(2, (int[]){1, 1}, (MPI_Aint[]){0, 8}, (MPI_Datatype[]){member, MPI_DOUBLE},
+                         &type);
+  MPI_Type_get_extent(type, &lower, &extent);
+  CHECK(lower == 0 && extent == (is_sluice() ? 8 : 16));
+  MPI_Type_free(&type);
+  MPI_Type_free(&member);
+}
+
 int main(void) {
   start_test(MPI_THREAD_SINGLE);
   RUN(a_halo_is_replaced_and_its_surroundings_are_not);
@@ -146,5 +159,6 @@ int main(void) {
   RUN(a_status_holds_counts_beyond_32_bits);
   RUN(a_type_remembers_how_it_was_made);
   RUN(a_lower_bound_alone_leaves_the_upper_at_zero);
+  RUN(a_resized_member_sets_the_bounds_of_its_struct);
   return MPI_Finalize();
 }

@@ -299,10 +299,24 @@ static void with_sides(int own_side) {
   MPI_Comm_free(&local);
 }
 
+/* The order must not follow the machines, on which these two ranks may be the other way round. */
+static void equal_highs_merge_in_the_order_of_the_world(void) {
+  for (int higher = 1; is_sluice() && higher < size; ++higher) {
+    MPI_Comm pair, merged;
+    if (rank != higher - 1 && rank != higher) continue;
+    MPI_Intercomm_create(MPI_COMM_SELF, 0, WORLD, rank == higher ? rank - 1 : higher, 0, &pair);
+    MPI_Intercomm_merge(pair, 0, &merged);
+    CHECK(rank_in(merged) == (rank == higher));
+    MPI_Comm_free(&merged);
+    MPI_Comm_free(&pair);
+  }
+}
+
 int main(void) {
   start_test(MPI_THREAD_SINGLE);
   CHECK(size <= kMostRanks);
   with_sides(rank % 2);
   with_sides(rank == 1);
+  RUN(equal_highs_merge_in_the_order_of_the_world);
   return MPI_Finalize();
 }

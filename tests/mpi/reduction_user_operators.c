@@ -1,5 +1,6 @@
 /* The program's own operations: not commutative, and on datatypes with and without gaps. */
 #include <stdbool.h>
+#include <stddef.h>
 #include <stdint.h>
 
 #include "collective_helpers.h"
@@ -99,6 +100,44 @@ static void test_scan_of_256_kib_is_not_split(void) {
   free(mine), free(sums);
 }
 
+/* The datatype names only the members in the middle. */
+typedef struct {
+  char heading[3000];
+  double score;
+  int owner;
+  char notes[3000];
+} Record;
+
+static void keep_best_record(void* in, void* in_out, int* count, MPI_Datatype* type) {
+  const Record* first = in;
+  Record* second = in_out;
+  (void)type;
+  for (int i = 0; i < *count; ++i) {
+    if (first[i].score > second[i].score) second[i] = first[i];
+  }
+}
+
+static void test_assigning_whole_structs(MPI_Aint lower_bound) {
+  MPI_Datatype members, type;
+  MPI_Op op;
+  MPI_Type_create_struct(2, (int[]){1, 1},
+                         (MPI_Aint[]){offsetof(Record, score), offsetof(Record, owner)},
+                         (MPI_Datatype[]){MPI_DOUBLE, MPI_INT}, &members);
+  MPI_Type_create_resized(members, lower_bound, sizeof(Record), &type);
+  MPI_Type_commit(&type);
+  MPI_Op_create(keep_best_record, 1, &op);
+  for (int round = 0; round < 30; ++round) {
+    const int count = 1 + round % 3;
+    Record records[3];
+    for (int i = 0; i < count; ++i) records[i] = (Record){.score = i - rank, .owner = rank};
+    MPI_Allreduce(MPI_IN_PLACE, records, count, type, op, WORLD);
+    for (int i = 0; i < count; ++i) CHECK(records[i].score == i && records[i].owner == 0);
+  }
+  MPI_Op_free(&op);
+  MPI_Type_free(&type);
+  MPI_Type_free(&members);
+}
+
 int main(void) {
   start_test(MPI_THREAD_SINGLE);
   for (int count = 1; count < 200000; count *= 55) {
@@ -106,6 +145,8 @@ int main(void) {
     test_composition(count, true);
   }
   test_scan_of_256_kib_is_not_split();
+  test_assigning_whole_structs(0);
+  test_assigning_whole_structs(offsetof(Record, score));
   MPI_Finalize();
   return 0;
 }

@@ -7,6 +7,7 @@ import subprocess
 import unittest
 
 from job_test import BUILD, SANITIZED, SLUICE, SOURCE, scratch_folder
+from open_bug import open_bug
 
 HEADERS = SOURCE / "include/sluice_mpi"
 LIBRARY = BUILD / "lib/libmpich.so.12"
@@ -167,6 +168,46 @@ class Files(InFolder):
     def test_open_files_do_not_each_keep_the_buffers_of_a_collective_call(self):
         result = sluice_run(4, self.PROGRAM, "many-files", self.folder / "file")
         self.assertLess(max(map(int, result.stdout.split())), 100, "MiB more at the peak")
+
+
+class CollectiveLeftovers(unittest.TestCase):
+    def test_a_persistent_collective_that_failed_goes_on_failing(self):
+        sluice_run(2, BUILD / "tests/mpi/collective_leftovers", "persistent")
+
+    @open_bug("skipped-collective-taken-for-retry")
+    def test_a_rank_that_skips_a_refused_call_does_not_get_its_data_later(self):
+        sluice_run(2, BUILD / "tests/mpi/collective_leftovers", "skipped")
+
+
+class CollectivesWithoutMemory(unittest.TestCase):
+    """The program replaces malloc, which a sanitizer would not allow."""
+
+    def run_case(self, case, **options):
+        return sluice_run(4, BUILD / "tests/mpi/collectives_without_memory", case, **options)
+
+    def test_long_ones_run_in_the_reserve(self):
+        self.run_case("long")
+
+    def test_a_blocking_one_that_was_refused_can_be_repeated(self):
+        self.run_case("blocking")
+
+    def test_a_nonblocking_one_that_was_refused_can_be_repeated(self):
+        self.run_case("repeated")
+
+    def test_a_persistent_one_that_was_refused_can_be_made_again(self):
+        self.run_case("repeated-persistent")
+
+    def check_that_all_are_told(self, case):
+        result = self.run_case(case, check=False)
+        self.assertEqual(result.returncode, 1, result.stderr)
+        self.assertEqual(result.stdout.count("was told"), 4, result.stderr)
+        self.assertIn("rank 1 ran out of memory in the middle of a collective", result.stderr)
+
+    def test_beyond_the_reserve_every_rank_is_told(self):
+        self.check_that_all_are_told("beyond")
+
+    def test_beyond_the_reserve_in_a_request_every_rank_is_told(self):
+        self.check_that_all_are_told("beyond-nonblocking")
 
 
 class Endings(unittest.TestCase):

@@ -11,16 +11,23 @@ collective::Team& team_of(Communicator& communicator) {
   if (!team) {
     const Group& group = communicator.everyone();
     const int self = group.rank_of(runtime().rank());
-    team.emplace(
+    collective::Team made(
         runtime().shape(), group.size(), [&group](int rank) { return group.world_rank(rank); },
         self, communicator.collective_context(),
         collective::Tuning{.ranks_spin = runtime().ranks_spin()});
     if (communicator.is_inter()) {
       const bool is_first = self == communicator.rank();
-      team->divide(runtime().shape(), is_first ? communicator.size() : communicator.peers().size());
+      made.divide(runtime().shape(), is_first ? communicator.size() : communicator.peers().size());
     }
+    team = std::move(made);
   }
   return *team;
+}
+
+collective::Team& team_in_step(const char* name, Communicator& communicator) {
+  collective::Team& team = team_of(communicator);
+  communicator.collectives.refused.catch_up(name, team);
+  return team;
 }
 
 void report(collective::Mismatch mismatch) {
@@ -29,6 +36,19 @@ void report(collective::Mismatch mismatch) {
   }
   if (mismatch == collective::Mismatch::kTooShort) {
     fail(MPI_ERR_OTHER, "the ranks' arguments disagree about the amount of data");
+  }
+}
+
+// A collective that has begun and then finds no memory, not even in the pool's reserve, can be
+// neither finished nor repeated, and other ranks wait for it. So the job fails.
+constexpr std::string_view kOutOfMemory = "ran out of memory in the middle of a collective";
+
+void run_or_fail_job(const auto& part) {
+  if (runtime().has_failed()) return;
+  try {
+    part();
+  } catch (const std::bad_alloc&) {
+    runtime().fail(kOutOfMemory);
   }
 }
 
@@ -52,35 +72,45 @@ class StartersModes {
 
 class PendingCollective final : public RequestTask {
  public:
-  PendingCollective(Endpoint& endpoint, Communicator& communicator,
+  PendingCollective(Endpoint& endpoint, Communicator& communicator, collective::Team& team,
                     std::unique_ptr<Collective> what)
       : communicator_(communicator),
         what_(std::move(what)),
-        operation_(team_of(communicator), endpoint, collective_pool(), this),
+        team_(team),
+        endpoint_(endpoint),
         modes_(*what_) {
     communicator.collectives.unfinished.push_back(turn_);
   }
   ~PendingCollective() override { communicator_->collectives.unfinished.exclude(turn_); }
 
   void advance() override {
-    if (!started_) {
-      if (!has_its_turn()) return;
-      operation_.start(what_->algorithm(operation_));
-      started_ = true;
+    // It takes its number only now, when the call that starts it can no longer be refused.
+    if (!operation_) {
+      operation_.emplace(team_, endpoint_, collective_pool(), this);
+      communicator_->collectives.refused.on_accepted();
     }
-    if (!operation_.is_ready()) return;
-    modes_.advance(operation_);
-    if (operation_.done()) pass_turn_on();
+    run_or_fail_job([&] { go_on(); });
   }
   bool calls_the_program() const override { return what_->calls_the_program(); }
-  bool done() const override { return started_ && operation_.done(); }
+  bool done() const override { return started_ && operation_->done(); }
   void check_result() const override {
-    report(operation_.mismatch());
+    report(operation_->mismatch());
     what_->check_result();
   }
 
  private:
   static constexpr int kRunningAtOnce = 4;
+
+  void go_on() {
+    if (!started_) {
+      if (!has_its_turn()) return;
+      operation_->start(what_->algorithm(*operation_));
+      started_ = true;
+    }
+    if (!operation_->is_ready()) return;
+    modes_.advance(*operation_);
+    if (operation_->done()) pass_turn_on();
+  }
 
   // Only a communicator's oldest few run, so that the rest hold no scratch space. That cannot
   // deadlock: all ranks start them in the same order, and the oldest always runs.
@@ -100,7 +130,9 @@ class PendingCollective final : public RequestTask {
 
   Ref<Communicator> communicator_;
   std::unique_ptr<Collective> what_;
-  collective::Operation operation_;
+  collective::Team& team_;
+  Endpoint& endpoint_;
+  std::optional<collective::Operation> operation_;
   CollectiveState::Turn turn_{*this};
   StartersModes modes_;
   bool started_ = false;
@@ -113,22 +145,32 @@ class PersistentCollective final : public RequestTask {
  public:
   PersistentCollective(Communicator& communicator, std::unique_ptr<Collective> what)
       : communicator_(communicator), what_(std::move(what)), modes_(*what_) {
-    const auto first = team_of(communicator).reserve_series();
-    if (!first) fail(MPI_ERR_OTHER, "the communicator has made too many persistent collectives");
-    next_ = *first;
     // The ranks of an intercommunicator do not all know how much data there is.
     is_queued_ = communicator.is_inter() || what_->needs_much_scratch(communicator.size());
   }
 
+  // For when the call that makes it can no longer be refused.
+  void take_tag() { next_ = team_of(*communicator_).reserve_series(); }
+
   void prepare_next_run(Call& call) override {
     modes_ = StartersModes(*what_);
     operation_.emplace(team_of(*communicator_), next_, call.endpoint(), collective_pool(), this);
-    ++next_.number;
-    stage_ = is_queued_ ? Stage::kQueueing : Stage::kRunning;
     operation_->start(is_queued_ ? ScratchQueue::draw(*operation_, queue(), ticket_)
                                  : what_->algorithm(*operation_));
+    ++next_.number;
+    stage_ = is_queued_ ? Stage::kQueueing : Stage::kRunning;
   }
   void advance() override {
+    run_or_fail_job([&] { go_on(); });
+  }
+  bool calls_the_program() const override { return what_->calls_the_program(); }
+  bool done() const override { return stage_ == Stage::kIdle; }
+  void check_result() const override { report(mismatch_); }
+
+ private:
+  enum class Stage : std::uint8_t { kIdle, kQueueing, kRunning };
+
+  void go_on() {
     if (stage_ == Stage::kQueueing) {
       operation_->advance();
       if (!operation_->done() || !queue().may_run(ticket_, *this)) return;
@@ -136,17 +178,13 @@ class PersistentCollective final : public RequestTask {
       operation_->start(what_->algorithm(*operation_));
     }
     if (!operation_->is_ready()) return;
+    operation_->note(mismatch_);
     modes_.advance(*operation_);
     if (!operation_->done()) return;
+    mismatch_ = operation_->mismatch();
     stage_ = Stage::kIdle;
     if (is_queued_) queue().finish_turn();
   }
-  bool calls_the_program() const override { return what_->calls_the_program(); }
-  bool done() const override { return stage_ == Stage::kIdle; }
-  void check_result() const override { report(operation_->mismatch()); }
-
- private:
-  enum class Stage : std::uint8_t { kIdle, kQueueing, kRunning };
 
   ScratchQueue& queue() const { return communicator_->collectives.scratch_queue; }
 
@@ -157,24 +195,43 @@ class PersistentCollective final : public RequestTask {
   bool is_queued_;
   Stage stage_ = Stage::kIdle;
   ScratchQueue::Ticket ticket_ = 0;
+  // It lasts, as the arguments do. A later run might take the messages that this one left over.
+  collective::Mismatch mismatch_ = collective::Mismatch::kNone;
   std::optional<collective::Operation> operation_;
 };
 
 }  // namespace
 
 collective::BlockPool& collective_pool() {
+  using collective::BlockPool;
+  // Enough for about four long collectives at once.
+  alignas(BlockPool::kAlignment) static std::byte reserve[8 * kMiB];
   // Never destroyed, since a program's exit handlers may still call MPI.
-  static auto* const pool = new collective::BlockPool;
+  alignas(BlockPool) static std::byte place[sizeof(BlockPool)];
+  static auto* const pool = new (place) BlockPool(reserve);
   return *pool;
 }
 
 void run_to_end(const char* name, Communicator& communicator, Collective& what) {
   Call call(name);
-  collective::Operation operation(team_of(communicator), call.endpoint(), collective_pool());
-  operation.start(what.algorithm(operation));
-  for (operation.advance(); !operation.done(); operation.advance()) {
-    call.wait([&] { return operation.is_ready(); }, [&] { return operation.receives_missing(); });
+  RefusedCalls& refused = communicator.collectives.refused;
+  collective::Team& team = team_in_step(name, communicator);
+  collective::Operation operation(team, call.endpoint(), collective_pool());
+  try {
+    operation.start(what.algorithm(operation));
+    for (operation.advance(); !operation.done(); operation.advance()) {
+      call.wait([&] { return operation.is_ready(); }, [&] { return operation.receives_missing(); });
+    }
+  } catch (const std::bad_alloc&) {
+    // One that is only a step of a larger call, such as a file's, cannot be repeated by itself.
+    if (operation.has_begun() || !refused.has_open_call()) {
+      runtime().fail(kOutOfMemory);
+      fail_job();
+    }
+    team.take_back_operation();
+    throw;
   }
+  refused.on_accepted();
   report(operation.mismatch());
 }
 
@@ -183,14 +240,22 @@ MPI_Request run_as_request(const char* name, Communicator& communicator,
   Call call(name);
   return start_request_task(
       call, communicator,
-      std::make_unique<PendingCollective>(call.endpoint(), communicator, std::move(what)));
+      std::make_unique<PendingCollective>(call.endpoint(), communicator,
+                                          team_in_step(name, communicator), std::move(what)));
 }
 
 MPI_Request keep_as_persistent_request(const char* name, Communicator& communicator,
                                        std::unique_ptr<Collective> what) {
   Call call(name);
-  return keep_request_task(call, communicator,
-                           std::make_unique<PersistentCollective>(communicator, std::move(what)));
+  if (!team_in_step(name, communicator).has_series_left()) {
+    fail(MPI_ERR_OTHER, "the communicator has made too many persistent collectives");
+  }
+  auto task = std::make_unique<PersistentCollective>(communicator, std::move(what));
+  PersistentCollective& kept = *task;
+  const MPI_Request handle = keep_request_task(call, communicator, std::move(task));
+  kept.take_tag();
+  communicator.collectives.refused.on_accepted();
+  return handle;
 }
 
 }  // namespace sluice::mpi

@@ -52,10 +52,16 @@ MPI_Request run_as_request(const char* name, Communicator& communicator,
 MPI_Request keep_as_persistent_request(const char* name, Communicator& communicator,
                                        std::unique_ptr<Collective> what);
 
+inline Communicator& communicator_for(const char* name, MPI_Comm comm) {
+  Communicator& communicator = Communicator::from(comm);
+  communicator.collectives.refused.on_call(name);
+  return communicator;
+}
+
 template <class Kind, class... Arguments>
 int blocking(const char* pmpi_name, MPI_Comm comm, Arguments... arguments) {
   return enter(pmpi_name, comm, [&](const char* name) {
-    Communicator& communicator = Communicator::from(comm);
+    Communicator& communicator = communicator_for(name, comm);
     Kind what(communicator, arguments...);
     run_to_end(name, communicator, what);
   });
@@ -65,7 +71,7 @@ template <class Kind, class... Arguments>
 int nonblocking(const char* pmpi_name, MPI_Comm comm, MPI_Request* request,
                 Arguments... arguments) {
   return enter(pmpi_name, comm, [&](const char* name) {
-    Communicator& communicator = Communicator::from(comm);
+    Communicator& communicator = communicator_for(name, comm);
     MPI_Request& handle = required(request, "request");
     handle = run_as_request(name, communicator, std::make_unique<Kind>(communicator, arguments...));
   });
@@ -75,7 +81,7 @@ template <class Kind, class... Arguments>
 int persistent(const char* pmpi_name, MPI_Comm comm, MPI_Info hints, MPI_Request* request,
                Arguments... arguments) {
   return enter(pmpi_name, comm, [&](const char* name) {
-    Communicator& communicator = Communicator::from(comm);
+    Communicator& communicator = communicator_for(name, comm);
     Info::check(hints);
     MPI_Request& handle = required(request, "request");
     handle = keep_as_persistent_request(name, communicator,
@@ -101,12 +107,11 @@ inline bool has_own_block(int root) { return root >= 0; }
 
 inline bool is_inter(const collective::Operation& op) { return op.team().is_divided(); }
 
+// Only for a mistake that every rank can see in its own arguments. Where just the root can, or just
+// the ranks that have data, a refusal would leave the others alone in the call. Such collectives
+// work in place instead.
 [[noreturn]] inline void fail_aliased() {
   fail(MPI_ERR_BUFFER, "the send and receive buffers are the same; use MPI_IN_PLACE");
-}
-
-inline void check_apart(const collective::View& input, const collective::View& output) {
-  if (input.bytes() > 0 && input == output) fail_aliased();
 }
 
 }  // namespace sluice::mpi

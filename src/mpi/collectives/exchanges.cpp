@@ -10,14 +10,8 @@ class Allgather final : public Collective {
   template <class All>
   Allgather(const Communicator& communicator, const Even& own, const All& all)
       : all_(arguments_.blocks(all, communicator.peers().size())) {
-    if (communicator.is_inter()) {
-      own_ = arguments_.view(own);
-    } else if (own.address == MPI_IN_PLACE) {
-      own_ = all_.block(communicator.rank());
-    } else {
-      own_ = arguments_.view(own);
-      check_apart(own_, all_.block(communicator.rank()));
-    }
+    const bool in_place = own.address == MPI_IN_PLACE && !communicator.is_inter();
+    own_ = in_place ? all_.block(communicator.rank()) : arguments_.view(own);
   }
 
   collective::Step algorithm(collective::Operation& op) override {
@@ -40,7 +34,12 @@ class Alltoall final : public Collective {
     if (in_place_) return;
     input_ = arguments_.blocks(input, communicator.peers().size());
     if (communicator.is_inter()) return;
-    check_apart(input_.block(communicator.rank()), output_.block(communicator.rank()));
+    // Any block, since a rank's own is often empty. Even ones begin together if the first do.
+    const int blocks = output_.is_uniform() ? 1 : communicator.size();
+    for (int rank = 0; rank < blocks; ++rank) {
+      const collective::View block = input_.block(rank);
+      if (block.bytes() > 0 && block.is_same_as(output_.block(rank))) fail_aliased();
+    }
   }
 
   collective::Step algorithm(collective::Operation& op) override {

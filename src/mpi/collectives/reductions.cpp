@@ -33,6 +33,10 @@ class Reducing : public Collective {
     const bool in_place = allows_in_place_ && operands.input == MPI_IN_PLACE;
     use_input(in_place ? operands.output : operands.input, input_count);
     output_ = reduction_.type().buffer(operands.output, output_count);
+  }
+  // For where either every rank has a result or none has.
+  void use_both_apart(const Operands& operands, MPI_Count input_count, MPI_Count output_count) {
+    use_both(operands, input_count, output_count);
     if (operands.input == operands.output && output_.bytes() > 0) fail_aliased();
   }
 
@@ -53,7 +57,9 @@ class Reduce final : public Reducing {
     } else if (is_root(communicator, root)) {
       use_both(operands, count, count);
     } else {
-      use_input(operands.input, count);
+      // Only the root may work in place, but it would not know that the others had been refused.
+      const bool in_place = allows_in_place_ && operands.input == MPI_IN_PLACE;
+      use_input(in_place ? operands.output : operands.input, count);
     }
   }
   collective::Step algorithm(collective::Operation& op) override {
@@ -69,7 +75,7 @@ class Allreduce final : public Reducing {
  public:
   Allreduce(const Communicator& communicator, const Operands& operands, MPI_Count count)
       : Reducing(communicator, operands) {
-    use_both(operands, count, count);
+    use_both_apart(operands, count, count);
   }
   collective::Step algorithm(collective::Operation& op) override {
     if (is_inter(op)) return collective::inter::allreduce(op, input_, output_, reduction_);
@@ -81,7 +87,7 @@ class ReduceScatter final : public Reducing {
  public:
   ReduceScatter(const Communicator& communicator, const Operands& operands, MPI_Count count)
       : Reducing(communicator, operands), shares_(count * reduction_.type().size()) {
-    use_both(operands, total_count(count, communicator.size()), count);
+    use_both_apart(operands, total_count(count, communicator.size()), count);
   }
   ReduceScatter(const Communicator& communicator, const Operands& operands, IntegerArray counts)
       : Reducing(communicator, operands) {
@@ -113,7 +119,7 @@ class Scan final : public Reducing {
   Scan(const Communicator& communicator, const Operands& operands, MPI_Count count)
       : Reducing(communicator, operands) {
     communicator.check_intra();
-    use_both(operands, count, count);
+    use_both_apart(operands, count, count);
   }
   collective::Step algorithm(collective::Operation& op) override {
     return collective::scan(op, input_, output_, reduction_);
@@ -126,7 +132,7 @@ class ExclusiveScan final : public Reducing {
       : Reducing(communicator, operands) {
     communicator.check_intra();
     // Rank 0 gets no result, and so needs no buffer for one.
-    use_both(operands, count, communicator.rank() == 0 && !operands.output ? 0 : count);
+    use_both_apart(operands, count, communicator.rank() == 0 && !operands.output ? 0 : count);
   }
   collective::Step algorithm(collective::Operation& op) override {
     return collective::exclusive_scan(op, input_, output_, reduction_);

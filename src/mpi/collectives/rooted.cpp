@@ -43,7 +43,6 @@ class RootedBlocks : public Collective {
       return;
     }
     own_ = arguments_.view(own);
-    if (at_root) check_apart(own_, all_.block(root));
   }
 
   // Blocks of one size may be bundled on their way.

@@ -123,7 +123,8 @@ SLUICE_MPI(Comm_create_group)(MPI_Comm comm, MPI_Group handle, int tag, MPI_Comm
     checked_tag(tag);
     check_job();
     if (!group->contains(runtime().rank())) return Ref<Communicator>();
-    return child_of(parent, group, agree_on_context(name, parent, *group, tag));
+    return child_of(parent, group,
+                    agree_on_context(name, Conversation::of_group(parent, tag), *group));
   });
 }
 

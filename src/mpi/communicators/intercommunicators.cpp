@@ -1,5 +1,5 @@
 // Making intercommunicators from two groups of this job, merging them, and asking about them.
-#include <string_view>
+#include <array>
 
 #include "mpi/communicators/communicators.h"
 #include "mpi/entry.h"
@@ -14,33 +14,44 @@ Communicator& checked_inter(Communicator& communicator) {
   return communicator;
 }
 
-Buffer buffer_of(std::vector<RankId>& members) {
-  return {reinterpret_cast<std::byte*>(members.data()), members.size() * sizeof(RankId)};
-}
-
-// The leaders use the peer communicator's collective context, where no receive of the program's
-// can take their messages.
 std::vector<RankId> swap_members_with_remote_leader(const char* name, const Bridge& bridge) {
-  std::vector<RankId> local = bridge.local.group().members();
+  const std::vector<RankId> local = bridge.local.group().members();
+  if (bridge.local.group().contains(bridge.remote_leader)) return {bridge.remote_leader};
   std::vector<RankId> remote(runtime().shape().ranks);
-  const ContextId context = bridge.peer->collective_context();
-  const Tag tag = agreement_tag(bridge.tag);
-  ReceiveRequest receive{{bridge.remote_leader, context, tag}, buffer_of(remote)};
-  SendRequest send{bridge.remote_leader, context, tag, buffer_of(local), SendMode::kBlocking};
   Call call(name);
-  start(call, receive);
-  start(call, send);
-  call.wait([&] { return send.done && receive.done; });
-  remote.resize(receive.matched.bytes / sizeof(RankId));
+  const auto send = [&] {
+    bridge.leaders->send(call, bridge.remote_leader, std::as_bytes(std::span(local)));
+  };
+  const bool sends_first = runtime().rank() < bridge.remote_leader;
+  if (sends_first) send();
+  const std::size_t bytes = bridge.leaders->receive(call, bridge.remote_leader,
+                                                    std::as_writable_bytes(std::span(remote)));
+  if (!sends_first) send();
+  remote.resize(bytes / sizeof(RankId));
   return remote;
 }
 
-Ref<Group> learn_remote_group(const char* name, const Bridge& bridge, int local_leader) {
+// Some arguments count only at the leader. The rest of its group is waiting to hear from it, so it
+// tells them of a mistake in those, and all are refused.
+Ref<Group> learn_remote_group(const char* name, Bridge& bridge, int local_leader,
+                              FunctionRef<void()> find_remote_leader) {
   static_assert(sizeof(RankId) == sizeof(int));
   std::vector<RankId> members;
-  if (bridge.peer) members = swap_members_with_remote_leader(name, bridge);
-  int size = static_cast<int>(members.size());
-  pass_on(PMPI_Bcast(&size, 1, MPI_INT, local_leader, bridge.local.handle()));
+  std::optional<Error> mistake;
+  if (bridge.local.rank() == local_leader) {
+    try {
+      find_remote_leader();
+    } catch (const Error& error) {
+      mistake = error;
+    }
+    if (!mistake) members = swap_members_with_remote_leader(name, bridge);
+  }
+  std::array<int, 2> news{static_cast<int>(members.size()),
+                          mistake ? mistake->error_class : MPI_SUCCESS};
+  pass_on(PMPI_Bcast(news.data(), 2, MPI_INT, local_leader, bridge.local.handle()));
+  const auto [size, error_class] = news;
+  if (mistake) throw Error(*mistake);
+  if (error_class != MPI_SUCCESS) fail(error_class, "the local leader's arguments were refused");
   members.resize(size);
   pass_on(PMPI_Bcast(members.data(), size, MPI_INT, local_leader, bridge.local.handle()));
   for (const RankId member : members) {
@@ -51,16 +62,12 @@ Ref<Group> learn_remote_group(const char* name, const Bridge& bridge, int local_
   return Group::of(members);
 }
 
-Ref<Communicator> connect(const char* name, const Bridge& bridge, int local_leader) {
-  Ref<Group> remote = learn_remote_group(name, bridge, local_leader);
+Ref<Communicator> connect(const char* name, Bridge& bridge, int local_leader,
+                          FunctionRef<void()> find_remote_leader) {
+  Ref<Group> remote = learn_remote_group(name, bridge, local_leader, find_remote_leader);
   return Communicator::create(bridge.local.group(), runtime().rank(),
                               agree_on_context(name, bridge), bridge.local.error_handler.get(),
                               std::move(remote));
-}
-
-// All processes run the same library, so they get the same hash.
-Tag tag_for(std::string_view text) {
-  return static_cast<Tag>(std::hash<std::string_view>()(text) & kLargestTag);
 }
 
 }  // namespace
@@ -72,14 +79,11 @@ SLUICE_MPI(Intercomm_create)
     local.check_intra();
     local.checked_world_rank(local_leader);
     Bridge bridge{local};
-    Ref<Communicator> peer;
-    if (local.rank() == local_leader) {
-      peer = Communicator::from(peer_comm);
-      bridge.peer = &*peer;
-      bridge.remote_leader = peer->checked_world_rank(remote_leader);
-      bridge.tag = checked_tag(tag);
-    }
-    return connect(name, bridge, local_leader);
+    return connect(name, bridge, local_leader, [&] {
+      const Communicator& peer = Communicator::from(peer_comm);
+      bridge.remote_leader = peer.checked_world_rank(remote_leader);
+      bridge.leaders = Conversation::of_leaders(peer, checked_tag(tag));
+    });
   });
 }
 
@@ -98,18 +102,19 @@ SLUICE_MPI(Intercomm_create_from_groups)
     if (local->rank() == MPI_UNDEFINED) fail(MPI_ERR_GROUP, "this rank is not in the local group");
     local->checked_world_rank(local_leader);
     Info::check(info);
-    const Communicator& world = Communicator::from(MPI_COMM_WORLD);
-    Bridge bridge{.local = *local, .tag = tag_for(&required(stringtag, "tag"))};
-    if (local->rank() == local_leader) {
+    const Conversation conversation =
+        Conversation::named(Communicator::from(MPI_COMM_WORLD), &required(stringtag, "tag"));
+    local->set_context(agree_on_context(name, conversation, local->group()));
+    Bridge bridge{*local};
+    const auto find_remote_leader = [&] {
       const Group& remote = Group::from(remote_group);
       if (!remote.has_rank(remote_leader)) {
         fail(MPI_ERR_RANK, "rank {} is not in the remote group", remote_leader);
       }
-      bridge.peer = &world;
       bridge.remote_leader = remote.world_rank(remote_leader);
-    }
-    local->set_context(agree_on_context(name, world, local->group(), bridge.tag));
-    *newintercomm = connect(name, bridge, local_leader)->give_to_program();
+      bridge.leaders = conversation;
+    };
+    *newintercomm = connect(name, bridge, local_leader, find_remote_leader)->give_to_program();
   });
 }
 

@@ -10,15 +10,33 @@ namespace {
 constexpr std::size_t kBatchBytes = 128 * kKiB;
 // Only a type made of absolute addresses, some on the stack and some not, is wider than this.
 constexpr MPI_Aint kWidestElement = MPI_Aint{1} << 36;
+// A type that begins further from its address than this is taken to be made of absolute addresses.
+constexpr MPI_Aint kLongestUnnamedStart = 64 * kKiB;
+
+// The bytes of an element that a user's operation may touch, counted from its address. One that
+// assigns whole structs touches all of the extent, and not only the members that the type names.
+struct Reach {
+  explicit Reach(const Datatype& type) {
+    const MPI_Aint upper_bound = type.lower_bound() + type.extent();
+    first = std::min({type.true_lower_bound(), type.lower_bound(), upper_bound});
+    end = std::max({type.true_lower_bound() + type.true_extent(), type.lower_bound(), upper_bound});
+    // A struct whose first members are left out begins before its type does.
+    if (0 < first && first <= kLongestUnnamedStart) first = 0;
+  }
+  MPI_Aint bytes() const { return end - first; }
+
+  MPI_Aint first;
+  MPI_Aint end;
+};
 
 // Room for elements laid out as the program has them.
 class UnpackedArray {
  public:
   UnpackedArray(collective::BlockPool& pool, const Datatype& type, std::size_t count)
       : type_(type),
-        storage_(pool, type.true_extent() + (count - 1) * std::abs(type.extent()) + kAlignment) {
+        storage_(pool, Reach(type).bytes() + (count - 1) * std::abs(type.extent()) + kAlignment) {
     const MPI_Aint last = static_cast<MPI_Aint>(count - 1) * type.extent();
-    const MPI_Aint lowest = type.true_lower_bound() + std::min<MPI_Aint>(last, 0);
+    const MPI_Aint lowest = Reach(type).first + std::min<MPI_Aint>(last, 0);
     const std::uintptr_t origin = reinterpret_cast<std::uintptr_t>(storage_.data()) - lowest;
     origin_ = reinterpret_cast<std::byte*>((origin + kAlignment - 1) / kAlignment * kAlignment);
   }
@@ -49,9 +67,9 @@ TypedReduction::TypedReduction(MPI_Op op, Datatype& type, collective::BlockPool&
     : Reduction(grain_of(op, type)), type_(type), pool_(pool) {
   if (!UserOperator::is_predefined_operator(op)) {
     user_function_ = UserOperator::from(op).function;
-    if (type.true_extent() > kWidestElement) {
+    if (Reach(type).bytes() > kWidestElement) {
       fail(MPI_ERR_TYPE, "one element spans {} bytes, too many to unpack for a user's operation",
-           type.true_extent());
+           Reach(type).bytes());
     }
     return;
   }
@@ -64,7 +82,7 @@ void TypedReduction::combine(const std::byte* left, const std::byte* right, std:
   if (kernel_) return kernel_(left, right, out, bytes);
   if (bytes == 0) return;
   // A user's function leaves its result in place of the right operand.
-  if (!type_->is_contiguous() || type_->true_lower_bound() != 0) {
+  if (!type_->is_contiguous() || type_->true_lower_bound() != 0 || type_->lower_bound() != 0) {
     return combine_unpacked(left, right, out, bytes);
   }
   if (out == left) return combine_into_left(out, right, bytes);

@@ -12,7 +12,10 @@ Communicator::Communicator(Ref<Group> group, RankId self, ContextId context,
       rank_(group_->rank_of(self)),
       context_(context) {
   if (is_inter()) {
-    const bool is_first = group_->world_rank(0) < peers_->world_rank(0);
+    // MPI_Intercomm_merge shows this order. RankIds would make it depend on the placement.
+    const Group& world = world_->group();
+    const bool is_first =
+        world.rank_of(group_->world_rank(0)) < world.rank_of(peers_->world_rank(0));
     everyone_ = is_first ? Group::joined(*group_, *peers_) : Group::joined(*peers_, *group_);
   }
   error_handler.set(std::move(handler));

@@ -18,11 +18,8 @@ Vote merged(const Vote& one, const Vote& other) {
 // for MPI_Comm_create_group, whose members have no communicator yet.
 class Ballot {
  public:
-  Ballot(Call& call, const Communicator& parent, const Group& members, Tag tag)
-      : call_(call),
-        members_(members),
-        context_(parent.collective_context()),
-        tag_(agreement_tag(tag)) {}
+  Ballot(Call& call, const Conversation& conversation, const Group& members)
+      : call_(call), conversation_(conversation), members_(members) {}
 
   Vote hold(Vote vote) {
     const int rank = members_.rank_of(runtime().rank());
@@ -41,30 +38,21 @@ class Ballot {
   }
 
  private:
-  static Buffer buffer_of(std::uint64_t& word) {
-    return {reinterpret_cast<std::byte*>(&word), sizeof word};
-  }
-
   void send(int rank, const Vote& vote) {
-    std::uint64_t word = vote.context << 1 | vote.objects;
-    SendRequest send{members_.world_rank(rank), context_, tag_, buffer_of(word),
-                     SendMode::kBlocking};
-    call_.endpoint().start(send);
-    call_.wait([&] { return send.done; });
+    const std::uint64_t word = vote.context << 1 | vote.objects;
+    conversation_.send(call_, members_.world_rank(rank), std::as_bytes(std::span(&word, 1)));
   }
 
   Vote receive(int rank) {
     std::uint64_t word = 0;
-    ReceiveRequest receive{{members_.world_rank(rank), context_, tag_}, buffer_of(word)};
-    call_.endpoint().start(receive);
-    call_.wait([&] { return receive.done; });
+    conversation_.receive(call_, members_.world_rank(rank),
+                          std::as_writable_bytes(std::span(&word, 1)));
     return {word >> 1, word & 1};
   }
 
   Call& call_;
+  const Conversation& conversation_;
   const Group& members_;
-  ContextId context_;
-  Tag tag_;
 };
 
 // This process's contexts. The runtime's lock guards them.
@@ -105,9 +93,6 @@ ContextLedger& ledger() {
 
 // Each counts from its MPI_Comm_idup on, since it may cast its first vote later, in the background.
 std::atomic<int> nonblocking_agreements = 0;
-
-// For ballots among all of a communicator.
-constexpr Tag kWholeParentTag = kLargestTag + 1;
 
 // `hold` merges the votes of all who take part. The caller has the runtime's lock.
 ContextId agree(FunctionRef<Vote(Vote)> hold) {
@@ -157,25 +142,27 @@ ContextId Agreement::checked_context() const {
 }
 
 ContextId agree_on_context(const char* name, const Communicator& parent) {
-  return agree_on_context(name, parent, parent.everyone(), kWholeParentTag);
+  return agree_on_context(name, Conversation::of_all(parent), parent.everyone());
 }
 
-ContextId agree_on_context(const char* name, const Communicator& parent, const Group& members,
-                           Tag tag) {
+ContextId agree_on_context(const char* name, const Conversation& conversation,
+                           const Group& members) {
   Call call(name);
-  Ballot ballot(call, parent, members, tag);
+  Ballot ballot(call, conversation, members);
   return agree([&](Vote vote) { return ballot.hold(vote); });
 }
 
 // Each group votes, the leaders merge the two results, and a second local ballot spreads that.
 ContextId agree_on_context(const char* name, const Bridge& bridge) {
   const auto [lower, higher] = std::minmax({runtime().rank(), bridge.remote_leader});
-  const Ref<Group> leaders = bridge.peer ? Group::create(lower, higher - lower, 2) : Ref<Group>();
+  const Ref<Group> leaders =
+      bridge.leaders ? Group::create(lower, higher - lower, 2) : Ref<Group>();
   Call call(name);
-  Ballot local(call, bridge.local, bridge.local.group(), kWholeParentTag);
+  const Conversation own_side = Conversation::of_all(bridge.local);
+  Ballot local(call, own_side, bridge.local.group());
   return agree([&](Vote vote) {
     vote = local.hold(vote);
-    if (bridge.peer) vote = Ballot(call, *bridge.peer, *leaders, bridge.tag).hold(vote);
+    if (bridge.leaders) vote = Ballot(call, *bridge.leaders, *leaders).hold(vote);
     return local.hold(vote);
   });
 }

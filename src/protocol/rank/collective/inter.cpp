@@ -140,7 +140,7 @@ Step alltoall(Operation& op, const Blocks& input, const Blocks& output) {
     if (source < other.size()) {
       transfers.receive(other.first + source, output.block(source), !output.is_uniform());
     }
-    if (target < other.size()) transfers.send(other.first + target, input.block(target));
+    if (target < other.size()) transfers.send_own(other.first + target, input.block(target));
   }
   co_await transfers.finish();
 }

@@ -1,5 +1,8 @@
 #include "protocol/rank/collective/operation.h"
 
+#include <exception>
+#include <new>
+
 #include "protocol/rank/collective/transfers.h"
 
 namespace sluice::collective {
@@ -16,6 +19,16 @@ void Step::promise_type::operator delete(void* frame, std::size_t bytes) {
   BlockPool* pool = nullptr;
   std::memcpy(&pool, static_cast<std::byte*>(frame) + bytes, sizeof(BlockPool*));
   pool->give_back(static_cast<std::byte*>(frame), bytes + sizeof(BlockPool*));
+}
+
+void Step::promise_type::unhandled_exception() {
+  try {
+    throw;
+  } catch (const std::bad_alloc&) {
+    throw;
+  } catch (...) {
+    std::terminate();  // nobody is ready for any other, such as one from a user's operation
+  }
 }
 
 void Operation::start(Step algorithm) {
@@ -47,12 +60,8 @@ void Operation::copy_own(const View& from, const View& to, bool may_be_short) {
 }
 
 void Operation::check_length(std::uint64_t bytes, std::uint64_t expected, bool may_be_short) {
-  if (bytes == expected || mismatch_ != Mismatch::kNone) return;
-  if (bytes > expected) {
-    mismatch_ = Mismatch::kTooLong;
-  } else if (!may_be_short) {
-    mismatch_ = Mismatch::kTooShort;
-  }
+  if (bytes > expected) note(Mismatch::kTooLong);
+  if (bytes < expected && !may_be_short) note(Mismatch::kTooShort);
 }
 
 }  // namespace sluice::collective

@@ -2,7 +2,6 @@
 #pragma once
 
 #include <coroutine>
-#include <exception>
 #include <utility>
 
 #include "protocol/rank/collective/memory/block_pool.h"
@@ -34,8 +33,7 @@ class [[nodiscard]] Step {
     std::suspend_always initial_suspend() noexcept { return {}; }
     std::suspend_always final_suspend() noexcept { return {}; }
     void return_void() {}
-    // Unwinding would free requests that the endpoint still holds.
-    void unhandled_exception() { std::terminate(); }
+    void unhandled_exception();
 
     Operation& operation;
     Handle caller;
@@ -102,7 +100,11 @@ class Operation {
   // How many pending receives must complete before it is.
   int receives_missing() const;
   // Goes on until it has to wait. True if it got anywhere; the endpoint then needs a pump.
+  // Throws std::bad_alloc, after which the operation may only be destroyed. If it has begun, that
+  // frees requests which the endpoint still holds, so the endpoint may not be used again either.
   bool advance();
+  // Whether it has started a send or a receive.
+  bool has_begun() const { return has_begun_; }
   bool done() const { return !running_; }
   Mismatch mismatch() const { return mismatch_; }
 
@@ -115,6 +117,11 @@ class Operation {
   BlockPool& pool() const { return pool_; }
   // Goes on among some of the members, under the same tag.
   void use_team(const Team& team) { team_ = &team; }
+  bool is_sound() const { return mismatch_ == Mismatch::kNone; }
+  // The first mismatch is the one that counts.
+  void note(Mismatch mismatch) {
+    if (is_sound()) mismatch_ = mismatch;
+  }
   // A rank's message to itself.
   void copy_own(const View& from, const View& to, bool may_be_short = false);
 
@@ -131,6 +138,7 @@ class Operation {
   CompletionListener* listener_;
   Serial serial_;
   Mismatch mismatch_ = Mismatch::kNone;
+  bool has_begun_ = false;
   Step algorithm_;
   Step::Handle running_;          // the innermost step
   Transfers* awaited_ = nullptr;  // what it waits for

@@ -3,7 +3,6 @@
 
 #include <functional>
 #include <memory>
-#include <optional>
 #include <vector>
 
 #include "protocol/common/envelope.h"
@@ -64,12 +63,20 @@ class Team {
     const std::uint32_t number = operations_++;
     return {static_cast<Tag>(number % kTagsOfEachKind), number};
   }
+  // For the newest operation, if it has not begun and never will.
+  void take_back_operation() { --operations_; }
   // For a persistent collective: the first of a series of operations that run one after another.
   // They share a tag that nothing else will ever have, so they need no order relative to the team's
-  // other operations. Members reserve their series in the same order. Nothing if no tag is left.
-  std::optional<Serial> reserve_series() {
-    if (series_ == kTagsOfEachKind) return std::nullopt;
-    return Serial{static_cast<Tag>(kTagsOfEachKind + series_++), 0};
+  // other operations. Members reserve their series in the same order.
+  Serial reserve_series() {
+    SLUICE_CHECK(has_series_left());
+    return {static_cast<Tag>(kTagsOfEachKind + series_++), 0};
+  }
+  bool has_series_left() const { return series_ < kTagsOfEachKind; }
+  // Passes over numbers that the other members have used without this one.
+  void skip(std::uint32_t operations, std::uint32_t series) {
+    operations_ += operations;
+    series_ += series;
   }
 
  private:

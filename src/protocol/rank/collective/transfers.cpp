@@ -2,7 +2,9 @@
 
 namespace sluice::collective {
 
-void Transfers::send(int peer, const View& data) {
+void Transfers::send(int peer, const View& data) { send_own(peer, unless_spoilt(data)); }
+
+void Transfers::send_own(int peer, const View& data) {
   send(peer, data, operation_.tuning().send_mode);
 }
 
@@ -12,13 +14,17 @@ void Transfers::send_slice(int peer, const View& data) {
   const bool spares_the_agent =
       data.bytes() >= team.tuning().rendezvous_bytes && site.size() > 1 && !site.contains(peer) &&
       !operation_.endpoint_.has_shortcut_for(team.job_rank(peer), data.bytes());
-  send(peer, data, spares_the_agent ? SendMode::kSynchronous : team.tuning().send_mode);
+  send(peer, unless_spoilt(data),
+       spares_the_agent ? SendMode::kSynchronous : team.tuning().send_mode);
+}
+
+// After a mismatch our data may be wrong. Sending none of it passes the error on.
+View Transfers::unless_spoilt(const View& data) const {
+  return operation_.is_sound() ? data : View();
 }
 
 void Transfers::send(int peer, const View& data, SendMode mode) {
-  // After a mismatch our data may be wrong. Sending none of it passes the error on.
-  const View sent = operation_.mismatch() == Mismatch::kNone ? data : View();
-  Slot& slot = *new (next_slot()) Slot(sent, std::in_place_type<SendRequest>);
+  Slot& slot = *new (next_slot()) Slot(data, std::in_place_type<SendRequest>);
   auto& send = std::get<SendRequest>(slot.request);
   send.destination = operation_.team().job_rank(peer);
   send.context = operation_.team().context();
@@ -26,7 +32,7 @@ void Transfers::send(int peer, const View& data, SendMode mode) {
   send.data = slot.data.buffer();
   send.mode = mode;
   send.listener = operation_.listener_;
-  operation_.endpoint_.start(send);
+  start(send);
 }
 
 void Transfers::receive(int peer, const View& buffer, bool may_be_short) {
@@ -37,7 +43,7 @@ void Transfers::receive(int peer, const View& buffer, bool may_be_short) {
                      operation_.tag()};
   receive.buffer = slot.data.buffer();
   receive.listener = operation_.listener_;
-  operation_.endpoint_.start(receive);
+  start(receive);
 }
 
 bool Transfers::wait_is_over() {

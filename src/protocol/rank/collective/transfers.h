@@ -28,6 +28,9 @@ class Transfers {
 
   // There must be room for these.
   void send(int peer, const View& data);
+  // For the program's own data, which no mismatch can have spoilt. Only this may go to a receive
+  // that may be short, since that would take the empty message of a mismatch for data.
+  void send_own(int peer, const View& data);
   // For when every rank of the site sends at once, and the receives are posted or about to be.
   void send_slice(int peer, const View& data);
   void receive(int peer, const View& buffer, bool may_be_short = false);
@@ -55,7 +58,13 @@ class Transfers {
   };
 
   Slot* slot(int index) const { return reinterpret_cast<Slot*>(storage_.data()) + index; }
+  View unless_spoilt(const View& data) const;
   void send(int peer, const View& data, SendMode mode);
+  void start(auto& request) {
+    operation_.endpoint_.prepare(request);
+    operation_.has_begun_ = true;
+    operation_.endpoint_.start(request);
+  }
   void* next_slot();
   bool retire(const Slot& slot);
 

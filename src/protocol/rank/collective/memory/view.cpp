@@ -8,7 +8,7 @@ namespace sluice::collective {
 
 void copy(const View& from, const View& to) {
   SLUICE_CHECK(from.bytes() == to.bytes());
-  if (from == to) return;
+  if (from.is_same_as(to)) return;
   if (from.is_contiguous()) return to.write(from.data());
   if (to.is_contiguous()) return from.read(to.data());
   std::array<std::byte, 8 * kKiB> bounce;

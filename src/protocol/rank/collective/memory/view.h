@@ -39,7 +39,11 @@ class View {
     return spare;
   }
 
-  bool operator==(const View&) const = default;
+  bool is_same_as(const View& other) const {
+    if (bytes_ != other.bytes_ || layout_ != other.layout_) return false;
+    return is_contiguous() ? data() == other.data()
+                           : base_ == other.base_ && offset_ == other.offset_;
+  }
 
  private:
   Buffer whole() const { return {base_, offset_ + bytes_, layout_}; }
@@ -50,7 +54,7 @@ class View {
   std::uint64_t bytes_ = 0;
 };
 
-// The views have the same length, and are either equal or apart.
+// The views have the same length, and hold either the same bytes or different ones.
 void copy(const View& from, const View& to);
 
 // Presents a view to the endpoint, whose buffers always begin at the start of their stream.

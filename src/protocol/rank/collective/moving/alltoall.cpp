@@ -1,4 +1,5 @@
 #include "protocol/rank/collective/collectives.h"
+#include "protocol/rank/collective/moving/spread.h"
 #include "protocol/rank/collective/run_ahead.h"
 #include "protocol/rank/collective/transfers.h"
 
@@ -43,7 +44,8 @@ Step alltoall_bundled(Operation& op, const Blocks& input, const Blocks& output) 
   }
 }
 
-// At each shift every rank has a different target, so nobody is swamped. Empty blocks are not sent.
+// At each shift every rank has a different target, so nobody is swamped. Empty blocks are sent
+// too, because neither end can tell that the other has nothing, or no room.
 Step alltoall_direct(Operation& op, const Blocks& input, const Blocks& output) {
   const bool may_be_short = !output.is_uniform();
   Transfers transfers(op, 2 * op.tuning().window);
@@ -51,10 +53,8 @@ Step alltoall_direct(Operation& op, const Blocks& input, const Blocks& output) {
     const int source = (op.self() + op.size() - shift) % op.size();
     const int target = (op.self() + shift) % op.size();
     co_await transfers.room_for(2);
-    if (output.block(source).bytes() > 0) {
-      transfers.receive(source, output.block(source), may_be_short);
-    }
-    if (input.block(target).bytes() > 0) transfers.send(target, input.block(target));
+    transfers.receive(source, output.block(source), may_be_short);
+    transfers.send_own(target, input.block(target));
   }
   op.copy_own(input.block(op.self()), output.block(op.self()), may_be_short);
   co_await transfers.finish();
@@ -71,15 +71,15 @@ Step alltoall_in_place(Operation& op, const Blocks& blocks) {
   for (int sum = 0; sum < op.size(); ++sum) {
     const int peer = (sum + op.size() - op.self()) % op.size();
     if (peer == op.self()) continue;
-    const View block = blocks.block(peer);
-    for (std::uint64_t offset = 0; offset < block.bytes(); offset += piece) {
+    const Pieces pieces(blocks.block(peer), piece);
+    for (std::uint64_t next = 0; next < pieces.count(); ++next) {
       co_await transfers.room_for(2);
-      const View part = block.part_up_to(offset, piece);
+      const View part = pieces[next];
       const View saved(copies.data() + slot * piece, part.bytes());
       slot = (slot + 1) % kSlots;
       copy(part, saved);
       transfers.receive(peer, part);
-      transfers.send(peer, saved);
+      transfers.send_own(peer, saved);
     }
   }
   co_await transfers.finish();

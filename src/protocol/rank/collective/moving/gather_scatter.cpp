@@ -89,7 +89,7 @@ Step hand_in_block(Operation& op, View input, int root) {
   Transfers transfers(op, 1);
   if (root_calls_for_blocks(op)) transfers.receive(root, {});
   co_await transfers.finish();
-  transfers.send(root, input);
+  transfers.send_own(root, input);
   co_await transfers.finish();
 }
 
@@ -98,7 +98,7 @@ Step deal_blocks(Operation& op, RankRange ranks, const Blocks& input, View own, 
   for (int rank = ranks.first; rank < ranks.end; ++rank) {
     if (rank == op.self()) continue;
     co_await transfers.room_for(1);
-    transfers.send(rank, input.block(rank - ranks.first));
+    transfers.send_own(rank, input.block(rank - ranks.first));
   }
   if (ranks.contains(op.self())) {
     op.copy_own(input.block(op.self() - ranks.first), own, may_be_short);

@@ -19,7 +19,7 @@ Step exchange(Operation& op, const Neighbourhood& neighbourhood, const Blocks* b
     const Neighbourhood::Neighbour neighbour = transfer.neighbour;
     co_await transfers.room_for(1);
     if (transfer.is_send) {
-      transfers.send(neighbour.rank, blocks ? blocks->block(neighbour.block) : same_for_all);
+      transfers.send_own(neighbour.rank, blocks ? blocks->block(neighbour.block) : same_for_all);
     } else {
       transfers.receive(neighbour.rank, output.block(neighbour.block), !output.is_uniform());
     }

@@ -1,6 +1,7 @@
 // Barrier and the reductions over a whole team: which algorithm, and long vectors in segments.
 #include "protocol/rank/collective/collectives.h"
 #include "protocol/rank/collective/reducing/halving.h"
+#include "protocol/rank/collective/reducing/lengths.h"
 #include "protocol/rank/collective/reducing/short_reductions.h"
 #include "protocol/rank/collective/run_ahead.h"
 #include "protocol/rank/collective/transfers.h"
@@ -19,8 +20,12 @@ bool is_short(const Operation& op, const View& input) {
   return input.bytes() <= op.tuning().short_bytes;
 }
 
+std::size_t full_segment(const Operation& op, const Reduction& reduction) {
+  return reduction.whole_elements(op.tuning().segment_bytes);
+}
+
 std::size_t segment_size(const Operation& op, const View& input, const Reduction& reduction) {
-  return std::min<std::size_t>(input.bytes(), reduction.whole_elements(op.tuning().segment_bytes));
+  return std::min<std::size_t>(input.bytes(), full_segment(op, reduction));
 }
 
 Step reduce_alone(Operation& op, View input, View output) {
@@ -38,6 +43,12 @@ Step allreduce_long(Operation& op, View input, View output, Reduction& reduction
     co_await reduce_to_owners(op, slicing, input.part_up_to(offset, segment), work, reduction);
     co_await spread_from_owners(op, slicing, work);
     if (!result.is_contiguous()) result.write(work);
+    // Every rank hears from every other in a segment, so all know of a mismatch in the first. Only
+    // a first segment that is full leaves the lengths in doubt.
+    if (offset == 0 && op.is_sound() && segment == full_segment(op, reduction)) {
+      co_await compare_lengths(op, input.bytes() - segment);
+    }
+    if (offset == 0 && !op.is_sound()) break;
   }
 }
 
@@ -84,6 +95,8 @@ Step deliver(Operation& op, const Slicing& slicing, const std::byte* work, std::
 }
 
 Step reduce_long(Operation& op, View input, const Recipients& to, Reduction& reduction) {
+  co_await compare_lengths(op, input.bytes());
+  if (!op.is_sound()) co_return;
   const std::size_t segment = segment_size(op, input, reduction);
   const Scratch work(op.pool(), segment);
   for (std::uint64_t offset = 0; offset < input.bytes(); offset += segment) {

@@ -1,7 +1,7 @@
 // Prefix reductions by recursive doubling. Rank r's prefix has the bits that an allreduce over
 // just those ranks would give.
 #include "protocol/rank/collective/collectives.h"
-#include "protocol/rank/collective/run_ahead.h"
+#include "protocol/rank/collective/reducing/lengths.h"
 #include "protocol/rank/collective/transfers.h"
 
 namespace sluice::collective {
@@ -42,7 +42,8 @@ Step scan_segment(Operation& op, View input, View output, Reduction& reduction, 
 
 Step scan_in_segments(Operation& op, View input, View output, Reduction& reduction,
                       bool inclusive) {
-  co_await limit_run_ahead(op);
+  co_await compare_lengths(op, input.bytes());
+  if (!op.is_sound()) co_return;
   const std::size_t segment = reduction.whole_elements(op.tuning().segment_bytes / 2);
   for (std::uint64_t offset = 0; offset < input.bytes(); offset += segment) {
     const View part = input.part_up_to(offset, segment);

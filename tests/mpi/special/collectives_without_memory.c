@@ -1,0 +1,128 @@
+/* Collectives while rank 1 finds no memory. The argument names the case. */
+#include "../collective_helpers.h"
+
+enum { kLong = 700000, kHugeElement = 16 << 20, kShortRank = 1 };
+
+static _Atomic int has_no_scratch;
+static _Thread_local int mallocs_before_failure = -1;
+
+/* A sanitizer needs its own allocator, and does not run this. */
+#if !defined(__SANITIZE_ADDRESS__) && !defined(__SANITIZE_THREAD__)
+void* __libc_malloc(size_t bytes);
+void* __libc_memalign(size_t alignment, size_t bytes);
+
+__attribute__((visibility("default"))) void* malloc(size_t bytes) {
+  if (mallocs_before_failure >= 0 && mallocs_before_failure-- == 0) return NULL;
+  return __libc_malloc(bytes);
+}
+
+/* Frames and scratch space come from here. */
+__attribute__((visibility("default"))) void* aligned_alloc(size_t alignment, size_t bytes) {
+  return has_no_scratch ? NULL : __libc_memalign(alignment, bytes);
+}
+#endif
+
+static void long_ones(void) {
+  static int own[kLong], got[kLong];
+  for (int i = 0; i < kLong; ++i) own[i] = i;
+  has_no_scratch = rank == kShortRank;
+  for (int nonblocking = 0; nonblocking < 2; ++nonblocking) {
+    EITHER(nonblocking, Reduce, Ireduce, own, got, kLong, MPI_INT, MPI_SUM, kShortRank, WORLD);
+    for (int i = 0; rank == kShortRank && i < kLong; ++i) CHECK(got[i] == size * i);
+    EITHER(nonblocking, Scan, Iscan, own, got, kLong, MPI_INT, MPI_SUM, WORLD);
+    for (int i = 0; i < kLong; ++i) CHECK(got[i] == (rank + 1) * i);
+    EITHER(nonblocking, Allreduce, Iallreduce, own, got, kLong, MPI_INT, MPI_SUM, WORLD);
+    for (int i = 0; i < kLong; ++i) CHECK(got[i] == size * i);
+    for (int i = 0; i < kLong; ++i) got[i] = rank;
+    EITHER(nonblocking, Alltoall, Ialltoall, MPI_IN_PLACE, 0, MPI_INT, got, kLong / size, MPI_INT,
+           WORLD);
+    for (int i = 0; i < kLong; ++i) CHECK(got[i] == i / (kLong / size));
+  }
+}
+
+/* Fails each of a call's allocations in turn, and repeats the call until it needs no more. */
+static void start_broadcast(int persistent, int* value, MPI_Request* request) {
+  for (int allowed = 0;; ++allowed) {
+    if (rank == kShortRank) mallocs_before_failure = allowed;
+    const int code = persistent
+                         ? MPI_Bcast_init(value, 1, MPI_INT, 0, WORLD, MPI_INFO_NULL, request)
+                         : MPI_Ibcast(value, 1, MPI_INT, 0, WORLD, request);
+    mallocs_before_failure = -1;
+    CHECK(rank != kShortRank || allowed > 0 || code != MPI_SUCCESS);
+    if (code == MPI_SUCCESS) return;
+    CHECK_CLASS(MPI_ERR_NO_MEM, code);
+  }
+}
+
+/* The table of requests has to grow now and then, which is the last thing that a call needs. */
+static void repeated(int persistent) {
+  enum { kCalls = 40 };
+  int values[kCalls];
+  MPI_Request requests[kCalls];
+  MPI_Comm_set_errhandler(WORLD, MPI_ERRORS_RETURN);
+  /* Channels are made on first use, and are not what is tested here. */
+  MPI_Bcast(values, 0, MPI_INT, 0, WORLD);
+  /* Nothing arrives meanwhile, which might need memory too. */
+  if (rank != kShortRank) MPI_Recv(NULL, 0, MPI_INT, kShortRank, 0, WORLD, MPI_STATUS_IGNORE);
+  for (int call = 0; call < kCalls; ++call) {
+    values[call] = rank == 0 ? call : -1;
+    start_broadcast(persistent, &values[call], &requests[call]);
+  }
+  for (int peer = 0; rank == kShortRank && peer < size; ++peer) {
+    if (peer != rank) MPI_Send(NULL, 0, MPI_INT, peer, 0, WORLD);
+  }
+  if (persistent) MPI_Startall(kCalls, requests);
+  for (int call = 0; call < kCalls; ++call) {
+    CHECK(MPI_Wait(&requests[call], MPI_STATUS_IGNORE) == MPI_SUCCESS && values[call] == call);
+  }
+}
+
+/* Rank 1 has never sent to rank 3, so the first message of its call needs memory for a channel. */
+static void blocking_repeated(void) {
+  int all[4], code;
+  MPI_Comm_set_errhandler(WORLD, MPI_ERRORS_RETURN);
+  for (int round = 0; round < 2; ++round) {
+    const int counts[4] = {1, 1, 1, 1}, places[4] = {0, 1, 2, 3};
+    int allowed = rank == kShortRank && round == 0 ? 0 : -1;
+    do {
+      mallocs_before_failure = allowed++;
+      code = MPI_Gatherv(&round, 1, MPI_INT, all, counts, places, MPI_INT, 3, WORLD);
+      mallocs_before_failure = -1;
+    } while (class_of(code) == MPI_ERR_NO_MEM);
+    CHECK(code == MPI_SUCCESS && (rank != 3 || all[kShortRank] == round));
+  }
+}
+
+static void keep_right(void* in, void* in_out, int* count, MPI_Datatype* type) {
+  (void)in, (void)in_out, (void)count, (void)type;
+}
+
+static void beyond_the_reserve(int nonblocking) {
+  static char element[kHugeElement];
+  MPI_Datatype huge;
+  MPI_Op op;
+  MPI_Request request;
+  int code;
+  MPI_Type_contiguous(kHugeElement, MPI_CHAR, &huge);
+  MPI_Type_commit(&huge);
+  MPI_Op_create(keep_right, 0, &op);
+  MPI_Comm_set_errhandler(WORLD, MPI_ERRORS_RETURN);
+  has_no_scratch = rank == kShortRank;
+  if (nonblocking) {
+    code = MPI_Iscan(MPI_IN_PLACE, element, 1, huge, op, WORLD, &request);
+    if (code == MPI_SUCCESS) code = MPI_Wait(&request, MPI_STATUS_IGNORE);
+  } else {
+    code = MPI_Scan(MPI_IN_PLACE, element, 1, huge, op, WORLD);
+  }
+  if (text_has(code, "out of memory")) puts("was told");
+}
+
+int main(int argc, char** argv) {
+  start_test(MPI_THREAD_SINGLE);
+  CHECK(argc == 2 && size == 4);
+  if (strcmp(argv[1], "long") == 0) long_ones();
+  if (strncmp(argv[1], "repeated", 8) == 0) repeated(argv[1][8] != '\0');
+  if (strcmp(argv[1], "blocking") == 0) blocking_repeated();
+  if (strncmp(argv[1], "beyond", 6) == 0) beyond_the_reserve(argv[1][6] != '\0');
+  return MPI_Finalize() != MPI_SUCCESS;
+}

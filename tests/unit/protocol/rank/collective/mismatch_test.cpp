@@ -1,0 +1,125 @@
+// When one rank's lengths are wrong, no rank succeeds with missing or wrong data.
+#include <gtest/gtest.h>
+
+#include <numeric>
+
+#include "protocol/rank/collective/inter.h"
+#include "test_data.h"
+#include "test_job.h"
+
+namespace sluice::collective {
+namespace {
+
+// Every rank has two words for each of its peers, but rank 0 has room for one only.
+class ShortOfRoomAtRankZero {
+ public:
+  ShortOfRoomAtRankZero(int ranks, int peers) {
+    for (int rank = 0; rank < ranks; ++rank) {
+      sent_.emplace_back(Words(2UL * peers, 1), false);
+      received_.emplace_back(Words(2UL * peers, 0), false);
+      std::vector<Buffer> from;
+      std::vector<Buffer> into;
+      for (int peer = 0; peer < peers; ++peer) {
+        from.push_back(sent_.back().part(2UL * peer, 2));
+        into.push_back(received_.back().part(2UL * peer, rank == 0 ? 1 : 2));
+      }
+      inputs.emplace_back(from);
+      outputs.emplace_back(into);
+    }
+  }
+
+  void expect_only_rank_zero_to_suffer(const TestJob& job) {
+    EXPECT_EQ(job.mismatch(0), Mismatch::kTooLong);
+    for (int rank = 1; rank < job.size(); ++rank) {
+      EXPECT_EQ(job.mismatch(rank), Mismatch::kNone);
+      EXPECT_EQ(received_[rank].words(), sent_[rank].words());
+    }
+  }
+
+  std::deque<Blocks> inputs;
+  std::deque<Blocks> outputs;
+
+ private:
+  std::deque<Memory> sent_;
+  std::deque<Memory> received_;
+};
+
+constexpr int kRanks = 8;
+// With so narrow a window, a rank still has blocks to send when it finds the mismatch.
+const Tuning kNarrow{.window = 1};
+
+TEST(TruncatedBlock, LeavesTheOthersOfAnAlltoallWhole) {
+  TestJob job({{kRanks, 2}, kNarrow});
+  ShortOfRoomAtRankZero data(kRanks, kRanks);
+  ASSERT_TRUE(job.run([&](Operation& op) {
+    return alltoall(op, data.inputs[op.self()], data.outputs[op.self()]);
+  }));
+  data.expect_only_rank_zero_to_suffer(job);
+}
+
+TEST(TruncatedBlock, LeavesTheOtherSideWhole) {
+  TestJob job({.shape = {kRanks, 2}, .tuning = kNarrow, .boundary = kRanks / 2});
+  ShortOfRoomAtRankZero data(kRanks, kRanks / 2);
+  ASSERT_TRUE(job.run([&](Operation& op) {
+    return inter::alltoall(op, data.inputs[op.self()], data.outputs[op.self()]);
+  }));
+  data.expect_only_rank_zero_to_suffer(job);
+}
+
+TEST(TruncatedBlock, LeavesTheNeighboursWhole) {
+  TestJob job({{kRanks, 2}, kNarrow});
+  ShortOfRoomAtRankZero data(kRanks, kRanks);
+  std::vector<int> ranks(kRanks);
+  std::iota(ranks.begin(), ranks.end(), 0);
+  const auto all = Neighbourhood::in_order(ranks);
+  std::deque<Neighbourhood> around;
+  for (const int rank : ranks) around.emplace_back(rank, kRanks, all, all);
+  ASSERT_TRUE(job.run([&](Operation& op) {
+    const int self = op.self();
+    return neighbour_alltoall(op, around[self], data.inputs[self], data.outputs[self]);
+  }));
+  data.expect_only_rank_zero_to_suffer(job);
+}
+
+using Reducer = Step (*)(Operation&, View, View, Reduction&);
+
+// Each rank in turn has another length than the rest.
+void expect_to_notice(Reducer reducer, JobShape shape, std::size_t usual, std::size_t odd) {
+  const Tuning small{.short_bytes = kWord, .segment_bytes = 16 * kWord, .slice_bytes = 2 * kWord};
+  for (int odd_rank = 0; odd_rank < shape.ranks; ++odd_rank) {
+    SCOPED_TRACE(testing::Message() << "rank " << odd_rank << " of " << shape.ranks << " has "
+                                    << odd << " words for " << usual);
+    TestJob job({shape, small});
+    std::deque<Memory> data;
+    for (int rank = 0; rank < shape.ranks; ++rank) {
+      data.emplace_back(words_from(rank, rank == odd_rank ? odd : usual), false);
+    }
+    Mixing mixing;
+    ASSERT_TRUE(job.run([&](Operation& op) {
+      return reducer(op, data[op.self()].buffer(), data[op.self()].buffer(), mixing);
+    }));
+    for (int rank = 0; rank < shape.ranks; ++rank) {
+      if (job.mismatch(rank) != Mismatch::kNone) continue;
+      // Only an allreduce may let a rank go, which then has all that it asked for.
+      ASSERT_EQ(data[rank].words(), reference_reduction(0, shape.ranks, std::min(usual, odd)));
+    }
+  }
+}
+
+TEST(DifferentLengths, AreNoticedWhereverTheSegmentsEnd) {
+  const Reducer reduce_to_first = [](Operation& op, View in, View out, Reduction& reduction) {
+    return reduce(op, in, out, reduction, 0);
+  };
+  for (const Reducer reducer : {reduce_to_first, allreduce, scan, exclusive_scan}) {
+    for (const JobShape& shape : {JobShape{2, 1}, {7, 3}, {8, 2}}) {
+      for (const std::size_t usual : {16, 17, 32, 35, 48}) {
+        for (const std::size_t odd : {16, 17, 32, 35, 48}) {
+          if (usual != odd) expect_to_notice(reducer, shape, usual, odd);
+        }
+      }
+    }
+  }
+}
+
+}  // namespace
+}  // namespace sluice::collective
