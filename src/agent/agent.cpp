@@ -15,6 +15,7 @@
 #include "os/exit_status.h"
 #include "os/kept_descriptor.h"
 #include "os/mapping.h"
+#include "os/run_queue.h"
 #include "os/scheduling.h"
 #include "os/spin.h"
 #include "os/time_namespace.h"
@@ -59,6 +60,7 @@ shm::MachineFacts facts_of(const AgentSetup& setup) {
   return {.job = setup.job,
           .node = setup.self,
           .agent_pid = getpid(),
+          .agent_birth = os::birth_of_this_process(),
           .cores = cores,
           .bound_to = union_of(setup.rank_cpus),
           .shortcuts = shortcut_facts(setup, cores),
@@ -78,7 +80,8 @@ struct Agent::Parts {
         segment_fd(shm::Segment::create(facts_of(setup))),
         segment(segment_fd.get()),
         bell(os::checked(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "eventfd")),
-        ranks(segment, !setup.owner_fails_ranks),
+        ranks(segment, !setup.owner_fails_ranks,
+              [this](std::int32_t index) { return crashes.is_runnable(index); }),
         crashes(segment, setup.rank_pids),
         network(loop, std::move(setup.listener), setup.addresses),
         sockets(loop, segment, network),
@@ -158,6 +161,7 @@ struct Agent::Parts {
     moved_packets |= ranks.read_outboxes(machine, last_turn);
     machine.advance(last_turn);
     moved_packets |= ranks.wake_receivers();
+    ranks.note_own_waits(last_turn);
     if (moved_packets) spin.emplace(waits);
   }
 
@@ -255,6 +259,8 @@ void Agent::turn(Time deadline) {
 Machine& Agent::machine() { return parts_->machine; }
 
 bool Agent::has_started() const { return parts_->segment.agent().started.load(); }
+
+bool Agent::has_finalized() const { return parts_->segment.agent().finalized.load(); }
 
 bool Agent::claim_announcement() { return parts_->segment.machine().claim_announcement(); }
 

@@ -66,7 +66,8 @@ class Agent {
   void turn(Time deadline);
 
   Machine& machine();
-  bool has_started() const;  // every rank of the job has called MPI_Init, or has exited
+  bool has_started() const;    // every rank of the job has called MPI_Init, or has exited
+  bool has_finalized() const;  // and likewise MPI_Finalize
   // Call before printing the failure. False if a rank that had given up on us has told the user.
   bool claim_announcement();
 

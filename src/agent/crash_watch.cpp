@@ -7,6 +7,7 @@
 #include "os/clock.h"
 #include "os/exit_status.h"
 #include "os/local_socket.h"
+#include "os/run_queue.h"
 #include "protocol/common/liveness.h"
 
 namespace sluice {
@@ -86,6 +87,10 @@ std::optional<CrashWatch::Crash> CrashWatch::crash_below(RankId rank) const {
   if (!programs_[index].is_wrapped) return std::nullopt;
   const std::optional<Crash> crash = look_at(index);
   return crash && crash->how.starts_with("was killed") ? crash : std::nullopt;
+}
+
+bool CrashWatch::is_runnable(std::int32_t index) const {
+  return programs_[index].pid != 0 && os::has_runnable_thread(programs_[index].pid);
 }
 
 pid_t CrashWatch::wrapped_program(RankId rank) const {

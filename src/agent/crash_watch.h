@@ -36,6 +36,8 @@ class CrashWatch {
   std::optional<Crash> crash_below(RankId rank) const;
   // The MPI program below the rank's wrapper. 0 if there is none, or it is no longer running.
   pid_t wrapped_program(RankId rank) const;
+  // Whether the rank's MPI program lacks nothing but a processor, if anything.
+  bool is_runnable(std::int32_t index) const;
 
  private:
   struct Program {

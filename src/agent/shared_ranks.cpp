@@ -6,6 +6,7 @@
 #include <fstream>
 
 #include "os/clock.h"
+#include "shm/sign_of_life.h"
 
 namespace sluice {
 namespace {
@@ -22,9 +23,11 @@ std::uint64_t peak_resident_bytes() {
 
 }  // namespace
 
-SharedRanks::SharedRanks(const shm::Segment& segment, bool passes_on_failure)
+SharedRanks::SharedRanks(const shm::Segment& segment, bool passes_on_failure,
+                         RunnableTest is_runnable)
     : segment_(segment),
       passes_on_failure_(passes_on_failure),
+      is_runnable_(std::move(is_runnable)),
       outboxes_in_use_(segment.facts().job.shape.nodes > 1 ? segment.rank_count() : 0),
       began_(os::now()),
       known_(segment.rank_count()),
@@ -91,9 +94,11 @@ void SharedRanks::on_job_failed(const JobFailure& failure) {
 }
 
 Time SharedRanks::last_heartbeat(RankId rank) const {
-  Time& known = known_[rank - segment_.first_rank()].heartbeat;
-  const Time shown = board_of(rank).heartbeat.load();
-  if (shown > known && shown <= os::now()) known = shown;
+  const std::int32_t index = rank - segment_.first_rank();
+  Time& known = known_[index].heartbeat;
+  known = shm::last_sign_of_life(
+      known, [&] { return board_of(rank).heartbeat.load(); },
+      [&] { return is_runnable_ && is_runnable_(index); });
   return known;
 }
 

@@ -11,10 +11,12 @@
 // checked here first.
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <vector>
 
 #include "os/clock.h"
+#include "os/run_queue.h"
 #include "protocol/agent/machine.h"
 #include "shm/segment.h"
 
@@ -22,7 +24,10 @@ namespace sluice {
 
 class SharedRanks final : public LocalRanks {
  public:
-  SharedRanks(const shm::Segment& segment, bool passes_on_failure);
+  // Says whether the rank with that index is running, or would be if it had a processor.
+  using RunnableTest = std::function<bool(std::int32_t)>;
+
+  SharedRanks(const shm::Segment& segment, bool passes_on_failure, RunnableTest is_runnable = {});
 
   bool deliver(const PacketHeader& header, ConstBytes payload) override;
   std::vector<RankId> closed_ranks() const override { return closed_ranks_; }
@@ -34,10 +39,15 @@ class SharedRanks final : public LocalRanks {
   void on_job_finalized() override;
   void on_job_failed(const JobFailure& failure) override;
   Time last_heartbeat(RankId rank) const override;
+  Duration waited_for_processor_since(Time then) const override {
+    return own_waits_.waited_since(then);
+  }
   JobTotals totals() const override;
   RankStatus status_of(RankId rank, Time now) const override;
 
   std::optional<RankId> find_unjoined() const;
+  // Call it in each turn, after advancing the Machine.
+  void note_own_waits(Time now) { own_waits_.update(now); }
 
   // Pass on to the machine what the ranks have put on their boards, and into their outboxes.
   void read_news(Machine& machine, Time now);
@@ -74,6 +84,8 @@ class SharedRanks final : public LocalRanks {
 
   const shm::Segment& segment_;
   bool passes_on_failure_;
+  RunnableTest is_runnable_;
+  os::RunQueueLog own_waits_;
   std::int32_t outboxes_in_use_;
   Time began_;
   mutable std::vector<Known> known_;

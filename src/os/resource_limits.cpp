@@ -1,10 +1,13 @@
 #include "os/resource_limits.h"
 
 #include <fmt/format.h>
+#include <malloc.h>
 #include <pthread.h>
 #include <sys/resource.h>
 #include <unistd.h>
 
+#include <cstdlib>
+#include <cstring>
 #include <fstream>
 #include <optional>
 #include <system_error>
@@ -40,6 +43,13 @@ void require_address_space(std::size_t bytes, const std::string& doing) {
       ENOMEM, std::generic_category(),
       fmt::format("{} needs at least {} MiB of address space, and `ulimit -v` allows {} MiB", doing,
                   (needed + kMiB - 1) / kMiB, *limit / kMiB));
+}
+
+void keep_threads_from_reserving_heaps() {
+  const char* const tunables = std::getenv("GLIBC_TUNABLES");
+  const bool user_has_chosen =
+      std::getenv("MALLOC_ARENA_MAX") || (tunables && std::strstr(tunables, "malloc.arena_max"));
+  if (limit_on(RLIMIT_AS) && !user_has_chosen) mallopt(M_ARENA_MAX, 1);
 }
 
 std::size_t thread_stack_bytes() {

@@ -12,6 +12,12 @@ namespace sluice::os {
 // Throws std::system_error if `ulimit -v` leaves this process no room for that many more bytes.
 void require_address_space(std::size_t bytes, const std::string& doing);
 
+// The C library reserves 64 MiB of address space for each thread that allocates, whenever there is
+// room, and the program would miss them later. So under `ulimit -v` this has all new threads share
+// the first one's heap, unless the user has chosen a number of heaps. It cannot be undone, or be
+// kept to our own threads.
+void keep_threads_from_reserving_heaps();
+
 // The address space that a new thread takes.
 std::size_t thread_stack_bytes();
 

@@ -1,13 +1,18 @@
 #include "os/time_namespace.h"
 
 #include <sys/stat.h>
+#include <unistd.h>
 
+#include <cerrno>
 #include <fstream>
 #include <string>
 
 namespace sluice::os {
 
 std::optional<Duration> time_namespace_offset() {
+  const bool kernel_has_none = access("/proc/self/ns/mnt", F_OK) == 0 &&
+                               access("/proc/self/ns/time", F_OK) != 0 && errno == ENOENT;
+  if (kernel_has_none) return Duration{};
   // The file describes the namespace that our children would get, which need not be ours.
   struct stat own {};
   struct stat childrens {};

@@ -8,7 +8,7 @@
 namespace sluice::os {
 
 // How far this process's monotonic clock is ahead of the kernel's own. Nothing if /proc does not
-// say, as on a kernel without time namespaces.
+// say.
 std::optional<Duration> time_namespace_offset();
 
 }  // namespace sluice::os

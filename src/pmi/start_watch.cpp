@@ -4,7 +4,6 @@
 
 #include <algorithm>
 #include <csignal>
-#include <filesystem>
 #include <fstream>
 #include <iterator>
 #include <optional>
@@ -13,6 +12,7 @@
 #include "os/clock.h"
 #include "os/local_socket.h"
 #include "os/process_environment.h"
+#include "os/process_tree.h"
 #include "protocol/common/liveness.h"
 
 namespace sluice::pmi {
@@ -32,59 +32,13 @@ SilenceLimit silence_limit() {
   return SilenceLimit::parse(text ? text : "").value_or(SilenceLimit{});
 }
 
-std::ifstream file_of(pid_t process, const char* name) {
-  return std::ifstream(fmt::format("/proc/{}/{}", process, name));
-}
-
-std::vector<pid_t> children_of(pid_t process) {
-  std::vector<pid_t> children;
-  std::error_code error;
-  for (std::filesystem::directory_iterator thread(fmt::format("/proc/{}/task", process), error),
-       end;
-       !error && thread != end; thread.increment(error)) {
-    std::ifstream list(thread->path() / "children");
-    children.insert(children.end(), std::istream_iterator<pid_t>(list), {});
-  }
-  return children;
-}
-
-bool is_mpi_program(pid_t process) {
-  std::ifstream maps = file_of(process, "maps");
-  for (std::string line; std::getline(maps, line);) {
-    if (line.find("/libmpi") != std::string::npos) return true;
-  }
-  return false;
-}
-
-// Nothing unless a signal has stopped it. A debugger's stop has another letter.
-std::optional<std::string> switches_if_stopped(pid_t process) {
-  std::ifstream status = file_of(process, "status");
-  std::optional<std::string> switches;
-  for (std::string line; std::getline(status, line);) {
-    if (line.starts_with("State:\tT")) switches.emplace();
-    if (switches && line.find("ctxt_switches:") != std::string::npos) *switches += line;
-  }
-  return switches;
-}
-
 // Some launchers leave a child that has ended uncollected for long.
 bool is_alive(pid_t process) {
-  std::ifstream status = file_of(process, "status");
+  std::ifstream status(fmt::format("/proc/{}/status", process));
   for (std::string line; std::getline(status, line);) {
     if (line.starts_with("State:")) return !line.starts_with("State:\tZ");
   }
   return false;
-}
-
-// A wrapper's other children, and those of an MPI program, may stop as they like.
-std::vector<pid_t> stopped_programs_under(pid_t wrapper) {
-  std::vector<pid_t> found;
-  for (const pid_t child : children_of(wrapper)) {
-    if (switches_if_stopped(child) && is_mpi_program(child)) found.push_back(child);
-    std::ranges::copy(stopped_programs_under(child), std::back_inserter(found));
-  }
-  if (!found.empty() && is_mpi_program(wrapper)) found.clear();
-  return found;
 }
 
 [[noreturn]] void blame(const std::string& what_happened) {
@@ -101,7 +55,7 @@ void StartWatch::add_agent(pid_t agent, NodeId node) {
 void StartWatch::kill_stopped_agent() const {
   // It was stopped at the last look and has not run since, so the pid is still its own.
   const auto stop = stops_.find(agent_);
-  if (stop != stops_.end() && switches_if_stopped(agent_) == stop->second.switches) {
+  if (stop != stops_.end() && os::switches_if_stopped(agent_) == stop->second.switches) {
     kill(agent_, SIGKILL);
   }
 }
@@ -114,17 +68,17 @@ bool StartWatch::wait_for_input(int fd, Time deadline) {
 }
 
 Duration StartWatch::look() {
-  const std::vector<pid_t> tasks = children_of(launcher_);
+  const std::vector<pid_t> tasks = os::children_of(launcher_);
   std::vector<pid_t> watched = tasks;
   for (const pid_t task : tasks) {
-    std::ranges::copy(stopped_programs_under(task), std::back_inserter(watched));
+    std::ranges::copy(os::stopped_programs_under(task), std::back_inserter(watched));
   }
   if (agent_ != 0) watched.push_back(agent_);
 
   const Time began = os::now();
   std::map<pid_t, Stop> stops;
   for (const pid_t process : watched) {
-    const std::optional<std::string> switches = switches_if_stopped(process);
+    const std::optional<std::string> switches = os::switches_if_stopped(process);
     if (!switches) continue;
     const auto earlier = stops_.find(process);
     const bool has_lasted = earlier != stops_.end() && earlier->second.switches == *switches;

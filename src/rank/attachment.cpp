@@ -6,9 +6,9 @@
 
 #include "os/clock.h"
 #include "os/resource_limits.h"
-#include "os/time_namespace.h"
 #include "pmi/application_number.h"
 #include "pmi/client.h"
+#include "rank/agents_clock.h"
 #include "rank/loose_binding.h"
 
 namespace sluice {
@@ -35,13 +35,6 @@ shm::Segment map_segment(int fd) {
   os::require_address_space(
       shm::Segment::bytes_that_a_rank_maps(fd) + kThreads * os::thread_stack_bytes(), "this rank");
   return shm::Segment(fd);
-}
-
-// A rank and its agent compare heartbeats and other times through shared memory. The kernel states
-// both offsets exactly, which two readings of the clocks could not.
-void adopt_agents_clock(const shm::MachineFacts& facts) {
-  if (!facts.clock_offset) return;
-  os::clock_lead = os::time_namespace_offset().value_or(*facts.clock_offset) - *facts.clock_offset;
 }
 
 }  // namespace
@@ -77,8 +70,9 @@ Attachment::Attachment(Admission admission)
     throw std::runtime_error(
         "each rank can run one MPI program only; use one `sluice run` for each");
   }
-  // The library's threads, which start next, depend on both.
-  adopt_agents_clock(facts());
+  // The library's threads, which start next, depend on all three.
+  if (has_agent()) os::clock_lead = lead_over_agents_clock(*this);
+  os::keep_threads_from_reserving_heaps();
   unbind_for_openmp(facts().bound_to);
 }
 

@@ -321,6 +321,7 @@ bool Engine::idle(FunctionRef<int()> receives_missing) {
     if (!has_news()) sleep_until(deadline, board_.program_bell, ticket);
   };
   ++idle_threads_;
+  ++unwoken_threads_;
   mutex().unlock();
   bool has_datagram = false;
   if (shares_core || is_background_thread) {
@@ -329,6 +330,7 @@ bool Engine::idle(FunctionRef<int()> receives_missing) {
     has_datagram = spin_then_sleep(attachment_, socket, has_news, sleep);
   }
   mutex().lock();
+  if (progress_count_.load() == progress_seen) --unwoken_threads_;
   if (--idle_threads_ == 0 && socket) socket->wake_on_datagram(false);
   return has_datagram;
 }
@@ -342,7 +344,9 @@ void Engine::publish_status() {
   if (has_failed()) return;  // pending requests may be gone
   const Time now = os::now();
   const DatagramSocket* const socket = port_.remote().socket();
-  const bool has_unread_news = inbox_.has_packet() || board_.needs_attention.load();
+  // A signal handler can keep a woken thread from its finished request for any time.
+  const bool has_unread_news =
+      inbox_.has_packet() || board_.needs_attention.load() || unwoken_threads_ < idle_threads_;
   board_.status.store(
       {now, publisher_.status_from({.now = now,
                                     .endpoint = endpoint_.status(idle_threads_ > 0),
@@ -359,6 +363,7 @@ void Engine::publish_status() {
 void Engine::wake_other_waiters() {
   if (idle_threads_ == 0) return;
   ++progress_count_;
+  unwoken_threads_ = 0;
   board_.program_bell.ring();
 }
 

@@ -100,6 +100,12 @@ class Engine {
   void renew_hints();
   // See Runtime::fail.
   void fail(std::string_view what);
+  // Without the mutex. They tell the progress thread that the program has no thread left.
+  void ask_for_exit() {
+    exit_is_due_.store(true);
+    board_.progress_bell.ring_anyway();
+  }
+  bool is_exit_due() const { return exit_is_due_.load(); }
   [[noreturn]] void abort(int exit_code, std::string_view what) const;
 
  private:
@@ -135,9 +141,12 @@ class Engine {
   bool on_progress_thread_ = false;
   StatusPublisher publisher_;
   std::atomic<bool> status_is_due_ = false;
+  std::atomic<bool> exit_is_due_ = false;
   // One thread's progress may complete the request of another that is waiting without the mutex. So
   // while there are such threads, each piece of progress is counted, and wakes them.
   int idle_threads_ = 0;
+  // Those of them that have not been woken since they last looked at their requests.
+  int unwoken_threads_ = 0;
   std::atomic<int> background_threads_ = 0;
   std::atomic<std::uint32_t> progress_count_ = 0;
 };

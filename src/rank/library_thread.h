@@ -9,6 +9,7 @@
 #include "os/cpu_set.h"
 #include "os/resource_limits.h"
 #include "os/scheduling.h"
+#include "rank/own_threads.h"
 #include "shm/segment.h"
 
 namespace sluice {
@@ -46,6 +47,7 @@ std::thread start_library_thread(const char* name, std::initializer_list<int> al
   const BlockedSignals blocked(allowed);
   try {
     return std::thread([name, cpus, body] {
+      const OwnThread counted;
       cpus.confine_calling_thread();
       pthread_setname_np(pthread_self(), name);
       os::prefer_prompt_wakeups();

@@ -1,8 +1,31 @@
 #include "rank/progress_thread.h"
 
+#include <cstdio>
+#include <cstdlib>
+
 #include "rank/library_thread.h"
 
 namespace sluice {
+namespace {
+
+// A process exits with 0 when its last thread ends, which ours have prevented. The program's exit
+// handlers may call MPI_Finalize, which waits for our threads. So they get a thread of their own,
+// which unlike the watchdog has the program's descriptors.
+void exit_for_the_program() {
+  try {
+    std::thread([] {
+      sigset_t none;
+      sigemptyset(&none);
+      pthread_sigmask(SIG_SETMASK, &none, nullptr);
+      std::exit(0);
+    }).detach();
+  } catch (const std::system_error&) {
+    std::fflush(nullptr);
+    _exit(0);
+  }
+}
+
+}  // namespace
 
 ProgressThread::ProgressThread(const Attachment& attachment, Engine& engine)
     : attachment_(attachment),
@@ -24,7 +47,9 @@ bool ProgressThread::is_needed() const {
 
 void ProgressThread::run() {
   os::Doorbell& bell = attachment_.board().progress_bell;
+  bool is_exiting = false;
   while (!quit_.load()) {
+    if (engine_.is_exit_due() && !std::exchange(is_exiting, true)) exit_for_the_program();
     if (is_needed()) {
       const std::lock_guard lock(engine_.mutex());
       if (is_needed()) engine_.serve();

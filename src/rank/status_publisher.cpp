@@ -1,18 +1,16 @@
 #include "rank/status_publisher.h"
 
-#include <sys/stat.h>
 #include <unistd.h>
+
+#include "rank/own_threads.h"
 
 namespace sluice {
 namespace {
 
 // Not counting our progress thread and watchdog. Negative if it cannot be known.
 int program_threads() {
-  constexpr int kLinksOfAnEmptyFolder = 2;
   constexpr int kOwnThreads = 2;
-  struct stat tasks {};
-  if (stat("/proc/self/task", &tasks) < 0) return -1;
-  return static_cast<int>(tasks.st_nlink) - kLinksOfAnEmptyFolder - kOwnThreads;
+  return count_living_threads().value_or(0) - kOwnThreads;
 }
 
 }  // namespace

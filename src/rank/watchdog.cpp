@@ -6,8 +6,11 @@
 #include "os/clock.h"
 #include "os/fatal_line.h"
 #include "os/process_state.h"
+#include "os/run_queue.h"
 #include "protocol/common/liveness.h"
 #include "rank/library_thread.h"
+#include "rank/own_threads.h"
+#include "shm/sign_of_life.h"
 
 namespace sluice {
 namespace {
@@ -40,6 +43,7 @@ Watchdog::Watchdog(const Attachment& attachment, Engine& engine)
       engine_(engine),
       agent_is_parent_(getppid() == attachment.facts().agent_pid),
       agent_is_ancestor_(is_ancestor(attachment.facts().agent_pid)),
+      agent_seen_at_(attachment.agent().heartbeat.load()),
       thread_(start_library_thread("sluice-watchdog", {}, attachment.facts().bound_to,
                                    [this] { run(); })) {
   has_started_.wait(false);  // it must have its descriptors before the program can close them
@@ -111,6 +115,7 @@ void Watchdog::tick(Time now) {
   // After the status, in which this would look like news. Whoever declared a failure may have ended
   // before it woke everyone, or during a ring.
   if (++ticks_ % kTicksPerRenewal == 0 || engine_.has_failed()) engine_.renew_hints();
+  if (ticks_ % kTicksPerRenewal == 0 && are_only_own_threads_left()) engine_.ask_for_exit();
 }
 
 void Watchdog::watch_agent(Time now) {
@@ -150,7 +155,10 @@ Watchdog::Loss Watchdog::look_at_agent(Time now) {
     return Loss::kDied;
   }
 
-  if (now - attachment_.agent().heartbeat.load() <= facts.job.silence_limit.with_slack()) {
+  agent_seen_at_ = shm::last_sign_of_life(
+      agent_seen_at_, [&] { return attachment_.agent().heartbeat.load(); },
+      [&] { return os::is_first_thread_runnable(facts.agent_pid, facts.agent_birth); });
+  if (now - agent_seen_at_ <= facts.job.silence_limit.with_slack()) {
     silence_counts_at_ = kNever;
   } else if (silence_counts_at_ == kNever) {
     silence_counts_at_ =

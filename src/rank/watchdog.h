@@ -3,7 +3,8 @@
 // silent.
 //
 // At each tick, every 250 ms, it also publishes the rank's status, and has the rank see to anything
-// that could wait until now: packets that were not urgent, and the Endpoint's timeouts.
+// that could wait until now: packets that were not urgent, and the Endpoint's timeouts. Every 2
+// s it looks whether the program has any thread left.
 //
 // A silent rank is taken for a stopped one, so this thread waits for nothing that the program
 // controls. It never touches a message buffer, runs the program's code, uses stdio or waits for the
@@ -49,6 +50,7 @@ class Watchdog {
   unsigned ticks_ = 0;
   Time last_look_{};
   Time awake_since_{};
+  Time agent_seen_at_;
   Time silence_counts_at_ = kNever;
   Time give_up_at_ = kNever;
   std::atomic<bool> has_started_ = false;

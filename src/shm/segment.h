@@ -68,7 +68,8 @@ struct ShortcutFacts {
 struct MachineFacts {
   JobSettings job;
   NodeId node = 0;
-  std::int32_t agent_pid = 0;  // 0: a lone process, with no agent
+  std::int32_t agent_pid = 0;     // 0: a lone process, with no agent
+  std::uint64_t agent_birth = 0;  // its os::birth_of_this_process()
   CoreSupply cores = CoreSupply::kForAll;
   os::CpuSet bound_to;  // the processors of all the ranks, if `sluice run` has bound them
   ShortcutFacts shortcuts;

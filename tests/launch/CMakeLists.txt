@@ -1,5 +1,7 @@
 sluice_test_program(unruly unruly.c)
 target_link_libraries(unruly PRIVATE Threads::Threads)
+sluice_test_program(watched watched.c)
+target_link_libraries(watched PRIVATE Threads::Threads)
 sluice_test_program(scribbler scribbler.cpp)
 target_include_directories(scribbler PRIVATE ${PROJECT_SOURCE_DIR}/src)
 add_library(stop_after_connect MODULE stop_after_connect.c)

@@ -1,5 +1,8 @@
 // scenes NAME: brings a job into a state to be looked at, and keeps it there until the flag "go".
+#include <fcntl.h>
 #include <sys/syscall.h>
+
+#include <csignal>
 
 #include "e2e/programs/program.h"
 
@@ -78,6 +81,32 @@ void WaitForOwnThread() {
   worker.join();
 }
 
+// A signal handler keeps rank 0's main thread, while a second waiting thread takes in its message.
+void WaitInSignalHandler() {
+  constexpr int kWork = 8;
+  if (Rank() == 1) {
+    ComputeUntil("in-handler");
+    MPI_Send(nullptr, 0, MPI_BYTE, 0, kWork, MPI_COMM_WORLD);
+  }
+  if (Rank() != 0) {
+    AwaitToken(0);
+    if (Rank() == 1) MPI_Send(nullptr, 0, MPI_BYTE, 0, 9, MPI_COMM_WORLD);
+    return;
+  }
+  std::signal(SIGUSR1, [](int) {
+    close(creat("in-handler", 0600));
+    while (access("go", F_OK) != 0) usleep(10'000);
+  });
+  std::thread listener([main_thread = pthread_self()] {
+    usleep(500'000);
+    pthread_kill(main_thread, SIGUSR1);
+    AwaitToken(1);
+  });
+  MPI_Recv(nullptr, 0, MPI_BYTE, 1, kWork, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
+  SendTokens();
+  listener.join();
+}
+
 MPI_File OpenInAtomicMode() {
   MPI_File file = MPI_FILE_NULL;
   MPI_File_open(MPI_COMM_WORLD, "data", MPI_MODE_CREATE | MPI_MODE_RDWR, MPI_INFO_NULL, &file);
@@ -129,7 +158,8 @@ extern "C" [[gnu::visibility("default")]] ssize_t pwrite(int descriptor, const v
 int main(int argc, char** argv) {
   const std::string scene = argv[1];
   int provided = 0;
-  const bool has_threads = scene == "thread" || scene == "receive-first-with-threads";
+  const bool has_threads =
+      scene == "thread" || scene == "signal-handler" || scene == "receive-first-with-threads";
   MPI_Init_thread(&argc, &argv, has_threads ? MPI_THREAD_MULTIPLE : MPI_THREAD_FUNNELED, &provided);
   GetReady();
 
@@ -142,6 +172,8 @@ int main(int argc, char** argv) {
   } else if (scene.starts_with("receive-first")) {
     ReceiveFirst(has_threads);
     return MPI_Finalize();
+  } else if (scene == "signal-handler") {
+    WaitInSignalHandler();
   } else if (scene == "slow-write") {
     WaitForWrite();
   } else if (scene == "missed-file-call") {

@@ -69,6 +69,9 @@ class MerelySlow(SceneTest):
     def test_another_thread_is_outside_mpi(self):
         self.assert_nothing_is_said("thread")
 
+    def test_a_thread_whose_message_has_come_is_in_a_signal_handler(self):
+        self.assert_nothing_is_said("signal-handler")
+
     def test_a_rank_computes_while_its_file_call_waits(self):
         self.assert_nothing_is_said("compute-during-file-call")
 

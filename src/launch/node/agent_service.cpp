@@ -20,6 +20,7 @@ class AgentService : public NodeService {
   void turn(Time deadline) override { agent_.turn(deadline); }
 
   bool has_started() override { return agent_.has_started(); }
+  bool watches_heartbeats() override { return agent_.has_started() && !agent_.has_finalized(); }
   pid_t wrapped_program(RankId rank) override { return agent_.wrapped_program(rank); }
   const std::optional<JobFailure>& failure() override { return agent_.machine().failure(); }
   bool claim_announcement() override { return agent_.claim_announcement(); }

@@ -29,6 +29,8 @@ class NodeService {
 
   // True once the ranks are known to have passed Sluice's MPI_Init, or to have exited.
   virtual bool has_started() { return false; }
+  // True while a missing heartbeat would give away any rank that is stopped.
+  virtual bool watches_heartbeats() { return false; }
   // The MPI program below the rank's wrapper script, if one is known to be running; or else 0.
   virtual pid_t wrapped_program(RankId) { return 0; }
   virtual const std::optional<JobFailure>& failure() = 0;

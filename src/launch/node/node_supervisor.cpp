@@ -56,7 +56,8 @@ NodeSupervisor::NodeSupervisor(const Launch& launch, AgentSetup setup, os::Event
       trap_(std::in_place, loop, std::bind_front(&NodeSupervisor::on_other_mpi, this)),
       first_rank_(launch.options.job.shape.first_rank(self_)),
       end_rank_(launch.options.job.shape.first_rank(self_ + 1)),
-      exec_errors_(end_rank_ - first_rank_) {
+      exec_errors_(end_rank_ - first_rank_),
+      wrappers_(launch.options.job.silence_limit) {
   if (Machine* machine = service_->machine()) {
     status_service_.emplace(launch.options, std::bind_front(&Console::say, &launch.console),
                             *machine, loop);
@@ -66,8 +67,9 @@ NodeSupervisor::NodeSupervisor(const Launch& launch, AgentSetup setup, os::Event
 Ending NodeSupervisor::run() {
   do {
     const Time next_start = start_ranks();
-    service_->turn(
-        std::min({next_start, check_stopped_at_, user_signals_.deadline(), countdown_.deadline()}));
+    const Time next_look = look_below_wrappers();
+    service_->turn(std::min({next_start, next_look, check_stopped_at_, user_signals_.deadline(),
+                             countdown_.deadline()}));
     if (check_stopped_at_ != kNever && os::now() >= check_stopped_at_) {
       check_stopped_ranks();
       service_->turn(kAtOnce);
@@ -159,11 +161,24 @@ void NodeSupervisor::check_stopped_ranks() {
     if (limit > now) {
       check_stopped_at_ = std::min(check_stopped_at_, limit);
     } else {
-      fail(fmt::format("rank {} has been stopped for more than {}", rank,
-                       launch_.options.job.silence_limit.text()),
-           kExitFailure);
+      fail_as_stopped(rank);
     }
   }
+}
+
+// Returns when to call it again.
+Time NodeSupervisor::look_below_wrappers() {
+  if (service_->failure() || service_->watches_heartbeats()) return kNever;
+  const std::optional<RankId> rank = wrappers_.find_stopped(running_);
+  if (!rank) return wrappers_.deadline();
+  fail_as_stopped(*rank);
+  return kAtOnce;
+}
+
+void NodeSupervisor::fail_as_stopped(RankId rank) {
+  fail(fmt::format("rank {} has been stopped for more than {}", rank,
+                   launch_.options.job.silence_limit.text()),
+       kExitFailure);
 }
 
 // Nothing here has got past MPI_Init, so a grace would only keep the user waiting.

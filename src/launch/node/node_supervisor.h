@@ -9,6 +9,7 @@
 #include "launch/node/node_service.h"
 #include "launch/node/other_mpi_trap.h"
 #include "launch/node/user_signals.h"
+#include "launch/node/wrapper_watch.h"
 #include "launch/output/console.h"
 #include "launch/process/descendants.h"
 #include "launch/process/signals.h"
@@ -59,6 +60,8 @@ class NodeSupervisor {
   void on_child_exited(pid_t child, int wait_status);
   void on_child_stopped_or_continued(pid_t child, bool is_stopped);
   void check_stopped_ranks();
+  Time look_below_wrappers();
+  void fail_as_stopped(RankId rank);
   void on_other_mpi(const std::string& cause);
   void on_interrupt(int signal);
   void begin_termination();
@@ -95,6 +98,7 @@ class NodeSupervisor {
   std::unordered_map<pid_t, RankId> running_;
   std::map<RankId, Time> stopped_;  // until when that is only delay
   Time check_stopped_at_ = kNever;
+  WrapperWatch wrappers_;
 
   bool failed_ = false;
   int interrupted_by_ = 0;       // the first signal that this process itself was sent

@@ -42,6 +42,8 @@ class LocalRanks {
 
   // When a rank that has joined last showed that it was running.
   virtual Time last_heartbeat(RankId rank) const = 0;
+  // How long the agent itself has been ready to run, but had no processor. `then` is its last turn.
+  virtual Duration waited_for_processor_since(Time /*then*/) const { return {}; }
   // This machine's share, apart from the links.
   virtual JobTotals totals() const = 0;
   // Ranks that publish nothing are shown as starting.

@@ -123,7 +123,8 @@ void Lifecycle::send_failure(NodeId peer) {
 void Lifecycle::watch_self(Time now) {
   const Duration pause = now - std::exchange(last_awake_, now);
   if (has_ended() && pause > 2 * kHeartbeatInterval) leave_by_ += pause;  // it could not speak
-  if (pause <= config_.job.silence_limit.with_slack()) return;
+  const Duration limit = config_.job.silence_limit.with_slack();
+  if (pause <= limit || pause - ranks_.waited_for_processor_since(now - pause) <= limit) return;
   SLUICE_MARK("failure: a machine found that it had been stopped");
   fail(fmt::format("{} was stopped for {:.1f} s, which is longer than --silence-limit",
                    name_of(config_.self), in_seconds(pause)),

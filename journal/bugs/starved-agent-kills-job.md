@@ -1,0 +1,13 @@
+# An agent that gets no processor is taken for lost by other machines
+
+**How it showed.** It is what remains of [cpu-quota-kills-job](cpu-quota-kills-job.md). In a job of several machines, an agent
+that waits for over 10.9 s for a processor ends the job with "machine M was silent". So does a starved rank or agent that the
+other cannot see in `/proc`, because a PID namespace lies between them.
+
+**Cause.** Only a process's own kernel knows that it is runnable, and a starved agent cannot say so.
+
+**Still open.** While it lasts, another machine cannot tell this from a stop. A later verdict that the agent's own word could
+overturn, as [short-faults-add-up](short-faults-add-up.md) describes, would double the time that is survived. That has not been
+tried.
+
+**Test.** `test_nor_is_an_agent_by_other_machines` in `tests/launch/test_starved.py`.

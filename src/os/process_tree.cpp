@@ -1,0 +1,78 @@
+#include "os/process_tree.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <filesystem>
+#include <fstream>
+#include <iterator>
+
+namespace sluice::os {
+namespace {
+
+std::ifstream file_of(pid_t process, const char* name) {
+  return std::ifstream(fmt::format("/proc/{}/{}", process, name));
+}
+
+bool has_line(pid_t process, const char* name, std::string_view wanted) {
+  std::ifstream file = file_of(process, name);
+  for (std::string line; std::getline(file, line);) {
+    if (line == wanted) return true;
+  }
+  return false;
+}
+
+bool only_waits_for_a_child(pid_t process) {
+  return has_line(process, "wchan", "do_wait") && has_line(process, "status", "Threads:\t1");
+}
+
+// `is_needed` says that the rank cannot go on unless this wrapper does.
+std::vector<pid_t> find_stopped(pid_t wrapper, bool is_needed) {
+  const std::vector<pid_t> children = children_of(wrapper);
+  const bool needs_child = is_needed && children.size() == 1 && only_waits_for_a_child(wrapper);
+  std::vector<pid_t> found;
+  for (const pid_t child : children) {
+    if (switches_if_stopped(child) && (needs_child || is_mpi_program(child))) {
+      found.push_back(child);
+    }
+    std::ranges::copy(find_stopped(child, needs_child), std::back_inserter(found));
+  }
+  if (!found.empty() && is_mpi_program(wrapper)) found.clear();
+  return found;
+}
+
+}  // namespace
+
+std::vector<pid_t> children_of(pid_t process) {
+  std::vector<pid_t> children;
+  std::error_code error;
+  for (std::filesystem::directory_iterator thread(fmt::format("/proc/{}/task", process), error),
+       end;
+       !error && thread != end; thread.increment(error)) {
+    std::ifstream list(thread->path() / "children");
+    children.insert(children.end(), std::istream_iterator<pid_t>(list), {});
+  }
+  return children;
+}
+
+bool is_mpi_program(pid_t process) {
+  std::ifstream maps = file_of(process, "maps");
+  for (std::string line; std::getline(maps, line);) {
+    if (line.find("/libmpi") != std::string::npos) return true;
+  }
+  return false;
+}
+
+std::optional<std::string> switches_if_stopped(pid_t process) {
+  std::ifstream status = file_of(process, "status");
+  std::optional<std::string> switches;
+  for (std::string line; std::getline(status, line);) {
+    if (line.starts_with("State:\tT")) switches.emplace();
+    if (switches && line.find("ctxt_switches:") != std::string::npos) *switches += line;
+  }
+  return switches;
+}
+
+std::vector<pid_t> stopped_programs_under(pid_t wrapper) { return find_stopped(wrapper, true); }
+
+}  // namespace sluice::os

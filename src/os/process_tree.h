@@ -1,0 +1,27 @@
+// What /proc shows of the processes below a launcher or a wrapper script. Only a parent is told
+// that its child has stopped, so anyone else has to look.
+#pragma once
+
+#include <sys/types.h>
+
+#include <optional>
+#include <string>
+#include <vector>
+
+namespace sluice::os {
+
+std::vector<pid_t> children_of(pid_t process);
+
+// Whether it has loaded an MPI library. This waits for the process's memory lock.
+bool is_mpi_program(pid_t process);
+
+// Nothing unless a signal has stopped it; a debugger's stop does not count. Otherwise its counts of
+// context switches, so that two equal answers prove that it has not run in between.
+std::optional<std::string> switches_if_stopped(pid_t process);
+
+// The stopped processes that keep this wrapper's rank from going on: an MPI program, or whatever
+// the wrapper is doing nothing but wait for. Its other children, and those of an MPI program, may
+// stop as they like.
+std::vector<pid_t> stopped_programs_under(pid_t wrapper);
+
+}  // namespace sluice::os

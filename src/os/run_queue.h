@@ -1,0 +1,43 @@
+// Under a small CPU quota, or on an overloaded host, a thread can wait for a processor for longer
+// than the silence limit. Its heartbeat then stops as if a signal had stopped the process, and only
+// the kernel knows the difference. These ask it. Without /proc, they find nobody waiting.
+#pragma once
+
+#include <sys/types.h>
+
+#include <cstdint>
+
+#include "base/types.h"
+
+namespace sluice::os {
+
+// Whether the process is not stopped, and some thread of it runs or would if it had a processor.
+bool has_runnable_thread(pid_t process);
+
+// When this process began, in the kernel's ticks. It tells the process from any other that has its
+// id, later or in another PID namespace.
+std::uint64_t birth_of_this_process();
+
+// Takes no lock and no memory.
+bool is_first_thread_runnable(pid_t process, std::uint64_t birth);
+
+// Tells how much of a pause of the calling thread was spent in waiting for a processor.
+class RunQueueLog {
+ public:
+  // Call it often. It reads the kernel's count four times a second at most.
+  void update(Time now);
+  // `then` must be no earlier than the last update but one. The answer counts from the last reading
+  // before it, so it may be too high, but is never too low.
+  Duration waited_since(Time then) const;
+
+ private:
+  struct Reading {
+    Time taken_by{};
+    Duration total = Duration::max();  // if the kernel did not say
+  };
+
+  Reading older_;
+  Reading newer_;
+};
+
+}  // namespace sluice::os
