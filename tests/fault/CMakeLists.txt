@@ -4,6 +4,7 @@ target_link_libraries(recording_client PRIVATE CLI11::CLI11)
 sluice_test_program(puppet puppet.cpp)
 sluice_test_program(partners partners.cpp)
 sluice_test_program(file_writers file_writers.cpp)
+sluice_test_program(traffic traffic.cpp)
 
 # These mostly wait.
 sluice_job_tests(checker DoctoredRecords 1)
@@ -45,6 +46,12 @@ sluice_job_tests(file_locks OnlyDelay 1)
 sluice_job_tests(file_locks Fatal 1)
 sluice_job_tests(strangers OnTheNetwork 2)
 sluice_job_tests(strangers OnThisMachine 1)
+if(NOT SLUICE_SANITIZE)  # open bugs, of which a sanitizer would show nothing more
+  sluice_job_tests(verdict Simulated 1)
+  sluice_job_tests(verdict ShortFaults 1)
+  sluice_job_tests(verdict ToldLate 1)
+  sluice_job_tests(verdict RaisedLimit 1 a_cut_as_the_job_ends_with_no_limit)
+endif()
 if(NOT SLUICE_SANITIZE)  # a sanitizer must be the first library loaded
   sluice_job_tests(clock WallClock 1)
 endif()

@@ -354,6 +354,17 @@ Scenario choose_scenario(Random& random) {
   return scenario;
 }
 
+Scenario choose_pause_in_congestion(Random& random) {
+  Scenario scenario;
+  do {
+    scenario = choose_scenario(random);
+  } while (!scenario.racks.exist() || scenario.faults.size() != 1);
+  const Duration lag = random.up_to(scenario.faults.front().length / 2);
+  scenario.faults.push_back(
+      {.kind = Fault::Kind::kMachinePause, .lag = lag, .length = std::chrono::milliseconds(9500)});
+  return scenario;
+}
+
 std::string describe(const Fault& fault) {
   constexpr std::array kKinds = {
       "congestion",       "reset",       "corruption",  "stall",           "strangers",

@@ -136,6 +136,10 @@ struct Scenario {
 };
 
 Scenario choose_scenario(Random& random);
+// Set by --pause-in-congestion, which shows the open bug pause-in-congestion-kills-job. Every job
+// then has congestion and one pause of a machine, which choose_scenario() never draws together.
+inline bool wants_pause_in_congestion = false;
+Scenario choose_pause_in_congestion(Random& random);
 std::string describe(const Scenario& scenario);
 std::string describe(const Fault& fault);
 

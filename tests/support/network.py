@@ -7,6 +7,7 @@ import ctypes
 import json
 import os
 import subprocess
+import time
 import unittest
 from pathlib import Path
 
@@ -103,6 +104,27 @@ class Network:
                 run("tc", "qdisc", "replace", "dev", trunk, "parent", "1:1", "pfifo",
                     "limit", str(queue_packets))
 
+    def throttle_uplink(self, machine, kbit, queue_bytes):
+        """The queue is the machine's own, so its TCP holds data back and loses none."""
+        run(*self.on(machine), "tc", "qdisc", "replace", "dev", "eth0", "root", "tbf",
+            "rate", f"{kbit}kbit", "burst", "3200", "limit", str(queue_bytes))
+
+    def throttle_downlinks(self, kbit, queue_seconds=None):
+        """Slows the cable into every machine. With no rate, they are fast again."""
+        queue = f"tbf rate {kbit}kbit burst 10k latency {queue_seconds}s" if kbit else "pfifo"
+        run("tc", "-batch", "-", script="".join(f"qdisc replace dev port{machine} root {queue}\n"
+                                                for machine in self.machines))
+
+    def spare_the_neighbour_table(self):
+        """The kernel has room for 1,024 learnt neighbours in all its namespaces together, which 32
+        machines would fill. This tells each machine the others' addresses for good."""
+        hardware = "02:00:00:00:00:{:02x}".format
+        for machine in self.machines:
+            run(*self.on(machine), "ip", "-batch", "-", script=(
+                f"link set eth0 address {hardware(machine)}\n" +
+                "".join(f"neighbour add {address(other)} lladdr {hardware(other)} dev eth0\n"
+                        for other in self.machines if other != machine)))
+
     def bottleneck(self):
         """For each direction of a throttled cable: what it has carried and dropped, and now holds."""
         queues = [json.loads(run("tc", "-s", "-j", "qdisc", "show", "dev", trunk, "root"))[0]
@@ -135,6 +157,38 @@ class Network:
         elements = ", ".join(f"{address(source)} . {address(target)} timeout {seconds * 1000:.0f}ms"
                              for source, target in pairs)
         self._nft(f"add element bridge faults cuts {{ {elements} }}")
+
+    def cut_beside(self, machine, seconds):
+        """As cut(), with a timer of its own, so that it can overlap another cut of the same paths."""
+        self._nft(f"""table bridge faults {{
+            set cut{machine} {{ type ipv4_addr; flags timeout;
+                                elements = {{ {address(machine)} timeout {seconds * 1000:.0f}ms }} }}
+            chain forward {{ ip saddr @cut{machine} drop; ip daddr @cut{machine} drop; }}
+        }}""")
+
+    def unplug(self, machine, seconds):
+        """The machine sees its cable go, and forgets its neighbours. Returns when it is back."""
+        back_at = time.monotonic() + seconds
+        run("ip", "link", "set", f"port{machine}", "down")
+        time.sleep(max(0, back_at - time.monotonic()))
+        run("ip", "link", "set", f"port{machine}", "up")
+
+    def refuse_tcp(self, machine, seconds):
+        """Has it answer every TCP packet with a reset. The kernel times it exactly."""
+        run(*self.on(machine), "nft", "-f", "-", script=f"""table ip faults {{
+            set refusing {{ type ipv4_addr; flags timeout;
+                            elements = {{ {address(machine)} timeout {seconds * 1000:.0f}ms }} }}
+            chain input {{
+                type filter hook input priority 0
+                ip daddr @refusing meta l4proto tcp reject with tcp reset
+            }}
+        }}\n""")
+
+    def drop_longer_than(self, length, source, target=None):
+        """For good, and one way: from one machine to another, or to all."""
+        only = "" if target is None else f"ip daddr {address(target)}"
+        self._nft(f"add rule bridge faults forward ip saddr {address(source)} {only} "
+                  f"ip length > {length} counter name hits drop")
 
     def drop_long_packets(self, seconds, protocol=None):
         """Everywhere, so that handshakes pass and data does not. The kernel times it exactly."""

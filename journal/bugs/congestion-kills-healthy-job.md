@@ -1,0 +1,11 @@
+# Very slow cables end a healthy job
+
+**How it showed.** The cable into each machine is slowed to 64 kbit/s for 40 s, with a queue of 1 s, while the ranks exchange
+large halos. Most such jobs end with "took no data" or "was silent".
+
+**Cause.** Going by [the links' rules](../../docs/links.md#slow-or-dead), a starved connection is excused only for 20 s after a
+frame was seen to crawl in, and no other traffic counts as a sign of congestion.
+
+**Still open.** Probes of full size would tell a slow path from one that passes no data. No fix has been tried.
+
+**Test.** `test_cables_of_64_kbit` in `tests/fault/test_verdict.py`, which `make test-open-bugs` runs.

@@ -1,0 +1,11 @@
+# The news of a failure cannot cross the path that caused it
+
+**How it showed.** One machine's packets of over 200 bytes are dropped for good. It gives up after 17 s, and the others only
+after 31 to 32 s.
+
+**Cause.** Only the sending end judges a path that passes no data. Its news is too long to pass, and it goes on answering pings
+for 4 s. The others then need 10.9 s of silence.
+
+**Still open.** The verdict should also travel as a flag in pongs and greetings. No fix has been tried.
+
+**Test.** `test_the_path_that_passes_no_data_drops_the_news_too` in `tests/fault/test_verdict.py`.

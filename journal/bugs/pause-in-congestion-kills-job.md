@@ -1,0 +1,11 @@
+# A short pause during congestion ends a healthy job
+
+**How it showed.** When one machine pauses for 9.5 s while the network is congested, 13 of 400 simulated jobs end with "was
+silent". The simulator's ordinary runs never draw that pair.
+
+**Cause.** Under congestion pings are lost and frames are no evidence, so the silence begins before the pause and ends after it.
+`Health::too_silent_at` has only 1.4 s to spare for that.
+
+**Still open.** It needs [one deadline for the verdict](short-faults-add-up.md). No fix has been tried.
+
+**Test.** `Simulated` in `tests/fault/test_verdict.py`, which runs `simulator --pause-in-congestion`.

@@ -1,0 +1,258 @@
+"""Open bugs in the links' verdict (P6): healthy jobs that are ended, and failures that are told late.
+
+The classes whose names begin with Long take minutes, or many processes. Only `make test-open-bugs`
+runs them. Each test sets everything up itself, so that no trouble with that can fail `make test`.
+"""
+
+import subprocess
+import sys
+import time
+from signal import SIGCONT, SIGKILL, SIGSTOP
+
+import processes
+from check_record import ERROR_DEADLINE_S
+from job_test import BUILD, MIB, JobTest
+from network import Network, address
+from open_bug import open_bug
+from recorded_job import FOR_GOOD_S, MACHINES, ONLY_DELAY_S, FaultTest, stop_for, strike
+from traffic_job import TrafficTest, follow, holds_within
+
+FAST = (10_000, 16 * MIB)  # a cable's Mbit/s and queue, once its congestion is over
+
+
+def tries(count):
+    """For a bug that shows in some jobs only. Nothing of one try is left for the next."""
+    for _ in range(count):
+        yield
+        processes.kill_descendants()
+
+
+class Simulated(JobTest):
+    @open_bug("pause-in-congestion-kills-job")
+    def test_a_pause_during_congestion(self):
+        run = subprocess.run([BUILD / "tests" / "simulator", "--pause-in-congestion", "--seeds", "400",
+                              "--jobs", "1", "--failures", "1"],
+                             capture_output=True, text=True, timeout=200)
+        self.assertEqual(run.returncode, 0, run.stdout + run.stderr)
+
+
+class ShortFaults(TrafficTest):
+    """No machine is out of reach for more than 9.5 s at a time."""
+
+    def start_ring(self):
+        self.network = Network(4)
+        job = self.start(self.network, "ring")
+        time.sleep(1)
+        return job
+
+    def assert_only_delay(self, job):
+        self.assert_runs_on(job, 8)
+        self.assert_ends_well(job)
+
+    @open_bug("short-faults-add-up")
+    def test_two_cuts_overlap(self):
+        job = self.start_ring()
+        follow((0, lambda: self.network.cut([0], 6)), (5.5, lambda: self.network.cut_beside(2, 6)))
+        self.assert_runs_on(job, 8.5)
+        self.assert_only_delay(job)
+
+    @open_bug("short-faults-add-up")
+    def test_a_pause_and_a_cut_overlap(self):
+        job = self.start_ring()
+        root = job.machine_pids(0)
+        follow((0, lambda: strike(root, SIGSTOP)), (5, lambda: self.network.cut([2], ONLY_DELAY_S)),
+               (ONLY_DELAY_S, lambda: strike(root, SIGCONT)))
+        self.assert_runs_on(job, 4.5)
+        self.assert_only_delay(job)
+
+    @open_bug("short-faults-add-up")
+    def test_two_machines_pause_in_turn_around_a_reset(self):
+        job = self.start_ring()
+        root, other = job.machine_pids(0), job.machine_pids(2)
+        follow((0, lambda: strike(root, SIGSTOP)), (6.5, lambda: strike(other, SIGSTOP)),
+               (6.7, lambda: self.network.reset_connections(2)), (7, lambda: strike(root, SIGCONT)),
+               (13, lambda: strike(root, SIGSTOP)), (13.5, lambda: strike(other, SIGCONT)),
+               (20, lambda: strike(root, SIGCONT)))
+        self.assert_only_delay(job)
+
+
+class ToldLate(TrafficTest):
+    @open_bug("lost-before-init")
+    def test_a_machine_loses_power_before_mpi_init(self):
+        network = Network(4)
+        job = self.start(network, "late", ready="started")
+        time.sleep(3)  # for every link to come up
+        network.cut([2], FOR_GOOD_S)
+        strike(job.machine_pids(2), SIGKILL)
+        job.flag("go")
+        # A failed MPI_Init does not return, so only the machines' own lines tell.
+        processes.wait_until(lambda: all("job-fatal" in job.log(machine) for machine in (0, 1, 3)),
+                             ERROR_DEADLINE_S, "the survivors' error", every=0.2)
+
+    @open_bug("stopped-machine-backlog")
+    def test_a_machine_stops_with_short_messages_queued(self):
+        network, each = Network(2), 8
+        streams = [number for rank in range(each) for number in (each + rank, rank, 500, 8000)]
+        job = self.start(network, "streams", *streams, ranks_each=each)
+        network.throttle_uplink(1, kbit=200, queue_bytes=200_000)
+        job.flag("go")
+        self.assert_runs_on(job, 4)
+        self.assert_told_in_time(job, strike(job.machine_pids(1), SIGSTOP), [0])
+
+    @open_bug("dead-path-beside-congestion")
+    def test_a_path_passes_no_data_while_another_is_congested(self):
+        network = Network(3, far_rack=[1])
+        job = self.start(network, "streams", 2, 0, 60_000, 100_000, 4, 1, 4000, 100_000, ranks_each=2)
+        network.throttle(0.5, 20_000)
+        job.flag("go")
+        self.assert_runs_on(job, 4)
+        at = time.time()
+        network.drop_longer_than(600, source=2, target=0)
+        self.assert_told_in_time(job, at, network.machines)
+
+    @open_bug("error-late-when-news-is-dropped")
+    def test_the_path_that_passes_no_data_drops_the_news_too(self):
+        network = Network(4)
+        job = self.start(network, "alltoall", 8000, 10**9, ranks_each=2)
+        job.flag("go")
+        self.assert_runs_on(job, 0.3)
+        at = time.time()
+        network.drop_longer_than(200, source=2)
+        self.assert_told_in_time(job, at, network.machines)
+
+    @open_bug("error-late-after-own-pauses")
+    def test_a_machine_that_refuses_tcp_pauses_once(self):
+        network = Network(4)
+        job = self.start(network, "ring", ranks_each=2)
+        self.assert_runs_on(job, 1)
+        at = time.time()
+        follow((0, lambda: network.refuse_tcp(2, FOR_GOOD_S)),
+               (11, lambda: stop_for([job.agent_pid(2)], ONLY_DELAY_S)))
+        self.assert_told_in_time(job, at, network.machines)
+
+    @open_bug("error-late-after-own-pauses")
+    def test_the_only_witness_of_a_death_pauses_three_times(self):
+        job = self.start(Network(4), "streams", ranks_each=2)
+        job.flag("go")
+        self.assert_runs_on(job, 2)
+        root = job.machine_pids(0)
+        at = strike(job.machine_pids(2), SIGKILL)
+        follow((0.5, lambda: stop_for(root, ONLY_DELAY_S)), (10.5, lambda: stop_for(root, 1.4)),
+               (21, lambda: stop_for(root, ONLY_DELAY_S)))
+        self.assert_told_in_time(job, at, [1, 3])
+
+
+class RaisedLimit(TrafficTest):
+    def start_and_cut(self, shape, ready, limit, seconds):
+        network = Network(3)
+        job = self.start(network, shape, ready=ready, silence_limit=limit)
+        time.sleep(1)
+        network.cut([2], seconds)
+        network.reset_connections(2)  # or the kernel of a machine that has left may yet deliver
+        return job
+
+    @open_bug("raised-limit-ignored-at-the-end")
+    def test_a_cut_within_the_limit_as_the_job_ends(self):
+        self.assert_ends_well(self.start_and_cut("linger", "finalized", "30s", 15), 60)
+
+    @open_bug("raised-limit-ignored-at-the-end")
+    def test_a_cut_as_the_job_ends_with_no_limit(self):
+        self.assert_ends_well(self.start_and_cut("linger", "finalized", "off", 15), 60)
+
+    @open_bug("raised-limit-ignored-at-the-end")
+    def test_a_rank_dies_during_a_cut_with_no_limit(self):
+        job = self.start_and_cut("ring", "running", "off", 6)
+        [(rank, _)] = job.said(1, "running")
+        self.assert_told_in_time(job, strike([rank], SIGKILL), [0, 2])
+
+
+class LongCongestion(TrafficTest):
+    def two_racks(self, machines):
+        network = Network(machines, far_rack=range(machines // 2, machines))
+        network.spare_the_neighbour_table()
+        return network
+
+    def endure(self, network, job, seconds):
+        job.flag("go")
+        self.assert_runs_on(job, seconds)
+        network.throttle(*FAST)
+        self.assert_ends_well(job)
+
+    def alltoall_of_32(self, mbit, has_datagrams):
+        network = self.two_racks(32)
+        if not has_datagrams:
+            network.block_datagrams()
+        job = self.start(network, "alltoall", 60_000, 1, grace=1)
+        network.throttle(mbit, 200_000)
+        self.endure(network, job, 40)
+
+    @open_bug("probes-crowd-out-data")
+    def test_pings_must_leave_room_for_data(self):
+        self.alltoall_of_32(1, has_datagrams=True)
+
+    @open_bug("probes-crowd-out-data")
+    def test_dials_must_leave_room_for_data(self):
+        self.alltoall_of_32(2, has_datagrams=False)
+
+    @open_bug("deep-queue-kills")
+    def test_a_queue_of_six_seconds_each_way(self):
+        for _ in tries(3):
+            network = self.two_racks(16)
+            job = self.start(network, "alltoall", 60_000, 3, grace=1)
+            network.throttle(2, 1_500_000)
+            self.endure(network, job, 60)
+
+    @open_bug("others-traffic-kills")
+    def test_short_messages_beside_a_flood_of_other_traffic(self):
+        mbit, seconds = 5, 85
+        for _ in tries(3):
+            network = Network(6, far_rack=[2, 3, 5])
+            job = self.start(network, "alltoall", 500, 100, machines=4, grace=1)
+            network.throttle(mbit, 1_900_000)
+            for source, target in (4, 5), (5, 4):
+                subprocess.Popen([*network.on(source), sys.executable, "-B", "flood.py",
+                                  address(target), str(1.1 * mbit), str(seconds)])
+            time.sleep(1)
+            self.endure(network, job, seconds)
+
+
+class LongOutageWithFewDescriptors(TrafficTest):
+    @open_bug("dials-use-up-descriptors")
+    def test_a_short_cut_without_datagrams(self):
+        network = Network(32)
+        network.spare_the_neighbour_table()
+        network.block_datagrams()
+        job = self.start(network, "ring", under=["prlimit", "--nofile=100:100"], grace=1)
+        time.sleep(1)
+        for _ in range(3):
+            network.cut([0], ONLY_DELAY_S)
+            self.assert_runs_on(job, 13)
+        self.assert_ends_well(job)
+
+
+class LongCongestionUnderOverflow(FaultTest):
+    """The recording client with halos of 1 MiB, while the cable into every machine is slow."""
+
+    traffic = ("--halo-kib", 1024)
+
+    def endure(self, kbit, queue_seconds, seconds, fault=lambda network: None):
+        for _ in tries(4):
+            network = Network(MACHINES)
+            job = self.busy_job(network=network, name=f"job-{time.monotonic_ns()}")
+            network.throttle_downlinks(kbit, queue_seconds)
+            follow((8, lambda: fault(network)), (seconds, lambda: network.throttle_downlinks(None)))
+            holds_within(lambda: "job-fatal" in job.logs(), 2)
+            self.assertNotRegex(job.logs(), "job-fatal")
+            self.assert_only_delay(job)
+
+    @open_bug("congestion-kills-healthy-job")
+    def test_cables_of_64_kbit(self):
+        self.endure(64, 1, 40)
+
+    @open_bug("short-outage-under-congestion")
+    def test_a_machine_refuses_tcp_for_a_while(self):
+        self.endure(1000, 1, 25, lambda network: network.refuse_tcp(0, ONLY_DELAY_S))
+
+    @open_bug("short-outage-under-congestion")
+    def test_a_machine_is_unplugged_for_a_while(self):
+        self.endure(1000, 0.5, 25, lambda network: network.unplug(0, ONLY_DELAY_S))
