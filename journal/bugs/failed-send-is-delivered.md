@@ -10,6 +10,8 @@ without effect. Calls that start two requests prepare both first. Giving a reque
 allocate. If the endpoint finds no memory anywhere else, as when a packet arrives from a new peer, there is no call to
 refuse. The job then ends with "ran out of memory for its messages".
 
+An error's text needs memory too, and a rank that found none for it aborted. It now returns the bare class.
+
 **Test.** `e2e.requests.Requests.calls_without_memory` fails each allocation of several calls in turn, and retries.
 
 **Cost.** One more look at the table of channels for each send and receive.

@@ -9,7 +9,11 @@ namespace sluice::mpi {
 
 int code_of_current_exception(const char* name) {
   const auto code_for = [&](int error_class, const char* detail) {
-    return make_error_code(error_class, fmt::format("{}: {}", name, detail));
+    try {
+      return make_error_code(error_class, fmt::format("{}: {}", name, detail));
+    } catch (const std::bad_alloc&) {
+      return error_class;  // which is a code too, and needs no memory for a text
+    }
   };
   try {
     throw;

@@ -35,7 +35,6 @@ void SharedPort::commit(const PacketHeader& packet) {
 // its program, or leave the data in another core's cache, and nobody needs that until the sender
 // waits.
 bool SharedPort::can_wait_for_its_sender(const PacketHeader& header) const {
-  constexpr std::size_t kMostUnhurried = 32;
   return header.kind == PacketKind::kMessage && header.flags == kRendezvous &&
          unhurried_.size() < kMostUnhurried;
 }

@@ -20,7 +20,9 @@ class SharedPort final : public Port {
       : attachment_(attachment),
         segment_(attachment.segment()),
         peer_memory_(attachment),
-        remote_(attachment) {}
+        remote_(attachment) {
+    unhurried_.reserve(kMostUnhurried);  // a packet that is being committed cannot fail
+  }
 
   std::optional<Bytes> reserve(RankId destination, std::size_t payload_bytes) override;
   void commit(const PacketHeader& header) override;
@@ -50,6 +52,8 @@ class SharedPort final : public Port {
   void renew_hints();
 
  private:
+  static constexpr std::size_t kMostUnhurried = 32;
+
   std::optional<std::int32_t> local_index(RankId rank) const {
     const std::int32_t index = rank - segment_.first_rank();
     return index >= 0 && index < segment_.rank_count() ? std::optional(index) : std::nullopt;

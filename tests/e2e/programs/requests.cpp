@@ -16,14 +16,15 @@ namespace {
 constexpr MPI_Comm kWorld = MPI_COMM_WORLD;
 constexpr int kOtherTag = 7, kLongBytes = 100'000;
 
-thread_local int allocations_until_failure = 0;  // 0: none fails
+thread_local int allocations_left = -1;          // -1: any number
 thread_local std::int64_t blocks_allocated = 0;  // and not yet freed
 
 }  // namespace
 
 // The library's allocations come here too.
 void* operator new(std::size_t bytes) {
-  if (allocations_until_failure > 0 && --allocations_until_failure == 0) throw std::bad_alloc();
+  if (allocations_left == 0) throw std::bad_alloc();
+  if (allocations_left > 0) --allocations_left;
   ++blocks_allocated;
   return std::malloc(std::max<std::size_t>(bytes, 1));
 }
@@ -325,13 +326,14 @@ void Disconnect() {
   EXPECT(ClassOf(MPI_Comm_disconnect(&world)) == MPI_ERR_COMM);
 }
 
-// Fails each of a call's allocations in turn, and tries again as a program would.
 int refusals = 0;
+
+// Has memory run out at each of a call's allocations in turn, and tries again as a program would.
 void UntilThereIsMemory(const std::function<int()>& call) {
-  for (int nth = 1;; ++nth, ++refusals) {
-    allocations_until_failure = nth;
+  for (int allowed = 0;; ++allowed, ++refusals) {
+    allocations_left = allowed;
     const int code = call();
-    allocations_until_failure = 0;
+    allocations_left = -1;
     if (code == MPI_SUCCESS) return;
     EXPECT(ClassOf(code) == MPI_ERR_NO_MEM);
   }
@@ -344,7 +346,6 @@ void CallsWithoutMemory() {
   Stream wanted(kWantedTag);
   Stream back(kOtherTag);
   if (Rank() == 1) {
-    AwaitSignal(0, kMarkerTag);
     for (int i = 0; i < kRounds; ++i) back.Send(0, 8);
     Signal(0, kMarkerTag);
     ComputeUntil("started");
@@ -355,7 +356,6 @@ void CallsWithoutMemory() {
     wanted.Receive(0, kLongBytes);
     return back.FinishSends();
   }
-  MPI_Ssend(nullptr, 0, MPI_BYTE, 1, kMarkerTag, kWorld);
   AwaitSignal(1, kMarkerTag);
   const Attached attached(kRounds * 2 * kLongBytes);
   std::deque<Bytes> buffers;
@@ -385,8 +385,10 @@ void CallsWithoutMemory() {
     return MPI_Sendrecv_replace(swapped.data(), kLongBytes, MPI_BYTE, 1, kWantedTag, 1, kOtherTag,
                                 kWorld, &status);
   };
-  allocations_until_failure = 1;
-  EXPECT(ClassOf(swap()) == MPI_ERR_NO_MEM);
+  allocations_left = 0;
+  const int code = swap();
+  allocations_left = -1;
+  EXPECT(ClassOf(code) == MPI_ERR_NO_MEM);
   EXPECT(swap() == MPI_SUCCESS);
   back.Check(swapped, status);
 }

@@ -54,8 +54,9 @@ class Channels {
     SLUICE_CHECK(peer >= 0 && index < table_.size());
     std::unique_ptr<Channel>& channel = table_[index];
     if (!channel) [[unlikely]] {
-      channel = std::make_unique<Channel>(peer, lane, counter_origin_);
-      in_use_.push_back(channel.get());
+      auto made = std::make_unique<Channel>(peer, lane, counter_origin_);
+      in_use_.push_back(made.get());  // first, since it may find no memory
+      channel = std::move(made);
     }
     return *channel;
   }
