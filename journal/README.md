@@ -56,6 +56,7 @@ The *starting design* is the sketch on paper from which the project began.
 | [launcher-output](launcher-output.md) | why a process of its own forwards the ranks' output |
 | [repeated-errors](repeated-errors.md) | showing an error once when every rank has it, and never not at all |
 | [launcher-other-mpi](launcher-other-mpi.md) | noticing a program that uses another MPI library |
+| [fortran-layer](fortran-layer.md) | why the Fortran bindings are our own, and what gfortran lets them see |
 | [fortran-link-line](fortran-link-line.md) | why a Fortran program that CMake had built ran on MPICH |
 | [launcher-slow-files](launcher-slow-files.md) | why the agent never waits for an `exec`, a report or a reader |
 | [launcher-crashes](launcher-crashes.md) | naming a crash during a long core dump, or below a wrapper script |

@@ -3,13 +3,15 @@
 set(home lib/sluice)
 
 install(TARGETS sluice RUNTIME DESTINATION ${home}/bin)
-install(TARGETS mpich LIBRARY DESTINATION ${home}/lib)
+install(TARGETS mpich mpichfort LIBRARY DESTINATION ${home}/lib)
 install(TARGETS path_check RUNTIME DESTINATION ${home}/libexec)
 # The same path serves in the build. Were it changed at installation, CMake would make room for that
 # with an empty element, which to the loader means the working directory.
 set_target_properties(path_check PROPERTIES INSTALL_RPATH "$ORIGIN/../lib"
                                             BUILD_WITH_INSTALL_RPATH TRUE)
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/include DESTINATION ${home})
+install(DIRECTORY ${CMAKE_BINARY_DIR}/include/ DESTINATION ${home}/include
+        FILES_MATCHING PATTERN mpif.h PATTERN *.mod)
 
 # Relative, so that an installed tree can be moved.
 function(install_link folder name target)
@@ -51,6 +53,6 @@ set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
 set(CPACK_DEBIAN_PACKAGE_SECTION net)
 set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
 set(CPACK_DEBIAN_PACKAGE_RECOMMENDS libhwloc15)
-set(CPACK_DEBIAN_PACKAGE_SUGGESTS "g++, gfortran, libpmix2, libfabric1, libmpich-dev")
+set(CPACK_DEBIAN_PACKAGE_SUGGESTS "g++, gfortran, libpmix2, libfabric1")
 set(CPACK_STRIP_FILES ON)
 include(CPack)

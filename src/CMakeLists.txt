@@ -22,6 +22,7 @@ set_property(SOURCE launch/hosted/pmix_bridge.cpp launch/hosted/pmix_session.cpp
 set_property(SOURCE launch/option_values.cpp
              PROPERTY COMPILE_DEFINITIONS SLUICE_VERSION="${PROJECT_VERSION}")
 add_subdirectory(cli)
+add_subdirectory(fortran)
 
 # `sluice` links none of our shared libraries, but its ranks load them. So whoever builds it gets them.
 get_directory_property(targets BUILDSYSTEM_TARGETS)

@@ -40,13 +40,10 @@ foreach(name mpicxx mpic++ mpiCC)
   sluice_compiler_wrapper(${name} c++ cxx CXX)
 endforeach()
 
-# Fortran uses the system's MPICH for mpif.h, mpi.mod and libmpichfort, which then calls Sluice.
-set(SLUICE_MPICH_FORTRAN_INCLUDE /usr/include/${CMAKE_LIBRARY_ARCHITECTURE}/mpich
-    CACHE PATH "The folder with MPICH's mpif.h and mpi.mod")
 # With mpif.h, one routine is called with buffers of many types.
-set(COMPILE_FLAGS "\"-I${SLUICE_MPICH_FORTRAN_INCLUDE}\" -fallow-argument-mismatch")
-# The program must name libmpich itself, although it calls only libmpichfort. Otherwise its run path
-# does not apply to that library, and the system's is loaded. The option cannot be undone after
+set(COMPILE_FLAGS -fallow-argument-mismatch)
+# The program must name libmpich itself, although it calls only libmpichfort. Otherwise a library
+# built against MPICH that comes first would load the system's. The option cannot be undone after
 # -lmpich, because CMake's FindMPI moves all -Wl options in front of the libraries.
 set(LIBRARIES "-Wl,--no-as-needed -lmpichfort -lmpich")
 foreach(name mpifort mpif90 mpif77)

@@ -1,3 +1,6 @@
-# Fortran and the C++ bindings, through MPICH's layers. The tests compile their own programs.
+# Fortran, and MPICH's C++ bindings. The tests compile their own programs.
 sluice_job_tests(layers Fortran 4)
 sluice_job_tests(layers CxxBindings 4)
+sluice_job_tests(fortran Sections 4)
+sluice_job_tests(fortran Answers 4)
+sluice_job_tests(fortran BinaryInterface 1)

@@ -1,6 +1,7 @@
 // The private functions that MPICH's Fortran and C++ libraries expect of the C library under them.
 // They need these where the languages differ: in attribute values, and in how callbacks are called.
 #include "mpi/communicators/caching.h"
+#include "mpi/compatibility/fortran_support.h"
 #include "mpi/entry.h"
 #include "mpi/objects/error/error_handler.h"
 #include "mpi/objects/request/request.h"

@@ -6,24 +6,16 @@
 #include <optional>
 #include <vector>
 
+#include "mpi/objects/attribute_callers.h"
 #include "mpi/objects/object.h"
 
 namespace sluice::mpi {
-
-// C keeps pointers in attributes, and Fortran integers of two widths. The numbers are MPICH's.
-// NOLINTNEXTLINE(performance-enum-size): passed to and from MPICH's language layers
-enum class ValueKind : int { kPointer = 0, kAddressInteger = 1, kInteger = 3 };
 
 struct AttributeValue {
   void* bits;
   ValueKind kind = ValueKind::kPointer;
 };
 
-// Call a key's functions in the manner of the language that they are written in.
-using CopyCaller = int(MPI_Copy_function* function, int owner, int key, void* state, ValueKind kind,
-                       void* value, void** copy, int* keep);
-using DeleteCaller = int(MPI_Delete_function* function, int owner, int key, ValueKind kind,
-                         void* value, void* state);
 CopyCaller call_c_copy_function;
 DeleteCaller call_c_delete_function;
 

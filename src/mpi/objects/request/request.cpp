@@ -28,6 +28,7 @@ class RequestPool {
     request.work.emplace<std::monostate>();
     request.communicator = {};
     request.datatype = {};
+    request.copies.reset();
     request.is_persistent = request.is_active = request.was_seen_done = false;
     free_.push_back(&request);
   }
@@ -164,6 +165,7 @@ void Request::wait_for_all_on(Call& call, const Communicator& communicator) {
 }
 
 void Request::start(Call& call) {
+  if (copies) copies->copy_in();
   if (auto* receive = std::get_if<ReceiveRequest>(&work)) {
     if (receive->done) *receive = {receive->pattern, receive->buffer};
     prepare(call, *receive);
@@ -203,6 +205,7 @@ void Request::cancel(Call& call) {
 }
 
 void Request::report(MPI_Status* status) const {
+  if (copies) copies->copy_out();
   if (const auto* receive = std::get_if<ReceiveRequest>(&work)) {
     return mpi::report(*communicator, *receive, status);
   }

@@ -4,6 +4,7 @@
 #include <optional>
 #include <variant>
 
+#include "mpi/objects/request/buffer_copies.h"
 #include "mpi/objects/request/generalized_request.h"
 #include "mpi/objects/request/request_task.h"
 #include "mpi/objects/request/transfer.h"
@@ -75,6 +76,7 @@ struct Request {
   bool was_seen_done = false;  // by a call that reports so, which no cancel may undo
   Ref<Communicator> communicator;
   Ref<Datatype> datatype;
+  std::unique_ptr<BufferCopies> copies;  // mostly null
   Work work;
 };
 

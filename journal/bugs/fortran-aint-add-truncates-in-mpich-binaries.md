@@ -1,0 +1,12 @@
+# MPI_Aint_add keeps 32 bits in a binary that was built with MPICH's mpif.h
+
+**How it showed.** It is what remains of [fortran-aint-add-truncates](fortran-aint-add-truncates.md).
+
+**Cause.** The compiler took the function for a default integer, so the program reads only half of the register with the result.
+
+**Still open.** The library returns the right 64 bits. A program that declared the function passes the same arguments to the same symbol,
+and gets the right answer, so the library cannot tell the two apart. Refusing results over 32 bits would refuse nearly every sound use.
+
+**Test.** `languages.fortran.Answers.sums_of_addresses_built_against_mpich`, which is expected to fail.
+
+**Cost.** None.

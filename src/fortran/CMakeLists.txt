@@ -1,0 +1,29 @@
+# The Fortran layer: include/mpif.h, the modules beside it, and lib/libmpichfort.so.12. That has the
+# name and the symbols of MPICH's, so programs that were built against MPICH load it too.
+find_package(Python3 REQUIRED COMPONENTS Interpreter)
+# Not one of CMake's languages, since the C++ compiler's options, such as clang's, are not for it.
+find_program(GFORTRAN gfortran REQUIRED)
+
+set(include_folder ${CMAKE_BINARY_DIR}/include)
+file(GLOB generator CONFIGURE_DEPENDS generator/*.py)
+add_custom_command(OUTPUT entry_points.cpp modules.f90 ${include_folder}/mpif.h
+                   COMMAND Python3::Interpreter -B ${CMAKE_CURRENT_SOURCE_DIR}/generator/generate.py
+                           . ${include_folder}
+                   DEPENDS ${generator} functions.txt ${PROJECT_SOURCE_DIR}/include/sluice_mpi/constants.h)
+add_custom_command(OUTPUT modules.o
+                   BYPRODUCTS ${include_folder}/mpi.mod ${include_folder}/mpi_f08.mod
+                   COMMAND ${GFORTRAN} -O2 -fPIC -J${include_folder} -c modules.f90 -o modules.o
+                   DEPENDS ${CMAKE_CURRENT_BINARY_DIR}/modules.f90)
+
+file(GLOB sources CONFIGURE_DEPENDS *.cpp)
+add_library(mpichfort SHARED ${sources} entry_points.cpp modules.o)
+target_include_directories(mpichfort PRIVATE ${PROJECT_SOURCE_DIR}/src)
+target_link_libraries(mpichfort PRIVATE mpich ${CMAKE_DL_LIBS})
+target_link_options(mpichfort PRIVATE LINKER:--version-script=${CMAKE_CURRENT_SOURCE_DIR}/exports.map
+                    LINKER:-z,nodelete) # requests and keys refer to its code
+set_target_properties(mpichfort PROPERTIES SOVERSION 12 BUILD_WITH_INSTALL_RPATH ON INSTALL_RPATH $ORIGIN
+                      LINK_DEPENDS ${CMAKE_CURRENT_SOURCE_DIR}/exports.map)
+if(NOT SLUICE_SANITIZE)
+  target_link_options(mpichfort PRIVATE LINKER:--no-undefined)
+endif()
+add_dependencies(sluice mpichfort)

@@ -1,0 +1,74 @@
+#include "fortran/arrays.h"
+
+namespace sluice::fortran {
+namespace {
+
+// The error handler has been called.
+struct Refused {
+  int code;
+};
+
+}  // namespace
+
+int Arrays::run(const Call& call, FunctionRef<int(Arrays&)> body) {
+  try {
+    Arrays arrays(call);
+    const int code = body(arrays);
+    if (!arrays.copies_) return code;
+    if (call.lifetime == Lifetime::kCall) {
+      arrays.copies_->copy_out();
+    } else if (code == MPI_SUCCESS) {
+      mpi::MPII_Request_keep_copies(*call.request, arrays.copies_.release());
+    }
+    return code;
+  } catch (const Refused& refused) {
+    return refused.code;
+  } catch (const std::bad_alloc&) {
+    return mpi::MPII_Refuse(call.pmpi_name, call.comm, MPI_ERR_NO_MEM,
+                            "out of memory for a copy of an array section");
+  }
+}
+
+Arrays::~Arrays() {
+  for (MPI_Datatype& type : types_) {
+    if (type != MPI_DATATYPE_NULL) PMPI_Type_free(&type);
+  }
+}
+
+void* Arrays::buffer(const Descriptor& array, Access access) {
+  const std::optional<mpi::ArraySection> section = array.section();
+  if (!section) return array.base;
+  const bool goes_too_soon = array.is_temporary() && call_.lifetime != Lifetime::kCall;
+  if (goes_too_soon && (access == Access::kWrite || call_.lifetime == Lifetime::kPersistent)) {
+    refuse(MPI_ERR_BUFFER,
+           "the buffer is a copy that the compiler discards when this call returns, as it makes of "
+           "points%x; pass a whole array or a section such as a(2,:), and rebuild with Sluice's "
+           "mpifort and gfortran 12 or later");
+  }
+  if (section->is_contiguous() && !goes_too_soon) return array.base;
+  if (!copies_) copies_ = std::make_unique<SectionCopies>();
+  return copies_->add(*section, access);
+}
+
+void* Arrays::storage(const Descriptor& array) const {
+  const std::optional<mpi::ArraySection> section = array.section();
+  if (section && (!section->is_contiguous() || array.is_temporary())) {
+    refuse(MPI_ERR_BUFFER, "the buffer must be a contiguous array; rebuild the program with one");
+  }
+  return array.base;
+}
+
+MPI_Datatype Arrays::make_type(const mpi::ArraySection& section, MPI_Count count,
+                               MPI_Datatype type) {
+  MPI_Datatype& made = types_.emplace_back(MPI_DATATYPE_NULL);
+  const int code =
+      mpi::MPII_Type_create_section(call_.pmpi_name, call_.comm, &section, count, type, &made);
+  if (code != MPI_SUCCESS) throw Refused{code};
+  return made;
+}
+
+void Arrays::refuse(int error_class, const char* why) const {
+  throw Refused{mpi::MPII_Refuse(call_.pmpi_name, call_.comm, error_class, why)};
+}
+
+}  // namespace sluice::fortran

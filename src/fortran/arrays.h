@@ -1,0 +1,58 @@
+// The buffers of one call that takes descriptors: any call of mpi_f08, or a nonblocking one of the
+// mpi module. The call must act as if each section were contiguous. So a section becomes a datatype
+// where one count and one datatype describe the buffer, and is copied otherwise.
+//
+// The compiler's own temporaries cannot outlive the call, which is why MPI_SUBARRAYS_SUPPORTED is
+// false. One that a request only reads, and only once, is copied. Any other is refused.
+#pragma once
+
+#include "base/function_ref.h"
+#include "fortran/descriptor.h"
+#include "fortran/section_copies.h"
+
+namespace sluice::fortran {
+
+// For how long the buffers are in use.
+enum class Lifetime : std::uint8_t { kCall, kRequest, kPersistent };
+
+class Arrays {
+ public:
+  struct Call {
+    const char* pmpi_name;
+    MPI_Comm comm;  // whose error handler hears of a refusal
+    Lifetime lifetime;
+    const MPI_Request* request;  // once the call has succeeded; null with kCall
+  };
+
+  // The body gets its buffers' addresses from the methods below, and makes the call. Both it and
+  // this return the error code.
+  static int run(const Call& call, FunctionRef<int(Arrays&)> body);
+
+  // One for each kind of buffer in functions.txt. The first may replace the count and the datatype.
+  template <class Count>
+  void* message(const Descriptor& array, Access access, Count& count, MPI_Datatype& type) {
+    const std::optional<mpi::ArraySection> section = array.section();
+    if (!section || section->is_contiguous()) return buffer(array, access);
+    type = make_type(*section, count, type);
+    count = 1;
+    return array.base;
+  }
+  void* buffer(const Descriptor& array, Access access);
+  void* storage(const Descriptor& array) const;
+  static void* location(const Descriptor& array) { return array.base; }
+
+  ~Arrays();
+  Arrays(const Arrays&) = delete;
+  Arrays& operator=(const Arrays&) = delete;
+
+ private:
+  explicit Arrays(const Call& call) : call_(call) {}
+  MPI_Datatype make_type(const mpi::ArraySection& section, MPI_Count count, MPI_Datatype type);
+  [[noreturn]] void refuse(int error_class, const char* why) const;
+
+  const Call& call_;
+  std::vector<MPI_Datatype> types_;
+  std::unique_ptr<SectionCopies> copies_;
+};
+
+}  // namespace sluice::fortran

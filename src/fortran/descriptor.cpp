@@ -1,0 +1,21 @@
+#include "fortran/descriptor.h"
+
+namespace sluice::fortran {
+
+std::optional<mpi::ArraySection> Descriptor::section() const {
+  constexpr std::uint8_t kUnlimitedPolymorphic = 10;  // whose element_bytes is a pointer's
+  if (rank == 0 || !base) return std::nullopt;
+  const auto step = span > 0 ? span : static_cast<std::ptrdiff_t>(element_bytes);
+  mpi::ArraySection section{base, type == kUnlimitedPolymorphic ? step : element_bytes};
+  if (section.run_bytes == 0) return std::nullopt;
+  for (int index = 0; index < rank; ++index) {
+    const auto& [stride, lower_bound, upper_bound] = dimensions[index];
+    if (upper_bound < lower_bound) return std::nullopt;
+    // An array of assumed size has -1 as its last upper bound.
+    if (index == rank - 1 && upper_bound == -1) return std::nullopt;
+    section.repeat(upper_bound - lower_bound + 1, stride * step);
+  }
+  return section;
+}
+
+}  // namespace sluice::fortran

@@ -1,0 +1,162 @@
+"""The C++ functions that Fortran calls. arguments.h and arrays.h have what they are made of."""
+
+from table import BUFFERS, STRINGS, WIDE_INTEGERS, functions
+
+RESULTS = {"": "void", "nothing": "void", "int": "int", "address": "MPI_Aint", "real": "double"}
+
+
+def c_type(argument):
+    if argument.kind in STRINGS:
+        return "char"
+    if argument.kind in (*BUFFERS, "pointer") or argument.is_procedure:
+        return "void"
+    if argument.kind == "Status":
+        return "MPI_Status"
+    return "MPI_Count" if argument.kind in WIDE_INTEGERS else "int"
+
+
+def parameters(function, with_descriptors=False):
+    """Each is a type and a name. The strings' lengths are hidden arguments at the end."""
+    return [*(("Descriptor*" if with_descriptors and argument.kind in BUFFERS
+               else f"{c_type(argument)}*", argument.name) for argument in function.arguments),
+            *([] if function.result else [("int*", "ierror")]),
+            *(("std::size_t", f"{argument.name}_length") for argument in function.arguments
+              if argument.kind in STRINGS)]
+
+
+def head(name, function, with_descriptors=False):
+    declarations = (f"{kind} {name}" for kind, name in parameters(function, with_descriptors))
+    return f"{RESULTS[function.result]} {name}({', '.join(declarations)})"
+
+
+def for_c(argument, by_hand):
+    """The expression that the C function is given."""
+    name, kind = argument.name, argument.kind
+    if kind in STRINGS:
+        if argument.shape:
+            return "nullptr"  # only spawning has these
+        if argument.is_written:
+            return f"OutputString({name}, {name}_length)"
+        return f"{'trimmed' if kind == 'string' else 'trimmed_at_end'}({name}, {name}_length).c_str()"
+    if kind in BUFFERS:
+        return f"c_buffer({name})"
+    if kind in ("Status", "weights"):
+        return f"c_{kind.lower()}({name})"
+    if kind == "File":
+        return f"OutputFile({name})" if argument.is_written else f"PMPI_File_f2c(*{name})"
+    if argument.is_procedure or argument.shape == "[3,]":
+        return f"AnyPointer({name})"
+    if argument.shape or argument.is_written:
+        return name
+    if name in ("extra_state", "attribute_val") and not by_hand:
+        return f"std::bit_cast<void*>(*{name})"
+    return f"*{name}"
+
+
+def extension_name(function):
+    return f"MPIX_{function.name.split('_', 1)[1]}"
+
+
+def plain_body(function):
+    by_hand = "by_hand" in function.marks
+    arguments = ", ".join(for_c(argument, by_hand) for argument in function.arguments)
+    if by_hand:
+        call = f"by_hand::{function.row_name.lower()}({arguments})"
+    elif "extension" in function.marks:
+        call = f"{extension_name(function)}()"
+    else:
+        call = f"{function.name}{'_c' if function.is_large else ''}({arguments})"
+    return finish(function, call)
+
+
+def finish(function, call):
+    return {"": f"set_error(ierror, {call});", "nothing": f"{call};"}.get(function.result,
+                                                                          f"return {call};")
+
+
+def descriptor_body(function, plain_name):
+    """Turns each descriptor into an address, and calls the plain form."""
+    arguments = function.arguments
+    steps = []
+    passed = {"ierror": "&code"}
+    for position, buffer in enumerate(arguments):
+        if buffer.kind not in BUFFERS:
+            continue
+        given = [f"*{buffer.name}"]
+        if buffer.kind in ("message", "buffer"):
+            given.append("Access::kWrite" if buffer.is_written else "Access::kRead")
+        if buffer.kind == "message":
+            for argument in arguments[position + 1:position + 3]:
+                steps.append(f"auto own_{argument.name} = *{argument.name};")
+                given.append(f"own_{argument.name}")
+                passed[argument.name] = f"&own_{argument.name}"
+        steps.append(f"void* {buffer.name}_address = arrays.{buffer.kind}({', '.join(given)});")
+        passed[buffer.name] = f"{buffer.name}_address"
+    call = f"{plain_name}({', '.join(passed.get(name, name) for _, name in parameters(function))});"
+    comm = "*comm" if any(argument.name == "comm" for argument in arguments) else "MPI_COMM_WORLD"
+    lifetime, request = "kCall", "nullptr"
+    if function.keeps_buffers:
+        lifetime = "kPersistent" if function.name.endswith("_init") else "kRequest"
+        request = "request"
+    return "\n    ".join([
+        f'set_error(ierror, Arrays::run({{"P{function.name}", {comm}, Lifetime::{lifetime}, {request}}}, '
+        "[&](Arrays& arrays) {", *steps, "int code = MPI_SUCCESS;", call, "return code;", "}));"])
+
+
+def definition(function, names, body, with_descriptors=False):
+    first, *others = names
+    yield f"{head(first, function, with_descriptors)} {{\n  {body}\n}}"
+    for name in others:
+        yield f'[[gnu::alias("{first}")]] decltype({first}) {name};'
+
+
+def old_names(name):
+    """The spellings of different compilers, each with its profiling name."""
+    return [prefix + spelling for prefix, spelling in
+            [*((prefix, name.lower() + end) for prefix in ("", "p") for end in ("_", "", "__")),
+             ("", name.upper()), ("P", name.upper())]]
+
+
+def entry_points_of(function):
+    old_name = f"{function.name.lower()}_"
+    if "extension" in function.marks:
+        yield f"int {extension_name(function)}();"
+    if function.in_old_interfaces:
+        yield from definition(function, old_names(function.name), plain_body(function))
+        if function.keeps_buffers:  # through the old name, which a profiling tool may have taken
+            yield from definition(function, [f"{old_name}fts_"], descriptor_body(function, old_name), True)
+    if not function.in_f08:
+        return
+    names = [f"{function.f08_name(profiling).lower()}_" for profiling in (False, True)]
+    if not function.buffers:
+        yield from definition(function, names, plain_body(function))
+        return
+    plain_name = f"plain_{function.row_name.lower()}"
+    yield f"static {head(plain_name, function)} {{\n  {plain_body(function)}\n}}"
+    yield from definition(function, names, descriptor_body(function, plain_name), True)
+
+
+def predefined_callbacks():
+    for owner in ("", "COMM_", "TYPE_", "WIN_"):
+        for name, target in (("DUP_FN", "copy_attribute" if owner else "copy_integer_attribute"),
+                             ("NULL_COPY_FN", "copy_no_attribute"),
+                             ("NULL_DELETE_FN", "delete_nothing")):
+            count = 5 if name == "NULL_DELETE_FN" else 7
+            declarations = ", ".join(f"void* a{index}" for index in range(count))
+            passed = ", ".join(f"AnyPointer(a{index})" for index in range(count))
+            yield f"#undef MPI_{owner}{name}"
+            for spelling in old_names(f"MPI_{owner}{name}"):
+                yield f"void {spelling}({declarations}) {{ by_hand::{target}({passed}); }}"
+    yield "#undef MPI_CONVERSION_FN_NULL"
+    for spelling in old_names("MPI_CONVERSION_FN_NULL"):
+        yield f"void {spelling}() {{}}"
+
+
+def source():
+    return "\n".join([
+        "// Generated from src/fortran/functions.txt.", "#include <bit>",
+        *(f'#include "fortran/{name}.h"' for name in ("arguments", "arrays", "by_hand")),
+        '#pragma GCC diagnostic ignored "-Wunused-parameter"', "using namespace sluice::fortran;",
+        "#pragma GCC visibility push(default)", 'extern "C" {',
+        *(text for function in functions() for text in entry_points_of(function)),
+        *predefined_callbacks(), "}", ""])

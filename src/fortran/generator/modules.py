@@ -1,0 +1,291 @@
+"""mpif.h, and the source of the modules mpi and mpi_f08.
+
+The inner modules and their procedures have the names that they have in MPICH, because those are
+part of the symbols that a program which was built against MPICH imports."""
+
+import textwrap
+
+from table import BUFFERS, HANDLES, STRINGS, WIDE_INTEGERS, constants, functions
+
+OWNERS = ("Comm", "Type", "Win")  # of attributes
+STATUS_FIELDS = "count_lo, count_hi_and_cancelled, MPI_SOURCE, MPI_TAG, MPI_ERROR"
+
+
+def module(name, uses, declarations, procedures=()):
+    return [f"module {name}", *(f"use {other}" for other in uses), "implicit none", *declarations,
+            *(["contains", *procedures] if procedures else []), "end module"]
+
+
+# ---- What mpif.h and the mpi module share
+
+def old_constants():
+    for name, kind, value in constants():
+        if not name.startswith("MPI_T_"):
+            yield f"INTEGER{'(KIND=8)' if kind == 'offset' else ''} {name}"
+            yield f"PARAMETER ({name}={value})"
+    for name in ("MPI_SUBARRAYS_SUPPORTED", "MPI_ASYNC_PROTECTS_NONBLOCKING"):
+        yield from (f"LOGICAL {name}", f"PARAMETER ({name}=.FALSE.)")
+    # markers.cpp defines these blocks.
+    yield from ("INTEGER MPI_BOTTOM, MPI_IN_PLACE, MPI_STATUS_IGNORE(5)",
+                "INTEGER MPI_STATUSES_IGNORE(5,1), MPI_ERRCODES_IGNORE(1)",
+                "INTEGER MPI_UNWEIGHTED, MPI_WEIGHTS_EMPTY",
+                "CHARACTER MPI_ARGVS_NULL(1,1), MPI_ARGV_NULL(1)")
+    for block, members in dict(MPIPRIV1="MPI_BOTTOM, MPI_IN_PLACE, MPI_STATUS_IGNORE",
+                               MPIPRIV2="MPI_STATUSES_IGNORE, MPI_ERRCODES_IGNORE",
+                               MPIPRIVC="MPI_ARGVS_NULL, MPI_ARGV_NULL",
+                               MPIFCMB5="MPI_UNWEIGHTED", MPIFCMB9="MPI_WEIGHTS_EMPTY").items():
+        yield from (f"COMMON /{block}/ {members}", f"SAVE /{block}/")
+
+
+def old_callbacks():
+    for owner in ("", *(f"{owner.upper()}_" for owner in OWNERS)):
+        for name in ("DUP_FN", "NULL_COPY_FN", "NULL_DELETE_FN"):
+            yield f"EXTERNAL MPI_{owner}{name}"
+    yield "EXTERNAL MPI_CONVERSION_FN_NULL"
+
+
+def external_functions(prefix):
+    for function in functions():
+        if function.result in ("real", "address"):
+            name = prefix + function.name.upper()
+            yield from (f"{scalar_type(function.result).upper()} {name}", f"EXTERNAL {name}")
+
+
+def header():
+    """It suits both fixed and free form."""
+    lines = [*old_constants(), *old_callbacks(), *external_functions(""), *external_functions("P")]
+    assert all(len(line) <= 66 for line in lines)
+    return "! Sluice's mpif.h, generated from its mpi.h.\n" + "".join(f"      {line}\n" for line in lines)
+
+
+# ---- Interfaces
+
+def scalar_type(kind):
+    if kind in WIDE_INTEGERS:
+        return "integer(kind=8)"
+    return {"real": "real(kind=8)", "logical": "logical"}.get(kind, "integer")
+
+
+def declaration(type_name, argument, shape=None):
+    """Nothing is INTENT(OUT), which would let the compiler discard what a call leaves alone."""
+    if shape is None:
+        shape = {"": "", "[]": "(*)", "[3,]": "(3, *)"}[argument.shape]
+    return f"{type_name}{'' if argument.is_written else ', intent(in)'} :: {argument.name}{shape}"
+
+
+def f08_declaration(function, argument):
+    kind = argument.kind
+    if kind in BUFFERS:
+        # Without TARGET the compiler may assume that a later call leaves the buffer alone.
+        lasts = function.keeps_buffers or kind in ("storage", "location") or function.name.endswith("_begin")
+        return declaration(f"type(*), target{', asynchronous' if lasts else ''}", argument, "(..)")
+    if argument.is_procedure:
+        return f"procedure(MPI_{kind}) :: {argument.name}"
+    if kind in STRINGS:
+        return declaration("character(len=*)", argument, "(1, *)" if argument.name == "array_of_argv" else None)
+    if kind == "weights":
+        return declaration("integer, target", argument, "(*)")
+    if kind == "pointer":
+        return declaration("type(c_ptr)", argument)
+    if kind in (*HANDLES, "Status"):
+        return declaration(f"type(MPI_{kind}){', target' if argument.is_written else ''}", argument)
+    return declaration(scalar_type(kind) + (", target" if argument.name == "extra_state" else ""), argument)
+
+
+def old_declaration(function, argument):
+    """Programs have long passed a scalar for an array of one, and an INTEGER for a LOGICAL. Such
+    arguments stay unchecked, and so do all those of a call with a buffer."""
+    kind = argument.kind
+    if kind in BUFFERS:
+        return declaration("type(*), target", argument, "(..)")
+    if argument.is_procedure:
+        return f"external :: {argument.name}"
+    if kind in STRINGS and not argument.shape:
+        return declaration("character(len=*)", argument)
+    if (function.buffers or kind in ("logical", "pointer", "weights")
+            or (argument.shape and kind not in WIDE_INTEGERS)):
+        return (f"!GCC$ ATTRIBUTES NO_ARG_CHECK :: {argument.name}\n"
+                + declaration("type(*)", argument, "(*)"))
+    if kind == "Status":
+        return declaration("integer", argument, "(5)")
+    return declaration(scalar_type(kind) + (", target" if argument.name == "newcomm" else ""), argument)
+
+
+def interface_body(function, name, declare, error_declaration):
+    names = [argument.name for argument in function.arguments] + ([] if function.result else ["ierror"])
+    is_function = function.result not in ("", "nothing")
+    keyword = f"{scalar_type(function.result)} function" if is_function else "subroutine"
+    return [f"{keyword} {name}({', '.join(names)})", "import", "implicit none",
+            *(declare(function, argument) for argument in function.arguments),
+            *([] if function.result else [error_declaration]), f"end {keyword.split()[-1]}"]
+
+
+def old_interfaces():
+    """A blocking call with a buffer needs none: the compiler copies a section in and out."""
+    for function in functions():
+        if not function.in_old_interfaces or "extension" in function.marks or function.name == "MPI_Pcontrol":
+            continue
+        if function.keeps_buffers:
+            body = interface_body(function, f"{function.name}_fts", old_declaration, "integer :: ierror")
+            yield from (f"interface {function.name}", *body, "end interface")
+        elif not function.buffers:
+            body = interface_body(function, function.name, old_declaration, "integer :: ierror")
+            yield from ("interface", *body, "end interface")
+
+
+def f08_interfaces(profiling):
+    for function in functions():
+        if function.in_f08:
+            yield f"interface {'P' if profiling else ''}{function.name}"
+            yield from interface_body(function, function.f08_name(profiling), f08_declaration,
+                                      "integer, optional :: ierror")
+            yield "end interface"
+
+
+# ---- Types, and the procedures that modules define
+
+def handle_types(handles):
+    for handle in handles:
+        yield from (f"type, bind(c) :: MPI_{handle}", "integer :: MPI_VAL", "end type")
+    yield from ("type, bind(c) :: MPI_Status", f"integer :: {STATUS_FIELDS}", "end type")
+
+
+def comparisons(handles, patterns):
+    """Returns the interfaces and the procedures. A pattern is a procedure's name, and for each of its
+    two operands whether it is a handle, and not an INTEGER."""
+    interfaces, procedures = [], []
+    for handle in handles:
+        for word, operator in (("eq", "=="), ("neq", "/=")):
+            for pattern, *are_handles in patterns:
+                name = pattern.format(handle, word)
+                interfaces += [f"interface operator({operator})", f"module procedure {name}",
+                               "end interface", f"private :: {name}"]
+                operands = list(zip("ab", are_handles))
+                values = (f"{operand}%MPI_VAL" if is_handle else operand for operand, is_handle in operands)
+                procedures += [f"elemental logical function {name}(a, b)",
+                               *(f"{f'type(MPI_{handle})' if is_handle else 'integer'}, intent(in) :: {operand}"
+                                 for operand, is_handle in operands),
+                               f"{name} = {f' {operator} '.join(values)}", "end function"]
+    return interfaces, procedures
+
+
+def sizeof(forms, error_is_optional):
+    """Returns the interface and the procedures. A form is a name's end, a type and a shape."""
+    names = [f"MPI_Sizeof_{end}" for end, _, _ in forms]
+    procedures = []
+    for name, (_, type_name, shape) in zip(names, forms):
+        procedures += [f"subroutine {name}(x, size, ierror)", f"{type_name} :: x{shape}", "integer :: size",
+                       f"integer{', optional' if error_is_optional else ''} :: ierror",
+                       "size = storage_size(x) / 8",
+                       f"{'if (present(ierror)) ' if error_is_optional else ''}ierror = 0", "end subroutine"]
+    return ["interface MPI_Sizeof", *(f"module procedure {name}" for name in names), "end interface",
+            *(f"private :: {name}" for name in names)], procedures
+
+
+def status_conversions():
+    for name, first, second in (("f2f08", "f_status", "f08_status"), ("f082f", "f08_status", "f_status")):
+        yield from (f"subroutine MPI_Status_{name}({first}, {second}, ierror)", "integer :: f_status(5)",
+                    "type(MPI_Status) :: f08_status", "integer, optional :: ierror")
+        for index, field in enumerate(STATUS_FIELDS.split(", "), 1):
+            places = {"f_status": f"f_status({index})", "f08_status": f"f08_status%{field}"}
+            yield f"{places[second]} = {places[first]}"
+        yield from ("if (present(ierror)) ierror = 0", "end subroutine")
+
+
+def handle_conversions():
+    for handle in HANDLES:
+        for name in (f"MPI_{handle}_c2f", f"MPI_{handle}_f2c") if handle != "File" else ():
+            yield from (f"integer function {name}(x)", "integer, value :: x", f"{name} = x", "end function")
+
+
+def callback(name, parameters, statements=()):
+    """`parameters` maps each name to its type."""
+    return [f"subroutine MPI_{name}({', '.join(parameters)})", *([] if statements else ["import"]),
+            *(f"{type_name} :: {parameter}" for parameter, type_name in parameters.items()),
+            *statements, "end subroutine"]
+
+
+def f08_callbacks():
+    """Returns the abstract interfaces and the predefined callbacks."""
+    wide, pointer, datatype = "integer(kind=8)", "type(c_ptr), value", "type(MPI_Datatype)"
+    error = {"ierror": "integer"}
+    interfaces, predefined = ["abstract interface"], []
+    for end, count in (("", "integer"), ("_c", wide)):
+        interfaces += callback(f"User_function{end}",
+                               dict(invec=pointer, inoutvec=pointer, len=count, datatype=datatype))
+        conversion = dict(userbuf=pointer, datatype=datatype, count=count, filebuf=pointer, position=wide,
+                          extra_state=wide, **error)
+        interfaces += callback(f"Datarep_conversion_function{end}", conversion)
+        predefined += callback(f"CONVERSION_FN_NULL{end}", conversion, ["ierror = 0"])
+    for owner in OWNERS:
+        key = dict(handle=datatype if owner == "Type" else f"type(MPI_{owner})", keyval="integer")
+        copy = dict(**key, extra_state=wide, attribute_val_in=wide, attribute_val_out=wide, flag="logical", **error)
+        delete = dict(**key, attribute_val=wide, extra_state=wide, **error)
+        interfaces += callback(f"{owner}_copy_attr_function", copy)
+        interfaces += callback(f"{owner}_delete_attr_function", delete)
+        predefined += callback(f"{owner}_DUP_FN", copy,
+                               ["attribute_val_out = attribute_val_in", "flag = .true.", "ierror = 0"])
+        predefined += callback(f"{owner}_NULL_COPY_FN", copy, ["flag = .false.", "ierror = 0"])
+        predefined += callback(f"{owner}_NULL_DELETE_FN", delete, ["ierror = 0"])
+    for owner in ("Comm", "File", "Session", "Win"):
+        interfaces += callback(f"{owner}_errhandler_function", dict(handle=f"type(MPI_{owner})", error_code="integer"))
+    for name, middle in (("query", {"status": "type(MPI_Status)"}), ("free", {}), ("cancel", {"complete": "logical"})):
+        interfaces += callback(f"Grequest_{name}_function", dict(extra_state=wide, **middle, **error))
+    interfaces += callback("Datarep_extent_function", dict(datatype=datatype, extent=wide, extra_state=wide, **error))
+    return [*interfaces, "end interface"], predefined
+
+
+def f08_constants():
+    for name, kind, value in constants():
+        if kind in HANDLES:
+            yield f"type(MPI_{kind}), parameter :: {name} = MPI_{kind}({value})"
+        else:
+            yield f"{scalar_type(kind)}, parameter :: {name} = {value}"
+    yield "logical, parameter :: MPI_SUBARRAYS_SUPPORTED = .false."  # see Arrays in arrays.h
+    yield "logical, parameter :: MPI_ASYNC_PROTECTS_NONBLOCKING = .true."
+
+
+F08_MARKERS = (
+    'type(MPI_Status), bind(c, name="MPIR_F08_MPI_STATUS_IGNORE_OBJ"), target :: MPI_STATUS_IGNORE',
+    'type(MPI_Status), bind(c, name="MPIR_F08_MPI_STATUSES_IGNORE_OBJ"), target :: MPI_STATUSES_IGNORE(1)',
+    'integer, bind(c, name="MPIR_F08_MPI_IN_PLACE"), target :: MPI_IN_PLACE',
+    'integer, bind(c, name="MPIR_F08_MPI_BOTTOM"), target :: MPI_BOTTOM',
+    "integer, target :: MPI_UNWEIGHTED(1), MPI_WEIGHTS_EMPTY(1), MPI_ERRCODES_IGNORE(1)",
+    "character, target :: MPI_ARGV_NULL(1), MPI_ARGVS_NULL(1, 1)")
+
+
+def mpi_modules():
+    handles = [handle for handle in HANDLES if handle != "Session"]
+    operators, comparing = comparisons(handles, [("{}{}", True, True)])
+    yield from module("mpi_constants", [], [*old_constants(), *handle_types(handles), *operators], comparing)
+    types = dict(i="integer", i1="integer(1)", i2="integer(2)", i8="integer(8)", r="real", d="real(8)",
+                 cx="complex", l="logical", ch="character")
+    forms = [(end + vector, type_name, shape) for end, type_name in types.items()
+             for vector, shape in (("", ""), ("v", "(*)"))]
+    yield from module("mpi_sizeofs", [], *sizeof(forms, error_is_optional=False))
+    yield from module("mpi_base", [], [*old_callbacks(), *external_functions("P"), *old_interfaces()])
+    yield from module("mpi", ["mpi_constants", "mpi_sizeofs", "mpi_base"], [])
+
+
+def mpi_f08_modules():
+    operators, comparing = comparisons(HANDLES, [("MPI_{}_{}", True, True), ("MPI_{}_f08_{}_f", True, False),
+                                                 ("MPI_{}_f_{}_f08", False, True)])
+    types = {"character": "character(len=*)", "logical": "logical",
+             **{f"xint{8 * kind}": f"integer({kind})" for kind in (1, 2, 4, 8)},
+             **{f"x{name}{8 * kind}": f"{name}({kind})" for name in ("real", "complex") for kind in (4, 8, 16)}}
+    sizeof_interface, sizing = sizeof([(*form, "(..)") for form in types.items()], error_is_optional=True)
+    yield from module("mpi_f08_types", [], [*handle_types(HANDLES), *operators, *sizeof_interface],
+                      [*comparing, *sizing, *status_conversions(), *handle_conversions()])
+    yield from module("mpi_f08_compile_constants", ["mpi_f08_types"], f08_constants())
+    yield from module("mpi_f08_link_constants", ["mpi_f08_types"], F08_MARKERS)
+    c_pointer = "iso_c_binding, only: c_ptr"
+    yield from module("mpi_f08_callbacks", [c_pointer, "mpi_f08_types"], *f08_callbacks())
+    parts = [f"mpi_f08_{part}" for part in ("types", "compile_constants", "link_constants", "callbacks")]
+    yield from module("pmpi_f08", parts, f08_interfaces(profiling=True))
+    yield from module("mpi_f08", ["pmpi_f08"], f08_interfaces(profiling=False))
+
+
+def source():
+    lines = "\n".join([*mpi_modules(), *mpi_f08_modules()]).splitlines()
+    return "! Generated from src/fortran/functions.txt.\n" + "".join(
+        " &\n".join(textwrap.wrap(line, 120, break_long_words=False)) + "\n" for line in lines)

@@ -1,0 +1,115 @@
+"""Reads functions.txt, whose head explains it, and the constants of mpi.h."""
+
+import re
+from dataclasses import dataclass, replace
+from pathlib import Path
+
+FOLDER = Path(__file__).resolve().parents[1]
+HANDLES = ("Comm", "Datatype", "Errhandler", "File", "Group", "Info", "Message", "Op", "Request",
+           "Session", "Win")
+BUFFERS = ("message", "buffer", "storage", "location")
+STRINGS = ("string", "text")
+WIDE_INTEGERS = ("address", "count", "offset")
+
+
+@dataclass(frozen=True)
+class Argument:
+    name: str
+    kind: str
+    large_kind: str
+    is_written: bool
+    shape: str  # "", "[]" or "[3,]"
+
+    @staticmethod
+    def parse(word):
+        star, name, kind, large_kind, shape = re.fullmatch(
+            r"(\*?)(\w+)(?::(\w+)(?:\|(\w+))?(\[.*\])?)?", word).groups("")
+        return Argument(name, kind or "int", large_kind or kind or "int", bool(star), shape)
+
+    @property
+    def is_procedure(self):
+        return self.kind.endswith("_function")
+
+
+@dataclass(frozen=True)
+class Function:
+    row_name: str
+    arguments: tuple
+    marks: frozenset
+    result: str  # "" for a subroutine with IERROR
+
+    @property
+    def is_large(self):
+        return self.row_name.endswith("_c")
+
+    @property
+    def name(self):
+        """As a Fortran program spells it."""
+        name = self.row_name.removesuffix("_c")
+        return f"MPI{name}" if name.startswith("X_") else f"MPI_{name}"
+
+    @property
+    def in_f08(self):
+        return "old" not in self.marks
+
+    @property
+    def in_old_interfaces(self):
+        return "f08" not in self.marks
+
+    @property
+    def buffers(self):
+        return [argument for argument in self.arguments if argument.kind in BUFFERS]
+
+    @property
+    def keeps_buffers(self):
+        """Whether a request goes on using the buffers after the call."""
+        return (any(buffer.kind != "location" for buffer in self.buffers)
+                and self.arguments[-1].kind == "Request")
+
+    def f08_name(self, profiling=False):
+        """The specific procedure's, which is part of MPICH's binary interface."""
+        prefix, rest = self.name.split("_", 1)
+        return (f"{f'P{prefix}R' if profiling else prefix}_{rest}_f08{'ts' if self.buffers else ''}"
+                f"{'_large' if self.is_large else ''}")
+
+
+def forms_of(function):
+    yield function
+    if "collective" in function.marks:
+        name = function.row_name
+        info, request = Argument.parse("info:Info"), Argument.parse("*request:Request")
+        yield replace(function, row_name=f"I{name.lower()}", arguments=(*function.arguments, request))
+        yield replace(function, row_name=f"{name}_init",
+                      arguments=(*function.arguments, info, request))
+
+
+def functions():
+    rows = (FOLDER / "functions.txt").read_text().replace("\n    ", " ").splitlines()
+    for name, *words in (row.split() for row in rows if row and not row.startswith("#")):
+        row = Function(name, tuple(Argument.parse(word) for word in words if word[0] not in "+="),
+                       frozenset(word[1:] for word in words if word[0] == "+"),
+                       "".join(word[1:] for word in words if word[0] == "="))
+        for function in forms_of(row):
+            yield function
+            large = tuple(replace(argument, kind=argument.large_kind) for argument in function.arguments)
+            if large != function.arguments:
+                yield replace(function, row_name=f"{function.row_name}_c", arguments=large,
+                              marks=function.marks | {"f08"})
+
+
+def constants():
+    """Yields the name, the kind and the value of each constant that Fortran has."""
+    header = (FOLDER / "../../include/sluice_mpi/constants.h").read_text()
+    pattern = r"^#define (MPI_\w+) \(*(?:MPI_(\w+)\))?(-?\d\w*)\)?$"
+    for name, handle, text in re.findall(pattern, header, re.MULTILINE):
+        value = (int(text, 0) + 2**31) % 2**32 - 2**31
+        if name.startswith(("MPI_T_", "MPI_F_")) and not name.startswith("MPI_T_ERR_"):
+            continue
+        if name.startswith("MPI_MAX_"):
+            value -= 1  # C counts the final null
+        elif value >> 24 in (0x64, 0x66):
+            value += 1  # a predefined key of an attribute
+        yield name, "offset" if name == "MPI_DISPLACEMENT_CURRENT" else handle or "int", value
+    for name, value in dict(STATUS_SIZE=5, SOURCE=3, TAG=4, ERROR=5, INTEGER_KIND=4, ADDRESS_KIND=8,
+                            COUNT_KIND=8, OFFSET_KIND=8).items():
+        yield f"MPI_{name}", "int", value

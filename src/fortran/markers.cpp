@@ -1,0 +1,106 @@
+// Under mpif.h and the mpi module, the markers lie in common blocks, of which a program or library
+// that was built against MPICH has copies of its own. The dynamic linker makes one of all copies
+// that can see each other, but libraries that dlopen() loads one by one cannot. So this library
+// makes itself visible to all that come later, which then use the blocks below. Whatever first
+// loaded it may have had a copy that took precedence, so each marker has two possible addresses.
+#include "fortran/markers.h"
+
+#include <dlfcn.h>
+
+#include <initializer_list>
+
+namespace sluice::fortran {
+
+struct FirstBlock {
+  int bottom;
+  int in_place;
+  MPI_Status status_ignore;
+};
+
+struct SecondBlock {
+  MPI_Status statuses_ignore;
+  int errcodes_ignore;
+};
+
+// As initialised data, a block also replaces the copy of whatever is linked with this library.
+#define SLUICE_COMMON_BLOCK(Type, name)                                                      \
+  [[gnu::visibility("default"), gnu::section(".data"), gnu::aligned(64)]] Type name##_ = {}; \
+  [[gnu::visibility("hidden"), gnu::alias(#name "_")]] extern Type own_##name;               \
+  /* Volatile, or the compiler would take the two for one. */                                \
+  static Type* const volatile copies_of_##name[] = {&name##_, &own_##name};
+
+// NOLINTBEGIN(readability-identifier-naming,bugprone-reserved-identifier,modernize-avoid-c-arrays)
+extern "C" {
+SLUICE_COMMON_BLOCK(FirstBlock, mpipriv1)
+SLUICE_COMMON_BLOCK(SecondBlock, mpipriv2)
+SLUICE_COMMON_BLOCK(int, mpifcmb5)
+SLUICE_COMMON_BLOCK(int, mpifcmb9)
+
+// Those of mpi_f08 are variables of a module, which its users do not copy.
+#pragma GCC visibility push(default)
+extern int MPIR_F08_MPI_BOTTOM;
+extern int MPIR_F08_MPI_IN_PLACE;
+extern MPI_Status MPIR_F08_MPI_STATUS_IGNORE_OBJ;
+extern MPI_Status MPIR_F08_MPI_STATUSES_IGNORE_OBJ;
+extern int __mpi_f08_link_constants_MOD_mpi_unweighted;
+extern int __mpi_f08_link_constants_MOD_mpi_weights_empty;
+
+// Profiling tools for MPICH read these, after calling that function.
+void* MPIR_F_MPI_BOTTOM;
+void* MPIR_F_MPI_IN_PLACE;
+void* MPIR_F_MPI_UNWEIGHTED;
+void* MPIR_F_MPI_WEIGHTS_EMPTY;
+int MPIR_F_NeedInit;
+void mpirinitf_() {}
+#pragma GCC visibility pop
+}
+// NOLINTEND(readability-identifier-naming,bugprone-reserved-identifier,modernize-avoid-c-arrays)
+
+namespace {
+
+[[gnu::constructor]] void publish_markers() {
+  MPI_F_STATUS_IGNORE = reinterpret_cast<MPI_Fint*>(&mpipriv1_.status_ignore);
+  MPI_F_STATUSES_IGNORE = reinterpret_cast<MPI_Fint*>(&mpipriv2_.statuses_ignore);
+  MPIR_F_MPI_BOTTOM = &mpipriv1_.bottom;
+  MPIR_F_MPI_IN_PLACE = &mpipriv1_.in_place;
+  MPIR_F_MPI_UNWEIGHTED = &mpifcmb5_;
+  MPIR_F_MPI_WEIGHTS_EMPTY = &mpifcmb9_;
+  Dl_info self;
+  if (dladdr(reinterpret_cast<void*>(publish_markers), &self) != 0) {
+    dlopen(self.dli_fname, RTLD_LAZY | RTLD_NOLOAD | RTLD_GLOBAL);
+  }
+}
+
+}  // namespace
+
+void* c_buffer(void* address) {
+  for (const FirstBlock* block : copies_of_mpipriv1) {
+    if (address == &block->bottom) return MPI_BOTTOM;
+    if (address == &block->in_place) return MPI_IN_PLACE;
+  }
+  if (address == &MPIR_F08_MPI_BOTTOM) return MPI_BOTTOM;
+  return address == &MPIR_F08_MPI_IN_PLACE ? MPI_IN_PLACE : address;
+}
+
+MPI_Status* c_status(MPI_Status* address) {
+  for (const int copy : {0, 1}) {
+    if (address == &copies_of_mpipriv1[copy]->status_ignore ||
+        address == &copies_of_mpipriv2[copy]->statuses_ignore) {
+      return MPI_STATUS_IGNORE;
+    }
+  }
+  const bool is_ignored =
+      address == &MPIR_F08_MPI_STATUS_IGNORE_OBJ || address == &MPIR_F08_MPI_STATUSES_IGNORE_OBJ;
+  return is_ignored ? MPI_STATUS_IGNORE : address;
+}
+
+int* c_weights(int* address) {
+  for (const int copy : {0, 1}) {
+    if (address == copies_of_mpifcmb5[copy]) return MPI_UNWEIGHTED;
+    if (address == copies_of_mpifcmb9[copy]) return MPI_WEIGHTS_EMPTY;
+  }
+  if (address == &__mpi_f08_link_constants_MOD_mpi_unweighted) return MPI_UNWEIGHTED;
+  return address == &__mpi_f08_link_constants_MOD_mpi_weights_empty ? MPI_WEIGHTS_EMPTY : address;
+}
+
+}  // namespace sluice::fortran

@@ -1,0 +1,87 @@
+#include "mpi/compatibility/fortran_support.h"
+
+#include <algorithm>
+#include <limits>
+
+#include "mpi/entry.h"
+#include "mpi/objects/request/request.h"
+
+namespace sluice::mpi {
+namespace {
+
+// Gathers ranges of a section's imagined contiguous copy into a map of the section itself.
+class SectionParts {
+ public:
+  explicit SectionParts(const ArraySection& section) : whole_(TypeMap::dense(section.run_bytes)) {
+    for (const auto [count, stride] : std::span(section.loops).first(section.depth)) {
+      whole_ = whole_.repeated(count, stride);
+    }
+  }
+
+  void add(std::uint64_t offset, std::uint64_t bytes) {
+    if (offset > whole_.bytes() || bytes > whole_.bytes() - offset) {
+      fail(MPI_ERR_BUFFER, "the count and the datatype reach outside the array section of {} bytes",
+           whole_.bytes());
+    }
+    whole_.visit_runs(0, offset, bytes, [&](const Runs& runs) {
+      const auto first = static_cast<MPI_Aint>(runs.start);
+      const MPI_Aint last = first + static_cast<MPI_Aint>(runs.count - 1) * runs.stride;
+      parts_.append(TypeMap::dense(runs.bytes).repeated(runs.count, runs.stride), first);
+      begin_ = std::min({begin_, first, last});
+      end_ = std::max(end_, std::max(first, last) + static_cast<MPI_Aint>(runs.bytes));
+      return true;
+    });
+  }
+
+  TypeShape finish() {
+    if (parts_.bytes() == 0) return {};
+    return {std::move(parts_), begin_, end_ - begin_, begin_, end_ - begin_};
+  }
+
+ private:
+  TypeMap whole_;
+  TypeMap parts_;
+  MPI_Aint begin_ = std::numeric_limits<MPI_Aint>::max();
+  MPI_Aint end_ = std::numeric_limits<MPI_Aint>::min();
+};
+
+TypeShape shape_in(const ArraySection& section, MPI_Count count, const Datatype& type) {
+  const std::uint64_t bytes = type.buffer(section.base, count).bytes;
+  SectionParts parts(section);
+  if (bytes == 0) return parts.finish();
+  const TypeMap message = type.shape().map.repeated(count, type.extent());
+  message.visit_runs(0, 0, bytes, [&](const Runs& runs) {
+    for (std::uint64_t index = 0; index < runs.count; ++index) {
+      parts.add(runs.start + index * runs.stride, runs.bytes);
+    }
+    return true;
+  });
+  TypeShape shape = parts.finish();
+  shape.signature = {{type, static_cast<std::uint64_t>(count)}};
+  shape.basic_values = count * type.shape().basic_values;
+  shape.element = type.element();
+  return shape;
+}
+
+}  // namespace
+
+int MPII_Refuse(const char* pmpi_name, MPI_Comm comm, int error_class, const char* why) {
+  return enter(pmpi_name, comm, [&] { fail(error_class, "{}", why); });
+}
+
+int MPII_Type_create_section(const char* pmpi_name, MPI_Comm comm, const ArraySection* section,
+                             MPI_Count count, MPI_Datatype type, MPI_Datatype* made) {
+  return enter(pmpi_name, comm, [&] {
+    const Ref<Datatype> result =
+        Datatype::create(shape_in(*section, count, Datatype::committed(type)));
+    result->commit();
+    *made = result->give_to_program();
+  });
+}
+
+void MPII_Request_keep_copies(MPI_Request handle, BufferCopies* copies) {
+  Call call("a nonblocking call", Call::CheckLater());
+  Request::from(call, handle).copies.reset(copies);
+}
+
+}  // namespace sluice::mpi

@@ -1,0 +1,69 @@
+// The private functions of the C library that our Fortran library calls.
+#pragma once
+
+#include <mpi.h>
+
+#include <array>
+#include <cstddef>
+#include <cstdint>
+
+#include "mpi/objects/attribute_callers.h"
+#include "mpi/objects/request/buffer_copies.h"
+
+namespace sluice::mpi {
+
+// Where a Fortran array's elements lie: runs of bytes, in nested loops with the fastest first.
+struct ArraySection {
+  static constexpr int kMostDimensions = 15;
+  struct Loop {
+    std::uint64_t count;
+    std::ptrdiff_t stride;
+  };
+
+  // Adds a dimension.
+  void repeat(std::uint64_t count, std::ptrdiff_t stride) {
+    if (depth == 0 && stride == static_cast<std::ptrdiff_t>(run_bytes)) {
+      run_bytes *= count;
+    } else if (count > 1) {
+      loops[depth++] = {count, stride};
+    }
+  }
+  bool is_contiguous() const { return depth == 0; }
+  std::uint64_t bytes() const {
+    std::uint64_t total = run_bytes;
+    for (int level = 0; level < depth; ++level) total *= loops[level].count;
+    return total;
+  }
+
+  std::byte* base;
+  std::uint64_t run_bytes;
+  int depth = 0;
+  std::array<Loop, kMostDimensions> loops;
+};
+
+#pragma GCC visibility push(default)
+extern "C" {
+
+// Gives an error of that function's to comm's handler, and returns its code.
+int MPII_Refuse(const char* pmpi_name, MPI_Comm comm, int error_class, const char* why);
+
+// Makes a committed datatype, of which one, at the section's base, is what `count` of `type` would
+// be in a contiguous copy of the section.
+int MPII_Type_create_section(const char* pmpi_name, MPI_Comm comm, const ArraySection* section,
+                             MPI_Count count, MPI_Datatype type, MPI_Datatype* made);
+
+// The request, which has just been made, owns them from now on.
+void MPII_Request_keep_copies(MPI_Request handle, BufferCopies* copies);
+
+// These are MPICH's, and are in language_layers.cpp.
+int MPII_Comm_set_attr(MPI_Comm comm, int key, void* value, ValueKind kind);
+int MPII_Comm_get_attr(MPI_Comm comm, int key, void* value, int* flag, ValueKind wanted);
+int MPII_Type_set_attr(MPI_Datatype type, int key, void* value, ValueKind kind);
+int MPII_Type_get_attr(MPI_Datatype type, int key, void* value, int* flag, ValueKind wanted);
+void MPII_Keyval_set_proxy(int handle, CopyCaller* call_copy, DeleteCaller* call_delete);
+void MPII_Grequest_set_lang_f77(MPI_Request handle);
+
+}  // extern "C"
+#pragma GCC visibility pop
+
+}  // namespace sluice::mpi

@@ -1,0 +1,13 @@
+// Copies that a request uses in place of the program's buffers. The Fortran layer makes them.
+#pragma once
+
+namespace sluice::mpi {
+
+class BufferCopies {
+ public:
+  virtual ~BufferCopies() = default;
+  virtual void copy_in() = 0;   // each time that a persistent request is started
+  virtual void copy_out() = 0;  // each time that the program learns that it is done
+};
+
+}  // namespace sluice::mpi

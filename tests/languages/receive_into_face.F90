@@ -1,0 +1,17 @@
+! With an implicit interface the compiler passes a copy of the face, and nothing tells MPI so.
+program receive_into_face
+#ifdef USE_MPI
+  use mpi
+#else
+  include 'mpif.h'
+#endif
+  integer :: cube(4, 4, 4), request, error, i
+  call MPI_Init(error)
+  cube = 0
+  call MPI_Irecv(cube(2, :, :), 16, MPI_INTEGER, 0, 0, MPI_COMM_SELF, request, error)
+  call MPI_Send([(i, i = 1, 16)], 16, MPI_INTEGER, 0, 0, MPI_COMM_SELF, error)
+  call MPI_Wait(request, MPI_STATUS_IGNORE, error)
+  if (any([cube(2, :, :)] /= [(i, i = 1, 16)])) error stop 'the message is lost'
+  call MPI_Finalize(error)
+  print *, 'all is well'
+end program

@@ -1,0 +1,122 @@
+"""Our Fortran layer gives the standard's answers, also to programs that were built against MPICH's."""
+
+import re
+import subprocess
+import sys
+from pathlib import Path
+
+import section_program
+from job_test import BUILD, KIB, SOURCE, JobTest
+from open_bug import open_bug
+
+HERE = Path(__file__).parent
+OURS, MPICHS = BUILD / "bin/mpifort", "mpifort.mpich"
+
+
+class FortranTest(JobTest):
+    def build(self, compiler, source, *options, name="program"):
+        command = [compiler, "-O1", HERE / source, *options, "-o", self.scratch / name]
+        result = subprocess.run(command, cwd=self.scratch, capture_output=True, text=True)
+        self.assertEqual(result.returncode, 0, result.stderr[:4000])
+        return self.scratch / name
+
+    def assert_passes(self, *command, ranks=1):
+        self.assertEqual(self.run_job(*command, ranks=ranks)["output"].count("all is well"), ranks)
+
+
+class Sections(FortranTest):
+    def check(self, compiler, module, large_counts=False):
+        source = self.scratch / "sections.f90"
+        source.write_text(section_program.program(module, large_counts))
+        program = self.build(compiler, source, "-O0", "-w", "-ffree-line-length-none")
+        report = self.run_job(program, ranks=3, nodes=2, pool=16 * KIB)
+        self.assertRegex(report["output"], r"\A(0 of \d{4} cases are wrong\n){3}")
+        self.assert_overflowed(report)
+
+    def test_mpi_f08(self):
+        self.check(OURS, "mpi_f08")
+
+    def test_large_counts(self):
+        self.check(OURS, "mpi_f08", large_counts=True)
+
+    def test_mpi_module(self):
+        self.check(OURS, "mpi")
+
+    def test_built_against_mpich(self):
+        self.check(MPICHS, "mpi_f08")
+
+    def test_no_call_is_left_out(self):
+        sys.path.append(str(SOURCE / "src/fortran/generator"))
+        import table
+        with_buffers = {function.name for function in table.functions()
+                        if any(buffer.kind in ("message", "buffer") for buffer in function.buffers)}
+        called = set(re.findall(r"MPI_\w+", " ".join(section_program.procedure_for(0, *section_program.SECTIONS[0]))))
+        self.assertEqual(with_buffers - called, set())
+
+    def test_temporaries_and_overruns_are_refused(self):
+        for compiler, *options in (OURS,), (OURS, "-DUSE_MPI"), (MPICHS,):
+            with self.subTest(compiler=compiler, options=options):
+                self.assert_passes(self.build(compiler, "refusals.F90", *options))
+
+    @open_bug("fortran-implicit-interface-loses-section")
+    def test_nonblocking_under_mpif_h(self):
+        self.assert_passes(self.build(OURS, "receive_into_face.F90"))
+
+    @open_bug("fortran-implicit-interface-loses-section")
+    def test_nonblocking_under_mpichs_mpi_module(self):
+        self.assert_passes(self.build(MPICHS, "receive_into_face.F90", "-DUSE_MPI"))
+
+    @open_bug("fortran-implicit-interface-loses-section")
+    def test_blocking_call_with_a_pointer_to_a_component(self):
+        self.assert_passes(self.build(OURS, "send_from_view.f90"))
+
+
+class Answers(FortranTest):
+    def test_indices_of_requests(self):
+        for compiler in OURS, MPICHS:
+            for interface in "MPIF_H", "USE_MPI", "USE_MPI_F08":
+                with self.subTest(compiler=compiler, interface=interface):
+                    self.assert_passes(self.build(compiler, "indices.F90", f"-D{interface}"))
+
+    def test_sums_of_addresses(self):
+        self.assert_passes(self.build(OURS, "addresses.f90"))
+
+    @open_bug("fortran-aint-add-truncates-in-mpich-binaries")
+    def test_sums_of_addresses_built_against_mpich(self):
+        self.assert_passes(self.build(MPICHS, "addresses.f90"))
+
+    def test_alltoallw_with_more_peers_than_ranks(self):
+        for compiler in OURS, MPICHS:
+            with self.subTest(compiler):
+                self.assert_passes(self.build(compiler, "uneven_alltoallw.f90"), ranks=4)
+
+    def test_markers_in_libraries_that_are_loaded_one_by_one(self):
+        ours, mpichs = ([self.build(compiler, "plugin.f90", "-shared", "-fPIC", name=f"{name}{copy}.so")
+                         for copy in (1, 2)] for name, compiler in (("ours", OURS), ("mpichs", MPICHS)))
+        hosts = (self.build("cc", "plugin_host.c", name="plain"),
+                 self.build(BUILD / "bin/mpicc", "plugin_host.c", "-Wl,--no-as-needed", name="with_mpi"))
+        for host in hosts:
+            for plugins in ours + mpichs, mpichs + ours:
+                with self.subTest(host=host.name, first=plugins[0].name):
+                    self.assert_passes(host, *plugins, ranks=2)
+
+
+class BinaryInterface(FortranTest):
+    def test_we_define_what_mpichs_layer_gives_to_programs(self):
+        def exports(*libraries):
+            return set(subprocess.check_output(["nm", "-D", "--defined-only", "-j", *libraries], text=True).split())
+
+        theirs = exports(subprocess.check_output(["cc", "-print-file-name=libmpichfort.so.12"], text=True).strip())
+        ours = exports(BUILD / "lib/libmpichfort.so.12", BUILD / "lib/libmpich.so.12")
+        internal = r"MPI_F_(ARG|ERR)|mpirinitc|__mpi_c_interface|.*_assign_"
+        self.assertEqual({name for name in theirs - ours if not re.match(internal, name)}, set())
+
+    def test_constants_are_mpichs(self):
+        folder = re.search(r"-I(\S+)", subprocess.check_output([MPICHS, "-show"], text=True))[1]
+        names = re.findall(r"(\w+)=", (Path(folder) / "mpif.h").read_text())
+        self.assertGreater(len(names), 200)
+        source = self.scratch / "constants.f90"
+        source.write_text("include 'mpif.h'\n" + "".join(f"print *, '{name}', {name}\n" for name in names) + "end\n")
+        ours, theirs = (subprocess.check_output([self.build(compiler, source)], text=True).splitlines()
+                        for compiler in (OURS, MPICHS))
+        self.assertEqual(ours, theirs)
