@@ -9,7 +9,12 @@ were cut and mixed.
 piece with a newline. So the nodes wrap their text in packets (`launch/output/srun_packets.h`), which the parent unwraps
 and writes whole. A last packet from each node shows that srun has dropped nothing.
 
-**Test.** `tests/launch/test_slurm_allocation.py`: a full disk, long lines, random bytes and a prompt.
+**Test.** `tests/launch/test_slurm_allocation.py`: a full disk, long lines, random bytes, a prompt and a stalled reader.
 
-**Cost.** Output is copied once more, and grows by a byte for each line on its way through srun. srun still drops what
-is unread a minute after the job's end, but that now gives exit code 1.
+**Cost.** Output is copied once more, and grows by a byte for each line on its way through srun. A slow reader costs one
+more Slurm step, and at the job's end as much memory as Slurm's buffers and sockets held. If Slurm refuses that step,
+output can still be dropped, and the exit code is 1.
+
+**What failed on the way.** A reader that paused for 75 s got 34,179 of 900,000 lines, because srun gives up its output
+a minute after the last task has exited. Now, once the reader has held srun up for 5 s, a second step waits for the
+tasks to exit, and the parent then reads all the rest at once.

@@ -78,6 +78,14 @@ class Allocation(slurm.SlurmTest):
             self.assertTrue(sorted(text.splitlines()) ==
                             [str(rank) * 5000 for rank in range(6) for _ in range(300)])
 
+    def test_a_stalled_reader_does_not_keep_srun_waiting_after_the_job(self):
+        """After a minute of that, srun would drop the rest."""
+        run = self.spread("-n", 3, "seq", 150000, stdout=subprocess.PIPE)
+        wait_until((self.directory / "report").exists, "the job's end")
+        wait_until(lambda: "srun" not in self.processes().values(), "srun to finish")
+        self.assertEqual(len(run.process.communicate()[0].splitlines()), 3 * 150000)
+        self.assert_ends_with(run, 0)
+
     def test_any_bytes_pass_both_ways_unchanged(self):
         data = b"\n\n0: x\n" + random.Random(1).randbytes(3 << 20) + b"no end"
         run = self.spread("-n", 3, "cat", stdin=subprocess.PIPE, stdout=subprocess.PIPE)

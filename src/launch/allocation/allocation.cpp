@@ -38,11 +38,9 @@ constexpr Duration kInterruptSlack = 10s;
 // For an srun that has been told to kill the job.
 constexpr Duration kSrunEndLimit = 5s;
 constexpr Duration kTimeoutWhenInterrupted = 1s;
-
-// Its arguments are a signal and the greetings.
-constexpr const char* kSignalScript =
-    R"(signal=$1; shift; for each; do [ "${each%=*}" != "$SLURMD_NODENAME" ] || )"
-    R"(kill -"$signal" "${each##*=}" 2> /dev/null; done; exit 0)";
+constexpr Duration kLookAtBacklogsEvery = 250ms;
+constexpr Duration kSlowReader =
+    5s;  // for which it has held srun up, less the time that it has not
 
 // In a session of its own, since it must not get the signals that are sent to our process group.
 pid_t start_srun(const Command& command, std::array<int, 3> streams) {
@@ -69,6 +67,39 @@ pid_t start_srun(const Command& command, std::array<int, 3> streams) {
   return child;
 }
 
+// Runs shell commands beside the job, on the node of each of these greetings, with the greeting's
+// process id in $pid. Returns 0 if no process can be made just now.
+pid_t start_step(const std::string& name, const std::string& commands,
+                 const std::vector<std::string>& greetings, int output) try {
+  std::string nodes;
+  for (const std::string& greeting : greetings) {
+    nodes += (nodes.empty() ? "" : ",") + greeting.substr(0, greeting.rfind('='));
+  }
+  const std::string script =
+      R"(for each; do [ "${each%=*}" = "$SLURMD_NODENAME" ] && pid=${each##*=}; done; { )" +
+      commands + "; } 2> /dev/null; exit 0";
+  Command command{"srun",
+                  "--quiet",
+                  "--overlap",
+                  "--whole",
+                  "--mem=0",
+                  "--mpi=none",
+                  "--input=none",
+                  "--job-name=" + name,
+                  "--nodelist=" + nodes,
+                  fmt::format("--nodes={}", greetings.size()),
+                  fmt::format("--ntasks={}", greetings.size()),
+                  "--ntasks-per-node=1",
+                  "/bin/sh",
+                  "-c",
+                  script,
+                  "sh"};
+  command.insert(command.end(), greetings.begin(), greetings.end());
+  return start_srun(command, {STDIN_FILENO, output, output});
+} catch (const std::system_error&) {
+  return 0;
+}
+
 // Call run() once. It never returns, because its threads may be waiting for a reader.
 class AllocationLauncher {
  public:
@@ -84,7 +115,8 @@ class AllocationLauncher {
            .on_child_exited = [this](pid_t child, int status) { on_child_exited(child, status); },
            .on_user_signal = [this](int signal) { relay(signal); }});
       while (!srun_code_) {
-        loop.run_once(to_relay_.empty() ? kill_at_ : os::now() + kLookEvery);
+        loop.run_once(to_relay_.empty() ? next_look_at_backlogs_ : os::now() + kLookEvery);
+        watch_backlogs();
         relay_next_signal();
         if (os::now() >= kill_at_) kill_job();
       }
@@ -94,6 +126,7 @@ class AllocationLauncher {
 
  private:
   struct Stream {
+    Backlog backlog;
     Errands copying;
     std::atomic<int> complete_machines = 0;
   };
@@ -139,9 +172,11 @@ class AllocationLauncher {
 
   void copy(int pipe, int destination, LineSink& sink) {
     Stream& stream = streams_.at(destination - STDOUT_FILENO);
-    stream.copying.add([this, pipe, destination, &sink, &stream] {
+    std::thread(&Backlog::fill_from, &stream.backlog, pipe).detach();
+    stream.copying.add([this, destination, &sink, &stream] {
       const auto on_trouble = [this](int error) { on_output_lost(std::strerror(error)); };
-      stream.complete_machines = SrunOutput(destination, sink, greetings_, on_trouble).run(pipe);
+      stream.complete_machines =
+          SrunOutput(destination, sink, greetings_, on_trouble).run(stream.backlog);
     });
   }
 
@@ -154,6 +189,10 @@ class AllocationLauncher {
   void on_child_exited(pid_t child, int wait_status) {
     if (child == srun_) srun_code_ = os::exit_code_of(wait_status);
     if (child == messenger_) messenger_ = 0;
+    if (child != lookout_) return;
+    lookout_ = 0;
+    if (wait_status != 0) return;  // another will try
+    for (Stream& stream : streams_) stream.backlog.lift_limit();
   }
 
   void on_interrupt(int signal) {
@@ -187,33 +226,28 @@ class AllocationLauncher {
       if (signal != SIGUSR1 && signal != SIGUSR2) kill_job();
       return;
     }
-    std::string nodes;
-    for (const std::string& machine : machines)
-      nodes += machine.substr(0, machine.rfind('=')) + ',';
-    nodes.pop_back();
-    Command command{"srun",
-                    "--quiet",
-                    "--overlap",
-                    "--whole",
-                    "--mem=0",
-                    "--mpi=none",
-                    "--input=none",
-                    "--job-name=sluice-signal",
-                    "--nodelist=" + nodes,
-                    fmt::format("--nodes={}", machines.size()),
-                    fmt::format("--ntasks={}", machines.size()),
-                    "--ntasks-per-node=1",
-                    "/bin/sh",
-                    "-c",
-                    kSignalScript,
-                    "sh",
-                    std::to_string(signal)};
-    command.insert(command.end(), machines.begin(), machines.end());
-    try {
-      messenger_ = start_srun(command, {STDIN_FILENO, STDERR_FILENO, STDERR_FILENO});
-    } catch (const std::system_error&) {
-      to_relay_.push_front(signal);  // we may be out of processes just now
-    }
+    messenger_ =
+        start_step("sluice-signal", fmt::format("kill -{} $pid", signal), machines, STDERR_FILENO);
+    if (messenger_ == 0) to_relay_.push_front(signal);
+  }
+
+  // srun drops whatever we have not read a minute after its last task has exited. So once our
+  // reader has proved slow, another step, the lookout, waits for that moment. We then take all the
+  // rest into memory, which is no more than Slurm's buffers and sockets held.
+  void watch_backlogs() {
+    if (os::now() < next_look_at_backlogs_) return;
+    next_look_at_backlogs_ = os::now() + kLookAtBacklogsEvery;
+    const bool is_held_up = streams_[0].backlog.is_full() || streams_[1].backlog.is_full();
+    held_up_for_ = std::max(
+        Duration{}, held_up_for_ + (is_held_up ? kLookAtBacklogsEvery : -kLookAtBacklogsEvery));
+    if (held_up_for_ < kSlowReader || lookout_ != 0) return;
+    held_up_for_ = {};
+    const std::vector<std::string> machines = greetings_.all();
+    const os::FileDescriptor nowhere(open("/dev/null", O_WRONLY | O_CLOEXEC));
+    if (machines.empty() || !nowhere) return;
+    lookout_ =
+        start_step("sluice-wait", "trap '' USR1 USR2 TERM; while kill -0 $pid; do sleep 3; done",
+                   machines, nowhere.get());
   }
 
   void kill_job() {
@@ -234,11 +268,13 @@ class AllocationLauncher {
   }
 
   int conclude() {
-    if (messenger_ != 0) kill(messenger_, SIGTERM);
+    for (const pid_t step : {messenger_, lookout_}) {
+      if (step != 0) kill(step, SIGTERM);
+    }
     Ending ending{*srun_code_};
     ending.interrupted = is_user_waiting_ || (interrupted_by_ != 0 && ending.exit_code != 0);
     const bool has_copied_all = wait_for_output(ending.interrupted);
-    // srun drops what is left a minute after the job's end, however slow our reader is.
+    // Without a lookout, srun may have dropped some.
     const bool is_whole = std::ranges::all_of(
         streams_, [this](const Stream& stream) { return stream.complete_machines == nodes_; });
     std::string line;
@@ -276,6 +312,9 @@ class AllocationLauncher {
   pid_t messenger_ = 0;  // one at a time, so that signals keep their order
   std::deque<int> to_relay_;
   Time greeted_by_{};
+  pid_t lookout_ = 0;
+  Duration held_up_for_{};
+  Time next_look_at_backlogs_{};
   int interrupted_by_ = 0;
   bool is_user_waiting_ = false;
   Time kill_at_ = kNever;  // in case no messenger gets through

@@ -1,8 +1,9 @@
 #include "launch/allocation/srun_output.h"
 
+#include <unistd.h>
+
 #include "launch/output/forwarder.h"
 #include "os/clock.h"
-#include "os/local_socket.h"
 
 namespace sluice::launch {
 namespace {
@@ -11,16 +12,11 @@ constexpr std::size_t kMostHeldBytes = 16 * kMiB;
 
 }  // namespace
 
-int SrunOutput::run(int pipe) {
+int SrunOutput::run(Backlog& backlog) {
   SrunPacketReader reader(std::bind_front(&SrunOutput::on_packet, this));
-  std::vector<char> chunk(64 * kKiB);
-  while (true) {
+  while (const std::optional<std::string> bytes = backlog.take(release_at_)) {
+    reader.take(*bytes);
     if (os::now() >= release_at_) release_held_text();
-    if (release_at_ != kNever && !os::wait_for_input(pipe, release_at_)) continue;
-    const ssize_t count = read(pipe, chunk.data(), chunk.size());
-    if (count < 0 && errno == EINTR) continue;
-    if (count <= 0) break;
-    reader.take({chunk.data(), static_cast<std::size_t>(count)});
   }
   reader.finish();
   release_held_text();

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/types.h"
+#include "launch/allocation/backlog.h"
 #include "launch/output/line_sink.h"
 #include "launch/output/srun_packets.h"
 
@@ -41,8 +42,8 @@ class SrunOutput {
         greetings_(greetings),
         on_trouble_(std::move(on_trouble)) {}
 
-  // Returns at the pipe's end, with the number of machines whose output is known to be complete.
-  int run(int pipe);
+  // Returns at the stream's end, with the number of machines whose output is known to be complete.
+  int run(Backlog& backlog);
 
  private:
   void on_packet(int machine, SrunPacket kind, std::string_view body);

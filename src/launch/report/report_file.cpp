@@ -89,9 +89,10 @@ void write_or_throw(int fd, std::string_view text) {
     throw std::system_error(error, std::generic_category());
 }
 
-// Some file systems cannot sync, and say so with EINVAL.
+// Some file systems cannot sync at all.
 void sync_or_throw(int fd) {
-  if (fsync(fd) != 0 && errno != EINVAL) throw std::system_error(errno, std::generic_category());
+  if (fsync(fd) != 0 && errno != EINVAL && errno != ENOTSUP)
+    throw std::system_error(errno, std::generic_category());
 }
 
 // A new file beside the report, which is removed unless it takes the report's place.

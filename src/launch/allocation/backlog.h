@@ -1,0 +1,35 @@
+// What has been read from one of srun's streams, and is waiting for our own reader.
+#pragma once
+
+#include <condition_variable>
+#include <deque>
+#include <mutex>
+#include <optional>
+#include <string>
+
+#include "base/types.h"
+
+namespace sluice::launch {
+
+// One thread fills it and another empties it. It holds 1 MiB, so that a slow reader slows the
+// ranks, until that limit is lifted.
+class Backlog {
+ public:
+  // Returns at the pipe's end.
+  void fill_from(int pipe);
+  // Nothing at the end, and an empty text if the deadline comes first.
+  std::optional<std::string> take(Time deadline);
+
+  bool is_full() const;
+  void lift_limit();
+
+ private:
+  mutable std::mutex mutex_;
+  std::condition_variable changed_;
+  std::deque<std::string> chunks_;
+  std::size_t bytes_ = 0;
+  std::size_t limit_ = 1 * kMiB;
+  bool has_ended_ = false;
+};
+
+}  // namespace sluice::launch
