@@ -2,7 +2,6 @@
 
 #include <fmt/format.h>
 #include <sys/epoll.h>
-#include <sys/eventfd.h>
 #include <sys/wait.h>
 
 #include "agent/core_supply.h"
@@ -10,6 +9,7 @@
 #include "agent/network.h"
 #include "agent/shared_ranks.h"
 #include "agent/socket_exchange.h"
+#include "os/agent_bell.h"
 #include "os/clock.h"
 #include "os/cpu_quota.h"
 #include "os/exit_status.h"
@@ -79,7 +79,7 @@ struct Agent::Parts {
         all_have_called_init(!setup.rank_pids.empty()),
         segment_fd(shm::Segment::create(facts_of(setup))),
         segment(segment_fd.get()),
-        bell(os::checked(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "eventfd")),
+        bell(os::make_agent_bell()),
         ranks(segment, !setup.owner_fails_ranks,
               [this](std::int32_t index) { return crashes.is_runnable(index); }),
         crashes(segment, setup.rank_pids),

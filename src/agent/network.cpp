@@ -150,6 +150,7 @@ void Network::Parts::accept_some() {
 // Left in the backlog, the caller would wake the event loop for ever. A peer dials again.
 void Network::Parts::make_room_or_turn_away() {
   if (links->drop_a_stranger(os::now())) return;
+  loop.drop_strangers();  // at the other ports, for the caller's next try
   spare_descriptor = {};
   if (const int fd = accept4(listener.get(), nullptr, nullptr, SOCK_CLOEXEC); fd >= 0) ::close(fd);
   spare_descriptor = os::FileDescriptor(fcntl(failed_dials_event.get(), F_DUPFD_CLOEXEC, 0));
@@ -159,11 +160,8 @@ void Network::Parts::report_failed_dials() {
   eventfd_t count = 0;
   eventfd_read(failed_dials_event.get(), &count);
   for (const FailedDial& dial : std::exchange(failed_dials, {})) {
-    if (is_out_of_descriptors(dial.error)) {
-      // All of them: the retry comes later, and a flood would soon fill a single gap.
-      while (links->drop_a_stranger(os::now())) {
-      }
-    }
+    // All of them: the retry comes later, and a flood would soon fill a single gap.
+    if (is_out_of_descriptors(dial.error)) loop.drop_strangers();
     on_dial_failed(dial.id, dial.error);
   }
 }
@@ -178,6 +176,7 @@ Network::Network(os::EventLoop& loop, os::FileDescriptor listener,
 Network::~Network() {
   while (!parts_->sockets.empty()) parts_->remove(parts_->sockets.begin()->first);
   if (!parts_->links) return;
+  parts_->loop.set_stranger_dropper(this, nullptr);
   parts_->loop.remove(parts_->failed_dials_event.get());
   if (parts_->listener) parts_->loop.remove(parts_->listener.get());
 }
@@ -186,6 +185,9 @@ void Network::serve(LinkSet& links) {
   Parts* parts = parts_.get();
   SLUICE_CHECK(!parts->links);
   parts->links = &links;
+  parts->loop.set_stranger_dropper(this, [&links] {
+    while (links.drop_a_stranger(os::now())) continue;
+  });
   parts->loop.add(parts->failed_dials_event.get(), EPOLLIN,
                   [parts](std::uint32_t) { parts->report_failed_dials(); });
   if (!parts->listener) return;

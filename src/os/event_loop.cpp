@@ -49,6 +49,15 @@ void EventLoop::remove(int fd) {
   entries_[fd] = {nullptr, entries_[fd].generation + 1};
 }
 
+void EventLoop::set_stranger_dropper(const void* owner, std::function<void()> drop_all) {
+  stranger_droppers_.erase(owner);
+  if (drop_all) stranger_droppers_[owner] = std::move(drop_all);
+}
+
+void EventLoop::drop_strangers() {
+  for (const auto& [owner, drop_all] : stranger_droppers_) drop_all();
+}
+
 void EventLoop::control(int operation, int fd, std::uint32_t epoll_events) {
   epoll_event event{.events = epoll_events};
   event.data.u64 = std::uint64_t{entries_[fd].generation} << 32 | static_cast<std::uint32_t>(fd);

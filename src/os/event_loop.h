@@ -2,6 +2,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <memory>
 #include <vector>
 
@@ -25,6 +26,12 @@ class EventLoop {
   // millisecond is rounded up to whole ones. Returns how many ran.
   int run_once(Time deadline);
 
+  // An owner whose descriptors serve strangers says how it closes them, until it passes nullptr.
+  // All are closed when somebody on this thread is short of descriptors, and calls the second
+  // function.
+  void set_stranger_dropper(const void* owner, std::function<void()> drop_all);
+  void drop_strangers();
+
  private:
   struct Entry {
     std::shared_ptr<Handler> handler;
@@ -34,6 +41,7 @@ class EventLoop {
 
   FileDescriptor epoll_;
   std::vector<Entry> entries_;
+  std::map<const void*, std::function<void()>> stranger_droppers_;
 };
 
 }  // namespace sluice::os

@@ -2,8 +2,8 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
-#include <sys/eventfd.h>
 
+#include "os/agent_bell.h"
 #include "os/clock.h"
 #include "os/resource_limits.h"
 #include "pmi/application_number.h"
@@ -94,7 +94,7 @@ void Attachment::wake_agent() const {
   watchdog_bell_.ring();
 }
 
-bool Attachment::ring_agent_bell() const { return eventfd_write(agent_bell_.get(), 1) == 0; }
+bool Attachment::ring_agent_bell() const { return os::ring_agent_bell(agent_bell_.get()); }
 
 void Attachment::pass_on_wakeup() const {
   if (owes_wakeup_.exchange(false)) ring_agent_bell();

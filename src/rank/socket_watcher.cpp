@@ -13,9 +13,8 @@ SocketWatcher::SocketWatcher(const Attachment& attachment, const os::KeptDescrip
       epoll_(os::FileDescriptor(os::checked(epoll_create1(EPOLL_CLOEXEC), "epoll_create1"))),
       quit_(os::FileDescriptor(os::checked(eventfd(0, EFD_CLOEXEC), "eventfd"))) {
   epoll_event never{};
-  epoll_event input{.events = EPOLLIN};
   os::checked(epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, sockets_.get(), &never), "epoll_ctl");
-  os::checked(epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, quit_.get(), &input), "epoll_ctl");
+  os::checked(epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, quit_.get(), &never), "epoll_ctl");
   thread_ =
       start_library_thread("sluice-sockets", {}, cpus_for_moving_data(attachment.facts()), [this] {
         run();
@@ -25,7 +24,9 @@ SocketWatcher::SocketWatcher(const Attachment& attachment, const os::KeptDescrip
 
 SocketWatcher::~SocketWatcher() {
   must_quit_.store(true);
-  eventfd_write(quit_.get(), 1);
+  // It is always writable. A write might hit a file that the program has just put in its place.
+  epoll_event output{.events = EPOLLOUT};
+  epoll_ctl(epoll_.get(), EPOLL_CTL_MOD, quit_.get(), &output);
   thread_.join();
 }
 

@@ -125,7 +125,7 @@ struct MachineBoard {
   Scrambled<std::uint64_t> announcement;
 
   // A handshake. The agent sets this, looks once more at `has_news` and the outboxes, and sleeps.
-  // A rank changes one of those, and if it can then clear this, writes to the agent's eventfd. The
+  // A rank changes one of those, and if it can then clear this, rings the agent's bell. The
   // agent also clears it on waking, with a relaxed store: a late one costs only a needless wake-up.
   alignas(2 * kCacheLine) Flag agent_asleep;
   // A rank sets this after changing its `phase`, `rejected_at` or `closed`, and after making room

@@ -10,13 +10,15 @@
 #include <dlfcn.h>
 #include <linux/futex.h>
 #include <sys/epoll.h>
-#include <sys/eventfd.h>
+#include <sys/ioctl.h>
 #include <sys/prctl.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
 #include <array>
 #include <cerrno>
+#include <cstdarg>
+#include <cstdint>
 #include <cstdlib>
 #include <string_view>
 
@@ -72,8 +74,13 @@ int epoll_wait(int epoll, epoll_event* events, int most, int milliseconds) {
   }
 }
 
-int eventfd_write(int fd, eventfd_t value) {
-  static auto* const original = Original<decltype(eventfd_write)>("eventfd_write");
-  return LosesWakeupsOf("agents") ? 0 : original(fd, value);
+int ioctl(int fd, unsigned long request, ...) noexcept {
+  static auto* const original = Original<int(int, unsigned long, ...)>("ioctl");
+  va_list rest;
+  va_start(rest, request);
+  void* const argument = va_arg(rest, void*);
+  va_end(rest);
+  const bool rings_a_bell = request == _IOW('T', 0, std::uint64_t);  // as os/agent_bell.h does
+  return rings_a_bell && LosesWakeupsOf("agents") ? 0 : original(fd, request, argument);
 }
 }

@@ -1,6 +1,8 @@
 """Crowds of idle callers at a job's ports."""
 
 import contextlib
+import os
+import resource
 
 from harness import LaunchTest, subject
 from job_test import free_port
@@ -27,6 +29,15 @@ class Crowds(LaunchTest):
             self.call(self.port, b"S")
             self.call(self.port + 1, b"s")
         self.assert_late_sums([host, start(1)], 16)
+
+    def test_they_give_theirs_back_when_none_is_left(self):
+        host = self.start_node(0, 2, self.port, "-n", 2, "--report", "report.json", subject(), "sum")
+        for _ in range(60):
+            self.call(self.port, b"S").recv(1)
+            self.call(self.port + 1, b"s")
+        in_use = len(os.listdir(f"/proc/{host.pid}/fd"))
+        resource.prlimit(host.pid, resource.RLIMIT_NOFILE, (in_use, in_use))
+        self.assert_late_sums([host, self.start_node(1, 2, self.port, "-n", 2, subject(), "sum")], 2)
 
     def test_an_idle_caller_at_the_joins_port_is_hung_up_on(self):
         host = self.start_node(0, 2, self.port, "-n", 2, "--join-timeout", 300, subject(), "sum")

@@ -5,6 +5,7 @@ import unittest
 import hosted
 import hydra
 from job_test import BUILD, SANITIZERS
+from open_bug import open_bug
 
 UNRULY = BUILD / "tests" / "unruly"
 NOT_SUPPORTED = 77
@@ -32,6 +33,18 @@ class Descriptors(hosted.Hosted, hydra.HydraTest):
             self.skipTest("there is no seccomp")
         self.assert_fatal(run, "closed a descriptor")
         self.assert_files_are_empty()
+
+    def assert_race_is_harmless(self, kind):
+        run = self.start("-n", 2, "--local-nodes", 2, "--grace", 1, UNRULY, "race", kind)
+        self.assertEqual((run.code, run.lines("wrong")), (0, []), run.err)
+
+    @unittest.skipIf(SANITIZERS == "thread", "TSan takes all threads to share one descriptor table")
+    def test_a_file_that_replaces_the_bell_just_after_its_check_is_left_alone(self):
+        self.assert_race_is_harmless("bell")
+
+    @open_bug("descriptor-replaced-between-check-and-use")
+    def test_a_socket_that_replaces_ours_just_after_its_check_is_left_alone(self):
+        self.assert_race_is_harmless("socket")
 
     def test_replacing_one_before_init_is_refused(self):
         for variable in ("SLUICE_AGENT_BELL_FD", "SLUICE_SEGMENT_FD"):

@@ -9,6 +9,8 @@
 #include <mpi.h>
 #include <pthread.h>
 #include <signal.h>
+#include <stdarg.h>
+#include <stdatomic.h>
 #include <stddef.h>
 #include <stdio.h>
 #include <stdlib.h>
@@ -94,6 +96,40 @@ static void exchange_slowly(void) {
     require(memcmp(sent, received, sizeof sent) == 0, "a message differs");
   }
 }
+
+/* The library makes these calls just after it has checked their descriptor. Once asked, they do
+ * what another thread could do at that moment: they put one of the program's in its place. */
+static _Atomic int replaces_bell, replaces_socket;
+
+static void race_for_bell(int fd) {
+  if (!replaces_bell || gettid() != getpid() || !atomic_exchange(&replaces_bell, 0)) return;
+  files[file_count++] = dup2(open("data.race", O_RDWR | O_CREAT, 0600), fd);
+}
+
+#pragma GCC visibility push(default)
+int eventfd_write(int fd, eventfd_t value) {
+  race_for_bell(fd);
+  return syscall(SYS_write, fd, &value, sizeof value) < 0 ? -1 : 0;
+}
+
+int ioctl(int fd, unsigned long request, ...) {
+  va_list rest;
+  va_start(rest, request);
+  void* const argument = va_arg(rest, void*);
+  va_end(rest);
+  race_for_bell(fd);
+  return (int)syscall(SYS_ioctl, fd, request, argument);
+}
+
+ssize_t sendmsg(int fd, const struct msghdr* message, int flags) {
+  int pair[2];
+  if (!atomic_exchange(&replaces_socket, 0)) return syscall(SYS_sendmsg, fd, message, flags);
+  require(socketpair(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK, 0, pair) == 0, "socketpair");
+  const ssize_t sent = syscall(SYS_sendmsg, dup2(pair[0], fd), message, flags);
+  require(sent <= 0, "a socket was written to");
+  return sent;
+}
+#pragma GCC visibility pop
 
 /* As an old kernel in a container would. */
 static void forbid_private_descriptor_tables(void) {
@@ -229,6 +265,11 @@ int main(int argc, char** argv) {
     close_all_but_the_standard_three();
     open_many(argv[2]);
     exchange_slowly();
+  }
+  if (strcmp(mode, "race") == 0) {
+    atomic_store(strcmp(argv[2], "bell") == 0 ? &replaces_bell : &replaces_socket, 1);
+    exchange_slowly();
+    require(!replaces_bell, "the bell was never rung");
   }
   if (strcmp(mode, "fault") == 0) transfer(atoi(argv[2]), atoi(argv[3]));
   if (strcmp(mode, "reduce") == 0) reduce_slowly();

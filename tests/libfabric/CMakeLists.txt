@@ -9,6 +9,7 @@ set_target_properties(faulty_libfabric PROPERTIES OUTPUT_NAME fabric SUFFIX .so.
 
 sluice_job_tests(libfabric Start 1)
 sluice_job_tests(libfabric Reads 2)
+sluice_job_tests(libfabric Strangers 2)
 sluice_job_tests(libfabric MainJob 4)
 sluice_job_tests(libfabric Processes 4)
 sluice_job_tests(libfabric OnTheNetwork 4)

@@ -32,6 +32,7 @@ namespace {
 
 std::atomic<long> regions_exposed, reads_done, endpoints_opened;
 std::map<void*, std::span<char>> targets;  // of the reads, by their contexts
+std::span<const char> last_exposed;
 
 bool Injects(std::string_view fault) {
   const char* const chosen = std::getenv("TEST_FABRIC_FAULT");
@@ -124,6 +125,7 @@ int Register(fid* domain, const void* memory, std::size_t bytes, std::uint64_t a
       real<fi_ops_mr>.reg(domain, memory, bytes, access, offset, key, flags, region, context);
   if (result == 0 && access == FI_REMOTE_READ) {
     ++regions_exposed;
+    last_exposed = {static_cast<const char*>(memory), bytes};
     Intercept((*region)->fid.ops).close = Deregister;
   }
   return result;
@@ -160,6 +162,8 @@ int OpenDomain(fid_fabric* fabric, fi_info* info, fid_domain** domain, void* con
 extern "C" {
 
 long test_regions_exposed() { return regions_exposed; }
+// What a provider would send now, for a read of the last region that a stranger has drawn out.
+long test_drawn_out_read() { return last_exposed.back(); }
 long test_reads_done() { return reads_done; }
 long test_endpoints_opened() { return endpoints_opened; }
 

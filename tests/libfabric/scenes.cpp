@@ -1,11 +1,14 @@
 // libfabric_scenes SCENE: most of these run on faulty_libfabric.cpp, and ask it what it has seen.
 // test_libfabric.py says what each must show.
 #include <dlfcn.h>
+#include <netinet/in.h>
+#include <sys/mman.h>
 #include <sys/prctl.h>
 #include <sys/resource.h>
 #include <sys/wait.h>
 
 #include <csignal>
+#include <cstring>
 #include <filesystem>
 #include <functional>
 
@@ -88,6 +91,46 @@ void ExposedOnlyWhilePending() {
     EXPECT(Figure("test_regions_exposed") == 0);
     MPI_Barrier(MPI_COMM_WORLD);
   }
+}
+
+void DrawnOutRead() {
+  void* const buffer =
+      mmap(nullptr, kLarge, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  std::memset(buffer, 'm', kLarge);
+  if (Rank() == 1) {
+    MPI_Recv(buffer, kLarge, MPI_BYTE, 0, 1, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
+    return;
+  }
+  MPI_Send(buffer, kLarge, MPI_BYTE, 1, 1, MPI_COMM_WORLD);
+  std::memset(buffer, 's', kLarge);
+  EXPECT(Figure("test_drawn_out_read") != 's');
+  munmap(buffer, kLarge);
+  EXPECT(Figure("test_drawn_out_read") != 's');
+}
+
+// Rank 0 names the provider's ports, and exchanges messages until the stranger has done.
+void AmongStrangers() {
+  Stream stream(1);
+  if (Rank() == 0) {
+    std::ofstream ports("ports.draft");
+    for (int fd = 3; fd < 256; ++fd) {
+      int listens = 0;
+      socklen_t length = sizeof listens;
+      sockaddr_in address{};
+      getsockopt(fd, SOL_SOCKET, SO_ACCEPTCONN, &listens, &length);
+      length = sizeof address;
+      getsockname(fd, reinterpret_cast<sockaddr*>(&address), &length);
+      if (listens && address.sin_family == AF_INET) ports << ntohs(address.sin_port) << '\n';
+    }
+    ports.close();
+    std::filesystem::rename("ports.draft", "ports");
+  }
+  for (int rounds_left = 50; rounds_left > 0;) {
+    Exchange(stream);
+    if (Rank() == 0 && access("done", F_OK) == 0) --rounds_left;
+    MPI_Bcast(&rounds_left, 1, MPI_INT, 0, MPI_COMM_WORLD);
+  }
+  EXPECT(std::ofstream("result").is_open());
 }
 
 void LateRead() {
@@ -236,6 +279,8 @@ int main(int argc, char** argv) {
       {"signals", [&] { KeepsTheSignals(handlers); }},
       {"exposure", ExposedOnlyWhilePending},
       {"many-peers", ManyPeersLeaveDescriptors},
+      {"drawn-out", DrawnOutRead},
+      {"strangers", AmongStrangers},
       {"late-read", LateRead},
       {"silence", SilentFabric},
       {"children", [&] { ChildrenGetNoSockets(argv[0]); }},

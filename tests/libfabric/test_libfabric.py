@@ -4,12 +4,15 @@ import json
 import os
 import re
 import signal
+import socket
 import subprocess
 import sys
 import time
 from unittest import mock
 
+import processes
 from job_test import BUILD, HYDRA, KIB, MIB, SOURCE, JobTest, sluice_run
+from open_bug import open_bug
 
 sys.path.append(str(SOURCE / "tests" / "fault"))
 from recorded_job import MACHINES, FaultTest, NetworkTest, stop_for, strike
@@ -168,6 +171,28 @@ class Reads(LibfabricTest):
         with stand_in("death"):
             self.assertIn("rank 1 ", self.failure("receiver-dies"))
         (self.scratch / "concealed").unlink()
+
+
+class Strangers(LibfabricTest):
+    @for_each_provider
+    def test_a_drawn_out_read_reaches_no_buffer_of_the_program(self):
+        self.scene("drawn-out")
+
+    @open_bug("stranger-on-the-fabric")
+    def test_idle_callers_at_the_providers_ports_do_no_harm(self):
+        command = ["prlimit", "--nofile=256:", *sluice_run(
+            "libfabric_scenes", "strangers", ranks=2, local_nodes=2, bulk="libfabric:net", grace=1)]
+        with subprocess.Popen(command, cwd=self.scratch, stdin=subprocess.DEVNULL) as job:
+            try:
+                processes.wait_until((self.scratch / "ports").exists, 60, "the ports")
+                for port in (self.scratch / "ports").read_text().split() * 300:
+                    caller = self.enterContext(socket.socket())
+                    caller.setblocking(False)
+                    caller.connect_ex(("127.0.0.1", int(port)))
+                (self.scratch / "done").touch()
+                self.assertEqual(job.wait(60), 0)
+            finally:
+                job.send_signal(signal.SIGINT)
 
 
 class Pace(LibfabricTest):

@@ -110,6 +110,7 @@ AgentSetup JoinHost::gather() {
   }
   const JoinRoster roster = make_roster();
   answer_everyone({{kRosterKey, roster}});
+  loop_.drop_strangers();  // the agent is about to need descriptors
   return own_.take_place_in(roster);
 }
 

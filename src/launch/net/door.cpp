@@ -40,9 +40,13 @@ Door::Door(os::EventLoop& loop, os::FileDescriptor listener, const Key& key, std
       handlers_(std::move(handlers)) {
   loop_.add(listener_.get(), EPOLLIN, [this](std::uint32_t) { accept_callers(); });
   loop_.add(timer_.get(), EPOLLIN, [this](std::uint32_t) { drop_overdue_strangers(); });
+  loop_.set_stranger_dropper(this, [this] {
+    while (!strangers_.empty()) drop(strangers_.begin()->first);
+  });
 }
 
 Door::~Door() {
+  loop_.set_stranger_dropper(this, nullptr);
   loop_.remove(timer_.get());
   loop_.remove(listener_.get());
   if (is_local_) os::discard_socket(std::move(listener_));
@@ -57,7 +61,9 @@ void Door::accept_callers() {
                   : os::FileDescriptor(accept4(listener_.get(), &address.any, &length,
                                                SOCK_NONBLOCK | SOCK_CLOEXEC));
     if (!socket) {
-      if (errno == EMFILE || errno == ENFILE) drop_a_stranger();
+      // That error comes even if nobody is waiting. Only the first try is sure that somebody is.
+      if (accepted > 0 || (errno != EMFILE && errno != ENFILE)) return;
+      strangers_.empty() ? loop_.drop_strangers() : drop_a_stranger();
       return;
     }
     while (strangers_.size() >= still_expected_ + room_for_strangers_) drop_a_stranger();

@@ -40,6 +40,7 @@ const Program& program_of(const Launch& launch, RankId rank) {
 NodeSupervisor::NodeSupervisor(const Launch& launch, AgentSetup setup, os::EventLoop& loop,
                                FailureHandler on_failure)
     : launch_(launch),
+      loop_(loop),
       self_(setup.self),
       host_names_(setup.host_names),
       final_report_(launch.options, self_),
@@ -107,8 +108,20 @@ void NodeSupervisor::fail_to_start(RankId rank, std::string_view why) {
   fail(fmt::format("rank {} could not be started ({})", rank, why), kExitNoProgram);
 }
 
+RankStreams NodeSupervisor::open_streams() {
+  const auto open = [this] {
+    return RankStreams{.has_input = next_rank_ == 0, .output = Pipe(), .error = Pipe()};
+  };
+  try {
+    return open();
+  } catch (const std::system_error&) {
+    loop_.drop_strangers();
+    return open();
+  }
+}
+
 bool NodeSupervisor::start_next_rank() {
-  const RankStreams streams{.has_input = next_rank_ == 0, .output = Pipe(), .error = Pipe()};
+  const RankStreams streams = open_streams();
   if (!launch_.console.adopt(streams)) return false;
   RankInheritance inheritance = service_->prepare(next_rank_);
   if (!rank_cpus_.empty()) inheritance.cpus = rank_cpus_[next_rank_ - first_rank_];
@@ -314,6 +327,7 @@ Ending NodeSupervisor::conclude() {
                 .exit_code = ending.exit_code,
                 .failure = failure};
   if (status_service_ && self_ == 0) report.measurements = status_service_->measurements();
+  loop_.drop_strangers();  // the report needs a descriptor
   final_report_.write_at_the_end(report, ending, launch_.console);
   let_filters_finish(ending);
   return ending;

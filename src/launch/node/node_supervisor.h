@@ -55,6 +55,7 @@ class NodeSupervisor {
 
  private:
   Time start_ranks();
+  RankStreams open_streams();
   bool start_next_rank();
   void fail_to_start(RankId rank, std::string_view why);
   void on_child_exited(pid_t child, int wait_status);
@@ -79,6 +80,7 @@ class NodeSupervisor {
   void let_filters_finish(Ending& ending);
 
   const Launch& launch_;
+  os::EventLoop& loop_;
   const NodeId self_;
   const std::vector<std::string> host_names_;
   const FinalReport final_report_;

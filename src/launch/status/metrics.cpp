@@ -67,11 +67,17 @@ MetricsServer::MetricsServer(os::EventLoop& loop, os::FileDescriptor listener,
                              std::function<std::string()> page)
     : loop_(loop), listener_(std::move(listener)), page_(std::move(page)) {
   loop_.add(listener_.get(), EPOLLIN, [this](std::uint32_t) { accept_caller(); });
+  loop_.set_stranger_dropper(this, [this] { drop_all(); });
 }
 
 MetricsServer::~MetricsServer() {
-  while (!callers_.empty()) drop(callers_.begin()->first);
+  loop_.set_stranger_dropper(this, nullptr);
+  drop_all();
   loop_.remove(listener_.get());
+}
+
+void MetricsServer::drop_all() {
+  while (!callers_.empty()) drop(callers_.begin()->first);
 }
 
 void MetricsServer::accept_caller() {

@@ -30,6 +30,7 @@ class MetricsServer {
   void accept_caller();
   void read_request(std::uint64_t number);
   std::string response_to(std::string_view request) const;
+  void drop_all();
   void drop(std::uint64_t number);
 
   os::EventLoop& loop_;

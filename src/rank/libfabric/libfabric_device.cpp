@@ -74,6 +74,7 @@ LibfabricDevice::LibfabricDevice(const Attachment& attachment)
     : attachment_(attachment),
       info_(find_provider(attachment.facts().job.bulk.provider.data(), link_address(attachment))),
       landing_(os::Mapping::private_memory(kLimits.landing_slots * kLimits.piece_bytes)),
+      staging_(os::Mapping::private_memory(kLimits.exposed_pieces * kLimits.piece_bytes)),
       timer_(keep(timerfd_create(CLOCK_MONOTONIC, TFD_CLOEXEC), "timerfd_create")),
       epoll_(keep(epoll_create1(EPOLL_CLOEXEC), "epoll_create1")),
       watcher_(std::in_place, attachment, epoll_) {
@@ -101,8 +102,7 @@ void LibfabricDevice::open_reading() {
 // Only the provider knows whether it locks memory, and how much it needs for itself. Trying now
 // turns too low a limit into an error at the start, and not into a slow job.
 void LibfabricDevice::try_exposing_the_most() {
-  const auto memory = os::Mapping::private_memory(kLimits.exposed_pieces * kLimits.piece_bytes);
-  require_registered(serving_->register_memory(0, memory.bytes(), FI_REMOTE_READ));
+  require_registered(serving_->register_memory(0, staging_.bytes(), FI_REMOTE_READ));
   serving_->deregister(0);
 }
 
@@ -148,9 +148,11 @@ std::optional<rdma::Region> LibfabricDevice::expose(std::size_t place, RankId re
   } catch (const Unusable&) {
     return std::nullopt;
   }
-  if (serving_->register_memory(place, piece, FI_REMOTE_READ) != 0) return std::nullopt;
+  const Bytes copy = staging_.bytes().subspan(place * kLimits.piece_bytes, piece.size());
+  std::ranges::copy(piece, copy.begin());
+  if (serving_->register_memory(place, copy, FI_REMOTE_READ) != 0) return std::nullopt;
   readers_[place] = reader;
-  return serving_->region_of(place, piece);
+  return serving_->region_of(place, copy);
 }
 
 void LibfabricDevice::conceal(std::size_t place) {

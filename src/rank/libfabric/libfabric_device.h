@@ -71,6 +71,9 @@ class LibfabricDevice final : public rdma::Device {
   const Attachment& attachment_;
   Info info_;
   os::Mapping landing_;
+  // Copies of the exposed pieces. A provider may go on serving a stranger's read after the send has
+  // completed, so it never learns of the program's buffers.
+  os::Mapping staging_;
   std::array<fi_context2, kLimits.landing_slots> contexts_{};
   os::KeptDescriptor timer_;
   os::KeptDescriptor epoll_;  // over the timer and the endpoints' descriptors
