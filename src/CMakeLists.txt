@@ -15,6 +15,11 @@ sluice_layer(rank sluice_shm sluice_pmi ${CMAKE_DL_LIBS})
 target_include_directories(sluice_rank SYSTEM PRIVATE ${LIBFABRIC_INCLUDE_DIR})
 sluice_layer(mpi sluice_rank)
 include(mpi/library.cmake)
+# The loader runs it before a sanitizer could start, and in programs that have none.
+add_library(sluice-redirect MODULE redirect/redirect.cpp)
+target_compile_options(sluice-redirect PRIVATE -fno-sanitize=all)
+target_link_options(sluice-redirect PRIVATE -fno-sanitize=all LINKER:--as-needed)
+target_link_libraries(sluice-redirect PRIVATE ${CMAKE_DL_LIBS})
 sluice_layer(launch sluice_agent sluice_pmi nlohmann_json::nlohmann_json ${CMAKE_DL_LIBS})
 target_include_directories(sluice_launch SYSTEM PRIVATE ${HWLOC_INCLUDE_DIR})
 set_property(SOURCE launch/hosted/pmix_bridge.cpp launch/hosted/pmix_session.cpp

@@ -33,8 +33,9 @@ Usage: sluice COMMAND [ARG...]
 
 Examples:
   sluice run -n 64 --pool 1M --report run.json ./migrate
-  LD_LIBRARY_PATH=$(sluice --libdir) srun --mpi=pmi2 -n 4096 ./migrate
-  LD_LIBRARY_PATH=$(sluice --libdir) SLUICE_POOL=1M mpiexec.mpich -hosts a,b -n 64 ./migrate
+  export LD_LIBRARY_PATH=$(sluice --libdir) LD_AUDIT=$(sluice --libdir)/libsluice-redirect.so
+  srun --mpi=pmi2 -n 4096 ./migrate
+  SLUICE_POOL=1M mpiexec.mpich -hosts a,b -n 64 ./migrate
 
 See also: sluice COMMAND --help, man sluice
 )";

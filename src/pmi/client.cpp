@@ -169,6 +169,7 @@ std::string Client::get(const std::string& key, int owner) {
 void Client::barrier(Duration timeout) { ask("barrier_in", timeout); }
 
 void Client::finalize() {
+  watch_ = StartWatch(0);  // tasks may end from here on
   ask("finalize", kAnswerLimit);
   close(std::exchange(socket_, -1));
 }

@@ -15,12 +15,6 @@ constexpr std::size_t kLongestValue = 1000;
 std::string place_key(int rank) { return fmt::format("sluice-place-{}", rank); }
 std::string piece_key(std::size_t offset) { return fmt::format("sluice-mapping-{}", offset); }
 
-// An mpiexec may itself run in a step of Slurm's, whose variables then say nothing of ours.
-bool is_srun() {
-  return number_in("SLURM_STEP_NUM_NODES") && !number_in("MPI_LOCALRANKID") &&
-         !number_in("OMPI_COMM_WORLD_RANK");
-}
-
 // MPICH's mpiexec gives no mapping if it is long. For a placement that follows no rule, srun claims
 // a node for each rank.
 std::optional<std::string> launchers_mapping(Client& launcher) {
@@ -50,6 +44,12 @@ std::string gather_mapping(Client& launcher) {
 }
 
 }  // namespace
+
+// An mpiexec may itself run in a step of Slurm's, whose variables then say nothing of ours.
+bool is_srun() {
+  return number_in("SLURM_STEP_NUM_NODES") && !number_in("MPI_LOCALRANKID") &&
+         !number_in("OMPI_COMM_WORLD_RANK");
+}
 
 std::string find_mapping(Client& launcher) {
   if (auto mapping = launchers_mapping(launcher)) return *mapping;

@@ -11,4 +11,6 @@ namespace sluice::pmi {
 // tell each other.
 std::string find_mapping(Client& launcher);
 
+bool is_srun();  // whether the launcher is Slurm's
+
 }  // namespace sluice::pmi

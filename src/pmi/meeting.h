@@ -12,6 +12,8 @@ namespace sluice::pmi {
 inline constexpr const char* kAgentCommand = "agent";
 inline constexpr const char* kMappingVariable = "SLUICE_PROCESS_MAPPING";
 inline constexpr const char* kProgramVariable = "SLUICE_PROGRAM";
+// 1 if that rank has a wrapper. The agent then keeps its connection: launch/hosted/exit_guard.h.
+inline constexpr const char* kWrappedVariable = "SLUICE_IS_WRAPPED";
 inline constexpr int kFirstRankSocket = 3;
 inline constexpr int kLentLauncherSocket = 4;
 

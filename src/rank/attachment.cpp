@@ -9,6 +9,7 @@
 #include "pmi/application_number.h"
 #include "pmi/client.h"
 #include "rank/agents_clock.h"
+#include "rank/hidden_launcher.h"
 #include "rank/loose_binding.h"
 
 namespace sluice {
@@ -51,6 +52,7 @@ Attachment Attachment::from_environment() {
         "something between `sluice run` and the program has cleared the environment; keep the "
         "variables SLUICE_*");
   }
+  refuse_to_run_alone_below_a_launcher();
   const shm::MachineFacts alone{.job = {.recovery = RecoveryScope::kLocal}};
   return Attachment({.segment = shm::Segment::create(alone)});
 }

@@ -7,6 +7,7 @@
 #include <tuple>
 
 #include "pmi/client.h"
+#include "rank/hosted/exit_code.h"
 #include "rank/last_words.h"
 #include "rank/library_thread.h"
 #include "rank/progress_thread.h"
@@ -39,6 +40,7 @@ struct Runtime::Parts {
   }
 
   Attachment attachment = Attachment::from_environment();
+  ExitCodeGuard exit_code_guard{attachment};
   Engine engine{attachment};
   std::optional<Watchdog> watchdog{std::in_place, attachment, engine};
   std::optional<ProgressThread> progress_thread{std::in_place, attachment, engine};

@@ -6,6 +6,7 @@ import os
 import shutil
 import signal
 import subprocess
+import sys
 import tempfile
 import unittest
 import uuid
@@ -50,6 +51,13 @@ def two_programs():
     line = ["-n", 2, subject(), "application", "a", ":", "-n", 3, subject(), "application", "b"]
     return line, [f"application {'ab'.index(label)} of rank {rank} is {label}"
                   for rank, label in enumerate("aabbb")]
+
+
+def with_nothing_inherited(*command):
+    """The command below a wrapper that gives it a new environment and no descriptors."""
+    script = ("import subprocess, sys; sys.exit(subprocess.run(sys.argv[2:], "
+              "env={'LD_LIBRARY_PATH': sys.argv[1]}).returncode)")
+    return [sys.executable, "-c", script, SLUICE.parents[1] / "lib", *command]
 
 
 def bad_rank_error(kind):

@@ -8,7 +8,7 @@ import time
 from pathlib import Path
 
 import processes
-from harness import FATAL, bad_rank_error, subject, wait_until
+from harness import FATAL, bad_rank_error, subject, wait_until, with_nothing_inherited
 from job_test import BUILD
 
 LIBRARY = {"LD_LIBRARY_PATH": str(BUILD / "lib")}
@@ -69,6 +69,15 @@ class Running(Hosted):
         carried = self.report()["bulk_bytes"]
         self.assertEqual(carried["agent"] + carried["tcp"], rounds * 6 * (2 << 20))
         self.assertGreaterEqual(carried["tcp"], 6 * (2 << 20))
+
+    def test_ranks_do_not_run_alone_below_a_wrapper_that_passes_nothing_on(self):
+        for command in (with_nothing_inherited(subject(), "sum"),
+                        ["env", "-i", f"LD_LIBRARY_PATH={BUILD}/lib", subject(), "sum"]):
+            run = self.launch("ab", *command, env=LIBRARY)
+            self.assertNotEqual(run.code, 0)
+            self.assertIn("cleared the environment", run.err)
+            self.assertEqual(run.lines("rank "), [])
+            wait_until(lambda: not self.processes(), "the job to end")
 
     def test_one_rank(self):
         self.assert_sums([self.job("a", "sum")], 1)
@@ -303,3 +312,99 @@ class Starting(Hosted):
             time.sleep(0.1)
         (self.directory / "go").touch()
         self.assert_sums([run], 2)
+
+
+class Ending(Hosted):
+    """What the launcher learns of the job's end, and ranks that are lost or slow in MPI_Finalize."""
+
+    def wrapped(self, hosts, script, **variables):
+        return self.launch(hosts, "sh", "-c", script.replace("PROGRAM", subject()),
+                           env={**LIBRARY, "SLUICE_GRACE": "2", **variables})
+
+    def assert_fails(self, run):
+        self.assertNotEqual(run.code, 0, run.err)
+        wait_until(lambda: not self.processes(), "the job to end")
+
+    def test_a_wrapper_cannot_hide_a_failure(self):
+        for hosts, script in (("aa", "PROGRAM abort 7 | cat"), ("ab", "PROGRAM abort 7 | cat"),
+                              ("a", "PROGRAM abort 7; true"), ("abab", "PROGRAM crash; true"),
+                              ("ab", "PROGRAM quit > /dev/null 2>&1; true")):
+            with self.subTest(hosts=hosts, script=script):
+                self.assert_fails(self.wrapped(hosts, script))
+
+    def test_a_wrapped_job_can_succeed(self):
+        self.assert_sums([self.wrapped("abab", "PROGRAM sum | sort")], 4)
+        wait_until(lambda: not self.processes(), "the job to end")
+
+    def test_ranks_that_exit_with_0_cannot_hide_a_failure(self):
+        for mode in ("shrug", "unfinalized"):
+            with self.subTest(mode):
+                self.assert_fails(self.job("aab", mode))
+        self.assert_succeeds(self.job("aab", "at-exit"))
+
+    def test_no_rank_leaves_finalize_before_the_report_is_written(self):
+        """Opening a FIFO waits for its reader."""
+        os.mkfifo(self.directory / "report.json")
+        (self.directory / "go").touch()
+        run = self.job("abc", "finalize", SLUICE_REPORT="report.json")
+        run.wait_ready(3)
+        time.sleep(2)
+        self.assertEqual(run.lines("finalized "), [])
+        self.assertEqual(self.report()["exit_code"], 0)
+        self.assert_succeeds(run)
+
+    def test_a_report_that_cannot_be_written_fails_the_job(self):
+        (self.directory / "folder").mkdir()
+        run = self.job("ab", "finalize", SLUICE_REPORT="folder/report.json")
+        run.wait_ready(2)
+        (self.directory / "folder").rmdir()
+        (self.directory / "go").touch()
+        self.assert_one_line(run, FATAL, "folder/report.json")
+        self.assertNotIn(" well", run.out)
+
+    def signal_in_finalize(self, script, number):
+        """Rank 1 gets the signal there, and then rank 0 makes the call too."""
+        run = self.wrapped("ab", script)
+        victim = run.wait_ready(2)[1][0]
+        time.sleep(0.5)
+        os.kill(victim, number)
+        (self.directory / "go").touch()
+        return run, victim
+
+    def check_stop_in_finalize(self, script):
+        run, _ = self.signal_in_finalize(script, signal.SIGSTOP)
+        processes.wait_until(lambda: run.lines("finalized 0 badly"), 30, "rank 0's error")
+        self.assert_one_line(run, "rank 1 has been stopped")
+
+    def test_rank_stops_in_finalize(self):
+        self.check_stop_in_finalize("exec PROGRAM finalize")
+
+    def test_wrapped_rank_stops_in_finalize(self):
+        self.check_stop_in_finalize("PROGRAM finalize; true")
+
+    def test_rank_is_killed_in_finalize(self):
+        for script in ("exec PROGRAM finalize", "PROGRAM finalize; true"):
+            with self.subTest(script):
+                (self.directory / "go").unlink(missing_ok=True)
+                self.assert_fails(self.signal_in_finalize(script, signal.SIGKILL)[0])
+
+    def test_short_pause_in_finalize_is_only_delay(self):
+        run, victim = self.signal_in_finalize("PROGRAM finalize; exit $?", signal.SIGSTOP)
+        time.sleep(5)
+        os.kill(victim, signal.SIGCONT)
+        self.assert_succeeds(run)
+
+
+class EndingWithGrace(Ending):
+    """For launchers that leave the survivors alone."""
+
+    def test_wrapped_survivors_get_their_grace_and_their_filters_finish(self):
+        run = self.wrapped("abb", "PROGRAM survive . | tee -a ready | sort > log.$PMI_RANK",
+                           SLUICE_GRACE="5")
+        ready = self.directory / "ready"
+        wait_until(lambda: ready.exists() and ready.read_text().count("ready ") == 3, "the ranks")
+        os.kill(int(re.search(r"ready 0 (\d+)", ready.read_text())[1]), signal.SIGKILL)
+        self.assert_one_line(run, "rank 0 ended")
+        for rank in (1, 2):
+            self.assertTrue((self.directory / f"survived.{rank}").exists(), rank)
+            self.assertIn("survivor", (self.directory / f"log.{rank}").read_text())

@@ -13,6 +13,7 @@ from hosted import LIBRARY, Running
 class Pmix(hosted.Hosted):
     test_any_placement_gives_the_same_bits = Running.test_any_placement_gives_the_same_bits
     test_large_messages = Running.test_large_messages_go_from_rank_to_rank
+    test_a_clean_wrapper = Running.test_ranks_do_not_run_alone_below_a_wrapper_that_passes_nothing_on
     test_one_rank = Running.test_one_rank
     test_overflow = Running.test_options_come_from_the_environment_and_the_report_is_there_at_the_end
     test_a_bad_option_is_named_once = Running.test_a_bad_option_is_named_once

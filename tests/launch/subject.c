@@ -200,11 +200,34 @@ static void abort_together(int code, const char* awaited_file) {
   MPI_Abort(MPI_COMM_WORLD, code);
 }
 
+static void finalize(void) { MPI_Finalize(); }
+
+/* The last rank just leaves, and the others make nothing of their errors. */
+static int shrug_at_a_failure(int is_last) {
+  MPI_Comm_set_errhandler(MPI_COMM_WORLD, MPI_ERRORS_RETURN);
+  if (is_last) _exit(0);
+  loop_until(NULL);
+  MPI_Finalize();
+  return 0;
+}
+
+/* Rank 0 waits for the file `go` first. */
+static int finalize_when_told(void) {
+  MPI_Comm_set_errhandler(MPI_COMM_WORLD, MPI_ERRORS_RETURN);
+  MPI_Comm_set_errhandler(MPI_COMM_SELF, MPI_ERRORS_RETURN);
+  say_ready();
+  while (rank == 0 && access("go", F_OK) != 0) usleep(10000);
+  const int error = MPI_Finalize();
+  printf("finalized %d %s\n", rank, error == MPI_SUCCESS ? "well" : "badly");
+  return error != MPI_SUCCESS;
+}
+
 int main(int argc, char** argv) {
   if (strcmp(argv[1], "early") == 0) MPI_Comm_rank(MPI_COMM_WORLD, &rank);
   if (getenv("STOP_BEFORE_INIT")) raise(SIGSTOP);
   if (strcmp(argv[1], "last-words") == 0) puts("before");
   if (strcmp(argv[1], "buffering") == 0) setvbuf(stdout, NULL, atoi(argv[2]), 0);
+  if (strcmp(argv[1], "at-exit") == 0) atexit(finalize);
   MPI_Init(&argc, &argv);
   MPI_Comm_rank(MPI_COMM_WORLD, &rank);
   MPI_Comm_size(MPI_COMM_WORLD, &size);
@@ -234,6 +257,10 @@ int main(int argc, char** argv) {
   if (strcmp(mode, "misuse") == 0 && is_last) MPI_Send(NULL, 0, MPI_INT, size, 0, MPI_COMM_WORLD);
   if (strcmp(mode, "all-misuse") == 0) misuse_together(atoi(argv[2]));
   if (strcmp(mode, "all-abort") == 0) abort_together(atoi(argv[2]), argv[3]);
+  if (strcmp(mode, "system") == 0 && system(argv[2]) != 0) abort();
+  if (strcmp(mode, "unfinalized") == 0 || strcmp(mode, "at-exit") == 0) return 0;
+  if (strcmp(mode, "shrug") == 0) return shrug_at_a_failure(is_last);
+  if (strcmp(mode, "finalize") == 0) return finalize_when_told();
   if (strcmp(mode, "quit") == 0 && is_last) _exit(0);
 
   MPI_Barrier(MPI_COMM_WORLD);

@@ -1,6 +1,7 @@
 """Jobs that MPICH's mpiexec starts, and launchers that Sluice cannot join."""
 
 import os
+import re
 import signal
 import socket
 import subprocess
@@ -10,7 +11,7 @@ from pathlib import Path
 import hosted
 import hydra
 from harness import subject, two_programs, wait_until
-from job_test import BUILD, HYDRA
+from job_test import BUILD, HYDRA, SLUICE
 
 
 class Hydra(hosted.Running, hydra.HydraTest):
@@ -28,6 +29,21 @@ class Hydra(hosted.Running, hydra.HydraTest):
         run = self.start_command(*HYDRA, *line, env=hosted.LIBRARY)
         self.assert_sums([run], 5)
         self.assertEqual(run.lines("application "), printed)
+
+    def test_nothing_that_the_launcher_carries_is_the_secret(self):
+        """Machine 0 tells a caller with the secret from others for as long as the job runs."""
+        run = self.job("abc", "until", "stop", options=["-verbose"])
+        wait_until(lambda: run.out.count("ready ") == 3, "the ranks")
+        carried = set(re.findall(r"value=(\S+)", run.out))
+        invitation = re.search(r"key=sluice-invitation value=\S*?(\d+),(127\.0\.0\.1)", run.out)
+        guesses = {word for value in carried for word in value.split(",") if len(word) >= 16}
+        self.assertGreater(len(guesses), 0)
+        for guess in guesses:
+            caller = self.start_command(SLUICE, "status", "--join", f"127.0.0.1:{invitation[1]}",
+                                        env={"SLUICE_SECRET": guess})
+            self.assert_refused(caller, "another secret")
+        (self.directory / "stop").touch()
+        self.assertEqual(run.code, 0)
 
     def test_ctrl_c_leaves_nothing(self):
         run = self.job("abab", "until", "never")

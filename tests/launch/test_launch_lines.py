@@ -1,5 +1,6 @@
 """The mpiexec lines that users' scripts already have, and what tools expect to find."""
 
+import json
 import os
 import socket
 import subprocess
@@ -29,6 +30,16 @@ class LaunchLines(LaunchTest):
         here = self.directory.resolve()
         self.assertEqual(run.lines(), [f"0 inner 12 {here}/inner", f"1 {here.name} 3 {here}",
                                        f"2 {here.name} 3 {here}"])
+
+    def test_a_variable_for_the_ranks_also_sets_its_option(self):
+        for words, pool in (("-genv SLUICE_POOL 1M", 1), ("-x SLUICE_POOL=2M", 2),
+                            ("-env SLUICE_POOL 3M", 3), ("--pool 4M -genv SLUICE_POOL 1M", 4)):
+            run = self.mpiexec(*words.split(), "-genv", "SLUICE_REPORT", pool, subject(), "sum")
+            self.assert_sums([run], 1)
+            report = json.loads((self.directory / str(pool)).read_text())
+            self.assertEqual(report["pool_bytes"], pool << 20)
+        self.assert_refused(self.mpiexec(*"true : -env SLUICE_POOL 1M true".split()), "-genv")
+        self.assert_refused(self.mpiexec("-genv", "SLUICE_SECRET", "x" * 20, "true"), "export")
 
     def test_a_failure_in_the_second_program_ends_the_first(self):
         run = self.mpiexec("-n", 2, subject(), "sum", ":", subject(), "abort", 7)

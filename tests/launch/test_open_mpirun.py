@@ -22,7 +22,7 @@ OWN_WARNING = r"(?m)^\[\S+\] plm:rsh: Warning: setpgid\(\d+,\d+\) failed in pare
 
 
 @unittest.skipUnless(os.geteuid() == 0, "only root can name a host")
-class SeveralHosts(pmix.Pmix, LaunchTest):
+class OpenMpirunTest(LaunchTest):
     def assert_succeeds(self, *runs):
         for run in runs:
             self.assertEqual((run.code, re.sub(OWN_WARNING, "", run.err)), (0, ""))
@@ -36,6 +36,10 @@ class SeveralHosts(pmix.Pmix, LaunchTest):
             *MPIRUN, "--mca", "plm_rsh_agent", login, "--mca", "oob_tcp_if_include", "lo", "--mca",
             "rmaps", "seq", "--hostfile", "hosts", "-n", len(hosts), "-x", "LD_LIBRARY_PATH",
             *command, env={**env, "TMPDIR": str(self.directory)})
+
+
+class SeveralHosts(pmix.Pmix, OpenMpirunTest):
+    pass
 
 
 class OneHost(hosted.Hosted, LaunchTest):

@@ -1,12 +1,13 @@
 """A program that uses another MPI library must not run as separate one-rank jobs and succeed."""
 
+import re
 import socket
 import subprocess
 import sys
 import unittest
 
-from harness import HERE, LaunchTest, subject, wait_until
-from job_test import SANITIZED, scratch_folder
+from harness import HERE, LaunchTest, endless_input, subject, wait_until, with_nothing_inherited
+from job_test import BUILD, HYDRA, SANITIZED, SLUICE, SOURCE, scratch_folder
 
 
 class OtherMpi(LaunchTest):
@@ -67,6 +68,32 @@ class OtherMpi(LaunchTest):
         self.assert_fatal(run)
         self.assertIn("cleared the environment", run.err)
         self.assertEqual(run.lines("rank "), [])
+
+    @unittest.skipIf(SANITIZED, "the program has no sanitizer")
+    def test_the_recipe_for_other_launchers_overrides_an_rpath(self):
+        recipe = re.search("(?m)^export .*", (SOURCE / "docs/other-launchers.md").read_text())[0]
+        script = f'PATH={SLUICE.parent}:$PATH; {recipe}; SLUICE_REPORT=report.json exec "$@"'
+        run = self.start_command("sh", "-c", script, "sh", *HYDRA, "-hosts", "a,b", "-n", 2,
+                                 self.built / "rpath", "sum", stdin=endless_input())
+        self.assert_sums([run], 2)
+        self.assertTrue((self.directory / "report.json").exists(), "it did not run on Sluice")
+
+    def test_our_own_library_does_not_run_alone_when_the_descriptors_are_closed_too(self):
+        become = ("import os, sys; os.closerange(3, 4096); "
+                  f"os.execve(sys.argv[1], sys.argv[1:], {{'LD_LIBRARY_PATH': '{BUILD}/lib'}})")
+        for command in (with_nothing_inherited(subject(), "sum"),
+                        [sys.executable, "-c", become, subject(), "sum"]):
+            runs = [run for form in self.each_form(3, *command) for run in form]
+            for run in runs:
+                self.assert_fatal(run)
+                self.assertEqual(run.lines("rank "), [])
+            self.assertIn("cleared the environment", runs[0].err)
+
+    def test_a_tool_that_a_rank_starts_with_a_new_environment_runs_alone(self):
+        tool = f"env -i LD_LIBRARY_PATH={BUILD}/lib {subject()} sum"
+        run = self.start("-n", 2, subject(), "system", tool)
+        self.assert_succeeds(run)
+        self.assertEqual(run.lines(), ["rank 0 of 1: sum 0"] * 2)
 
     def test_programs_that_start_no_mpi_stay_legal(self):
         for runs in self.each_form(3, "hostname"):

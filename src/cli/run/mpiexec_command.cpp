@@ -123,6 +123,10 @@ class Translator {
       }
       total = read_rank_count("the sum of all -n", std::to_string(total + ranks_.value_or(1)));
     } while (take_command(words_, application().command));
+    if (option_for_one_program_ && request_.applications.size() > 1) {
+      refuse_usage(
+          fmt::format("{} is for the whole job; set it with -genv", *option_for_one_program_));
+    }
 
     const std::optional<int> each =
         request_.ranks_per_machine ? request_.ranks_per_machine : slots_;
@@ -161,12 +165,25 @@ class Translator {
       assignment += "=" + take();
     }
     if (assignment.starts_with('=')) refuse_usage(flag_ + " needs the name of a variable");
+    if (assignment.starts_with("SLUICE_")) take_own_variable(assignment);
     // With two dashes it is the option of `sluice run`, which is for all ranks.
     if (flag_ == "-env") {
       application().environment.push_back(assignment);
     } else {
       pass_on("--env", assignment);
     }
+  }
+
+  // Under other launchers this is how a job gets its options, and we read ours from the
+  // environment.
+  void take_own_variable(const std::string& assignment) {
+    const std::string name = assignment.substr(0, assignment.find('='));
+    if (name == "SLUICE_SECRET") {
+      refuse_usage(
+          "every user can read a command line; export SLUICE_SECRET, or give --secret-file");
+    }
+    if (flag_ == "-env") option_for_one_program_ = name;
+    setenv(name.c_str(), assignment.c_str() + name.size() + 1, 1);
   }
 
   void take_directory() {
@@ -206,6 +223,7 @@ class Translator {
   std::string flag_;
   std::optional<int> ranks_;  // of the program that is being read
   std::optional<int> slots_;  // of the hosts, if any were named
+  std::optional<std::string> option_for_one_program_;
   RunRequest request_{.as_typed = {kMpiexecCommand}};
 };
 

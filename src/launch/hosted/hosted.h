@@ -26,7 +26,7 @@ using OptionReader = std::function<RunOptions(const JobShape&)>;
 //
 // A rank lends its PMI-1 socket to the agent that it starts, but a PMIx connection cannot be lent.
 // So this process holds the connection in the rank's name, and serves whoever has the socket. It
-// lives only as long as MPI_Init, and keeps libpmix and its threads out of the program.
+// lives until that one is done with PMI, and keeps libpmix and its threads out of the program.
 [[noreturn]] void run_pmix_bridge();
 
 // The first step of both commands. It returns in a new process that is no child of the program's.

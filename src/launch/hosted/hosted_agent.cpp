@@ -20,10 +20,12 @@
 namespace sluice::launch {
 namespace {
 
-constexpr const char* kInvitationKey = "sluice-invitation";  // SECRET,PORT,HOST,HOST...
+constexpr const char* kInvitationKey = "sluice-invitation";  // PORT,HOST,HOST...
 constexpr std::size_t kMostHosts = 16;                       // a value holds 1,024 characters
 
 std::string host_key(NodeId node) { return fmt::format("sluice-host-{}", node); }
+std::string public_key_key(NodeId node) { return fmt::format("sluice-public-{}", node); }
+std::string sealed_secret_key(NodeId node) { return fmt::format("sluice-sealed-{}", node); }
 
 // The same for machines that reach each other on loopback.
 std::string own_network() {
@@ -48,15 +50,24 @@ std::vector<std::string> hosts_to_offer(pmi::Client& launcher, const pmi::Placem
 
 // An invitation is to these agents what `--join` and the secret are to `sluice run`. Machine 0
 // makes it up, and the other launcher's key-value store carries it to the rest.
-void send_invitation(pmi::Client& launcher, const std::string& secret, std::uint16_t port,
+// That store crosses the network in the clear and may lie in a file, so each machine gets the
+// secret sealed with its own public key.
+void send_invitation(pmi::Client& launcher, const pmi::Placement& placement,
+                     const std::string& secret, std::uint16_t port,
                      const std::vector<std::string>& hosts) {
-  launcher.put(kInvitationKey, fmt::format("{},{},{}", secret, port, fmt::join(hosts, ",")));
+  launcher.put(kInvitationKey, fmt::format("{},{}", port, fmt::join(hosts, ",")));
+  for (NodeId node = 1; node < placement.shape.nodes; ++node) {
+    const std::string key = launcher.get(public_key_key(node), placement.first_world_rank(node));
+    launcher.put(sealed_secret_key(node), SealedPost::seal(secret, key));
+  }
 }
 
-JoinOptions read_invitation(pmi::Client& launcher, NodeId self) {
+JoinOptions read_invitation(pmi::Client& launcher, NodeId self, const SealedPost& post) {
   std::istringstream invitation(launcher.get(kInvitationKey, 0));
-  JoinOptions join{.self = self, .is_by_invitation = true};
-  std::getline(invitation, join.secret, ',') >> join.port;
+  JoinOptions join{.self = self,
+                   .secret = post.open(launcher.get(sealed_secret_key(self), 0)),
+                   .is_by_invitation = true};
+  invitation >> join.port;
   std::getline(invitation.ignore(), join.host, ',');
   for (std::string host; std::getline(invitation, host, ',');) join.other_hosts.push_back(host);
   return join;
@@ -72,8 +83,9 @@ void become_agent() {
 // One machine's start-up. Call start(), and then run the supervisor.
 //
 // It speaks to the launcher in the name of the machine's first rank, and passes two of the
-// launcher's barriers. Before the first, every machine publishes where its ranks can call it and
-// which network it is on. Before the second, machine 0 publishes the invitation to the join.
+// launcher's barriers. Before the first, every machine publishes where its ranks can call it,
+// which network it is on, and a public key. Before the second, machine 0 publishes the invitation
+// to the join.
 class HostedMachine {
  public:
   HostedMachine(pmi::Client& launcher, const OptionReader& read_options)
@@ -96,7 +108,8 @@ class HostedMachine {
       options_.applications = {{.command = {program}}};
     }
     if (!std::ranges::is_sorted(placement_.ids)) setup.world_ranks = placement_.world_ranks;
-    supervisor_.emplace(options_, std::move(setup), ranks_, loop_);
+    exit_guard_.emplace(launcher_, options_, setup.rank_pids);
+    supervisor_.emplace(options_, std::move(setup), ranks_, *exit_guard_, loop_);
   }
 
   HostedSupervisor& supervisor() { return *supervisor_; }
@@ -118,19 +131,20 @@ class HostedMachine {
 
   void pass_first_barrier(Duration timeout) {
     launcher_.put(host_key(self_), own_network());
+    launcher_.put(public_key_key(self_), post_.public_key());
     launcher_.barrier(timeout);
   }
 
   AgentSetup join() {
     if (self_ != 0) {
       launcher_.barrier(options_.start_timeout());
-      options_.join = read_invitation(launcher_, self_);
+      options_.join = read_invitation(launcher_, self_, post_);
       return join_as_guest(options_, loop_);
     }
     const std::vector<std::string> hosts = hosts_to_offer(launcher_, placement_, options_);
     options_.join = {.host = hosts.front(), .secret = random_text(), .is_by_invitation = true};
     host_.emplace(options_, loop_);
-    send_invitation(launcher_, options_.join->secret, host_->port(), hosts);
+    send_invitation(launcher_, placement_, options_.join->secret, host_->port(), hosts);
     launcher_.barrier(options_.start_timeout());
     return host_->gather();
   }
@@ -138,10 +152,12 @@ class HostedMachine {
   pmi::Client& launcher_;
   const pmi::Placement placement_;
   const NodeId self_;
+  const SealedPost post_;
   RunOptions options_;
   os::EventLoop loop_;
   RankLines ranks_;
   std::optional<JoinHost> host_;
+  std::optional<ExitGuard> exit_guard_;
   std::optional<HostedSupervisor> supervisor_;
 };
 
@@ -161,7 +177,7 @@ void run_hosted_agent(const OptionReader& read_options) {
   } catch (const std::exception& error) {
     pmi::refuse_job(launcher, launcher.rank() == 0 ? 0 : 1, error.what(), exit_code_for(error));
   }
-  close(launcher.socket());
+  if (!ExitGuard::is_needed()) close(launcher.socket());
   // Until now, the launcher was to kill us along with the ranks. From now on we see them die, and
   // must outlive them to say so.
   setsid();

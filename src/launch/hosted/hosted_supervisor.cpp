@@ -44,18 +44,20 @@ AgentSetup for_hosting(AgentSetup setup) {
 }  // namespace
 
 HostedSupervisor::HostedSupervisor(const RunOptions& options, AgentSetup setup, RankLines& ranks,
-                                   os::EventLoop& loop)
+                                   ExitGuard& exit_guard, os::EventLoop& loop)
     : options_(options),
       self_(setup.self),
       deputys_address_(setup.addresses.size() > 1 ? setup.addresses[1] : os::SocketAddress{}),
       final_report_(options, self_),
       ranks_(ranks),
+      exit_guard_(exit_guard),
       loop_(loop),
       agent_(for_hosting(std::move(setup)), loop),
       status_service_(options, std::bind_front(&HostedSupervisor::say, this), agent_.machine(),
                       loop) {}
 
 void HostedSupervisor::run() {
+  agent_.machine().hold_end();
   ranks_.welcome(agent_.inherited_descriptors(), loop_,
                  [this](RankId rank) { agent_.on_rank_left(rank); });
   // A rank's heartbeat counts only once it has joined.
@@ -67,14 +69,32 @@ void HostedSupervisor::run() {
       joined_by = kNever;
     }
     status_service_.turn();
+    if (agent_.machine().awaits_only_release()) report_success();
     notice_failure();
   } while (!is_over());
-  if (!failed_) begin_report();
-  const std::optional<std::string> trouble = wait_for_report(kNever);
-  if (trouble) say(failed_ ? *trouble : os::fatal_line(*trouble));
+  if (const std::optional<std::string> trouble = wait_for_report(kNever)) say(*trouble);
   wait_for(lines_to_say_, kNever);
-  if (trouble) agent_.fail_ranks(*trouble);
+  Errands parting;
+  if (!failed_) parting.add([this] { exit_guard_.on_success(); });
+  wait_for(parting, kNever);
   ranks_.say_farewell();
+  if (failed_) exit_guard_.see_failure_through();
+}
+
+// No machine's ranks return from MPI_Finalize before the report is there.
+void HostedSupervisor::report_success() {
+  Machine& machine = agent_.machine();
+  if (self_ == 0) begin_report();
+  while (!reporting_.are_done_within(kLongestPause)) {
+    agent_.turn(Time{});
+    if (machine.failure()) return;
+  }
+  if (const std::optional<std::string> trouble = std::exchange(report_trouble_, std::nullopt)) {
+    report_has_failed_ = true;
+    return machine.fail(*trouble, kExitFailure, os::now());
+  }
+  machine.release_end();
+  agent_.turn(Time{});
 }
 
 void HostedSupervisor::notice_failure() {
@@ -83,6 +103,7 @@ void HostedSupervisor::notice_failure() {
   const std::optional<bool> speaks = is_announcer(*failure);
   if (!speaks) return;
   failed_ = true;
+  exit_guard_.on_failure(failure->exit_code);
   begin_report();
   if (const auto trouble = wait_for_report(os::now() + kWritersHeadStart)) say(*trouble);
   if (!*speaks) {
@@ -122,7 +143,7 @@ void HostedSupervisor::say(const std::string& line) {
 }
 
 void HostedSupervisor::begin_report() {
-  if (options_.report_path.empty()) return;
+  if (options_.report_path.empty() || report_has_failed_) return;
   Report report = status_service_.report_so_far();
   report.exit_code = report.failure ? report.failure->exit_code : 0;
   if (self_ == 0) report.measurements = status_service_.measurements();

@@ -3,6 +3,7 @@
 
 #include "agent/agent.h"
 #include "launch/ending.h"
+#include "launch/hosted/exit_guard.h"
 #include "launch/hosted/rank_lines.h"
 #include "launch/process/errands.h"
 #include "launch/status/status_service.h"
@@ -20,12 +21,13 @@ namespace sluice::launch {
 class HostedSupervisor {
  public:
   HostedSupervisor(const RunOptions& options, AgentSetup setup, RankLines& ranks,
-                   os::EventLoop& loop);
+                   ExitGuard& exit_guard, os::EventLoop& loop);
 
   // Returns when the ranks have finalized or are gone. End the process then: they wait for that.
   void run();
 
  private:
+  void report_success();
   void notice_failure();
   std::optional<bool> is_announcer(const JobFailure& failure);
   bool is_over();
@@ -39,12 +41,14 @@ class HostedSupervisor {
   const os::SocketAddress deputys_address_;
   const FinalReport final_report_;
   RankLines& ranks_;
+  ExitGuard& exit_guard_;
   os::EventLoop& loop_;
   Agent agent_;
   StatusService status_service_;
   Errands lines_to_say_;
   std::optional<std::string> report_trouble_;  // belongs to the errand while that runs
   Errands reporting_;
+  bool report_has_failed_ = false;
   bool failed_ = false;
   Time deputy_heard_by_ = kNever;
   Time stay_until_{};

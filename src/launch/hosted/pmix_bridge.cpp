@@ -48,7 +48,7 @@ class Bridge {
       }
       if (is_finalized_) _exit(0);
     }
-    abort_job(kExitFailure);  // the rank has died in MPI_Init
+    abort_job(kExitFailure);  // whoever had the socket has died
   }
 
  private:
@@ -104,6 +104,7 @@ void run_pmix_bridge() {
     refuse_usage("MPI_Init starts `sluice pmix-bridge` by itself; see sluice --help");
   }
   leave_rank("sluice-pmix", [](pid_t) {});
+  dup2(STDIN_FILENO, STDOUT_FILENO);  // /dev/null; a filter may be waiting for the rank's to end
   Bridge().run();
 }
 

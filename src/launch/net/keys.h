@@ -19,6 +19,25 @@ std::string random_text();  // 256 bits, in hexadecimal
 // A keyed hash of the pieces, one after the other.
 Key derive_key(const Key& key, std::initializer_list<std::string_view> pieces);
 
+// Lets a secret pass through hands that may read it, but that do not alter what they carry. The
+// receiver makes one of these and publishes public_key(). All texts are hexadecimal but the secret.
+class SealedPost {
+ public:
+  SealedPost();
+  SealedPost(const SealedPost&) = delete;
+  SealedPost& operator=(const SealedPost&) = delete;
+  ~SealedPost();
+
+  std::string public_key() const;
+  // These throw LaunchError if what they are given is damaged.
+  static std::string seal(const std::string& secret, const std::string& public_key);
+  std::string open(const std::string& sealed) const;
+
+ private:
+  Key public_{};
+  Key private_{};
+};
+
 // One end of a password-authenticated key exchange: CPace, on the group ristretto255.
 //
 // The job's secret is chosen by a person, so nothing that crosses the network may give a way to

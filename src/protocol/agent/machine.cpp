@@ -261,6 +261,10 @@ Time Machine::deadline() const {
                                    parts_->status_poll.deadline()})});
 }
 
+void Machine::hold_end() { parts_->lifecycle.hold_end(); }
+bool Machine::awaits_only_release() const { return parts_->lifecycle.awaits_only_release(); }
+void Machine::release_end() { parts_->lifecycle.release_end(); }
+
 const std::optional<JobFailure>& Machine::failure() const { return parts_->lifecycle.failure(); }
 const std::optional<JobFailure>& Machine::deputys_failure() const {
   return parts_->lifecycle.deputys_failure();

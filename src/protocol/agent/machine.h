@@ -96,6 +96,13 @@ class Machine {
   void advance(Time now);
   Time deadline() const;
 
+  // For ranks that stay in MPI_Finalize until the whole job has ended, and whose "exit" only says
+  // that they are ready to. They are watched until then. The job also does not end before
+  // release_end(), so that the owner can do what is left once awaits_only_release().
+  void hold_end();
+  bool awaits_only_release() const;
+  void release_end();
+
   const std::optional<JobFailure>& failure() const;
   // At machine 0: the failure that machine 1 holds, once it has been heard of. Machine 1 tells the
   // user in machine 0's place if that one is to blame, and the two may disagree about that.

@@ -90,11 +90,13 @@ os::FileDescriptor start_helper(const char* command, int socket_type,
 
 }  // namespace
 
-os::FileDescriptor start_agent(const pmi::Client& launcher, const std::string& mapping) {
+os::FileDescriptor start_agent(const pmi::Client& launcher, const std::string& mapping,
+                               bool is_wrapped) {
   std::vector<std::string> variables = launcher.environment();
   variables.insert(variables.end(),
                    {fmt::format("{}={}", pmi::kSocketVariable, pmi::kLentLauncherSocket),
                     fmt::format("{}={}", pmi::kMappingVariable, mapping),
+                    fmt::format("{}={:d}", pmi::kWrappedVariable, is_wrapped),
                     fmt::format("{}={}", pmi::kProgramVariable, program_invocation_name)});
   return start_helper(pmi::kAgentCommand, SOCK_SEQPACKET, variables, launcher.socket());
 }

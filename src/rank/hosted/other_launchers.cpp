@@ -74,8 +74,8 @@ os::FileDescriptor call_agent(pmi::Client& launcher, const pmi::Placement& place
 }
 
 os::FileDescriptor start_and_watch_agent(pmi::Client& launcher, const std::string& mapping,
-                                         NodeId node) {
-  os::FileDescriptor socket = start_agent(launcher, mapping);
+                                         NodeId node, bool is_wrapped) {
+  os::FileDescriptor socket = start_agent(launcher, mapping, is_wrapped);
   pid_t agent = 0;
   if (recv(socket.get(), &agent, sizeof agent, MSG_DONTWAIT) == sizeof agent) {
     launcher.watch().add_agent(agent, node);
@@ -93,9 +93,10 @@ Admission meet_agent(pmi::Client& launcher) {
   const NodeId node = shape.node_of(id);
   // Two barriers, the call to machine 0 and its answer, each of which the agent gives up on first.
   const Time deadline = os::now() + 4 * pmi::start_timeout(shape.nodes) + std::chrono::seconds(5);
-  os::FileDescriptor socket = id == shape.first_rank(node)
-                                  ? start_and_watch_agent(launcher, mapping, node)
-                                  : call_agent(launcher, placement, node);
+  const bool is_first = id == shape.first_rank(node);
+  const bool is_wrapped = launcher.process() == 0 || getppid() != launcher.process();
+  os::FileDescriptor socket = is_first ? start_and_watch_agent(launcher, mapping, node, is_wrapped)
+                                       : call_agent(launcher, placement, node);
   // The program may have started a timer already, whose signals interrupt any call that waits.
   TEMP_FAILURE_RETRY(send(socket.get(), &id, sizeof id, MSG_NOSIGNAL));
   os::send_descriptors(socket.get(), output_streams(launcher.process()));
@@ -110,12 +111,17 @@ Admission meet_agent(pmi::Client& launcher) {
     throw AgentLost(fmt::format("rank {} lost its agent during start-up", launcher.rank()));
   }
   if (std::ranges::is_sorted(placement.ids)) placement.ids = std::vector<RankId>();
+  const pid_t launchers_process = launcher.process();
+  // From here on the agents end the job if a rank dies. Were the launcher still watching, it would
+  // kill the survivors before they had their errors. A connection that the agent keeps stays open
+  // here too, so that the agent's death does not have that effect.
+  if (!is_first || !is_wrapped) launcher.finalize();
   return {.id = id,
           .segment = std::move(given[0]),
           .agent_bell = std::move(given[1]),
           .agent_line = AgentLine(std::move(socket), agent),
           .world_order = std::move(placement.ids),
-          .launcher = launcher.process()};
+          .launcher = launchers_process};
 }
 
 }  // namespace
@@ -129,11 +135,7 @@ std::optional<Admission> join_other_launcher() {
   pmi::Client launcher =
       speaks_pmi ? pmi::Client() : pmi::Client(start_pmix_bridge(), find_pmix_launcher());
   try {
-    Admission admission = meet_agent(launcher);
-    // From here on the agents end the job if a rank dies. Were the launcher still watching, it
-    // would kill the survivors before they had their errors.
-    launcher.finalize();
-    return admission;
+    return meet_agent(launcher);
   } catch (const pmi::ProcessLost& loss) {
     pmi::refuse_job(launcher, loss);
   } catch (const AgentLost& error) {

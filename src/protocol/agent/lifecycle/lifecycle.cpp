@@ -133,7 +133,7 @@ void Lifecycle::watch_self(Time now) {
 
 void Lifecycle::watch_ranks(Time now) {
   next_watch_ = now + kHeartbeatInterval;
-  if (stages_.current() > Stage::kFinalize) return;
+  if (stages_.current() > Stage::kFinalize && !ranks_await_end_) return;
   const SilenceLimit& limit = config_.job.silence_limit;
   if (const std::optional<RankId> rank = roster_.find_silent(ranks_, limit.with_slack(), now)) {
     fail(fmt::format("rank {} has been stopped for more than {}",
@@ -147,6 +147,8 @@ void Lifecycle::advance(bool recovery_is_idle, Time now) {
   while (!failure_ && links_awaited_.empty() && stages_.awaits_only_this_machine() &&
          roster_.has_reached(stages_.current()) &&
          (stages_.current() != Stage::kExit || recovery_is_idle)) {
+    could_end_ = stages_.current() == Stage::kExit;
+    if (could_end_ && is_end_held_) return;
     StageSummary own = roster_.summary();
     own.totals = machine_totals(ranks_, links_);
     if (const auto job = stages_.reach(own)) on_stage_passed(*job, now);

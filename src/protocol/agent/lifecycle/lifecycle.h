@@ -44,6 +44,10 @@ class Lifecycle {
   // `from` is the neighbour that told us, or this machine.
   void begin_termination(NodeId from);
   bool is_terminating() const { return is_terminating_; }
+  // As the Machine's functions of these names.
+  void hold_end() { ranks_await_end_ = is_end_held_ = true; }
+  bool awaits_only_release() const { return is_end_held_ && could_end_ && !failure_; }
+  void release_end() { is_end_held_ = false; }
   std::string name_of(NodeId node) const;
 
   // An agent that has been paused finds everybody else silent. So this must run before anything
@@ -92,6 +96,9 @@ class Lifecycle {
   Time leave_by_ = kNever;
   bool has_left_ = false;
   bool is_terminating_ = false;
+  bool ranks_await_end_ = false;
+  bool is_end_held_ = false;
+  bool could_end_ = false;
 };
 
 }  // namespace sluice

@@ -1,0 +1,124 @@
+#include "launch/hosted/exit_guard.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <csignal>
+#include <filesystem>
+#include <map>
+
+#include "launch/ending.h"
+#include "os/ancestors.h"
+#include "os/clock.h"
+#include "os/local_socket.h"
+#include "os/process_state.h"
+#include "pmi/mapping.h"
+#include "pmi/meeting.h"
+
+namespace sluice::launch {
+namespace {
+
+constexpr Duration kLookInterval = std::chrono::milliseconds(20);
+
+bool has_ended(pid_t process) {
+  return os::state_of(process).life == os::ProcessState::Life::kEnded;
+}
+
+// Each as "pipe:[INODE]", with the descriptor that it has there.
+std::multimap<std::string, int> pipes_of(pid_t process) {
+  namespace fs = std::filesystem;
+  std::multimap<std::string, int> pipes;
+  std::error_code error;
+  std::error_code ignored;
+  for (fs::directory_iterator entry(fmt::format("/proc/{}/fd", process), error), end;
+       !error && entry != end; entry.increment(error)) {
+    const std::string file = fs::read_symlink(*entry, ignored);
+    if (file.starts_with("pipe:")) pipes.emplace(file, std::stoi(entry->path().filename()));
+  }
+  return pipes;
+}
+
+}  // namespace
+
+bool ExitGuard::is_needed() { return pmi::number_in(pmi::kWrappedVariable) == 1; }
+
+ExitGuard::ExitGuard(pmi::Client& launcher, const RunOptions& options, std::span<const pid_t> ranks)
+    : launcher_(launcher), options_(options) {
+  if (!is_needed()) return;
+  for (const pid_t rank : ranks) {
+    const pid_t task = os::task_of(rank, launcher_.process());
+    if (task != 0) tasks_.push_back({rank, task, os::open_process(task)});
+  }
+}
+
+void ExitGuard::on_success() {
+  if (is_needed()) finalize();
+}
+
+void ExitGuard::on_failure(int exit_code) {
+  exit_code_ = shell_exit_code(exit_code);
+  grace_ends_at_ = os::now() + options_.grace;
+  if (pmi::is_srun()) hold_a_wrapper();
+}
+
+// Other launchers listen for as long as we hold the ranks' output. Slurm does only while one of
+// this machine's tasks is left. The wrapper's children, such as a filter, run on.
+void ExitGuard::hold_a_wrapper() {
+  for (const Task& task : tasks_) {
+    if (task.pid == task.rank || has_ended(task.pid)) continue;
+    held_ = task.pid;
+    if (!has_ended(task.rank)) break;  // this one cannot be about to exit
+  }
+  if (held_ != 0) kill(held_, SIGSTOP);
+}
+
+void ExitGuard::see_failure_through() {
+  if (!is_needed()) return;
+  let_filters_finish();
+  const Time deadline = std::max(grace_ends_at_, os::now()) + kFarewellLimit;
+  while (!has_a_task_failed()) {
+    // We no longer hear from other machines, whose ranks may need all of their grace.
+    const bool is_all_over = options_.job.shape.nodes == 1 && have_all_tasks_ended();
+    if (is_all_over || os::now() >= deadline) {
+      launcher_.abort(exit_code_);
+      // Lest it take our exit, or that of the wrapper, for the job's end before it has read that.
+      os::wait_for_input(launcher_.socket(), os::now() + kDefaultSilenceLimit);
+      if (held_ != 0 && !has_ended(held_)) kill(held_, SIGKILL);
+      return;
+    }
+    if (os::wait_for_input(launcher_.socket(), os::now() + kLookInterval)) break;  // it has gone
+  }
+  if (held_ != 0) kill(held_, SIGCONT);
+  finalize();
+}
+
+// We hold the ranks' output open, and a filter that reads it waits for its end.
+void ExitGuard::let_filters_finish() const {
+  const std::multimap<std::string, int> launchers = pipes_of(launcher_.process());
+  if (launchers.empty() && !pmi::is_srun()) return;  // we cannot tell which keep it listening
+  const os::FileDescriptor nothing(open("/dev/null", O_WRONLY | O_CLOEXEC));
+  for (const auto& [pipe, fd] : pipes_of(getpid())) {
+    if (!launchers.contains(pipe)) dup2(nothing.get(), fd);
+  }
+}
+
+bool ExitGuard::has_a_task_failed() const {
+  return std::ranges::any_of(tasks_, [](const Task& task) {
+    return has_ended(task.pid) && os::wait_status_of(task.pid, task.process).value_or(0) != 0;
+  });
+}
+
+bool ExitGuard::have_all_tasks_ended() const {
+  return !tasks_.empty() && std::ranges::all_of(tasks_, has_ended, &Task::pid);
+}
+
+void ExitGuard::finalize() {
+  try {
+    launcher_.finalize();
+  } catch (const std::exception&) {  // a launcher that has gone needs no goodbye
+    return;
+  }
+}
+
+}  // namespace sluice::launch

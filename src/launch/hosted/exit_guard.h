@@ -1,0 +1,50 @@
+// Keeps another launcher from exiting with 0 after a failed job whose ranks run below wrappers.
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "launch/run_options.h"
+#include "pmi/client.h"
+
+namespace sluice::launch {
+
+// The launcher knows only the exit codes of its own children, the tasks, and one such as
+// `./migrate | tee log` hides its rank's. So where the machine's first rank has a wrapper, the
+// agent keeps that rank's connection to the launcher, and can abort the job through it. That kills
+// whatever is left on any machine, so it comes last, and only if no task here is known to have
+// failed. Without a wrapper this does nothing, and rank/hosted/exit_code.h does the job.
+class ExitGuard {
+ public:
+  static bool is_needed();  // and with it the connection
+
+  // The ranks must be waiting for their agent.
+  ExitGuard(pmi::Client& launcher, const RunOptions& options, std::span<const pid_t> ranks);
+
+  void on_success();               // before the ranks may exit; it waits for the launcher
+  void on_failure(int exit_code);  // before the ranks hear of it
+  // Once they are gone, and the agent has no more to do. It waits for at most the grace.
+  void see_failure_through();
+
+ private:
+  struct Task {
+    pid_t rank;
+    pid_t pid;
+    os::FileDescriptor process;
+  };
+
+  void hold_a_wrapper();
+  void let_filters_finish() const;
+  bool has_a_task_failed() const;
+  bool have_all_tasks_ended() const;
+  void finalize();
+
+  pmi::Client& launcher_;
+  const RunOptions& options_;
+  std::vector<Task> tasks_;
+  pid_t held_ = 0;
+  int exit_code_ = 0;
+  Time grace_ends_at_{};
+};
+
+}  // namespace sluice::launch

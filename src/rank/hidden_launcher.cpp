@@ -1,0 +1,69 @@
+#include "rank/hidden_launcher.h"
+
+#include <fmt/format.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <array>
+#include <cctype>
+
+#include "os/ancestors.h"
+#include "os/process_environment.h"
+
+namespace sluice {
+namespace {
+
+// An mpiexec may itself run in a step of Slurm's, so that comes last.
+constexpr std::array kSizeVariables{"PMI_SIZE", "OMPI_COMM_WORLD_SIZE", "SLURM_STEP_NUM_TASKS"};
+
+// Even another user can read a process's name.
+constexpr std::array kParentsOfRanks{
+    "sluice",          "sluice-agent",    "mpiexec",        "mpirun",  "mpiexec.sluice",
+    "mpirun.sluice",   "hydra_pmi_proxy", "mpirun.openmpi", "orterun", "orted",
+    "mpiexec.openmpi", "prterun",         "prted"};
+
+std::string first_of(pid_t process, const char* file, char end) {
+  std::string text;
+  std::getline(std::ifstream(fmt::format("/proc/{}/{}", process, file)), text, end);
+  return text;
+}
+
+bool is_launcher(pid_t process) {
+  const std::string name = first_of(process, "comm", '\n');
+  if (name != "slurmstepd") return std::ranges::count(kParentsOfRanks, name) > 0;
+  // Its title is "slurmstepd: [12.0]" for srun's tasks, and "[12.batch]" for a script.
+  const std::string title = first_of(process, "cmdline", ']');
+  return !title.empty() && std::isdigit(static_cast<unsigned char>(title.back())) != 0;
+}
+
+std::optional<std::string> job_size_for(pid_t process) {
+  for (const char* name : kSizeVariables) {
+    if (auto size = os::variable_of(process, name)) return size;
+  }
+  return std::nullopt;
+}
+
+bool may_be_one_of_several_ranks() {
+  if (job_size_for(getpid()) == "1") return false;
+  bool has_peers = false;
+  for (const pid_t ancestor : os::ancestors_of(getpid())) {
+    if (is_launcher(ancestor)) return true;
+    if (os::has_mapped_shared_memory(ancestor)) return false;  // the rank has started a tool
+    const std::optional<std::string> size = job_size_for(ancestor);
+    if (!has_peers && size == "1") return false;
+    has_peers |= size.has_value();
+  }
+  return has_peers;
+}
+
+}  // namespace
+
+void refuse_to_run_alone_below_a_launcher() {
+  if (!may_be_one_of_several_ranks()) return;
+  throw std::runtime_error(
+      "something between the launcher and the program has cleared the environment; pass on the "
+      "variables and descriptors, or put `sluice run -n 1 --local-nodes 1` before a program that "
+      "is to run alone");
+}
+
+}  // namespace sluice

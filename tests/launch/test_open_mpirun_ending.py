@@ -1,0 +1,8 @@
+"""The end of a job under Open MPI's mpirun."""
+
+import hosted
+import test_open_mpirun
+
+
+class OpenMpirun(hosted.Ending, test_open_mpirun.OpenMpirunTest):
+    pass
