@@ -21,7 +21,8 @@ timeout of PMI's barrier. A shorter timeout would fail jobs whose ranks are only
 way to ask after a rank. But `/proc` tells stopped from slow, so whoever waits looks at the launcher's other
 children. Unchanged counts of context switches prove that two looks saw one stop and not two short ones.
 The error now comes after 10.5 s. A watcher started as the library loads would also cover a rank that is alone
-on its host; we left it out, since every helper program that links the library would start one too.
+on its host; we left it out at first, since every helper program that links the library would start one too, and
+[added it later](bugs/lost-rank-at-hosted-start.md).
 
 The tests for this found a hang: a rank that stopped inside `MPI_Init`, after calling its agent and before
 joining, was watched by nobody. The agent now gives the ranks that it has welcomed 10.9 s to join.

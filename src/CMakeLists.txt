@@ -23,6 +23,7 @@ target_link_libraries(sluice-redirect PRIVATE ${CMAKE_DL_LIBS})
 sluice_layer(launch sluice_agent sluice_pmi nlohmann_json::nlohmann_json ${CMAKE_DL_LIBS})
 target_include_directories(sluice_launch SYSTEM PRIVATE ${HWLOC_INCLUDE_DIR})
 set_property(SOURCE launch/hosted/pmix_bridge.cpp launch/hosted/pmix_session.cpp
+                    launch/hosted/sentinel.cpp
              PROPERTY COMPILE_OPTIONS -isystem${PMIX_INCLUDE_DIR})
 set_property(SOURCE launch/option_values.cpp
              PROPERTY COMPILE_DEFINITIONS SLUICE_VERSION="${PROJECT_VERSION}")

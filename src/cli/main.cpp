@@ -68,6 +68,8 @@ void dispatch(const std::string& own_name, const Arguments& arguments) {
     launch::run_hosted_agent(options_from_environment);
   } else if (command == pmi::kBridgeCommand) {
     launch::run_pmix_bridge();
+  } else if (command == pmi::kSentinelCommand) {
+    launch::run_sentinel();
   } else if (command == "--libdir") {
     fmt::print("{}\n", launch::own_library_directory());
   } else if (command == "--version") {

@@ -16,6 +16,7 @@ namespace sluice::pmi {
 namespace {
 
 constexpr Duration kAnswerLimit = std::chrono::seconds(60);
+constexpr Duration kNoticeDelay = std::chrono::seconds(90);
 constexpr const char* kBridgedLauncherVariable = "SLUICE_PMIX_LAUNCHER";
 
 int required_number(const char* variable) {
@@ -67,6 +68,10 @@ Duration start_timeout(std::int32_t machines) {
       fmt::format("SLUICE_JOIN_TIMEOUT must be a time such as 10, 2.5s or 500ms, not '{}'", text));
 }
 
+Duration arrival_timeout() {
+  return std::getenv("SLUICE_JOIN_TIMEOUT") ? start_timeout(1) : std::chrono::minutes(30);
+}
+
 Client::Client()
     : socket_(required_number(kSocketVariable)),
       rank_(required_number("PMI_RANK")),
@@ -104,6 +109,14 @@ std::string Client::ask(const std::string& request, Duration timeout) {
   const Time deadline = os::now() + timeout;
   std::string answer;
   bool is_open = send_line(socket_, fmt::format("cmd={}\n", request));
+  // All ranks share one standard error, and either of these two may be the one that is missing.
+  if (is_open && timeout > 2 * kNoticeDelay && command == "barrier_in" &&
+      (rank_ == 0 || rank_ == size_ - 1) &&
+      !watch_.wait_for_input(socket_, os::now() + (rank_ == 0 ? 1 : 2) * kNoticeDelay)) {
+    dprintf(STDERR_FILENO,
+            "sluice: rank %d is still waiting for all ranks to call MPI_Init, for at most %s\n",
+            rank_, format_duration(timeout).c_str());
+  }
   while (is_open && !answer.ends_with('\n')) {
     if (!watch_.wait_for_input(socket_, deadline)) {
       throw std::runtime_error(

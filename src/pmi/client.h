@@ -26,7 +26,9 @@ std::optional<int> number_in(const char* variable);
 // The value in a line's " NAME=VALUE", or an empty string.
 std::string field(const std::string& line, std::string_view name);
 
-// How long the processes of a job wait for each other to start: SLUICE_JOIN_TIMEOUT.
+// SLUICE_JOIN_TIMEOUT sets both of these. The first is the wait for all ranks to call MPI_Init. It
+// is long, since a lost rank is usually noticed on its own host. The second is for each later step.
+Duration arrival_timeout();
 Duration start_timeout(std::int32_t machines);
 
 // It reads nothing beyond an answer, so a rank can lend its socket to the agent that it starts.

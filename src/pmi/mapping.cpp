@@ -53,16 +53,15 @@ bool is_srun() {
 
 std::string find_mapping(Client& launcher) {
   if (auto mapping = launchers_mapping(launcher)) return *mapping;
-  const Duration timeout = start_timeout(launcher.size());  // each may have a machine to itself
   launcher.put(place_key(launcher.rank()), own_place());
-  launcher.barrier(timeout);
+  launcher.barrier(arrival_timeout());
   if (launcher.rank() == 0) {
     const std::string mapping = gather_mapping(launcher);
     for (std::size_t offset = 0; offset < mapping.size(); offset += kLongestValue) {
       launcher.put(piece_key(offset), mapping.substr(offset, kLongestValue));
     }
   }
-  launcher.barrier(timeout);
+  launcher.barrier(start_timeout(launcher.size()));  // each may have a machine to itself
   std::string mapping;
   while (!mapping.ends_with("))")) mapping += launcher.get(piece_key(mapping.size()), 0);
   return mapping;

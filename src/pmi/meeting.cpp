@@ -13,13 +13,7 @@ void refuse_job(const Client& launcher, int turn, const std::string& line, int e
   constexpr Duration kTurn = std::chrono::seconds(2);
   std::fflush(nullptr);
   std::this_thread::sleep_for(turn * kTurn);
-  if (become_speaker(launcher.process())) {
-    dprintf(STDERR_FILENO, "sluice: %s\n", line.c_str());
-    // MPICH's mpiexec drops output that it has not read by the time that it hears of an abort.
-    std::this_thread::sleep_for(std::chrono::milliseconds(100));
-  } else {
-    std::this_thread::sleep_for(2 * kTurn);  // our abort could get the speaker killed too early
-  }
+  speak_for_host(launcher.process(), line);
   launcher.watch().kill_stopped_agent();
   launcher.abort(exit_code);
   _exit(exit_code);

@@ -17,6 +17,13 @@ inline constexpr const char* kWrappedVariable = "SLUICE_IS_WRAPPED";
 inline constexpr int kFirstRankSocket = 3;
 inline constexpr int kLentLauncherSocket = 4;
 
+// A program runs `sluice sentinel` as it loads the library. That gets a socket to the program and,
+// under PMI-1, the launcher's socket, with the same numbers as an agent does.
+inline constexpr const char* kSentinelCommand = "sentinel";
+inline constexpr const char* kLauncherVariable = "SLUICE_LAUNCHER";  // its process
+inline constexpr char kHasCalledLauncher = 'C';
+inline constexpr char kDismissal = 'D';
+
 // Under a PMIx launcher each rank first runs `sluice pmix-bridge`, and speaks PMI-1 to that.
 inline constexpr const char* kBridgeCommand = "pmix-bridge";
 inline constexpr int kBridgeSocket = 3;

@@ -6,6 +6,7 @@
 #include <unistd.h>
 
 #include <system_error>
+#include <thread>
 
 #include "os/clock.h"
 #include "os/local_socket.h"
@@ -46,8 +47,6 @@ bool is_claimed_by_own_user(const std::string& name) try {
   return false;
 }
 
-}  // namespace
-
 bool become_speaker(pid_t launcher) {
   if (launcher == 0) return true;
   const std::string name = name_of_claim(launcher);
@@ -56,6 +55,18 @@ bool become_speaker(pid_t launcher) {
     return true;
   } catch (const std::system_error&) {
     return !is_claimed_by_own_user(name);
+  }
+}
+
+}  // namespace
+
+void speak_for_host(pid_t launcher, const std::string& line) {
+  if (become_speaker(launcher)) {
+    dprintf(STDERR_FILENO, "sluice: %s\n", line.c_str());
+    // MPICH's mpiexec drops output that it has not read by the time that it hears of an abort.
+    std::this_thread::sleep_for(std::chrono::milliseconds(100));
+  } else {
+    std::this_thread::sleep_for(std::chrono::seconds(4));  // lest the speaker be killed too early
   }
 }
 

@@ -3,10 +3,13 @@
 
 #include <sys/types.h>
 
+#include <string>
+
 namespace sluice::pmi {
 
-// False if another process below this launcher has become the speaker, even one that has exited
-// since. Always true if the launcher's process is hidden from us, and so is given as 0.
-bool become_speaker(pid_t launcher);
+// Prints the line, unless another process below this launcher has had its say, even one that has
+// exited since. Returns when the job may be aborted without the loss of that line. If the
+// launcher's process is hidden from us, and so is given as 0, it always prints.
+void speak_for_host(pid_t launcher, const std::string& line);
 
 }  // namespace sluice::pmi

@@ -10,10 +10,11 @@
 #include <vector>
 
 #include "os/clock.h"
+#include "os/host_name.h"
 #include "os/local_socket.h"
 #include "os/process_environment.h"
 #include "os/process_tree.h"
-#include "protocol/common/liveness.h"
+#include "pmi/mapping.h"
 
 namespace sluice::pmi {
 namespace {
@@ -25,12 +26,6 @@ constexpr Duration kEndLimit = 10s;
 // Every waiting rank looks at every other, so a crowded host looks less often.
 constexpr Duration kIntervalForEachRank = 5ms;
 constexpr Duration kLongestInterval = 4s;
-
-// A bad value is the agent's to report.
-SilenceLimit silence_limit() {
-  const char* text = std::getenv("SLUICE_SILENCE_LIMIT");
-  return SilenceLimit::parse(text ? text : "").value_or(SilenceLimit{});
-}
 
 // Some launchers leave a child that has ended uncollected for long.
 bool is_alive(pid_t process) {
@@ -46,6 +41,21 @@ bool is_alive(pid_t process) {
 }
 
 }  // namespace
+
+SilenceLimit silence_limit() {
+  const char* text = std::getenv("SLUICE_SILENCE_LIMIT");
+  return SilenceLimit::parse(text ? text : "").value_or(SilenceLimit{});
+}
+
+// Open MPI's mpirun may still be starting tasks, and minds their ends itself.
+void StartWatch::expect_all_tasks() {
+  const char* const slurms_ranks = std::getenv("SLURM_GTIDS");  // such as "0,2,4"
+  if (is_srun() && slurms_ranks) {
+    expected_tasks_ = 1 + std::ranges::count(std::string_view(slurms_ranks), ',');
+  } else if (!number_in("OMPI_COMM_WORLD_RANK")) {
+    expected_tasks_ = number_in("MPI_LOCALNRANKS").value_or(0);
+  }
+}
 
 void StartWatch::add_agent(pid_t agent, NodeId node) {
   agent_ = agent;
@@ -110,6 +120,12 @@ void StartWatch::look_for_ended(const std::vector<pid_t>& tasks) {
   names_ = std::move(names);
   for (const auto& [name, since] : ended_since_) {
     if (os::now() - since > kEndLimit) blame(name + " ended");
+  }
+  // One that ended before our first look has no name. With no task at all, /proc hides them.
+  const bool lacks_one = !tasks.empty() && std::ranges::count_if(tasks, is_alive) < expected_tasks_;
+  lacking_since_ = lacks_one && ended_since_.empty() ? std::min(lacking_since_, os::now()) : kNever;
+  if (lacking_since_ != kNever && os::now() - lacking_since_ > kEndLimit) {
+    blame(fmt::format("a rank on {} ended", os::host_name()));
   }
 }
 

@@ -10,9 +10,11 @@
 #include <string>
 #include <vector>
 
-#include "base/types.h"
+#include "protocol/common/liveness.h"
 
 namespace sluice::pmi {
+
+SilenceLimit silence_limit();  // as SLUICE_SILENCE_LIMIT says; a bad value is the agent's to report
 
 struct ProcessLost : std::runtime_error {
   using runtime_error::runtime_error;
@@ -23,6 +25,7 @@ class StartWatch {
   // The launcher's process on this host, whose children are the ranks. 0 if it is hidden from us.
   explicit StartWatch(pid_t launcher) : launcher_(launcher) {}
 
+  void expect_all_tasks();  // once the launcher has answered, and so has started them
   void add_agent(pid_t agent, NodeId node);
   // A running agent leaves when its rank does. A stopped one cannot, and the launcher may miss it.
   void kill_stopped_agent() const;
@@ -43,6 +46,8 @@ class StartWatch {
   pid_t launcher_;
   pid_t agent_ = 0;
   NodeId node_ = 0;
+  std::ptrdiff_t expected_tasks_ = 0;
+  Time lacking_since_ = kNever;
   std::map<pid_t, Stop> stops_;
   std::map<pid_t, std::string> names_;       // of the tasks that were alive at the last look
   std::map<std::string, Time> ended_since_;  // by name

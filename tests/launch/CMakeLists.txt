@@ -15,7 +15,7 @@ foreach(suite ${suites})
   get_filename_component(module ${suite} NAME_WE)
   string(REPLACE "test_" "launch." name ${module})
   sluice_python_test(${name} ${module} TIMEOUT 600 COST ${starts_early})
-  if(module MATCHES "slurm|_start|_ending|_silence|signals|cold_network")
+  if(module MATCHES "slurm|_arrival|_start|_ending|_silence|signals|cold_network")
     set_tests_properties(${name} PROPERTIES COST ${starts_first})
   endif()
 endforeach()
@@ -24,6 +24,6 @@ if(SLUICE_SANITIZE)
   # Thousands of sanitized processes do not fit in memory, and others' faults are not ours.
   set_tests_properties(launch.scale launch.system_library launch.slurm
                        launch.slurm_silence launch.slurm_start launch.slurm_allocation
-                       launch.slurm_ending launch.slurm_pmix_ending
+                       launch.slurm_ending launch.slurm_pmix_ending launch.slurm_arrival
                        launch.slurm_pmix PROPERTIES DISABLED TRUE)
 endif()

@@ -314,6 +314,45 @@ class Starting(Hosted):
         self.assert_sums([run], 2)
 
 
+class Arriving(Hosted):
+    """Rank 1 is alone on its host, where no other rank can see what becomes of it before MPI_Init.
+    These mostly wait, so each runs its jobs side by side, with and without a wrapper."""
+
+    FORMS = ("exec PROGRAM sum", "PROGRAM sum; exit $?")
+
+    def start_with(self, step, form, hosts="ab"):
+        script = f"if [ ${{PMI_RANK:-$PMIX_RANK}} = 1 ]; then {step}; fi; {form}"
+        return self.launch(hosts, *self.SPARE_SURVIVORS, "sh", "-c",
+                           script.replace("PROGRAM", str(subject())), env=LIBRARY)
+
+    def assert_all_end_in_time(self, runs, cause):
+        processes.wait_until(lambda: all(run.process.poll() is not None for run in runs), 30, "the ends")
+        for run in runs:
+            self.assert_one_line(run, cause)
+
+    def test_a_slow_rank_is_waited_for(self):
+        runs = [self.start_with(step, form) for form in self.FORMS
+                for step in ("export SLEEP_BEFORE_INIT=65", "sleep 65")]
+        for run in runs:
+            run.process.wait(180)
+            self.assert_sums([run], 2)
+
+    def test_a_stopped_rank_ends_the_job(self):
+        runs = [self.start_with("export STOP_BEFORE_INIT=1", form) for form in self.FORMS]
+        self.assert_all_end_in_time(runs, "rank 1 has been stopped")
+
+    def test_tools_that_have_the_library_may_fail(self):
+        self.assert_sums([self.start_with("PROGRAM tool 3", "PROGRAM sum; PROGRAM tool 3; true")], 2)
+        self.assert_succeeds(self.start_with(":", "exec PROGRAM tool 0"))
+        wait_until(lambda: not self.processes(), "the sentinels to end")
+
+
+class ArrivingByPmi(Arriving):
+    def test_a_rank_that_ends_before_its_neighbour_looks_ends_the_job(self):
+        runs = [self.start_with("exit 0", "sleep 1; " + form, "abab") for form in self.FORMS]
+        self.assert_all_end_in_time(runs, "ended while the job was starting")
+
+
 class Ending(Hosted):
     """What the launcher learns of the job's end, and ranks that are lost or slow in MPI_Finalize."""
 

@@ -82,7 +82,8 @@ class SlurmTest(LaunchTest):
         wait_until(lambda: not network.run("squeue", "-h"), "Slurm's own processes to end")
 
     def launch(self, hosts, *command, env):
-        (self.directory / "hosts").write_text("".join(NODES[host] + "\n" for host in hosts))
+        hostfile = self.directory / f"hosts.{len(self.runs)}"  # another job may be starting
+        hostfile.write_text("".join(NODES[host] + "\n" for host in hosts))
         return self.start_command("srun", "--quiet", f"--mpi={self.PROTOCOL}",
                                   "--distribution=arbitrary", "-n", len(hosts), *command,
-                                  env={**env, "SLURM_HOSTFILE": "hosts"})
+                                  env={**env, "SLURM_HOSTFILE": hostfile.name})

@@ -225,6 +225,9 @@ static int finalize_when_told(void) {
 int main(int argc, char** argv) {
   if (strcmp(argv[1], "early") == 0) MPI_Comm_rank(MPI_COMM_WORLD, &rank);
   if (getenv("STOP_BEFORE_INIT")) raise(SIGSTOP);
+  if (getenv("DIE_BEFORE_INIT")) raise(SIGKILL);
+  if (getenv("SLEEP_BEFORE_INIT")) sleep((unsigned)atoi(getenv("SLEEP_BEFORE_INIT")));
+  if (strcmp(argv[1], "tool") == 0) return atoi(argv[2]);
   if (strcmp(argv[1], "last-words") == 0) puts("before");
   if (strcmp(argv[1], "buffering") == 0) setvbuf(stdout, NULL, atoi(argv[2]), 0);
   if (strcmp(argv[1], "at-exit") == 0) atexit(finalize);

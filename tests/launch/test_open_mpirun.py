@@ -28,14 +28,16 @@ class OpenMpirunTest(LaunchTest):
             self.assertEqual((run.code, re.sub(OWN_WARNING, "", run.err)), (0, ""))
 
     def launch(self, hosts, *command, env):
-        login = self.directory / "login"
+        folder = self.directory / f"job.{len(self.runs)}"  # another job may be starting
+        folder.mkdir()
+        login = folder / "login"
         login.write_text(LOGIN)
         login.chmod(0o755)
-        (self.directory / "hosts").write_text("".join(f"{host}.invalid\n" for host in hosts))
+        (folder / "hosts").write_text("".join(f"{host}.invalid\n" for host in hosts))
         return self.start_command(
             *MPIRUN, "--mca", "plm_rsh_agent", login, "--mca", "oob_tcp_if_include", "lo", "--mca",
-            "rmaps", "seq", "--hostfile", "hosts", "-n", len(hosts), "-x", "LD_LIBRARY_PATH",
-            *command, env={**env, "TMPDIR": str(self.directory)})
+            "rmaps", "seq", "--hostfile", folder / "hosts", "-n", len(hosts), "-x", "LD_LIBRARY_PATH",
+            *command, env={**env, "TMPDIR": str(folder)})
 
 
 class SeveralHosts(pmix.Pmix, OpenMpirunTest):

@@ -1,7 +1,7 @@
 // Running under another launcher, such as srun or MPICH's mpiexec.
 //
 // That launcher starts only ranks. So it is MPI_Init that starts Sluice's own processes, by running
-// `sluice` with one of the two commands here.
+// `sluice` with one of the commands here.
 #pragma once
 
 #include <sys/prctl.h>
@@ -29,7 +29,14 @@ using OptionReader = std::function<RunOptions(const JobShape&)>;
 // lives until that one is done with PMI, and keeps libpmix and its threads out of the program.
 [[noreturn]] void run_pmix_bridge();
 
-// The first step of both commands. It returns in a new process that is no child of the program's.
+// `sluice sentinel`: watches one program from its loading until its agent is there to do that.
+//
+// Hosts cannot hear from each other before all ranks have called MPI_Init, so those who wait there
+// cannot tell a rank on another host that is slow from one that is lost. They wait, and the
+// sentinel of a rank that has crashed or stays stopped ends the job.
+[[noreturn]] void run_sentinel();
+
+// The first step of each command. It returns in a new process that is no child of the program's.
 // The old one reports its pid and exits. Signals that the launcher passes on are meant for the
 // program, which may need MPI to act on them.
 template <class Report>

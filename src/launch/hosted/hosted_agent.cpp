@@ -98,7 +98,7 @@ class HostedMachine {
   void start() {
     if (self_ == 0) check_report_and_metrics(options_);
     launcher_.put(pmi::agent_key(self_), ranks_.socket_name());
-    pass_first_barrier(options_.start_timeout());
+    pass_first_barrier();
     AgentSetup setup = placement_.shape.nodes == 1 ? only_machine(options_) : join();
     ranks_.gather(options_.start_timeout());
     ranks_.share_their_cores();
@@ -122,17 +122,17 @@ class HostedMachine {
       return read_options(placement_.shape);
     } catch (const std::exception&) {
       try {
-        if (self_ != 0) pass_first_barrier(pmi::start_timeout(placement_.shape.nodes));
+        if (self_ != 0) pass_first_barrier();
       } catch (const std::exception&) {  // the bad option is still the cause to give
       }
       throw;
     }
   }
 
-  void pass_first_barrier(Duration timeout) {
+  void pass_first_barrier() {
     launcher_.put(host_key(self_), own_network());
     launcher_.put(public_key_key(self_), post_.public_key());
-    launcher_.barrier(timeout);
+    launcher_.barrier(pmi::arrival_timeout());
   }
 
   AgentSetup join() {

@@ -101,6 +101,14 @@ os::FileDescriptor start_agent(const pmi::Client& launcher, const std::string& m
   return start_helper(pmi::kAgentCommand, SOCK_SEQPACKET, variables, launcher.socket());
 }
 
+os::FileDescriptor start_sentinel(pid_t launcher, std::optional<int> launcher_socket) {
+  std::vector<std::string> variables{fmt::format("{}={}", pmi::kLauncherVariable, launcher)};
+  if (launcher_socket) {
+    variables.push_back(fmt::format("{}={}", pmi::kSocketVariable, pmi::kLentLauncherSocket));
+  }
+  return start_helper(pmi::kSentinelCommand, SOCK_STREAM, variables, launcher_socket);
+}
+
 os::FileDescriptor start_pmix_bridge() {
   return start_helper(pmi::kBridgeCommand, SOCK_STREAM, {}, std::nullopt);
 }

@@ -1,6 +1,6 @@
-// Starts a machine's agent from its first rank, and a rank's PMIx bridge. They are programs of
-// their own, so that the library needs neither cryptography nor libpmix, and they none of the
-// rank's memory.
+// Starts a machine's agent from its first rank, a rank's sentinel and its PMIx bridge. They are
+// programs of their own, so that the library needs neither cryptography nor libpmix, and they none
+// of the rank's memory.
 #pragma once
 
 #include <string>
@@ -15,5 +15,8 @@ os::FileDescriptor start_agent(const pmi::Client& launcher, const std::string& m
 
 // Returns a socket on which the bridge serves PMI-1.
 os::FileDescriptor start_pmix_bridge();
+
+// Returns a socket to it. There is a `launcher_socket` under PMI-1.
+os::FileDescriptor start_sentinel(pid_t launcher, std::optional<int> launcher_socket);
 
 }  // namespace sluice

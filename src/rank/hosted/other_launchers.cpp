@@ -15,6 +15,7 @@
 #include "pmi/placement.h"
 #include "rank/hosted/helper_processes.h"
 #include "rank/hosted/pmix_launcher.h"
+#include "rank/hosted/sentinel_line.h"
 #include "rank/output_streams.h"
 
 namespace sluice {
@@ -55,6 +56,11 @@ void refuse_unknown_protocols() {
   _exit(EXIT_FAILURE);
 }
 
+// An error is reported by the rank that meets it.
+struct Dismissal {
+  ~Dismissal() { dismiss_sentinel(); }
+};
+
 // The agent has said why, or is about to, unless it was killed.
 struct AgentLost : std::runtime_error {
   using runtime_error::runtime_error;
@@ -63,8 +69,9 @@ struct AgentLost : std::runtime_error {
 os::FileDescriptor call_agent(pmi::Client& launcher, const pmi::Placement& placement, NodeId node) {
   const JobShape& shape = placement.shape;
   for (int barrier = 0; barrier < pmi::barrier_count(shape); ++barrier) {
-    launcher.barrier(pmi::start_timeout(shape.nodes));
+    launcher.barrier(barrier == 0 ? pmi::arrival_timeout() : pmi::start_timeout(shape.nodes));
   }
+  dismiss_sentinel();
   os::FileDescriptor socket =
       os::connect_locally(launcher.get(pmi::agent_key(node), placement.first_world_rank(node)));
   if (!os::peer_of(socket.get()).is_own_user) {
@@ -76,6 +83,7 @@ os::FileDescriptor call_agent(pmi::Client& launcher, const pmi::Placement& place
 os::FileDescriptor start_and_watch_agent(pmi::Client& launcher, const std::string& mapping,
                                          NodeId node, bool is_wrapped) {
   os::FileDescriptor socket = start_agent(launcher, mapping, is_wrapped);
+  dismiss_sentinel();
   pid_t agent = 0;
   if (recv(socket.get(), &agent, sizeof agent, MSG_DONTWAIT) == sizeof agent) {
     launcher.watch().add_agent(agent, node);
@@ -85,6 +93,8 @@ os::FileDescriptor start_and_watch_agent(pmi::Client& launcher, const std::strin
 
 Admission meet_agent(pmi::Client& launcher) {
   launcher.init();
+  tell_sentinel_of_call_to_launcher();
+  launcher.watch().expect_all_tasks();
   pmi::application_number = launcher.application();
   const std::string mapping = pmi::find_mapping(launcher);
   pmi::Placement placement(mapping, launcher.size());
@@ -92,7 +102,8 @@ Admission meet_agent(pmi::Client& launcher) {
   const RankId id = placement.ids.at(launcher.rank());
   const NodeId node = shape.node_of(id);
   // Two barriers, the call to machine 0 and its answer, each of which the agent gives up on first.
-  const Time deadline = os::now() + 4 * pmi::start_timeout(shape.nodes) + std::chrono::seconds(5);
+  const Time deadline = os::now() + pmi::arrival_timeout() + 3 * pmi::start_timeout(shape.nodes) +
+                        std::chrono::seconds(5);
   const bool is_first = id == shape.first_rank(node);
   const bool is_wrapped = launcher.process() == 0 || getppid() != launcher.process();
   os::FileDescriptor socket = is_first ? start_and_watch_agent(launcher, mapping, node, is_wrapped)
@@ -132,9 +143,11 @@ std::optional<Admission> join_other_launcher() {
     refuse_unknown_protocols();
     return std::nullopt;
   }
+  const Dismissal on_early_error;
   pmi::Client launcher =
       speaks_pmi ? pmi::Client() : pmi::Client(start_pmix_bridge(), find_pmix_launcher());
   try {
+    const Dismissal before_any_refusal;
     return meet_agent(launcher);
   } catch (const pmi::ProcessLost& loss) {
     pmi::refuse_job(launcher, loss);

@@ -1,0 +1,24 @@
+# Under another launcher, a rank that was lost before `MPI_Init` was noticed late
+
+**How it showed.** A rank was stopped or killed just before `MPI_Init`. The others waited for 60 s, and were told that it might be slow.
+
+**Cause.** Only ranks that had reached `MPI_Init` watched, each its own host, and they missed a rank that had ended before their first look.
+
+**Fix.** The library starts a sentinel as it is loaded (`launch/hosted/sentinel.cpp`), which watches that one program and aborts the job
+through the launcher. Ranks that wait also compare their host's living tasks with the number that the launcher has given them.
+
+**Still open.** If no rank of its host has reached `MPI_Init`, these losses are noticed only after `SLUICE_JOIN_TIMEOUT`, unless the launcher
+ends the job for them:
+
+- A task stops or ends before it has loaded the library. No code of ours has run on that host, and PMI cannot ask after a rank.
+- The program exits with 0, or its wrapper hides its error or runs on. It looks like a tool that was never going to call `MPI_Init`.
+- Under `srun`, the host's last task dies, or under PMIx a wrapped program does. Slurm stops listening when the last task has gone.
+- Before Linux 6.15, the program's parent collects it before the sentinel has read how it ended.
+
+A `sluice-pmix` that alone is stopped, and a host whose `/proc` hides the launcher, are not watched either.
+
+**Test.** `Arriving` in `tests/launch/hosted.py`, and `tests/launch/test_hydra_arrival.py`. There,
+`test_a_rank_that_ends_before_its_program_is_loaded_ends_the_job` is expected to fail.
+
+**Cost.** One more process for each rank until `MPI_Init` returns. If a task's program has the library and fails without calling `MPI_Init`,
+the whole job ends, as it does under `sluice run`.

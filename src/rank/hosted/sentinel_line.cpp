@@ -1,0 +1,62 @@
+#include "rank/hosted/sentinel_line.h"
+
+#include <sys/socket.h>
+
+#include <algorithm>
+#include <cstring>
+
+#include "os/ancestors.h"
+#include "os/clock.h"
+#include "os/kept_descriptor.h"
+#include "os/local_socket.h"
+#include "pmi/meeting.h"
+#include "rank/hosted/helper_processes.h"
+#include "rank/hosted/linkage.h"
+#include "rank/hosted/pmix_launcher.h"
+#include "shm/segment.h"
+
+namespace sluice {
+namespace {
+
+// Never destroyed: its closing is how the sentinel learns of the process's end.
+constinit os::KeptDescriptor* line = nullptr;
+
+// Then the library is in every command of a wrapper script.
+bool is_only_preloaded() {
+  const char* const preloaded = std::getenv("LD_PRELOAD");
+  return preloaded && std::strstr(preloaded, "libmpi") && !is_linked_to_program();
+}
+
+// It has the launcher's variables too, and may stop or fail as it likes.
+bool is_tool_of_a_rank(pid_t launcher) {
+  std::vector<pid_t> ancestors = os::ancestors_of(getpid());
+  ancestors.erase(std::ranges::find(ancestors, launcher), ancestors.end());
+  return std::ranges::any_of(ancestors, os::has_mapped_shared_memory);
+}
+
+[[gnu::constructor]] void post_sentinel() try {
+  if (std::getenv(shm::kRankVariable)) return;
+  const std::optional<int> socket = pmi::number_in(pmi::kSocketVariable);
+  if ((!socket && !has_pmix_launcher()) || is_only_preloaded()) return;
+  const pid_t launcher = socket ? os::peer_of(*socket).pid : find_pmix_launcher();
+  if (os::task_of(getpid(), launcher) == 0 || is_tool_of_a_rank(launcher)) return;
+  if (socket && os::wait_for_input(*socket, os::now())) return;  // the task's MPI program is over
+  line = new os::KeptDescriptor(start_sentinel(launcher, socket));
+} catch (const std::exception&) {  // MPI_Init will meet the same trouble, and can report it
+  return;
+}
+
+void tell(char word) {
+  if (line) TEMP_FAILURE_RETRY(send(line->get(), &word, 1, MSG_NOSIGNAL | MSG_DONTWAIT));
+}
+
+}  // namespace
+
+void tell_sentinel_of_call_to_launcher() { tell(pmi::kHasCalledLauncher); }
+
+void dismiss_sentinel() {
+  tell(pmi::kDismissal);
+  delete std::exchange(line, nullptr);
+}
+
+}  // namespace sluice
