@@ -27,7 +27,8 @@ bool Roster::on_exited(RankId rank, std::int32_t exit_code, bool was_killed, Sta
 }
 
 bool Roster::has_reached(Stage stage) const {
-  const State needed = stage <= Stage::kWatch      ? State::kJoined
+  if (stage == Stage::kStart) return true;  // ranks may read their input for hours before MPI_Init
+  const State needed = stage == Stage::kWatch      ? State::kJoined
                        : stage == Stage::kFinalize ? State::kFinalizing
                                                    : State::kExited;
   return stage != Stage::kOver && at_least_[static_cast<std::size_t>(needed)] == states_.size();

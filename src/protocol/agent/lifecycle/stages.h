@@ -15,8 +15,8 @@
 namespace sluice {
 
 enum class Stage : std::int32_t {
-  kStart,     // all links are up, and every rank has called MPI_Init, or none ever will
-  kWatch,     // every machine knows that, and so holds its links to the silence limit
+  kStart,     // all links are up, so from here on they are held to the silence limit
+  kWatch,     // every machine knows that, and every rank has called MPI_Init, or none ever will
   kFinalize,  // every rank has called MPI_Finalize
   kExit,      // every rank has exited
   kOver,
