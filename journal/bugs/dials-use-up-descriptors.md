@@ -6,6 +6,11 @@ One is cut off for 9.5 s, and the job ends with "was silent".
 **Cause.** Each link keeps up to six unanswered dials, and nothing bounds their sum. When the cut ends, the agent can neither
 make a fresh dial nor take a peer's call.
 
-**Still open.** Dials need a budget of descriptors for each machine. No fix has been tried.
+**Fix.** Once unfinished handshakes have a quarter of the descriptors, a link's new dial replaces its unanswered ones, and it
+makes no trial dials. Each link can still have one.
 
-**Test.** `LongOutageWithFewDescriptors` in `tests/fault/test_verdict.py`, which `make test-open-bugs` runs.
+**Test.** `LongOutageWithFewDescriptors` in `tests/fault/test_verdict.py`, which `make test-open-bugs` runs, and
+`LinkDialer.LeavesDescriptorsForCalls` among the unit tests.
+
+**Cost.** An agent that is so short of descriptors gives up a dial after 250 ms, or after two known round trips, and needs a longer
+gap between two cuts.

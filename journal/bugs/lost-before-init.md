@@ -5,7 +5,9 @@ others wait until `--join-timeout`, which was 58 s with four machines and is ove
 
 **Cause.** The links forgive all silence while the job starts, and that ends only once every rank has called `MPI_Init`.
 
-**Still open.** That patience should end for a link once it has been up, without harm to [a cold
-network](../../docs/links.md#while-a-job-starts). No fix has been tried.
+**Fix.** The first stage now waits only for the links, and the second for the ranks. So the patience ends once every link
+of the job is up. Until then [it remains](lost-before-links-are-up.md).
 
 **Test.** `test_a_machine_loses_power_before_mpi_init` in `tests/fault/test_verdict.py`.
+
+**Cost.** A cut of over 10.9 s before `MPI_Init` now ends the job, as it does later. It used to be forgiven until `--join-timeout`.

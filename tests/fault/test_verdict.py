@@ -1,4 +1,4 @@
-"""Open bugs in the links' verdict (P6): healthy jobs that are ended, and failures that are told late.
+"""The links' verdict (P6), which has open bugs: healthy jobs that are ended, and failures that are told late.
 
 The classes whose names begin with Long take minutes, or many processes. Only `make test-open-bugs`
 runs them. Each test sets everything up itself, so that no trouble with that can fail `make test`.
@@ -77,11 +77,18 @@ class ShortFaults(TrafficTest):
 
 
 class ToldLate(TrafficTest):
-    @open_bug("lost-before-init")
     def test_a_machine_loses_power_before_mpi_init(self):
+        self.lose_a_machine_at_the_start(Network(4))
+
+    @open_bug("lost-before-links-are-up")
+    def test_a_machine_loses_power_before_all_links_are_up(self):
         network = Network(4)
+        network.cut([1], FOR_GOOD_S, others=[2])
+        self.lose_a_machine_at_the_start(network)
+
+    def lose_a_machine_at_the_start(self, network):
         job = self.start(network, "late", ready="started")
-        time.sleep(3)  # for every link to come up
+        time.sleep(3)  # for every link that can to come up
         network.cut([2], FOR_GOOD_S)
         strike(job.machine_pids(2), SIGKILL)
         job.flag("go")
@@ -217,7 +224,6 @@ class LongCongestion(TrafficTest):
 
 
 class LongOutageWithFewDescriptors(TrafficTest):
-    @open_bug("dials-use-up-descriptors")
     def test_a_short_cut_without_datagrams(self):
         network = Network(32)
         network.spare_the_neighbour_table()

@@ -34,6 +34,8 @@ class ConnectionTable {
   Connection* find(ConnectionId id);
   Connection* oldest_in_lobby() const { return lobby_.front(); }
   bool lobby_is_full() const { return lobby_.size() >= lobby_size_for(wire_.descriptor_limit()); }
+  // The handshakes with peers have had their share of the descriptors.
+  bool is_crowded() const { return with_peers_.size() >= wire_.descriptor_limit() / 4; }
   Connection* next_to_expire() const;
 
  private:

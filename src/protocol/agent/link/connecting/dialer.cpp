@@ -30,7 +30,7 @@ Connection& Dialer::dial(Duration handshake, Time now) {
 }
 
 Connection* Dialer::dial_in_between(Time now) {
-  if (!is_unanswered() || now >= not_before_) return nullptr;
+  if (!is_unanswered() || now >= not_before_ || connections_.is_crowded()) return nullptr;
   Connection& trial = begin_attempt(now);
   trial_ = trial.id;
   return &trial;
@@ -38,6 +38,12 @@ Connection* Dialer::dial_in_between(Time now) {
 
 Connection& Dialer::begin_attempt(Time now) {
   if (is_unanswered() && attempts_.back()->id == trial_) give_up(*attempts_.back());
+  // When a machine is cut off all its links dial, and it must be able to take calls afterwards.
+  if (connections_.is_crowded()) {
+    for (Connection* older : std::vector(attempts_)) {
+      if (older->stage == Connection::Stage::kDialing) give_up(*older);
+    }
+  }
   if (attempts_.size() == kMaxAttempts) {
     // The oldest stays, so that even a very slow peer finishes one.
     SLUICE_MARK("link: dial given up for a fresh one");

@@ -38,6 +38,9 @@ class Star {
     }
     void close(ConnectionId) override { ++closes; }
     void fill_random(Bytes out) override { std::ranges::fill(out, std::byte(self)); }
+    std::size_t descriptor_limit() const override {
+      return star.descriptor_limit.value_or(Wire::descriptor_limit());
+    }
 
     Star& star;
     NodeId self;
@@ -72,6 +75,7 @@ class Star {
   }
 
   Time now = Time{} + 1h;
+  std::optional<std::size_t> descriptor_limit;
   bool is_cut = false;
   bool passes_datagrams = false;  // even while it is cut off
   std::deque<Host> hosts;
@@ -105,6 +109,22 @@ TEST(LinkDialer, APartitionCausesNoStorm) {
     EXPECT_GE(tries, 10 * std::min<std::size_t>(50 * links, 200));
     EXPECT_TRUE(hub.records.losses.empty());
   }
+}
+
+TEST(LinkDialer, LeavesDescriptorsForCalls) {
+  constexpr std::size_t kLinks = 64;
+  Star star(kLinks);
+  Star::Host& hub = star.hosts[0];
+  star.run(1s);
+  star.descriptor_limit = 4 * kLinks;
+  star.is_cut = true;
+  for (int tenths = 0; tenths < 95; ++tenths) {
+    star.run(100ms);
+    ASSERT_LE(hub.dials - hub.closes, 3 * kLinks);
+  }
+  star.is_cut = false;
+  star.run(5s);
+  EXPECT_TRUE(hub.records.losses.empty());
 }
 
 TEST(LinkDialer, LinksWithoutAConnectionCauseNoStormEither) {
