@@ -15,3 +15,6 @@ too. Letting the agent keep the lock alive would not have covered the death of t
 An atomic write of 64 bytes took 8.3 µs and not 4.3, and a read 6.6 and not 3.9, which includes the check for [a
 waiter](atomic-write-starves.md). The figures are rough: medians of five runs of 4 ranks as 2 nodes, on ext4 on a busy
 virtual host. A read also fetches up to 16 bytes for each rank, and on NFS each use of the notes takes a lock.
+
+**Review.** The reproduction passes. That is 25 jobs with a killed writer. The notes brought a new fault: on a full disk, an
+atomic write into preallocated space failed, since its note found no room.

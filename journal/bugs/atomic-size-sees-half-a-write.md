@@ -11,3 +11,6 @@ counts as a write of it.
 
 **Cost.** In atomic mode those calls wait for every write that is under way. On NFS, `MPI_File_set_size` takes a lock in
 either mode.
+
+**Review.** The reproduction passes. Beside 24 ranks that competed for 8 ranges, `MPI_File_get_size` never got its new lock,
+which is a gap in [the fix for starving](atomic-write-starves.md).

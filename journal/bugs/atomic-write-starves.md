@@ -15,3 +15,6 @@ itself.
 With 4 ranks, `MPI_File_write_shared` of 64 bytes took 17 µs and not 4.6, and an atomic write to one place 14 µs and not 2.8.
 The figures are rough: medians of five runs of 4 ranks as 2 nodes, on ext4 on a busy virtual host. The order is not strictly
 that of arrival, and reads that each last well over 2 s could still overlap for long.
+
+**Review.** The reproduction passes. A waiter whose range covers several that others compete for still starved, since its
+whole shadow was never free at once.

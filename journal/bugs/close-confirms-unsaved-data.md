@@ -15,3 +15,6 @@ on all. `DiskFile` remembers a failed sync, and fails every later one.
 writing and closing 256 MiB took 140 ms and not 71. With 4 KiB from each rank it took 3.1 ms and not 0.45. The figures are
 rough: medians of five runs of 4 ranks as 2 nodes, on ext4 on a busy virtual host. That disk is fast, and on a slower one the
 close takes the unsaved bytes divided by its speed.
+
+**Review.** The reproduction passes. Beyond that the reviewer only read the close's paths, also those after a failed sync or
+job, and found no fault.

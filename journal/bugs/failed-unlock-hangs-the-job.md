@@ -11,3 +11,5 @@ works, since NFS writes its data back at an unlock.
 **Test.** `files.locks.a_failed_unlock_is_tried_again` and `a_lock_that_cannot_be_freed_is_an_error_and_stops_nobody_else`.
 
 **Cost.** None while unlocks work.
+
+**Review.** The reproduction passes. Beyond that the reviewer only read the code, and found no fault.

@@ -12,3 +12,8 @@ counts on it.
 `a_failed_write_undoes_no_later_move` guards the exception.
 
 **Cost.** None for calls that succeed.
+
+**Review.** The reproduction passes. In 12 jobs of 5 ranks, two threads on each appended records while a third made ordered
+writes, seeks and syncs, and writes failed at random. None of a million confirmed records was lost, and no split was reported.
+On a real full disk two variants still left a hole: two pending writes that both failed, and a shared write of rank 512 whose
+hidden file could not grow.

@@ -14,3 +14,6 @@ name is another file's.
 `the_close_deletes_no_other_file`.
 
 **Cost.** The hint no longer spares the file server the other ranks' opens.
+
+**Review.** The reproduction passes. Beyond that the reviewer only read the code, and found no use of the name after the open
+but for the hidden files and the deletion.

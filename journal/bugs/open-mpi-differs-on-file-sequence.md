@@ -20,3 +20,7 @@ were followed step by step.
 **Test.** `files.random.*`, as before.
 
 **Cost.** None.
+
+**Review.** The reviewer built the test with Open MPI again. Seed 158 differs on one rank, and the struct above has extent 20
+there and 16 in MPICH and Sluice. Seed 111 differed in three of three runs, each at another byte, in an atomic read that races
+with a write. Sluice agrees with the model on the 1,200 sequences. The 38 sequences on 3 ranks were not played again.

@@ -17,3 +17,6 @@ disks.
 **Cost.** Each rank opens each folder of the path, which on a network file system is a request to the server, and the open
 has one more broadcast. Opening and closing a file for reading took 0.32 ms and not 0.18. The figures are rough: medians of
 five runs of 4 ranks as 2 nodes, on ext4 on a busy virtual host.
+
+**Review.** The reproduction passes. Two variants still gave the ranks different files, with success: files with one inode
+number on two local file systems, and a file that was replaced while the ranks opened it for reading. Real NFS was not tried.

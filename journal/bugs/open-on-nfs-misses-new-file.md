@@ -10,3 +10,5 @@ rank had looked for the file shortly before.
 **Test.** `files.names.a_name_that_was_missing_is_looked_up_again`.
 
 **Cost.** None beyond that entry's.
+
+**Review.** The reproduction passes. Beyond that the reviewer only read the code. Real NFS was not tried.

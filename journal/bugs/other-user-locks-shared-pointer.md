@@ -11,3 +11,5 @@ one first.
 **Test.** `files.pointers.no_other_user_can_open_a_hidden_file`.
 
 **Cost.** None.
+
+**Review.** The reproduction passes. Beyond that the reviewer only read the code, and found no fault.

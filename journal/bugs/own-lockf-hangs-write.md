@@ -13,3 +13,5 @@ waited for as in MPICH.
 `the_programs_read_lock_fails_an_atomic_write`.
 
 **Cost.** One more `fcntl` each time that a lock is refused.
+
+**Review.** The reproduction passes. Beyond that the reviewer only read the code, and found no fault.

@@ -10,3 +10,5 @@ file descriptor".
 **Test.** `files.saving.preallocation_needs_no_right_to_read`.
 
 **Cost.** None beyond that entry's.
+
+**Review.** The reproduction passes. See also the review of [the other entry](preallocate-on-nfs-zeroes-data.md).

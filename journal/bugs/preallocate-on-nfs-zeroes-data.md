@@ -14,3 +14,5 @@ the reproduction use real NFS.
 
 **Cost.** Without `fallocate`, the call needs locks and writes every new byte, and holes before the file's end stay
 unallocated.
+
+**Review.** The reproduction passes. On a file system with neither `fallocate` nor locks, the call had worked and now failed.

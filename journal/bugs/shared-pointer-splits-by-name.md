@@ -12,3 +12,5 @@ error](shared-pointer-splits-unnoticed.md).
 **Test.** `files.pointers.links_lead_to_one_shared_pointer`.
 
 **Cost.** A broadcast of 4 KiB and a `stat` at each open.
+
+**Review.** The reproduction passes. Beyond that the reviewer only read the code, and found no fault.

@@ -15,3 +15,7 @@ tried.
 **Test.** `files.pointers.a_removed_count_is_noticed` and `a_lost_update_of_the_count_is_noticed`.
 
 **Cost.** A second short write for each `_shared` call, and one more allreduce at the close.
+
+**Review.** The reproduction passes. The reviewer looked for false alarms. In 12 jobs of 5 ranks, two threads on each appended
+records while a third made ordered writes, seeks and syncs, and writes failed at random. None of a million confirmed records
+was lost, and no split was reported.

@@ -11,3 +11,6 @@ synced words of the other were lost.
 
 **Cost.** Programs that gave the hint lose its gain, which [was measured](../files-of-our-own.md#speed) as 2 times for
 collective writes with gaps, and 5 to 35 times for independent writes of short pieces.
+
+**Review.** The reproduction passes. The reviewer read the independent write, which touches no gap any more, and tried nothing
+else.

@@ -13,3 +13,6 @@ half.
 
 **Cost.** One allreduce, and a wait for the slowest rank. A program that calls the sync on only some ranks after a two-phase
 write, which the standard forbids and MPICH allows, now hangs.
+
+**Review.** The reproduction passes. The reviewer read whether the ranks can disagree on the need to wait, also after a
+refused or nonblocking call, and found that they cannot.
