@@ -9,5 +9,5 @@ grace. With `--library system` any code but 0 did that.
 
 **Test.** `test_no_code_returned_after_finalize_ends_a_rank_that_is_still_saving` in `tests/launch/test_ending.py`.
 
-**Cost.** A program that crashes after `MPI_Finalize` below a wrapper no longer ends the other ranks; the job still
-exits with the wrapper's code. With `--library system`, the machines' last message now carries the exit code.
+**Cost.** Before Linux 6.15, a program that crashes after `MPI_Finalize` below a wrapper
+[no longer ends the other ranks](wrapped-crash-after-finalize-unnamed.md); the job still exits with the wrapper's code. With `--library system`, the machines' last message now carries the exit code.

@@ -12,8 +12,8 @@ has a wrapper, the agent keeps its connection, and aborts through it unless a ta
 **Test.** `Ending` in `tests/launch/hosted.py`, under all four launchers.
 
 **Cost.** A failed job with wrappers may last until its grace is over. Before Linux 6.15 that can be so even if the wrappers pass the
-code on, since the agent cannot read it. Under `srun` one wrapper on each machine is stopped meanwhile, and may be killed before its
-later commands have run. Under PMIx one `sluice-pmix` stays on each such machine.
+code on, since the agent cannot read it. Under `srun` one wrapper on each machine is [kept from exiting with 0](srun-wrapper-never-finishes.md)
+meanwhile. Commands of a wrapper that outlast the grace are killed. Under PMIx one `sluice-pmix` stays on each such machine.
 
 **What failed on the way.** Ranks without a wrapper that all leave by `_exit(0)` still hide a failure: see
 [all-ranks-vanish-with-0](all-ranks-vanish-with-0.md).

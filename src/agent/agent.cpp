@@ -227,8 +227,10 @@ std::vector<std::string> Agent::environment(RankId rank) const {
 }
 
 void Agent::on_rank_exited(RankId rank, int wait_status) {
-  if (const auto crash = parts_->crashes.crash_below(rank)) {
-    return parts_->on_rank_gone(rank, crash->exit_code, crash->how);
+  const auto crash = parts_->crashes.crash_below(rank);
+  // After MPI_Finalize a wrapper may forgive a crash.
+  if (crash && (!has_finalized() || crash->exit_code == os::exit_code_of(wait_status))) {
+    return parts_->on_rank_gone(rank, crash->exit_code, crash->how, true);
   }
   parts_->on_rank_gone(rank, os::exit_code_of(wait_status), os::describe_exit(wait_status),
                        WIFSIGNALED(wait_status));

@@ -56,8 +56,9 @@ void CrashWatch::meet(Program& program, pid_t pid) {
 
 std::optional<CrashWatch::Crash> CrashWatch::find_crash(Time now) {
   if (now < next_look_) return std::nullopt;
+  const std::int32_t watched = segment_.agent().finalized.load() ? 0 : segment_.rank_count();
   std::optional<Crash> crash;
-  for (std::int32_t index = 0; index < segment_.rank_count() && !crash; ++index) {
+  for (std::int32_t index = 0; index < watched && !crash; ++index) {
     if (segment_.board(index).heartbeat.load() < now - 2 * kHeartbeatInterval)
       crash = look_at(index);
   }
@@ -67,7 +68,7 @@ std::optional<CrashWatch::Crash> CrashWatch::find_crash(Time now) {
 
 std::optional<CrashWatch::Crash> CrashWatch::look_at(std::int32_t index) const {
   const Program& program = programs_[index];
-  if (program.pid == 0 || segment_.agent().finalized.load()) return std::nullopt;
+  if (program.pid == 0) return std::nullopt;
   const Life life = os::state_of(program.pid).life;
   if (life == Life::kAlive) return std::nullopt;
 

@@ -27,3 +27,5 @@ if(NOT SLUICE_SANITIZE)
   target_link_options(mpichfort PRIVATE LINKER:--no-undefined)
 endif()
 add_dependencies(sluice mpichfort)
+# Its name everywhere but in Debian.
+file(CREATE_LINK libmpichfort.so.12 ${CMAKE_LIBRARY_OUTPUT_DIRECTORY}/libmpifort.so.12 SYMBOLIC)

@@ -61,6 +61,12 @@ ProcessState state_of(pid_t process) {
   return state;
 }
 
+std::string name_of(pid_t process) {
+  std::string name;
+  std::getline(std::ifstream(fmt::format("/proc/{}/comm", process)), name);
+  return name;
+}
+
 FileDescriptor open_process(pid_t process) {
   return FileDescriptor(static_cast<int>(syscall(SYS_pidfd_open, process, 0)));
 }

@@ -5,6 +5,7 @@
 #include <sys/types.h>
 
 #include <optional>
+#include <string>
 
 #include "os/file_descriptor.h"
 
@@ -25,6 +26,9 @@ ProcessState state_of(pid_t process);
 inline bool is_dumping_core(pid_t process) {
   return state_of(process).life == ProcessState::Life::kDumpingCore;
 }
+
+// Even another user can read it. Empty if there is no such process.
+std::string name_of(pid_t process);
 
 // A pidfd, which stands for this process even after its id has been given to another. None before
 // Linux 5.3.

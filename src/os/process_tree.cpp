@@ -23,7 +23,7 @@ bool has_line(pid_t process, const char* name, std::string_view wanted) {
 }
 
 bool only_waits_for_a_child(pid_t process) {
-  return has_line(process, "wchan", "do_wait") && has_line(process, "status", "Threads:\t1");
+  return has_line(process, "wchan", "do_wait") && has_one_thread(process);
 }
 
 // `is_needed` says that the rank cannot go on unless this wrapper does.
@@ -54,6 +54,8 @@ std::vector<pid_t> children_of(pid_t process) {
   }
   return children;
 }
+
+bool has_one_thread(pid_t process) { return has_line(process, "status", "Threads:\t1"); }
 
 bool is_mpi_program(pid_t process) {
   std::ifstream maps = file_of(process, "maps");

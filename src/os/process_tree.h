@@ -11,6 +11,7 @@
 namespace sluice::os {
 
 std::vector<pid_t> children_of(pid_t process);
+bool has_one_thread(pid_t process);
 
 // Whether it has loaded an MPI library. This waits for the process's memory lock.
 bool is_mpi_program(pid_t process);

@@ -4,7 +4,6 @@
 
 #include <algorithm>
 #include <csignal>
-#include <fstream>
 #include <iterator>
 #include <optional>
 #include <vector>
@@ -13,8 +12,9 @@
 #include "os/host_name.h"
 #include "os/local_socket.h"
 #include "os/process_environment.h"
+#include "os/process_state.h"
 #include "os/process_tree.h"
-#include "pmi/mapping.h"
+#include "pmi/client.h"
 
 namespace sluice::pmi {
 namespace {
@@ -29,11 +29,7 @@ constexpr Duration kLongestInterval = 4s;
 
 // Some launchers leave a child that has ended uncollected for long.
 bool is_alive(pid_t process) {
-  std::ifstream status(fmt::format("/proc/{}/status", process));
-  for (std::string line; std::getline(status, line);) {
-    if (line.starts_with("State:")) return !line.starts_with("State:\tZ");
-  }
-  return false;
+  return os::state_of(process).life != os::ProcessState::Life::kEnded;
 }
 
 [[noreturn]] void blame(const std::string& what_happened) {
@@ -47,12 +43,14 @@ SilenceLimit silence_limit() {
   return SilenceLimit::parse(text ? text : "").value_or(SilenceLimit{});
 }
 
-// Open MPI's mpirun may still be starting tasks, and minds their ends itself.
+// Under PMIx we may have taken a wrapper for the launcher, and its children are not the tasks. Open
+// MPI's mpirun may still be starting tasks, and minds their ends itself.
 void StartWatch::expect_all_tasks() {
+  const std::string launcher = os::name_of(launcher_);
   const char* const slurms_ranks = std::getenv("SLURM_GTIDS");  // such as "0,2,4"
-  if (is_srun() && slurms_ranks) {
+  if (launcher == "slurmstepd" && slurms_ranks) {
     expected_tasks_ = 1 + std::ranges::count(std::string_view(slurms_ranks), ',');
-  } else if (!number_in("OMPI_COMM_WORLD_RANK")) {
+  } else if (launcher == "hydra_pmi_proxy") {
     expected_tasks_ = number_in("MPI_LOCALNRANKS").value_or(0);
   }
 }

@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 
 #include "os/agent_bell.h"
+#include "os/ancestors.h"
 #include "os/clock.h"
 #include "os/resource_limits.h"
 #include "pmi/application_number.h"
@@ -72,6 +73,7 @@ Attachment::Attachment(Admission admission)
     throw std::runtime_error(
         "each rank can run one MPI program only; use one `sluice run` for each");
   }
+  os::mark_as_rank();
   // The library's threads, which start next, depend on all three.
   if (has_agent()) os::clock_lead = lead_over_agents_clock(*this);
   os::keep_threads_from_reserving_heaps();

@@ -9,6 +9,7 @@
 
 #include "os/ancestors.h"
 #include "os/process_environment.h"
+#include "os/process_state.h"
 
 namespace sluice {
 namespace {
@@ -16,23 +17,17 @@ namespace {
 // An mpiexec may itself run in a step of Slurm's, so that comes last.
 constexpr std::array kSizeVariables{"PMI_SIZE", "OMPI_COMM_WORLD_SIZE", "SLURM_STEP_NUM_TASKS"};
 
-// Even another user can read a process's name.
 constexpr std::array kParentsOfRanks{
     "sluice",          "sluice-agent",    "mpiexec",        "mpirun",  "mpiexec.sluice",
     "mpirun.sluice",   "hydra_pmi_proxy", "mpirun.openmpi", "orterun", "orted",
     "mpiexec.openmpi", "prterun",         "prted"};
 
-std::string first_of(pid_t process, const char* file, char end) {
-  std::string text;
-  std::getline(std::ifstream(fmt::format("/proc/{}/{}", process, file)), text, end);
-  return text;
-}
-
 bool is_launcher(pid_t process) {
-  const std::string name = first_of(process, "comm", '\n');
+  const std::string name = os::name_of(process);
   if (name != "slurmstepd") return std::ranges::count(kParentsOfRanks, name) > 0;
   // Its title is "slurmstepd: [12.0]" for srun's tasks, and "[12.batch]" for a script.
-  const std::string title = first_of(process, "cmdline", ']');
+  std::string title;
+  std::getline(std::ifstream(fmt::format("/proc/{}/cmdline", process)), title, ']');
   return !title.empty() && std::isdigit(static_cast<unsigned char>(title.back())) != 0;
 }
 
@@ -48,7 +43,7 @@ bool may_be_one_of_several_ranks() {
   bool has_peers = false;
   for (const pid_t ancestor : os::ancestors_of(getpid())) {
     if (is_launcher(ancestor)) return true;
-    if (os::has_mapped_shared_memory(ancestor)) return false;  // the rank has started a tool
+    if (os::is_marked_as_rank(ancestor)) return false;  // the rank has started a tool
     const std::optional<std::string> size = job_size_for(ancestor);
     if (!has_peers && size == "1") return false;
     has_peers |= size.has_value();

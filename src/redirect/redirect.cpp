@@ -1,4 +1,4 @@
-// A library for LD_AUDIT, which has the loader take Sluice's library wherever MPICH's is asked for.
+// A library for LD_AUDIT, which has the loader take Sluice's libraries in place of MPICH's.
 //
 // LD_LIBRARY_PATH alone loses against a program's RPATH. LD_PRELOAD would not, but it puts all of
 // Sluice into every command of a job script, and ahead of a profiler that the program is linked to.
@@ -12,12 +12,24 @@
 
 namespace {
 
-char own_library[PATH_MAX];  // in the folder of this one
+struct Library {
+  const char* name;  // Debian's, which is also ours
+  const char* usual_name;
+  char own_path[PATH_MAX];  // in the folder of this one
+};
 
-bool is_mpich(const char* name) {
-  const char* const slash = std::strrchr(name, '/');
-  const char* const file = slash ? slash + 1 : name;
-  return std::strcmp(file, "libmpich.so.12") == 0 || std::strcmp(file, "libmpi.so.12") == 0;
+Library libraries[] = {{"libmpich.so.12", "libmpi.so.12", {}},
+                       {"libmpichfort.so.12", "libmpifort.so.12", {}}};
+
+const char* replacement_for(const char* path) {
+  const char* const slash = std::strrchr(path, '/');
+  const char* const file = slash ? slash + 1 : path;
+  for (const Library& library : libraries) {
+    if (std::strcmp(file, library.name) == 0 || std::strcmp(file, library.usual_name) == 0) {
+      return library.own_path;
+    }
+  }
+  return path;
 }
 
 }  // namespace
@@ -26,17 +38,18 @@ extern "C" {
 
 [[gnu::visibility("default")]] unsigned int la_version(unsigned int /*loaders*/) {
   Dl_info self{};
-  const char* const slash =
-      dladdr(own_library, &self) ? std::strrchr(self.dli_fname, '/') : nullptr;
+  const char* const slash = dladdr(libraries, &self) ? std::strrchr(self.dli_fname, '/') : nullptr;
   const int folder = slash ? static_cast<int>(slash + 1 - self.dli_fname) : 0;
-  std::snprintf(own_library, sizeof own_library, "%.*slibmpich.so.12", folder,
-                slash ? self.dli_fname : "");
+  for (Library& library : libraries) {
+    std::snprintf(library.own_path, sizeof library.own_path, "%.*s%s", folder,
+                  slash ? self.dli_fname : "", library.name);
+  }
   return 1;  // the first version of the interface has all that we use
 }
 
 [[gnu::visibility("default")]] char* la_objsearch(const char* name, uintptr_t* /*cookie*/,
                                                   unsigned int flag) {
-  return flag == LA_SER_ORIG && is_mpich(name) ? own_library : const_cast<char*>(name);
+  return const_cast<char*>(flag == LA_SER_ORIG ? replacement_for(name) : name);
 }
 
 }  // extern "C"

@@ -337,6 +337,20 @@ class Arriving(Hosted):
             run.process.wait(180)
             self.assert_sums([run], 2)
 
+    def test_no_living_task_is_taken_for_ended(self):
+        """A new title overwrites the environment that /proc shows, which hides a PMIx launcher."""
+        runs = [self.start_with("export SLEEP_BEFORE_INIT=14", form, "aa") for form in (
+            "exec PROGRAM in-a-thread sum",
+            "exec perl -e '$0 = q(job); exit(system(q(PROGRAM), q(sum)) >> 8)'")]
+        for run in runs:
+            self.assert_sums([run], 2)
+
+    def test_a_program_that_has_become_another_may_return_any_code(self):
+        run = self.start_with(":", "exec PROGRAM exec PROGRAM return 5", "a")
+        self.assertEqual(run.code, 5)
+        wait_until(lambda: not self.processes(), "the sentinels to end")
+        self.assertNotIn("sluice:", run.err)
+
     def test_a_stopped_rank_ends_the_job(self):
         runs = [self.start_with("export STOP_BEFORE_INIT=1", form) for form in self.FORMS]
         self.assert_all_end_in_time(runs, "rank 1 has been stopped")
@@ -370,6 +384,16 @@ class Ending(Hosted):
                               ("ab", "PROGRAM quit > /dev/null 2>&1; true")):
             with self.subTest(hosts=hosts, script=script):
                 self.assert_fails(self.wrapped(hosts, script))
+
+    def test_a_wrapper_runs_its_last_commands_after_a_failure(self):
+        for name, last in (("honest", "exit $code"), ("silent", "true")):
+            with self.subTest(name):
+                run = self.wrapped("a", f"PROGRAM abort 7; code=$?; sleep 0.2; touch {name}; {last}",
+                                   SLUICE_GRACE="8")
+                self.assert_fails(run)
+                self.assertTrue((self.directory / name).exists())
+                if name == "honest":
+                    self.assertEqual(run.code, 7)
 
     def test_a_wrapped_job_can_succeed(self):
         self.assert_sums([self.wrapped("abab", "PROGRAM sum | sort")], 4)

@@ -2,6 +2,7 @@
 #include <linux/tcp.h>
 #include <mpi.h>
 #include <netinet/in.h>
+#include <pthread.h>
 #include <signal.h>
 #include <stdio.h>
 #include <stdlib.h>
@@ -222,7 +223,17 @@ static int finalize_when_told(void) {
   return error != MPI_SUCCESS;
 }
 
+int main(int argc, char** argv);
+
+static void* carry_on(void* argv) { exit(main(2, argv)); }
+
 int main(int argc, char** argv) {
+  if (strcmp(argv[1], "exec") == 0) execv(argv[2], argv + 2);
+  if (strcmp(argv[1], "in-a-thread") == 0) {
+    pthread_t thread;
+    pthread_create(&thread, NULL, carry_on, argv + 1);
+    pthread_exit(NULL);
+  }
   if (strcmp(argv[1], "early") == 0) MPI_Comm_rank(MPI_COMM_WORLD, &rank);
   if (getenv("STOP_BEFORE_INIT")) raise(SIGSTOP);
   if (getenv("DIE_BEFORE_INIT")) raise(SIGKILL);
@@ -268,5 +279,6 @@ int main(int argc, char** argv) {
 
   MPI_Barrier(MPI_COMM_WORLD);
   MPI_Finalize();
+  if (strcmp(mode, "system-at-the-end") == 0) return system(argv[2]) != 0;
   return strcmp(mode, "return") == 0 && is_last ? atoi(argv[2]) : 0;
 }

@@ -8,6 +8,7 @@ import unittest
 
 from harness import HERE, LaunchTest, endless_input, subject, wait_until, with_nothing_inherited
 from job_test import BUILD, HYDRA, SANITIZED, SLUICE, SOURCE, scratch_folder
+from open_bug import open_bug
 
 
 class OtherMpi(LaunchTest):
@@ -15,11 +16,11 @@ class OtherMpi(LaunchTest):
     def setUpClass(cls):
         cls.built = scratch_folder(cls.addClassCleanup)
         library = subprocess.check_output(["cc", "-print-file-name=libmpich.a"], text=True).strip()
-        folder = library.rpartition("/")[0]
+        cls.rpath = "-Wl,--disable-new-dtags,-rpath," + library.rpartition("/")[0]
         for name, command in {
                 "open_mpi": ["mpicc.openmpi"],
                 "open_mpi.so": ["mpicc.openmpi", "-shared", "-fPIC"],
-                "rpath": ["mpicc.mpich", f"-Wl,--disable-new-dtags,-rpath,{folder}"],
+                "rpath": ["mpicc.mpich", cls.rpath],
                 "static": ["mpicc.mpich", library, "-lm", "-l:libhwloc.so.15", "-l:libucp.so.0",
                            "-l:libucs.so.0", "-Wl,--as-needed"]}.items():
             subprocess.run([command[0], HERE / "subject.c", "-o", cls.built / name, *command[1:]],
@@ -30,6 +31,12 @@ class OtherMpi(LaunchTest):
             for run in runs:
                 self.assert_fatal(run, words, "bin/mpicc")
                 self.assertEqual(run.lines("rank "), [], "it got past MPI_Init")
+
+    def start_by_the_recipe(self, *command):
+        recipe = re.search("(?m)^export .*", (SOURCE / "docs/other-launchers.md").read_text())[0]
+        script = f'PATH={SLUICE.parent}:$PATH; {recipe}; SLUICE_REPORT=report.json exec "$@"'
+        return self.start_command("sh", "-c", script, "sh", *HYDRA, "-hosts", "a,b", "-n", 2,
+                                  *command, stdin=endless_input())
 
     def test_open_mpi(self):
         self.assert_refused_everywhere("Open MPI", self.built / "open_mpi", "sum")
@@ -71,12 +78,29 @@ class OtherMpi(LaunchTest):
 
     @unittest.skipIf(SANITIZED, "the program has no sanitizer")
     def test_the_recipe_for_other_launchers_overrides_an_rpath(self):
-        recipe = re.search("(?m)^export .*", (SOURCE / "docs/other-launchers.md").read_text())[0]
-        script = f'PATH={SLUICE.parent}:$PATH; {recipe}; SLUICE_REPORT=report.json exec "$@"'
-        run = self.start_command("sh", "-c", script, "sh", *HYDRA, "-hosts", "a,b", "-n", 2,
-                                 self.built / "rpath", "sum", stdin=endless_input())
-        self.assert_sums([run], 2)
+        self.assert_sums([self.start_by_the_recipe(self.built / "rpath", "sum")], 2)
         self.assertTrue((self.directory / "report.json").exists(), "it did not run on Sluice")
+
+    @unittest.skipIf(SANITIZED, "the program has no sanitizer")
+    def test_the_recipe_replaces_the_fortran_library_under_either_name(self):
+        debians, others = self.directory / "debians", self.directory / "others"
+        subprocess.run(["mpifort.mpich", HERE / "row.f90", "-o", debians, self.rpath], check=True)
+        others.write_bytes(debians.read_bytes().replace(b"libmpichfort.so.12", b"libmpifort.so.12\0\0"))
+        others.chmod(0o755)
+        for program in debians, others:
+            run = self.start_by_the_recipe(program)
+            self.assert_succeeds(run)
+            self.assertEqual(run.lines(), ["2 5 8 11"] * 2)
+        self.assertTrue((BUILD / "lib/libmpifort.so.12").samefile(BUILD / "lib/libmpichfort.so.12"))
+
+    @open_bug("recipe-breaks-large-static-tls")
+    def test_the_recipe_lets_a_library_have_much_thread_local_storage(self):
+        library, program = self.directory / "libroomy.so", self.directory / "roomy"
+        subprocess.run(["cc", "-xc", "-", "-shared", "-fPIC", "-ftls-model=initial-exec", "-o", library],
+                       input=b"__thread char room[8000]; int first(void) { return *room; }", check=True)
+        subprocess.run(["cc", "-xc", "-", "-xnone", library, "-o", program],
+                       input=b"int first(void); int main(void) { return first(); }", check=True)
+        self.assert_succeeds(self.start_by_the_recipe(program))
 
     def test_our_own_library_does_not_run_alone_when_the_descriptors_are_closed_too(self):
         become = ("import os, sys; os.closerange(3, 4096); "
@@ -94,6 +118,19 @@ class OtherMpi(LaunchTest):
         run = self.start("-n", 2, subject(), "system", tool)
         self.assert_succeeds(run)
         self.assertEqual(run.lines(), ["rank 0 of 1: sum 0"] * 2)
+
+    def test_so_does_one_that_it_starts_after_finalize(self):
+        tool = f"env -i LD_LIBRARY_PATH={BUILD}/lib {subject()} sum"
+        run = self.start("-n", 2, subject(), "system-at-the-end", tool)
+        self.assert_succeeds(run)
+        self.assertEqual(run.lines(), ["rank 0 of 1: sum 0"] * 2)
+
+    @open_bug("orphaned-tool-refused")
+    def test_so_does_one_that_it_puts_in_the_background(self):
+        tool = f"sleep 1; env -i LD_LIBRARY_PATH={BUILD}/lib {subject()} sum; touch done"
+        run = self.start("-n", 1, subject(), "system",
+                         f"sh -c '({tool}) &'; until [ -e done ]; do sleep 0.05; done")
+        self.assert_sums([run], 1)
 
     def test_programs_that_start_no_mpi_stay_legal(self):
         for runs in self.each_form(3, "hostname"):

@@ -31,6 +31,12 @@ class EveryStage(WatchedTest):
         self.go()
         self.assert_each(runs, lambda run: self.assert_fatal(run, "rank 1"))
 
+    def test_a_wrapper_may_forgive_a_crash_after_finalize(self):
+        run = self.start_watched("sh", "-c", f"{WATCHED} after-finalize; true")
+        processes.send_signal([self.victim_of(run)], signal.SIGKILL)
+        self.go()
+        self.assertEqual(run.code, 0, run.err)
+
     def test_stopped_for_good(self):
         runs, victims = self.start_all()
         processes.send_signal(victims, signal.SIGSTOP)

@@ -9,6 +9,7 @@
 #include <map>
 
 #include "launch/ending.h"
+#include "launch/hosted/exit_trap.h"
 #include "os/ancestors.h"
 #include "os/clock.h"
 #include "os/local_socket.h"
@@ -63,14 +64,15 @@ void ExitGuard::on_failure(int exit_code) {
 }
 
 // Other launchers listen for as long as we hold the ranks' output. Slurm does only while one of
-// this machine's tasks is left. The wrapper's children, such as a filter, run on.
+// this machine's tasks is left. Even if the wrapper must be stopped, its children, such as a
+// filter, run on.
 void ExitGuard::hold_a_wrapper() {
   for (const Task& task : tasks_) {
     if (task.pid == task.rank || has_ended(task.pid)) continue;
     held_ = task.pid;
     if (!has_ended(task.rank)) break;  // this one cannot be about to exit
   }
-  if (held_ != 0) kill(held_, SIGSTOP);
+  if (held_ != 0 && !trap_successful_exit(held_)) kill(held_, SIGSTOP);
 }
 
 void ExitGuard::see_failure_through() {

@@ -29,6 +29,11 @@ struct Process {
   explicit Process(pid_t id) : pid(id), handle(os::open_process(id)) {}
 
   bool has_ended() const { return os::state_of(pid).life == os::ProcessState::Life::kEnded; }
+  // A process that exits loses it before its descriptors.
+  bool has_an_executable() const {
+    char first = 0;
+    return readlink(fmt::format("/proc/{}/exe", pid).c_str(), &first, 1) == 1;
+  }
   bool ends_within(Duration limit) const {
     const Time deadline = os::now() + limit;
     while (!has_ended() && os::now() < deadline) os::wait_for_input(handle.get(), os::now() + 10ms);
@@ -64,8 +69,9 @@ class Sentinel {
       if (program_.has_ended()) break;  // a child of its own has the socket too
       look_for_stop();
     }
-    // It lives on if it has only closed the socket, or has become another program.
-    if (program_.ends_within(kExitLimit)) judge_end();
+    // It lives on if it has only closed the socket, or has become another program. How that ends
+    // says nothing about the start.
+    if (!program_.has_an_executable() && program_.ends_within(kExitLimit)) judge_end();
   }
 
  private:

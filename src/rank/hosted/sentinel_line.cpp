@@ -31,7 +31,7 @@ bool is_only_preloaded() {
 bool is_tool_of_a_rank(pid_t launcher) {
   std::vector<pid_t> ancestors = os::ancestors_of(getpid());
   ancestors.erase(std::ranges::find(ancestors, launcher), ancestors.end());
-  return std::ranges::any_of(ancestors, os::has_mapped_shared_memory);
+  return std::ranges::any_of(ancestors, os::is_marked_as_rank);
 }
 
 [[gnu::constructor]] void post_sentinel() try {
