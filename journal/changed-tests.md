@@ -412,7 +412,8 @@ The reviewer wrote neither the links nor these changes, and read every change to
 
 | | Change | Verdict |
 |---|---|---|
-| H1 | `test_large_messages_go_from_rank_to_rank`, under every other launcher, demanded that the second round of messages go wholly by TCP. It still does, unless the report counts a connection that was lost with a message on it. Then the rounds go on, for at most 100 s, until all six messages of one round have come by TCP. See [the bug](bugs/hydra-test-fails-on-a-stall.md) | Not yet reviewed. |
+| H1 | `test_large_messages_go_from_rank_to_rank`, under every other launcher, demanded that the second round of messages go wholly by TCP. It still does, unless the report counts a connection that was lost with a message on it. Then the rounds go on, for at most 100 s, until all six messages of one round have come by TCP. See [the bug](bugs/hydra-test-fails-on-a-stall.md) | It was less strict: a connection that was lost for any reason was excused. The reviewer has added that some rank must then have waited for about a second in a round. With that it excuses only what a stall looks like. |
 | IO1 | `test_file_locks.py` no longer takes a lock from byte 2^62 on for the lock that it wants the victim frozen with. A waiter now holds such a lock to claim its turn ([atomic-write-starves](bugs/atomic-write-starves.md)), so the test could have frozen a waiter and not the holder | **As strict.** Only locks that start at 2^62 are left out, and none of those guards data. The victim must still hold the real lock, both at the freeze and after the survivors have ended, and no limit or assertion changed. |
 | SE1 | `without_ticks.cpp` drops the wake-ups of agents at `ioctl`, and no longer at `eventfd_write`, since the agent's bell is now [a timerfd](bugs/descriptor-replaced-between-check-and-use.md). What the tests assert is the same. | Not yet reviewed. |
-| H2 | The rigs for `srun` and Open MPI's `mpirun` give each job a host file of its own, and under `mpirun` a folder of its own, so that a test can start several at once. No assertion changed | Not yet reviewed. |
+| H2 | The rigs for `srun` and Open MPI's `mpirun` give each job a host file of its own, and under `mpirun` a folder of its own, so that a test can start several at once. No assertion changed | As strict. Only the paths of the host file, the login script and `TMPDIR` differ. |
+| H3 | `test_the_recipe_for_other_launchers_overrides_an_rpath` starts its job through a function that two new tests share. Its command and assertions are the same | Not yet reviewed. |

@@ -11,3 +11,5 @@ if all ranks of a job with wrappers that hide their codes are killed at the same
 and its first rank are gone, and `srun` stops listening when its last task has exited.
 
 **Test.** `test_ranks_that_all_vanish_with_0_cannot_hide_a_failure` in `tests/launch/test_hydra_ending.py`, which is expected to fail.
+
+**Review.** Only read. Its test was run with the rest of its suite.

@@ -13,3 +13,7 @@ ancestors, as a container with its own process ids does, cannot be told from a u
 `test_ranks_do_not_run_alone_below_a_wrapper_that_passes_nothing_on` under each other launcher.
 
 **Cost.** A script that removes the launcher's variables on purpose, to run separate one-rank jobs, must now use `sluice run -n 1`.
+
+**Review.** The reviewer reran the original reproduction, which no longer shows the bug, and the test. A one-rank job below a Python wrapper
+with a new environment still runs, under `sluice run`, MPICH's `mpiexec` and `srun`. Two kinds of tool that ran before were refused: [one
+after `MPI_Finalize`](tool-after-finalize-refused.md), and [one in the background](orphaned-tool-refused.md).

@@ -12,3 +12,5 @@
 
 **Cost.** Only without `/proc`: `MPI_Init` waits for ten turns of the agent, and a recovery's reported time is too high by the
 error of the measurement.
+
+**Review.** The reviewer reran the original reproduction, which no longer shows the bug, and the test. Beyond that the change was only read.

@@ -18,3 +18,5 @@ behind 40 rivals under a quota of 0.001 core, for 16 s, and then shows that a re
 
 **Cost.** An agent reads one small file of `/proc` four times a second. An agent that a bug of ours kept in an endless loop
 would be runnable too, so only other machines would notice it.
+
+**Review.** The reviewer reran the original reproduction, which no longer shows the bug, and the test. Beyond that the change was only read.

@@ -10,3 +10,6 @@ its message meanwhile. `--on-deadlock abort` ended the healthy job.
 **Test.** `test_a_thread_whose_message_has_come_is_in_a_signal_handler` in `tests/status/test_deadlock.py`.
 
 **Cost.** One counter, under a mutex that is held anyway.
+
+**Review.** The reviewer reran the original reproduction, which no longer shows the bug, and the test. The other tests of deadlocks pass.
+The counter was read for a path on which it drifts, and none was found.

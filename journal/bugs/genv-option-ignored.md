@@ -11,3 +11,5 @@ the secret, which must not be in a command line.
 **Test.** `test_a_variable_for_the_ranks_also_sets_its_option` in `tests/launch/test_launch_lines.py`.
 
 **Cost.** None.
+
+**Review.** The reviewer reran the original reproduction, which no longer shows the bug, and the test. Beyond that the change was only read.

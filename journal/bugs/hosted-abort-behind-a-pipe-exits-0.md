@@ -17,3 +17,8 @@ meanwhile. Commands of a wrapper that outlast the grace are killed. Under PMIx o
 
 **What failed on the way.** Ranks without a wrapper that all leave by `_exit(0)` still hide a failure: see
 [all-ranks-vanish-with-0](all-ranks-vanish-with-0.md).
+
+**Review.** The reviewer reran the original reproduction, which no longer shows the bug, and the test. Under all four launchers, healthy
+jobs kept their exit codes below pipes, `timeout` and a wrapper that runs on for 13 s, and with `MPI_Finalize` in a Python exit handler. An
+abort behind `2>&1 | sort` failed the job and lost no output. A wrapper's commands after a failure are now killed when the grace is over,
+and under `srun` they [did not run at all](srun-wrapper-never-finishes.md).

@@ -10,3 +10,6 @@ still waits for all to have taken their leave.
 **Test.** `test_rank_stops_in_finalize` and its neighbours in `tests/launch/hosted.py`, under all four launchers.
 
 **Cost.** None.
+
+**Review.** The reviewer reran the original reproduction, which no longer shows the bug, and the test. Ranks that waited in `MPI_Finalize`
+for 25 s, under all four launchers, were not taken for stopped.

@@ -11,3 +11,6 @@ every rank's `MPI_Finalize`.
 `tests/launch/hosted.py`.
 
 **Cost.** All ranks wait for the disk, as the documents had said.
+
+**Review.** The reviewer reran the original reproduction, which no longer shows the bug, and the test. A report into a FIFO that nobody
+opened for 25 s was only delay, for wrapped ranks under all four launchers.

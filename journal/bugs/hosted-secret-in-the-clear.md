@@ -13,3 +13,5 @@ notice that.
 
 **Cost.** The store has other keys, so all machines need the same build. It grows by about 350 bytes for each machine, and machine 0
 makes two more requests for each.
+
+**Review.** The reviewer ran the test, and read how the agents exchange the keys. No attack was tried.

@@ -15,3 +15,6 @@ before. Otherwise it goes on until one whole round has come by TCP, which also s
 **What failed on the way.** Ending the rest once the peer is back was considered, and not built. It would not mend the test, since a
 stall in the second round still sends bytes through the agents, and must. It would also bring back the trials that
 [cost a strict recovery its time](../silent-paths.md#what-is-left) on a path that is really silent.
+
+**Review.** The reviewer reran the original reproduction, which no longer shows the bug, and the test. The new test excused any lost
+connection, and now also demands a round that took about a second.

@@ -13,3 +13,6 @@ provider has started for the program's. The deadlock notice no longer waits for 
 **Test.** `LastThread` in `tests/launch/test_stages.py`. It also has a second thread carry on after the first has gone.
 
 **Cost.** One system call in each rank every 2 s.
+
+**Review.** The reviewer reran the original reproduction, which no longer shows the bug, and the test. A program whose first thread exits
+before another calls `MPI_Init` runs too, except that other launchers' ranks [took it for ended](live-task-counted-as-ended.md).

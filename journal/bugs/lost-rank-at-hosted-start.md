@@ -22,3 +22,9 @@ A `sluice-pmix` that alone is stopped, and a host whose `/proc` hides the launch
 
 **Cost.** One more process for each rank until `MPI_Init` returns. If a task's program has the library and fails without calling `MPI_Init`,
 the whole job ends, as it does under `sluice run`.
+
+**Review.** The reviewer reran the original reproduction, which no longer shows the bug, and the test. Healthy jobs with a rank that was 13
+or 14 s late ran below PID namespaces, `timeout`, `setsid`, `strace`, `gdb` and nested launchers. So did jobs with closed standard streams,
+low limits, `LD_PRELOAD` and a Python process pool. Two false alarms were found: [living tasks counted as
+ended](live-task-counted-as-ended.md), and [a sentinel that outlived an `execv`](sentinel-outlives-exec.md). The stated cost is real: of
+independent tasks that have the library and never call `MPI_Init`, one that exits with 1 now has the others killed.

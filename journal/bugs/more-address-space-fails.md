@@ -14,3 +14,6 @@ process has over eight heaps. So a program that has that many before `MPI_Init` 
 
 **Cost.** Under `ulimit -v`, the program's own later threads share that heap too, and wait for each other if they allocate much.
 This was not measured. Without a limit nothing changes.
+
+**Review.** The reviewer reran the original reproduction, which no longer shows the bug, and the test. A job under `ulimit -v` of 390 MiB
+also ran under each other launcher. The cost to threads that allocate was not measured.

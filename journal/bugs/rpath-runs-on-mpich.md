@@ -14,3 +14,7 @@ Sluice's wherever MPICH's is wanted. A job script that still sets only `LD_LIBRA
 
 **What failed on the way.** `LD_PRELOAD` was dropped before it was built. It would make every wrapper script look like an MPI program
 to those who watch for stopped ranks, and put Sluice ahead of a profiler that the program is linked to.
+
+**Review.** The reviewer reran the original reproduction, which no longer shows the bug, and the test. Programs with OpenMP or
+AddressSanitizer run under the recipe. A Fortran program [kept MPICH's Fortran library](rpath-keeps-mpich-fortran.md), and libraries with
+much thread-local storage [cannot be loaded](recipe-breaks-large-static-tls.md).

@@ -11,3 +11,6 @@ is still there for the losses that nobody can see. After 90 s a line says what t
 
 **Cost.** A loss that nobody sees now wastes 30 minutes, and not one. A rank that needs longer than that still ends the job, unless
 `SLUICE_JOIN_TIMEOUT` is raised.
+
+**Review.** The reviewer reran the original reproduction, which no longer shows the bug, and the test. A slow start was still ended in [two
+other ways](live-task-counted-as-ended.md). The limit of 30 minutes was not waited for.

@@ -13,3 +13,5 @@ turns by the timer, since they have no way to reach each other yet.
 **Test.** `test_a_host_prints_one_line_however_slow_the_launcher_is_to_end_the_job` in `tests/launch/test_hydra_start.py`.
 
 **Cost.** One more process on a host, while a failed start is being ended.
+
+**Review.** The reviewer reran the original reproduction, which no longer shows the bug, and the test. Beyond that the change was only read.

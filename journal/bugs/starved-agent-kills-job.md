@@ -11,3 +11,5 @@ overturn, as [short-faults-add-up](short-faults-add-up.md) describes, would doub
 tried.
 
 **Test.** `test_nor_is_an_agent_by_other_machines` in `tests/launch/test_starved.py`.
+
+**Review.** Only read. Its test was run with the rest of its suite.

@@ -16,3 +16,7 @@ wrappers. `OtherChildrenOfAWrapper` shows which children may stop.
 
 **Cost.** A few reads of `/proc` for each rank, twice a second in those stages. With thousands of ranks on a machine it looks
 less often, and a stop is then found up to 8 s later.
+
+**Review.** The reviewer reran the original reproduction, which no longer shows the bug, and the test. A wrapper that sleeps for 13 s before
+and after the program, `strace`, and 13 s at a breakpoint of `gdb` raised no alarm. `test_killed`
+[failed](wrapped-crash-after-finalize-unnamed.md) once this fix had been merged with another.

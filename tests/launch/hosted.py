@@ -66,6 +66,8 @@ class Running(Hosted):
         self.assertLess(rounds, 100)
         if self.report()["bulk_connections_lost"] == 0:
             self.assertEqual(rounds, 2)
+        else:
+            self.assertTrue(run.lines("stalled "), "a connection was lost without a stall")
         carried = self.report()["bulk_bytes"]
         self.assertEqual(carried["agent"] + carried["tcp"], rounds * 6 * (2 << 20))
         self.assertGreaterEqual(carried["tcp"], 6 * (2 << 20))

@@ -64,13 +64,18 @@ static int loop_until(const char* file) {
   return 1;
 }
 
+static double longest_round;
+
 static void pass_large_message(void) {
   enum { kWords = 1 << 19 };
   static int out[kWords], in[kWords];
   const int previous = (rank + size - 1) % size;
   for (int i = 0; i < kWords; ++i) out[i] = i * size + rank;
+  const double began = MPI_Wtime();
   MPI_Sendrecv(out, kWords, MPI_INT, (rank + 1) % size, 0, in, kWords, MPI_INT, previous, 0,
                MPI_COMM_WORLD, MPI_STATUS_IGNORE);
+  const double took = MPI_Wtime() - began;
+  if (took > longest_round) longest_round = took;
   for (int i = 0; i < kWords; ++i) {
     if (in[i] != i * size + previous) MPI_Abort(MPI_COMM_WORLD, 1);
   }
@@ -122,6 +127,7 @@ static void pass_large_messages(void) {
     MPI_Allreduce(MPI_IN_PLACE, &came_by_tcp, 1, MPI_INT, MPI_MIN, MPI_COMM_WORLD);
   }
   if (rank == 0) printf("rounds %d\n", rounds);
+  if (longest_round > 0.9) printf("stalled %d\n", rank);
 }
 
 static void overflow_rank_zero(void) {
