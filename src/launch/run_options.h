@@ -34,11 +34,24 @@ inline int exit_code_for(const std::exception& error) {
 
 enum class Library : std::uint8_t {
   kSluice,
-  kSystem,  // the MPICH that the program was built with
+  // The MPICH that the program was built with, so that one command starts either library. It is off
+  // because the job then has none of Sluice's promises. Turn it on to compare the two on one
+  // cluster, which is its only gain and has no figure. See journal/launcher-system-library.md.
+  kSystem,
 };
 
-enum class OnDeadlock : std::uint8_t { kWarn, kAbort };
+enum class OnDeadlock : std::uint8_t {
+  kWarn,
+  // Ends a deadlocked job, which frees the rest of its allocation; that gain was not measured. It
+  // is off because a job that lives can still be examined, and a mistaken notice then costs
+  // nothing. Turn it on for jobs that nobody watches. See "Deadlock" in journal/status.md.
+  kAbort
+};
 
+// Binding is off unless there is exactly one rank for each core. There it took the step of 16 ranks
+// as 2 nodes from 469 µs to 327. With fewer ranks, two jobs on one host would take the same cores.
+// Ask for kCore if the job has its hosts to itself, and for kNuma to keep a rank's threads near
+// their memory. Neither gain was measured. See "Binding" in journal/rank-on-every-core.md.
 enum class BindTo : std::uint8_t { kCore, kNuma, kNone };
 
 struct HostAndPort {
@@ -72,12 +85,22 @@ struct RunOptions {
   Library library = Library::kSluice;
   std::vector<AppContext> applications;
   std::vector<std::string> environment;  // NAME=VALUE for the ranks, on top of our own
-  std::string report_path;               // empty for none
-  std::string interface;                 // for the links; empty for the one that reaches machine 0
+  // Empty for none, since we write no file unasked. A report tells of overflows and recoveries, and
+  // advises a pool; it gains no speed by itself, and none was measured. Ask for one to size the
+  // pool or to explain a slow job. See journal/pool-advice.md.
+  std::string report_path;
+  std::string interface;  // for the links; empty for the one that reaches machine 0
   Duration grace = std::chrono::seconds(10);
-  bool local_nodes = false;    // every machine of the job is a process here
+  // Every machine of the job is a process here, so that links and recoveries can be tried without a
+  // cluster. It is off because ranks of one host would talk over loopback; no gain was measured.
+  // Turn it on for tests. It has no journal entry of its own, but journal/rank-on-every-core.md
+  // uses it.
+  bool local_nodes = false;
   bool is_below_srun = false;  // that of a `sluice run` which has spread itself over an allocation
   std::optional<JoinOptions> join;
+  // Lets Prometheus follow a running job; there is no gain in speed, and none was measured. It is
+  // off because anyone who reaches the port can read it. Turn it on where Prometheus collects. It
+  // has no journal entry of its own; journal/status.md tells how the figures are gathered.
   std::optional<HostAndPort> metrics;
   OnDeadlock on_deadlock = OnDeadlock::kWarn;
   std::optional<BindTo> bind_to;  // by default it depends on whether the ranks fill the cores

@@ -13,6 +13,8 @@ def open_bug(name):
     failures go past this wrapper."""
 
     def mark(test):
+        # Failing for real shows whether a fix works; there is no gain to measure. It is off so that
+        # CI passes. Turn it on while you fix the bug. Its journal entry is journal/bugs/NAME.md.
         if os.environ.get("TEST_OPEN_BUGS") == "fail":
             return test
 

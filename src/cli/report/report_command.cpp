@@ -49,6 +49,8 @@ void show_report(const std::vector<std::string>& arguments) {
   std::string page_path;
   CLI::App app("Sums up the file that sluice run --report wrote", "sluice report");
   app.add_option("FILE.json", path, "The report")->required();
+  // A page is easier to pass on than the summary; there is no gain to measure. It is off since we
+  // write no file unasked. Turn it on to share a run's figures. It has no journal entry.
   const CLI::Option* html =
       app.add_option("--html", page_path, "Also write one self-contained page (FILE.html)")
           ->type_name("[PAGE.html]")

@@ -20,6 +20,9 @@ struct StatusOptions {
   std::string job;
   std::string join;
   std::string secret_file;
+  // Both only choose the form of the output, so there is no gain to measure. They are off because a
+  // person usually wants one look. Turn on `watch` to follow a job, and `json` for a script.
+  // See journal/status.md.
   bool watch = false;
   bool json = false;
 };

@@ -14,18 +14,37 @@ using JobKey = std::array<std::byte, 32>;
 
 enum class Routing : std::uint8_t {
   kAutomatic,  // direct in small jobs, relayed in large ones
-  kDirect,     // a link for every pair of machines that exchange data
-  kRelayed,    // through a grid, with direct links for a few heavy pairs
+  // A link for every pair of machines that exchange data, which saves the relay's hop. It is off
+  // above 32 machines: on 128 it left the step as it was (609 ms against 611) and raised the median
+  // recovery from 30-40 ms to 71-87. Force it only if your own job proves faster with it.
+  // See journal/routing-and-radix.md.
+  kDirect,
+  // Through a grid, with direct links for a few heavy pairs. On 128 machines it halved a recovery,
+  // and needed 51 links in place of 127. It is off up to 32 machines, where a mesh is small and has
+  // no second hop; no gain was measured there. Force it if a small job is short of connections.
+  // See journal/routing-and-radix.md.
+  kRelayed,
 };
 
 enum class RecoveryScope : std::uint8_t {
   kGlobal,  // an overflow stops and drains the whole job, but for a few machines that stay silent
-  kStrict,  // the same, with no exceptions
-  kLocal,   // only the rejected senders pause
+  // The same, with no exceptions: the gain is a drain of every machine, and not speed. It is off
+  // because one frozen machine then holds all others. On 256 machines 17% of an incast's recoveries
+  // took over 100 ms, against 8%. Turn it on if no machine may be left out. See journal/fence.md.
+  kStrict,
+  // Only the rejected senders pause. In one storm the bystanders' longest stall was 49 ms, against
+  // 51 to 1,007 ms in six with kGlobal, but steps were no faster (948 ms against 952). It is off
+  // because P3 promises a drain of the whole job. Turn it on if ranks that have no part in an
+  // overflow must not pause. See journal/routing-and-radix.md.
+  kLocal,
 };
 
 // How the data of large messages crosses machines.
 struct BulkTransport {
+  // `--bulk libfabric` reads large messages by RDMA. Its gain has not been measured, and it is off
+  // because it has never run on RDMA hardware. On software providers eight streams reached 0.73 to
+  // 0.83 times the speed of our TCP path (docs/performance.md). Turn it on where `sluice check`
+  // passes with it and shows it to be faster. See journal/rdma-reads.md.
   bool uses_libfabric = false;
   std::array<char, 39> provider{};  // ends in a zero. If empty: any that drives an RDMA device
 
@@ -41,6 +60,9 @@ struct JobSettings {
   std::int32_t tree_radix = 16;
   Routing routing = Routing::kAutomatic;
   RecoveryScope recovery = RecoveryScope::kGlobal;
+  // A longer limit, or "off", lets a job outlive a breakpoint or Ctrl-Z; there is no gain in speed
+  // to measure. It is not the default because a lost machine is then noticed as much later, or
+  // never. Raise it for debugging. See journal/silence-limit.md.
   SilenceLimit silence_limit{};
   bool shortcuts = true;  // small messages may go from rank to rank by UDP
   BulkTransport bulk{};

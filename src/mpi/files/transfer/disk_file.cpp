@@ -51,6 +51,10 @@ std::string path_in(std::string_view name) {
   return error ? std::string(name) : path.string();
 }
 
+// Forces NFS's locks around every access, so that machines see each other's writes. That gains no
+// speed, and was not measured on NFS. It is off because NFS is recognised by itself, and other file
+// systems need no such locks. Turn it on for one that caches as NFS does under another name.
+// See journal/files-of-our-own.md.
 bool is_said_to_be_on_nfs(std::string_view name) {
   const char* const forced = std::getenv("ROMIO_FSTYPE_FORCE");
   return name.starts_with("nfs:") || (forced && std::string_view(forced) == "nfs:");

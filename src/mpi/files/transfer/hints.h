@@ -25,9 +25,14 @@ struct Hints {
   int window_bytes = 16 * kMiB;
   int most_aggregators = INT32_MAX;
   int aggregators_per_machine = 1;
+  // Forcing the two phases on sends all access through the aggregators. By default that happens
+  // only where the ranks' data is interleaved, since it otherwise adds a copy. No gain was measured
+  // for forcing it; try it where few writers suit the file system. See journal/files-of-our-own.md.
   Use two_phase_reads = Use::kAutomatic;
   Use two_phase_writes = Use::kAutomatic;
-  // The program makes only collective calls, so only aggregators need to see the file.
+  // The program makes only collective calls, so only aggregators need to see the file. No gain in
+  // speed was measured. It is off because only the program can make that promise. Turn it on if
+  // some machines cannot reach the file. See journal/bugs/late-open-writes-other-file.md.
   int is_only_collective = false;
 };
 
