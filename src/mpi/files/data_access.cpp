@@ -31,19 +31,14 @@ struct AdvanceGuard {
 // The shared pointer is left to the caller, since how it moves depends on the party.
 Access checked_access(const char* name, OpenFile& file, const Arguments& given,
                       AdvanceGuard& guard) {
+  file.forget_overtaken_failures();
   file.check_allows(given.direction);
   if (given.start != Start::kAtSharedPointer) file.check_not_sequential();
   if (file.atomic_mode.is_on()) check_job();  // it may depend on other ranks' locks
   Access access(name, given.direction, file.place().view, given.data, given.count,
                 Datatype::committed(given.type));
   if (given.start == Start::kAtOffset) access.place_at(given.offset);
-  if (given.start == Start::kAtOwnPointer) {
-    file.change_place([&](OpenFile::Place& place) {
-      access.place_at(place.position);
-      guard.advance.move = {place.position, access.etypes(), place.version + 1};
-      place.position += access.etypes();
-    });
-  }
+  if (given.start == Start::kAtOwnPointer) guard.advance.move = file.advance_own_pointer(access);
   return access;
 }
 

@@ -14,7 +14,8 @@ void resize(const char* name, OpenFile& file, std::uint64_t size) {
 // any other rank writes over them.
 void preallocate(const char* name, OpenFile& file, std::uint64_t size) {
   if (file.disk.try_to_reserve(size)) return;
-  run_locked(name, file.disk, {0, size}, Direction::kWrite, LockNeed::kAlways, [&] {
+  const LockNeed need = file.disk.is_on_nfs() ? LockNeed::kAlways : LockNeed::kIfOffered;
+  run_locked(name, file.disk, {0, size}, Direction::kWrite, need, [&] {
     file.disk.fill_with_zeroes({file.disk.size(), size});
     file.disk.sync();
   });

@@ -4,7 +4,6 @@
 
 #include <bit>
 #include <climits>
-#include <map>
 #include <random>
 
 #include "mpi/communicators/communicators.h"
@@ -117,7 +116,7 @@ void OpenFile::open_on_all_ranks(CollectiveFileCall& call, MPI_Info info) {
   two_phase.update_hints(call, info);
   struct {
     std::uint64_t opening;
-    std::uint64_t inode;
+    FileIdentity identity;
     MPI_Offset start;
     char path[PATH_MAX];
   } first{};
@@ -127,30 +126,34 @@ void OpenFile::open_on_all_ranks(CollectiveFileCall& call, MPI_Info info) {
       disk.open(has_mode(MPI_MODE_CREATE) ? O_CREAT | exclusive : 0);
       if (has_mode(MPI_MODE_APPEND)) first.start = MPI_Offset(atomic_mode.file_size(call.name()));
       first.opening = random_number();
-      first.inode = disk.shared_inode();
+      first.identity = disk.identity();
       copy_out(path_to_hide_beside(disk), first.path, sizeof first.path);
     });
   }
   call.agree();
   call.broadcast(std::as_writable_bytes(std::span(&first, 1)));
   call.attempt([&] {
-    if (!call.is_first_rank()) open_same_file(first.inode);
+    if (!call.is_first_rank()) open_same_file(first.identity);
     place_.position = first.start;
     hidden_files.emplace(disk, first.path, first.opening);
     shared_pointer.emplace(disk, ranks(), *hidden_files, first.start);
+  });
+  const bool has_copy = disk.was_opened() && disk.identity().is_surely_not(first.identity);
+  if (call.agree({.sum = has_copy ? 1U : 0U}).sum == 0) return;
+  call.attempt([&] {
+    if (!call.is_first_rank() || disk.is_at(disk.path()) == true) return;
+    fail(MPI_ERR_NOT_SAME, "{} was replaced while the ranks opened it", disk.path());
   });
   call.agree();
 }
 
 // Even a rank that may never need the file opens it now, since the name may later be another's.
-void OpenFile::open_same_file(std::uint64_t first_ranks_inode) {
+void OpenFile::open_same_file(const FileIdentity& first_ranks) {
   // Programs do read copies of their input from each machine's own disk.
   const auto may_be_a_copy = [&] { return !disk.is_writable() && !disk.is_on_nfs(); };
   try {
     disk.open();
-    const std::uint64_t inode = disk.shared_inode();
-    if (inode == 0 || first_ranks_inode == 0 || inode == first_ranks_inode || may_be_a_copy())
-      return;
+    if (!disk.identity().is_surely_not(first_ranks) || may_be_a_copy()) return;
     disk.close();
     fail(MPI_ERR_NOT_SAME, "{} is not the file that rank 0 has opened", disk.path());
   } catch (const Error& error) {
@@ -258,19 +261,42 @@ void OpenFile::change_place(FunctionRef<void(Place&)> change) {
   ++place_.version;
 }
 
-void OpenFile::take_back(const char* call, const Advance& advance) {
+PointerMove OpenFile::advance_own_pointer(Access& access) {
+  const std::lock_guard lock(place_mutex_);
+  access.place_at(place_.position);
+  const PointerMove move{place_.position, access.etypes(), place_.version};
+  place_.position += move.etypes;
+  return move;
+}
+
+void OpenFile::take_back(const char* call, Advance advance) {
   if (advance.move.etypes == 0) return;
-  if (!advance.is_shared) {
-    const std::lock_guard lock(place_mutex_);
-    if (place_.version != advance.move.version) return;
-    place_.position = advance.move.from;
-    ++place_.version;
-    return;
-  }
   try {
-    shared_pointer->take_back(call, advance.move);
+    while (move_back(call, advance)) {
+      const std::lock_guard lock(place_mutex_);
+      const auto before = overtaken_failures_.extract({advance.is_shared, advance.move.from});
+      if (!before) return;
+      advance.move = before.mapped();
+    }
+    const std::lock_guard lock(place_mutex_);
+    overtaken_failures_[{advance.is_shared, advance.move.from + advance.move.etypes}] =
+        advance.move;
   } catch (const std::exception&) {  // the program hears of the first failure
   }
+}
+
+bool OpenFile::move_back(const char* call, const Advance& advance) {
+  const PointerMove& move = advance.move;
+  if (advance.is_shared) return shared_pointer->take_back(call, move);
+  const std::lock_guard lock(place_mutex_);
+  if (place_.version != move.version || place_.position != move.from + move.etypes) return false;
+  place_.position = move.from;
+  return true;
+}
+
+void OpenFile::forget_overtaken_failures() {
+  const std::lock_guard lock(place_mutex_);
+  overtaken_failures_.clear();
 }
 
 Guarded<Ref<ErrorHandler>>& default_file_error_handler() {

@@ -4,6 +4,8 @@
 // collective calls that first wait for everything pending.
 #pragma once
 
+#include <map>
+
 #include "mpi/files/shared_pointer.h"
 #include "mpi/files/transfer/two_phase.h"
 #include "mpi/files/worker.h"
@@ -42,18 +44,21 @@ class OpenFile {
   struct Place {
     std::shared_ptr<const FileView> view;
     MPI_Offset position = 0;
-    std::uint64_t version = 0;  // counts the changes
+    std::uint64_t version = 0;  // counts the seeks and views
   };
   Place place() const;
   void change_place(FunctionRef<void(Place&)> change);
 
   // A read or write moves its pointer before it starts. If it fails, a retry must find the pointer
-  // where it was. That is not possible once another call has moved it.
+  // where it was. That is not possible once another call has moved it, unless that one fails too.
   struct Advance {
     bool is_shared = false;
     PointerMove move;
   };
-  void take_back(const char* call, const Advance& advance);
+  PointerMove advance_own_pointer(Access& access);
+  void take_back(const char* call, Advance advance);
+  // For each new access, since it may be the program's own repair of such a failure.
+  void forget_overtaken_failures();
 
   DiskFile disk;
   AtomicMode atomic_mode;
@@ -70,7 +75,8 @@ class OpenFile {
 
  private:
   void open_on_all_ranks(CollectiveFileCall& call, MPI_Info info);
-  void open_same_file(std::uint64_t first_ranks_inode);
+  void open_same_file(const FileIdentity& first_ranks);
+  bool move_back(const char* call, const Advance& advance);
   void remove_hidden_files();
 
   MPI_File handle_ = MPI_FILE_NULL;
@@ -78,6 +84,8 @@ class OpenFile {
   int mode_;
   mutable std::mutex place_mutex_;
   Place place_;
+  // Failed moves that a later one kept from being taken back, by `is_shared` and their end.
+  std::map<std::pair<bool, MPI_Offset>, PointerMove> overtaken_failures_;
 };
 
 // That of MPI_FILE_NULL, which a file inherits when it is opened.

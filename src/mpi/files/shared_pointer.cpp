@@ -27,15 +27,16 @@ PointerMove SharedPointer::advance(const char* call, MPI_Offset etypes) {
   return move;
 }
 
-void SharedPointer::take_back(const char* call, const PointerMove& move) {
+bool SharedPointer::take_back(const char* call, const PointerMove& move) {
   const std::lock_guard lock(mutex_);
-  if (move.etypes == 0 || move.version != collective_moves_ || !counts_.was_opened()) return;
+  if (move.version != collective_moves_ || !counts_.was_opened()) return false;
   check_job();
+  bool is_last = false;
   with_count(call, [&](std::uint64_t count) {
-    if (position_less_count_ + count == std::uint64_t(move.from) + move.etypes) {
-      add_to_count(count, -move.etypes);
-    }
+    is_last = position_less_count_ + count == std::uint64_t(move.from) + move.etypes;
+    if (is_last) add_to_count(count, -move.etypes);
   });
+  return is_last;
 }
 
 void SharedPointer::with_count(const char* call, FunctionRef<void(std::uint64_t)> work) {
@@ -52,6 +53,7 @@ void SharedPointer::add_to_count(std::uint64_t count, MPI_Offset etypes) {
     counts_.write(index * sizeof value, std::as_bytes(std::span(&value, 1)));
   };
   if (etypes < 0) store(1 + rank_, added_here_ + etypes);
+  if (added_here_ == 0) store(1 + rank_, 0);  // a full disk must show before the pointer moves
   store(0, count + etypes);
   last_count_written_ = count + etypes;
   added_here_ += etypes;

@@ -29,8 +29,8 @@ class SharedPointer {
                 MPI_Offset position);
 
   PointerMove advance(const char* call, MPI_Offset etypes);
-  // Does nothing if the pointer has moved since.
-  void take_back(const char* call, const PointerMove& move);
+  // False if the pointer has moved since.
+  bool take_back(const char* call, const PointerMove& move);
   // Without the other ranks, so it sees only what they have written to the same hidden file.
   void check(const char* call);
 

@@ -5,12 +5,15 @@
 #include <errno.h>
 #include <fcntl.h>
 #include <limits.h>
+#include <linux/magic.h>
 #include <mpi.h>
 #include <stdarg.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/stat.h>
 #include <sys/syscall.h>
+#include <sys/vfs.h>
 #include <unistd.h>
 
 Faults faults;
@@ -70,9 +73,49 @@ int open(const char* path, int flags, ...) {
   va_start(rest, flags);
   const int mode = (flags & O_CREAT) || (flags & O_TMPFILE) == O_TMPFILE ? va_arg(rest, int) : 0;
   va_end(rest);
+  const OpenHook hook = faults.before_open;
+  if (hook && below_root(path)) hook(below_root(path));
   if (is_named(path, stale_folder)) stale_name = NULL;
   if (is_named(path, stale_name)) path = stale_file;
   return syscall(SYS_openat, AT_FDCWD, path, flags, mode);
+}
+
+/* Which disk a file is on. */
+
+static int is_on_own_disk(int descriptor) {
+  return faults.has_many_disks && kind_of(descriptor) == kProgramsOwn;
+}
+
+int fstatfs(int descriptor, struct statfs* system) {
+  if (syscall(SYS_fstatfs, descriptor, system) < 0) return -1;
+  if (is_on_own_disk(descriptor)) system->f_type = EXT4_SUPER_MAGIC;
+  return 0;
+}
+
+static void put_on_own_disk(struct stat* status) {
+  status->st_dev = status->st_ino;
+  status->st_ino = 12;
+}
+
+int fstat(int descriptor, struct stat* status) {
+  if (syscall(SYS_fstat, descriptor, status) < 0) return -1;
+  if (is_on_own_disk(descriptor)) put_on_own_disk(status);
+  return 0;
+}
+
+int stat(const char* path, struct stat* status) {
+  if (syscall(SYS_newfstatat, AT_FDCWD, path, status, 0) < 0) return -1;
+  if (faults.has_many_disks && below_root(path)) put_on_own_disk(status);
+  return 0;
+}
+
+int statx(int descriptor, const char* path, int flags, unsigned wanted, struct statx* status) {
+  if (syscall(SYS_statx, descriptor, path, flags, wanted | STATX_INO, status) < 0) return -1;
+  if (!is_on_own_disk(descriptor)) return 0;
+  status->stx_mask |= STATX_BTIME;
+  status->stx_btime = (struct statx_timestamp){.tv_sec = status->stx_ino};
+  status->stx_ino = 12;
+  return 0;
 }
 
 /* The cache of data. */
@@ -130,6 +173,10 @@ ssize_t pwrite(int descriptor, const void* data, size_t bytes, off_t offset) {
   const FileHook hook = faults.before_write;
   if (hook && kind_of(descriptor) == kProgramsOwn) hook(descriptor);
   if (faults.is_full && kind_of(descriptor) == kProgramsOwn) return fail_with(ENOSPC);
+  if (faults.has_no_room_for_hidden_files && kind_of(descriptor) == kHidden &&
+      offset + (off_t)bytes > lseek(descriptor, 0, SEEK_END)) {
+    return fail_with(ENOSPC);
+  }
   if (!is_cached(descriptor)) return syscall(SYS_pwrite64, descriptor, data, bytes, offset);
   keep(data, bytes, offset);
   return bytes;
@@ -166,6 +213,7 @@ int fcntl(int descriptor, int command, ...) {
   void* argument = va_arg(rest, void*);
   va_end(rest);
   if (command == F_OFD_SETLK && kind_of(descriptor) != kElsewhere) {
+    if (faults.has_no_locks) return fail_with(ENOSYS);
     const int is_unlock = ((struct flock*)argument)->l_type == F_UNLCK;
     if (is_unlock && use_up(&faults.failing_unlocks)) return fail_with(ENOLCK);
     ask_server(descriptor);

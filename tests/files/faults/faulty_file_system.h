@@ -8,8 +8,11 @@
 #include <stdatomic.h>
 
 typedef void (*FileHook)(int descriptor);
+typedef void (*OpenHook)(const char* name);
 
 typedef struct {
+  _Atomic OpenHook before_open;
+
   /* These concern the program's files, and not the hidden ones. */
   _Atomic FileHook before_read, before_write;
   atomic_int is_full;       /* writes fail with ENOSPC */
@@ -20,6 +23,11 @@ typedef struct {
   atomic_int caches;
 
   atomic_int failing_unlocks; /* so many fail with ENOLCK */
+  atomic_int has_no_locks;    /* ENOSYS, as Lustre says if it is mounted without them */
+  atomic_int has_no_room_for_hidden_files; /* they cannot grow */
+  /* Each of the program's files seems to be on an ext4 of its own, and all have one inode number.
+   */
+  atomic_int has_many_disks;
 } Faults;
 extern Faults faults;
 

@@ -1,4 +1,5 @@
 /* Atomic mode shows no half of a write, and no lock keeps a rank waiting for ever. */
+#define _GNU_SOURCE
 #include <limits.h>
 #include <pthread.h>
 #include <signal.h>
@@ -97,6 +98,40 @@ static void write_beside_busy_ranks(int are_writers) {
 
 static void readers_do_not_starve_a_writer(void) { write_beside_busy_ranks(0); }
 static void writers_do_not_starve_each_other(void) { write_beside_busy_ranks(1); }
+
+static void be_very_slow(int descriptor) {
+  (void)descriptor;
+  sleep(3);
+}
+
+/* Each read lasts longer than a newcomer stays back at first, and they start at different times. */
+static void long_reads_do_not_starve_a_writer(void) {
+  if (rank == 0) make_file("data", ".");
+  open_atomic("data");
+  usleep(rank == 0 ? 2800000 : (rank - 1) * 1300000);
+  if (rank == 0) SUCCEEDS(write_at(0, "!"));
+  for (int turns = 0; !holds("data", "!"); ++turns) {
+    char letter;
+    CHECK(turns < 6);
+    faults.before_read = be_very_slow;
+    SUCCEEDS(read_at(0, &letter, 1));
+  }
+  SUCCEEDS(MPI_File_close(&file));
+}
+
+/* Among many ranks, some part of a wide range always has another waiter. Here that one's claim to
+   its turn never ends; see range_lock.h. */
+static void other_waiters_do_not_starve_a_wide_write(void) {
+  struct flock claim = {.l_type = F_WRLCK, .l_start = (1LL << 62) + 5, .l_len = 1};
+  if (rank == 0) make_file("data", ".....");
+  open_atomic("data");
+  const int descriptor = open("data", O_RDWR);
+  if (rank != 0) keep_busy(0);
+  for (int other = 1; rank == 0 && other < size; ++other) hear_from(other);
+  if (rank == 0) CHECK(fcntl(descriptor, F_OFD_SETLK, &claim) == 0);
+  if (rank == 0) SUCCEEDS(write_at(0, "-done at last"));
+  SUCCEEDS(MPI_File_close(&file));
+}
 
 static atomic_int has_written;
 
@@ -215,6 +250,8 @@ int main(int count, char** arguments) {
   CASE(the_size_is_not_from_the_middle_of_a_write);
   CASE(a_dead_ranks_half_write_is_not_read);
   CASE(readers_do_not_starve_a_writer);
+  CASE(long_reads_do_not_starve_a_writer);
+  CASE(other_waiters_do_not_starve_a_wide_write);
   CASE(writers_do_not_starve_each_other);
   CASE(a_reading_thread_does_not_starve_a_writing_one);
   CASE(a_failed_unlock_is_tried_again);

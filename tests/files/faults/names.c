@@ -49,6 +49,30 @@ static void ranks_may_read_copies_on_their_own_disks(void) {
   SUCCEEDS(MPI_File_close(&file));
 }
 
+static void files_with_one_number_on_two_disks_differ(void) {
+  faults.has_many_disks = 1;
+  make_file(own_letter(), "old");
+  CHECK_CLASS(MPI_ERR_NOT_SAME, try_to_open(own_letter(), MPI_MODE_RDWR, NULL, NULL));
+  SUCCEEDS(try_to_open(own_letter(), MPI_MODE_RDONLY, NULL, NULL));
+  SUCCEEDS(MPI_File_close(&file));
+  save_letters("data");
+}
+
+static void publish_a_new_version(const char* name) {
+  if (strcmp(name, "data") != 0) return;
+  make_file("new", "new");
+  CHECK(rename("new", "data") == 0);
+}
+
+/* The first rank has opened it by then. Only a known file system lets the ranks see a difference.
+ */
+static void a_replaced_file_is_not_taken_for_a_copy(void) {
+  faults.has_many_disks = 1;
+  if (rank == 0) make_file("data", "old");
+  if (rank == 3) faults.before_open = publish_a_new_version;
+  CHECK_CLASS(MPI_ERR_NOT_SAME, try_to_open("data", MPI_MODE_RDONLY, NULL, NULL));
+}
+
 static int write_letters_together(void) {
   return MPI_File_write_at_all(file, rank, own_letter(), 1, MPI_CHAR, MPI_STATUS_IGNORE);
 }
@@ -91,6 +115,8 @@ int main(int count, char** arguments) {
   CASE(a_renamed_folder_is_not_taken_for_the_new_one);
   CASE(ranks_that_get_different_files_fail);
   CASE(ranks_may_read_copies_on_their_own_disks);
+  CASE(files_with_one_number_on_two_disks_differ);
+  CASE(a_replaced_file_is_not_taken_for_a_copy);
   CASE(no_rank_opens_the_name_late);
   CASE(the_close_deletes_no_other_file);
   CASE(a_rank_that_cannot_see_the_file_fails_only_if_it_must_write);

@@ -181,6 +181,58 @@ static void a_retry_at_the_shared_pointer_does_too(void) {
   CHECK(holds("data", "abcdabcd"));
 }
 
+static void fail_to_write(int is_shared, int count, MPI_Request* requests) {
+  faults.is_full = 1;
+  for (int i = 0; i < count; ++i) {
+    SUCCEEDS((is_shared ? MPI_File_iwrite_shared : MPI_File_iwrite)(file, "x", 1, MPI_CHAR,
+                                                                    &requests[i]));
+  }
+  SUCCEEDS(MPI_File_sync(file)); /* it waits for them */
+  faults.is_full = 0;
+}
+
+static void hear_of_failure(MPI_Request* request) {
+  CHECK_CLASS(MPI_ERR_NO_SPACE, MPI_Wait(request, MPI_STATUS_IGNORE));
+}
+
+static MPI_Offset position_of(int is_shared) {
+  MPI_Offset position;
+  SUCCEEDS((is_shared ? MPI_File_get_position_shared : MPI_File_get_position)(file, &position));
+  return position;
+}
+
+static void several_failed_writes_are_all_taken_back(void) {
+  const int orders[][4] = {{0, 1, 2, 3}, {3, 2, 1, 0}, {2, 0, 3, 1}};
+  MPI_Request requests[4];
+  open_file("data");
+  for (int is_shared = 0; rank == 0 && is_shared <= 1; ++is_shared) {
+    for (int order = 0; order < 3; ++order) {
+      fail_to_write(is_shared, 4, requests);
+      for (int i = 0; i < 4; ++i) hear_of_failure(&requests[orders[order][i]]);
+      CHECK(position_of(is_shared) == 0);
+    }
+    /* Not one that the program may have made good meanwhile. */
+    fail_to_write(is_shared, 2, requests);
+    hear_of_failure(&requests[0]);
+    SUCCEEDS(write_at(0, "x"));
+    hear_of_failure(&requests[1]);
+    CHECK(position_of(is_shared) == 1);
+  }
+  SUCCEEDS(MPI_File_close(&file));
+}
+
+static void no_room_for_the_count_moves_no_pointer(void) {
+  open_file("data");
+  append_in_turn(0, 0);
+  faults.has_no_room_for_hidden_files = 1;
+  if (rank == 3) CHECK_CLASS(MPI_ERR_NO_SPACE, append("x"));
+  faults.has_no_room_for_hidden_files = 0;
+  MPI_Barrier(WORLD);
+  append_in_turn(1, 3);
+  SUCCEEDS(MPI_File_close(&file));
+  CHECK(holds("data", "abcd"));
+}
+
 /* The seek is to where the failed write has left the pointer. */
 static void a_failed_write_undoes_no_later_move(void) {
   MPI_Request requests[2];
@@ -213,6 +265,8 @@ int main(int count, char** arguments) {
   CASE(collective_moves_lose_no_other_threads_write);
   CASE(a_retry_lands_where_the_failed_write_should_have);
   CASE(a_retry_at_the_shared_pointer_does_too);
+  CASE(several_failed_writes_are_all_taken_back);
+  CASE(no_room_for_the_count_moves_no_pointer);
   CASE(a_failed_write_undoes_no_later_move);
   return 2;
 }

@@ -106,6 +106,29 @@ static void preallocation_needs_no_right_to_read(void) {
   close_and_check_blocks("data", 1 << 15 | 1 << 14);
 }
 
+static void preallocation_needs_locks_only_on_nfs(void) {
+  faults.has_no_fallocate = faults.has_no_locks = 1;
+  open_file("data");
+  write_own_block();
+  SUCCEEDS(MPI_File_preallocate(file, (size + 1) * kBlock));
+  close_and_check_blocks("data", (size + 1) * kBlock);
+  open_file("nfs:data");
+  CHECK_CLASS(MPI_ERR_IO, MPI_File_preallocate(file, (size + 2) * kBlock));
+  close_and_check_blocks("data", (size + 1) * kBlock);
+}
+
+static void an_atomic_write_needs_no_room_beyond_its_own(void) {
+  open_atomic("data");
+  SUCCEEDS(MPI_File_preallocate(file, size * kBlock));
+  faults.has_no_room_for_hidden_files = 1;
+  write_own_block();
+  close_and_check_blocks("data", size * kBlock);
+
+  open_file("data"); /* a disk that is full already may still be read */
+  SUCCEEDS(MPI_File_set_atomicity(file, 1));
+  close_and_check_blocks("data", size * kBlock);
+}
+
 int main(int count, char** arguments) {
   const char* chosen = start_case(count, arguments);
   CASE(close_reports_a_failed_write_back);
@@ -116,5 +139,7 @@ int main(int count, char** arguments) {
   CASE(preallocation_leaves_no_zeroes_in_a_cache);
   CASE(preallocation_trusts_no_old_size);
   CASE(preallocation_needs_no_right_to_read);
+  CASE(preallocation_needs_locks_only_on_nfs);
+  CASE(an_atomic_write_needs_no_room_beyond_its_own);
   return 2;
 }

@@ -18,7 +18,7 @@ void AtomicMode::open_notes(CollectiveFileCall& call, const HiddenFiles& hidden)
   const bool is_needed = disk_.was_opened() && disk_.is_regular();
   notes_.emplace(disk_, hidden.path_for("atomic"));
   try {
-    if (is_needed && call.is_first_rank()) call.attempt([&] { notes_->open(O_CREAT); });
+    if (is_needed && call.is_first_rank()) call.attempt([&] { create_notes(call.name()); });
     call.agree();
     if (is_needed && !call.is_first_rank()) call.attempt([&] { notes_->open(); });
     call.agree();
@@ -26,6 +26,17 @@ void AtomicMode::open_notes(CollectiveFileCall& call, const HiddenFiles& hidden)
     remove_hidden_file();
     notes_.reset();
     fail(error.error_class, "atomic mode needs a hidden file: {}", error.what());
+  }
+}
+
+// The notes get their room now, so that a write into preallocated space needs no more.
+void AtomicMode::create_notes(const char* call) {
+  const FileRange all{0, ranks_ * sizeof(FileRange)};
+  notes_->open(O_CREAT);
+  try {
+    run_locked(call, *notes_, all, Direction::kWrite, LockNeed::kOnNfs,
+               [&] { notes_->fill_with_zeroes(all); });
+  } catch (const Error&) {  // a full disk may still be read
   }
 }
 

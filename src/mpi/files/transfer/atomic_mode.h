@@ -30,6 +30,7 @@ class AtomicMode {
 
  private:
   void open_notes(CollectiveFileCall& call, const HiddenFiles& hidden);
+  void create_notes(const char* call);
   void write_under_note(const char* call, FileRange range, FunctionRef<void()> write);
   void note(const char* call, FileRange range);
   void wait_if_half_written(const char* call, FileRange range);

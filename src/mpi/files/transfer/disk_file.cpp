@@ -77,13 +77,24 @@ void refresh_name(const std::filesystem::path& file) {
   if (!error && real != file) refresh_folders_above(real);
 }
 
-// Some others, such as many that use FUSE, make up their own numbers on each machine.
-bool has_shared_inode_numbers(const struct statfs& system) {
+// File systems of other kinds, such as many that use FUSE, make up their own inode numbers on each
+// machine. And 9P passes for the kind that its server has, but tells no time of birth.
+FileIdentity identity_of(int descriptor, const struct stat& status, std::uint32_t kind,
+                         bool is_on_nfs) {
   constexpr std::uint32_t kLustre = 0x0bd00bd0;
   constexpr std::uint32_t kGpfs = 0x47504653;
-  constexpr std::uint32_t kKinds[] = {
-      kLustre, kGpfs, EXT4_SUPER_MAGIC, XFS_SUPER_MAGIC, BTRFS_SUPER_MAGIC, TMPFS_MAGIC};
-  return std::ranges::count(kKinds, std::uint32_t(system.f_type)) > 0;
+  constexpr std::uint32_t kLocalKinds[] = {EXT4_SUPER_MAGIC, XFS_SUPER_MAGIC, BTRFS_SUPER_MAGIC,
+                                           TMPFS_MAGIC};
+  if (std::ranges::count(kLocalKinds, kind) == 0) {
+    return {.inode = is_on_nfs || kind == kLustre || kind == kGpfs ? status.st_ino : 0};
+  }
+  struct statx more {};
+  if (statx(descriptor, "", AT_EMPTY_PATH, STATX_BTIME, &more) < 0 ||
+      (more.stx_mask & STATX_BTIME) == 0) {
+    return {.inode = status.st_ino};
+  }
+  return {status.st_ino, status.st_dev,
+          std::uint64_t(more.stx_btime.tv_sec) * std::nano::den + more.stx_btime.tv_nsec};
 }
 
 // Runs a system call again if a signal has interrupted it.
@@ -124,6 +135,11 @@ struct RunGroup {
 
 }  // namespace
 
+bool FileIdentity::is_surely_not(const FileIdentity& other) const {
+  const auto differ = [](std::uint64_t a, std::uint64_t b) { return a != 0 && b != 0 && a != b; };
+  return differ(inode, other.inode) || differ(device, other.device) || differ(birth, other.birth);
+}
+
 DiskFile::DiskFile(std::string_view name, int flags)
     : path_(path_in(name)), flags_(flags), is_on_nfs_(is_said_to_be_on_nfs(name)) {}
 
@@ -158,9 +174,7 @@ void DiskFile::open(int extra_flags) {
   is_on_nfs_ |= fstatfs(opened, &system) == 0 && system.f_type == NFS_SUPER_MAGIC;
   struct stat status {};
   is_regular_ = fstat(opened, &status) == 0 && S_ISREG(status.st_mode);
-  if (is_regular_ && (is_on_nfs_ || has_shared_inode_numbers(system))) {
-    shared_inode_ = status.st_ino;
-  }
+  if (is_regular_) identity_ = identity_of(opened, status, system.f_type, is_on_nfs_);
   descriptor_ = opened;
 }
 

@@ -19,6 +19,16 @@ namespace sluice::mpi {
 
 enum class Direction : bool { kRead, kWrite };
 
+// What a file looks like from any machine. A zero stands for something that is not known to.
+struct FileIdentity {
+  std::uint64_t inode = 0;
+  // Only on a machine's own disk, where another such disk may well have the same inode number.
+  std::uint64_t device = 0;
+  std::uint64_t birth = 0;
+
+  bool is_surely_not(const FileIdentity& other) const;
+};
+
 class DiskFile {
  public:
   // The name is as the program gave it. The flags are those of open(2).
@@ -41,8 +51,7 @@ class DiskFile {
   bool is_readable() const { return (flags_ & O_ACCMODE) != O_WRONLY; }
   bool is_writable() const { return (flags_ & O_ACCMODE) != O_RDONLY; }
   bool is_regular() const { return is_regular_; }
-  // Its inode number if that is known to be the same on all machines, and otherwise 0.
-  std::uint64_t shared_inode() const { return shared_inode_; }
+  const FileIdentity& identity() const { return identity_; }
   // Nothing if the path leads to no file.
   std::optional<bool> is_at(const std::string& path);
 
@@ -67,6 +76,7 @@ class DiskFile {
   int control_lock(int command, struct flock& request);
   // Threads share the descriptor, and so its locks. They take turns at having any.
   std::unique_lock<std::mutex> exclude_other_threads();
+  Duration last_locked_for{};  // only for the thread that excludes the others
 
  private:
   int descriptor();
@@ -77,7 +87,7 @@ class DiskFile {
   mode_t permissions_ = 0666;
   bool is_on_nfs_;
   bool is_regular_ = false;
-  std::uint64_t shared_inode_ = 0;
+  FileIdentity identity_;
   std::atomic<int> descriptor_ = -1;
   std::atomic<int> sync_error_ = 0;
   std::atomic<int> refusal_class_ = MPI_SUCCESS;  // set by give_up(), after the text

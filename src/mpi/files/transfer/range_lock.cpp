@@ -43,8 +43,15 @@ class RangeLock {
     return file_.control_lock(F_OFD_SETLK, request);
   }
 
+  // What is left of the range before and after another's lock.
+  static std::pair<FileRange, FileRange> around(const struct flock& lock, FileRange range) {
+    const std::uint64_t end = lock.l_len == 0 ? range.end : lock.l_start + lock.l_len;
+    return {{range.start, std::uint64_t(lock.l_start)}, {end, range.end}};
+  }
+
   std::optional<struct flock> obstacle_in(FileRange range);
   bool is_anothers_turn();
+  bool claim(FileRange range);
   bool try_to_lock(FileRange range);
   void unlock(FileRange range);
 
@@ -71,12 +78,26 @@ bool RangeLock::is_anothers_turn() {
   return !holder || holder->l_pid != getpid();
 }
 
+// Takes the parts of a shadow that are free, since those of a wide one may never be free all at
+// once. Returns whether that was the whole.
+bool RangeLock::claim(FileRange range) {
+  if (range.start >= range.end) return true;
+  if (set(range, type_) == 0) return has_turn_ = true;
+  if (const auto other = obstacle_in(range)) {
+    const auto [before, after] = around(*other, range);
+    claim(before);
+    claim(after);
+  }
+  return false;
+}
+
 // The program may have locked a part of the range itself, with lockf or fcntl. Its lock conflicts
 // with ours, but keeps other processes out just as well, so we lock only what is on either side.
 bool RangeLock::try_to_lock(FileRange range) {
   if (range.start >= range.end) return true;
   const int error = set(range, type_);
   if (error == 0) return may_hold_range_ = true;
+  if (error == ENOSYS && need_ == LockNeed::kIfOffered) return true;
   if (error != EAGAIN && error != EACCES) {
     fail(MPI_ERR_IO, "{} cannot be locked: {}", file_.path(),
          std::generic_category().message(error));
@@ -88,19 +109,20 @@ bool RangeLock::try_to_lock(FileRange range) {
          file_.path());
   }
   may_hold_range_ = true;  // on NFS it is the unlock that sends the data off
-  const std::uint64_t end = holder->l_len == 0 ? range.end : holder->l_start + holder->l_len;
-  return try_to_lock({range.start, std::uint64_t(holder->l_start)}) &&
-         try_to_lock({end, range.end});
+  const auto [before, after] = around(*holder, range);
+  return try_to_lock(before) && try_to_lock(after);
 }
 
 void RangeLock::acquire(const char* call) {
   // The rank whose turn it is may be waiting for a program's lock, whose holder waits for us.
-  const Time stays_back_until = os::now() + milliseconds(2000);
+  // So there is a limit. It must outlast the accesses that are under way, and ours is a guide.
+  const Time stays_back_until = os::now() + milliseconds(2000) + 2 * file_.last_locked_for;
+  bool has_whole_shadow = false;
   const auto try_once = [&] {
     if (!has_turn_ && os::now() < stays_back_until && is_anothers_turn()) return false;
     if (try_to_lock(range_)) return true;
     if (std::exchange(may_hold_range_, false)) unlock(range_);
-    has_turn_ = has_turn_ || set(shadow(), type_) == 0;
+    has_whole_shadow = has_whole_shadow || claim(shadow());
     return false;
   };
   bool is_locked = false;
@@ -141,7 +163,9 @@ void run_locked(const char* call, DiskFile& file, FileRange range, Direction dir
   RangeLock lock(file, range, direction, need);
   try {
     lock.acquire(call);
+    const Time began = os::now();
     work();
+    file.last_locked_for = os::now() - began;
   } catch (...) {
     lock.release();
     throw;

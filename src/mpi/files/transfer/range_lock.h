@@ -17,8 +17,9 @@ namespace sluice::mpi {
 
 inline constexpr FileRange kWholeFile{0, INT64_MAX};
 
-enum class LockNeed : bool {
-  kOnNfs,  // whose clients see each other's writes only around a lock
+enum class LockNeed : std::uint8_t {
+  kOnNfs,      // whose clients see each other's writes only around a lock
+  kIfOffered,  // unless the file system has no locks at all
   kAlways,
 };
 

@@ -1,0 +1,15 @@
+# Ranks read two versions of a file that was replaced during the open
+
+**Found by.** A tester who tried to break the fix of [open-on-nfs-gives-two-files](open-on-nfs-gives-two-files.md).
+
+**How it showed.** Another program published a file by renaming, 100 times a second. In 126 of 2,000 opens for reading the
+ranks got different versions, with success.
+
+**Cause.** Any other file that a rank only reads was taken for its machine's copy, except on NFS.
+
+**Fix.** If a rank has another file, the first rank looks at its own name again. If that no longer leads to its file, the open
+fails with `MPI_ERR_NOT_SAME`, and can be repeated. It needs a file system on which the ranks can compare their files.
+
+**Test.** `files.names.a_replaced_file_is_not_taken_for_a_copy`.
+
+**Cost.** One `stat` and one allreduce, only where ranks read copies.

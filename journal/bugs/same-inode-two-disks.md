@@ -1,0 +1,16 @@
+# Files on two machines' own disks passed for one
+
+**Found by.** A tester who tried to break the fix of [open-on-nfs-gives-two-files](open-on-nfs-gives-two-files.md).
+
+**How it showed.** Two nodes each had the output on a local file system, with the same inode number. Each file got half of the
+data, and every call succeeded.
+
+**Cause.** Only inode numbers were compared, and each local file system has its own series of those.
+
+**Fix.** Ranks that have the file on ext4, XFS, Btrfs or tmpfs also compare its device and its time of birth, if the kernel
+tells that. The kernel's boot id would be no better guide, since containers that share a disk may each have their own. A file
+that came with a disk image which the machines were cloned from can still agree in all three.
+
+**Test.** `files.names.files_with_one_number_on_two_disks_differ`.
+
+**Cost.** One `statx` at each open of a local file.
