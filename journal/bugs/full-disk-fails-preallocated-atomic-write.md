@@ -7,8 +7,11 @@
 
 **Cause.** The hidden file of notes was empty until then, and could not grow.
 
-**Fix.** The first rank fills it with zeroes when it makes it. If there is no room even then, only writes fail.
+**Fix.** The first rank preallocates it when it makes it. If there is no room even then, only writes fail.
 
 **Test.** `files.saving.an_atomic_write_needs_no_room_beyond_its_own`.
 
-**Cost.** A write of 16 bytes for each rank, when atomic mode is first turned on.
+**Cost.** Room for 16 bytes for each rank, when atomic mode is first turned on.
+
+**What failed on the way.** Always writing zeroes there failed a test of deadlocks, which stalls the first rank's first write.
+Zeroes are now written only where there is no `fallocate`.

@@ -190,6 +190,9 @@ int fsync(int descriptor) {
 
 int fallocate(int descriptor, int mode, off_t offset, off_t bytes) {
   if (faults.has_no_fallocate && kind_of(descriptor) == kProgramsOwn) return fail_with(EOPNOTSUPP);
+  if (faults.has_no_room_for_hidden_files && kind_of(descriptor) == kHidden) {
+    return fail_with(ENOSPC);
+  }
   return syscall(SYS_fallocate, descriptor, mode, offset, bytes);
 }
 

@@ -34,6 +34,7 @@ void AtomicMode::create_notes(const char* call) {
   const FileRange all{0, ranks_ * sizeof(FileRange)};
   notes_->open(O_CREAT);
   try {
+    if (notes_->try_to_reserve(all.end)) return;
     run_locked(call, *notes_, all, Direction::kWrite, LockNeed::kOnNfs,
                [&] { notes_->fill_with_zeroes(all); });
   } catch (const Error&) {  // a full disk may still be read
