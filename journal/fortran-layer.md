@@ -22,3 +22,8 @@ We chose the last, and refuse a temporary that a request would write. We compare
 
 The `mpi` module gives descriptors only to calls that keep their buffers. A subroutine cannot use a module that declares its own name,
 and profiling wrappers such as `subroutine mpi_send` do use that module.
+
+**Review.** A tester built the Fortran tests of MPICH 4.0.2. The same ones pass before and after the change, whether built with our
+`mpifort` or with MPICH's: 89 of 105 for `mpif.h`, 102 of 120 for `use mpi`, and 115 of 136 for `mpi_f08`. The others use windows or spawning,
+or did not build with MPICH either. The argument types of the two `mpi_f08` modules were compared by a script, and differ in nothing that
+Sluice supports. An attribute's callback now gets a copy of its extra state, and no longer the program's variable.

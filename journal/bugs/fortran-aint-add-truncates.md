@@ -10,3 +10,6 @@
 **Test.** `languages.fortran.Answers.sums_of_addresses`.
 
 **Cost.** A program that declares the two itself must drop its declarations.
+
+**Review.** The reproduction passes. The cost is real: MPICH's test `aintf` declares the two functions, and no longer compiles. It never
+passed, since it uses windows.

@@ -11,3 +11,5 @@ graph and every communicator had one group.
 **Test.** `languages.fortran.Answers.alltoallw_with_more_peers_than_ranks`.
 
 **Cost.** None.
+
+**Review.** A tester read the fix, and ran its test and MPICH's tests of `MPI_Alltoallw`. All pass. No new variant was tried.

@@ -11,3 +11,5 @@ even if the host has no MPI library of its own, as with Python.
 **Test.** `languages.fortran.Answers.markers_in_libraries_that_are_loaded_one_by_one`.
 
 **Cost.** Loading our Fortran library puts it and what it needs into the global scope of symbols, even under `RTLD_LOCAL`.
+
+**Review.** A tester read the fix, and ran the reproduction, the test and MPICH's tests of `MPI_IN_PLACE`. All pass. No new variant was tried.

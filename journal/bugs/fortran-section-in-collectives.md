@@ -13,3 +13,6 @@ a gap in a gather does not undo what someone else has written there.
 
 **Cost.** A strided section in a collective is copied once if it is read and twice if it is written, and takes that much memory.
 Contiguous arrays are not copied.
+
+**Review.** The reproduction and the generated tests pass. A tester read the paths by which a request writes its copies back, and found no gap.
+Refusing a collective on one rank [gave the next one its data](fortran-refused-collective-is-not-counted.md).

@@ -10,3 +10,8 @@ onto the section. A message that reaches outside the section is an error. Binari
 **Test.** `languages.fortran.Sections`, which gives 14 kinds of section to every call that takes a buffer.
 
 **Cost.** Building Sluice needs `gfortran`. A call on a strided section makes a datatype, as it did before.
+
+**Review.** The reproduction passes. A tester sent from and received into about 210 kinds of argument, among them pointers,
+components, associate names, characters and polymorphic arrays. Two kinds arrived with other elements:
+[a pointer whose indices end at -1](fortran-pointer-taken-for-assumed-size.md), and
+[a section of a pointer to a component](fortran-compiler-hides-the-fault.md).

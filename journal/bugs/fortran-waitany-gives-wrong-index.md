@@ -10,3 +10,7 @@ interfaces, "none" was `MPI_UNDEFINED + 1`.
 **Test.** `languages.fortran.Answers.indices_of_requests`, built with our `mpifort` and with MPICH's.
 
 **Cost.** A program that made up for the fault by adding 1 itself now gets an index that is too high.
+
+**Review.** The reproduction passes, and so does `MPI_Waitsome` on strided arrays of null requests. A binary with an `RPATH`
+[still got MPICH's layer](fortran-rpath-keeps-mpichs-layer.md) and its index, and so does one whose layer
+[has another name](fortran-layer-of-another-name.md).
