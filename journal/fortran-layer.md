@@ -25,5 +25,5 @@ and profiling wrappers such as `subroutine mpi_send` do use that module.
 
 **Review.** A tester built the Fortran tests of MPICH 4.0.2. The same ones pass before and after the change, whether built with our
 `mpifort` or with MPICH's: 89 of 105 for `mpif.h`, 102 of 120 for `use mpi`, and 115 of 136 for `mpi_f08`. The others use windows or spawning,
-or did not build with MPICH either. The argument types of the two `mpi_f08` modules were compared by a script, and differ in nothing that
+or built in neither case. The argument types of the two `mpi_f08` modules were compared by a script, and differ in nothing that
 Sluice supports. An attribute's callback now gets a copy of its extra state, and no longer the program's variable.

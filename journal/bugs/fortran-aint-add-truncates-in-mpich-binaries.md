@@ -10,3 +10,6 @@ and gets the right answer, so the library cannot tell the two apart. Refusing re
 **Test.** `languages.fortran.Answers.sums_of_addresses_built_against_mpich`, which is expected to fail.
 
 **Cost.** None.
+
+**What failed on the way.** We looked at whether the caller's next instruction gives the fault away. It cuts the result short at only 6 of 12
+calls that gfortran compiled. To find the others, the library would have to disassemble the program.

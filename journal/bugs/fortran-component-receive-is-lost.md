@@ -16,7 +16,7 @@ compiler is older than gfortran 12. [docs/mpi.md](../../docs/mpi.md#array-sectio
 
 **What failed on the way.** Two declarations avoid the copy, and gfortran 12 miscompiles both: see [the journal](../fortran-layer.md).
 
-**Review.** The reproduction passes, and each of 15 ways to name a component was refused or right. But the result of a function
+**Review.** The reproduction passes, and about 20 ways to name a component were each sent rightly, and refused in a receive. But the result of a function
 that allocates it [is not known for a copy](fortran-compiler-hides-the-fault.md), and `MPI_Get_address`
 [gave a copy's address](fortran-address-of-a-temporary.md). Under `use mpi`, a nonblocking call on a type with bound procedures no longer
 compiles, as in Open MPI.

@@ -12,5 +12,4 @@ interfaces, "none" was `MPI_UNDEFINED + 1`.
 **Cost.** A program that made up for the fault by adding 1 itself now gets an index that is too high.
 
 **Review.** The reproduction passes, and so does `MPI_Waitsome` on strided arrays of null requests. A binary with an `RPATH`
-[still got MPICH's layer](fortran-rpath-keeps-mpichs-layer.md) and its index, and so does one whose layer
-[has another name](fortran-layer-of-another-name.md).
+[still got MPICH's layer](rpath-keeps-mpich-fortran.md) and its index, and so did one whose layer is called `libmpifort`.

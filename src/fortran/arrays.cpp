@@ -24,8 +24,7 @@ int Arrays::run(const Call& call, FunctionRef<int(Arrays&)> body) {
   } catch (const Refused& refused) {
     return refused.code;
   } catch (const std::bad_alloc&) {
-    return mpi::MPII_Refuse(call.pmpi_name, call.comm, MPI_ERR_NO_MEM,
-                            "out of memory for a copy of an array section");
+    return mpi::MPII_Refuse(&call, MPI_ERR_NO_MEM, "out of memory for a copy of an array section");
   }
 }
 
@@ -58,17 +57,25 @@ void* Arrays::storage(const Descriptor& array) const {
   return array.base;
 }
 
+void* Arrays::variable(const Descriptor& array) const {
+  if (array.section() && array.is_temporary()) {
+    refuse(MPI_ERR_BUFFER,
+           "the argument is a copy that the compiler discards when this call returns, as it makes "
+           "of points%x; rebuild the program with one element, such as points(1)%x");
+  }
+  return array.base;
+}
+
 MPI_Datatype Arrays::make_type(const mpi::ArraySection& section, MPI_Count count,
                                MPI_Datatype type) {
   MPI_Datatype& made = types_.emplace_back(MPI_DATATYPE_NULL);
-  const int code =
-      mpi::MPII_Type_create_section(call_.pmpi_name, call_.comm, &section, count, type, &made);
+  const int code = mpi::MPII_Type_create_section(&call_, &section, count, type, &made);
   if (code != MPI_SUCCESS) throw Refused{code};
   return made;
 }
 
 void Arrays::refuse(int error_class, const char* why) const {
-  throw Refused{mpi::MPII_Refuse(call_.pmpi_name, call_.comm, error_class, why)};
+  throw Refused{mpi::MPII_Refuse(&call_, error_class, why)};
 }
 
 }  // namespace sluice::fortran

@@ -17,9 +17,7 @@ enum class Lifetime : std::uint8_t { kCall, kRequest, kPersistent };
 
 class Arrays {
  public:
-  struct Call {
-    const char* pmpi_name;
-    MPI_Comm comm;  // whose error handler hears of a refusal
+  struct Call : mpi::FortranCall {
     Lifetime lifetime;
     const MPI_Request* request;  // once the call has succeeded; null with kCall
   };
@@ -39,6 +37,7 @@ class Arrays {
   }
   void* buffer(const Descriptor& array, Access access);
   void* storage(const Descriptor& array) const;
+  void* variable(const Descriptor& array) const;
   static void* location(const Descriptor& array) { return array.base; }
 
   ~Arrays();

@@ -33,7 +33,8 @@ int as_integer(const char* pmpi_name, Query* query, MPI_Datatype type, int* resu
   if (code != MPI_SUCCESS) return code;
   *result = static_cast<int>(wide);
   if (std::in_range<int>(wide)) return MPI_SUCCESS;
-  return mpi::MPII_Refuse(pmpi_name, MPI_COMM_WORLD, MPI_ERR_ARG,
+  const mpi::FortranCall call{pmpi_name};
+  return mpi::MPII_Refuse(&call, MPI_ERR_ARG,
                           "the result does not fit an INTEGER; rebuild the program with "
                           "MPI_Type_get_extent");
 }

@@ -11,10 +11,10 @@ std::optional<mpi::ArraySection> Descriptor::section() const {
   for (int index = 0; index < rank; ++index) {
     const auto& [stride, lower_bound, upper_bound] = dimensions[index];
     if (upper_bound < lower_bound) return std::nullopt;
-    // An array of assumed size has -1 as its last upper bound.
-    if (index == rank - 1 && upper_bound == -1) return std::nullopt;
     section.repeat(upper_bound - lower_bound + 1, stride * step);
   }
+  // An array of assumed size has -1 as its last upper bound. So may a pointer, which has strides.
+  if (section.is_contiguous() && dimensions[rank - 1].upper_bound == -1) return std::nullopt;
   return section;
 }
 

@@ -3,32 +3,15 @@
 #include <cstring>
 
 namespace sluice::fortran {
-namespace {
 
-// Calls visit(address, offset in the copy) for each run of the section, in order.
-template <class Visit>
-void for_each_run(const mpi::ArraySection& section, const Visit& visit) {
-  std::array<std::uint64_t, mpi::ArraySection::kMostDimensions> indices{};
-  std::ptrdiff_t displacement = 0;
-  const std::uint64_t bytes = section.bytes();
-  for (std::uint64_t offset = 0; offset < bytes; offset += section.run_bytes) {
-    visit(section.base + displacement, offset);
-    for (int level = 0; level < section.depth; ++level) {
-      const auto [count, stride] = section.loops[level];
-      displacement += stride;
-      if (++indices[level] < count) break;
-      indices[level] = 0;
-      displacement -= static_cast<std::ptrdiff_t>(count) * stride;
-    }
-  }
+void gather(const mpi::ArraySection& section, std::byte* copy) {
+  for_each_run(section, [&](const std::byte* run, std::uint64_t offset) {
+    std::memcpy(copy + offset, run, section.run_bytes);
+  });
 }
 
-}  // namespace
-
 void SectionCopies::Copy::fill() const {
-  for_each_run(section, [&](const std::byte* run, std::uint64_t offset) {
-    std::memcpy(&bytes[offset], run, section.run_bytes);
-  });
+  gather(section, bytes.get());
   if (before) std::memcpy(before.get(), bytes.get(), section.bytes());
 }
 

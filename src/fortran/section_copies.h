@@ -8,6 +8,26 @@
 
 namespace sluice::fortran {
 
+// Calls visit(address, offset in the copy) for each run of the section, in order.
+template <class Visit>
+void for_each_run(const mpi::ArraySection& section, const Visit& visit) {
+  std::array<std::uint64_t, mpi::ArraySection::kMostDimensions> indices{};
+  std::ptrdiff_t displacement = 0;
+  const std::uint64_t bytes = section.bytes();
+  for (std::uint64_t offset = 0; offset < bytes; offset += section.run_bytes) {
+    visit(section.base + displacement, offset);
+    for (int level = 0; level < section.depth; ++level) {
+      const auto [count, stride] = section.loops[level];
+      displacement += stride;
+      if (++indices[level] < count) break;
+      indices[level] = 0;
+      displacement -= static_cast<std::ptrdiff_t>(count) * stride;
+    }
+  }
+}
+
+void gather(const mpi::ArraySection& section, std::byte* copy);
+
 enum class Access : std::uint8_t { kRead, kWrite };
 
 class SectionCopies final : public mpi::BufferCopies {

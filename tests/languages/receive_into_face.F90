@@ -1,4 +1,4 @@
-! With an implicit interface the compiler passes a copy of the face, and nothing tells MPI so.
+! With an implicit interface the compiler passes a copy of the face, and frees it on return.
 program receive_into_face
 #ifdef USE_MPI
   use mpi

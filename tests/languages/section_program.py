@@ -122,11 +122,11 @@ def statements(steps, sent, received):
             yield step if "=" in step else f"call {step}"
 
 
-def procedure_for(number, sent, received, last_kind, first_kind=BLOCKING):
+def procedure_for(number, sent, received, last_kind):
     yield f"subroutine section_{number}()"
     yield f"call measure(size({sent}))"
     for index, (kind, steps) in enumerate(CASES):
-        if first_kind <= kind <= last_kind:
+        if kind <= last_kind:
             name = ", ".join(re.match(r"\w+", step)[0] for step in steps if "{" in step)
             yield from (f"call begin(); call copy_{index}(); call turn()", *statements(steps, sent, received),
                         f"call judge('{name} (case {index}) from {sent} into {received}')")
@@ -227,9 +227,7 @@ end subroutine"""]
     for index, (_, steps) in enumerate(CASES):
         cases += [f"subroutine copy_{index}()", *statements(steps, "copy_in", "copy_out"), "end subroutine"]
     for number, section in enumerate(SECTIONS):
-        # See send_from_view.f90.
-        first_kind = NONBLOCKING if module == "mpi" and "view" in section[0] else BLOCKING
-        cases += procedure_for(number, *section, first_kind)
+        cases += procedure_for(number, *section)
     for line in "\n".join(cases).splitlines():
         lines.append(re.sub(r"(?<=, )(\d)(?=, (int|gaps),)", r"\1_8", line) if large_counts else line)
     lines.append("""end module

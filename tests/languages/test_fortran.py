@@ -6,7 +6,7 @@ import sys
 from pathlib import Path
 
 import section_program
-from job_test import BUILD, KIB, SOURCE, JobTest
+from job_test import BUILD, KIB, SOURCE, JobTest, sluice_run
 from open_bug import open_bug
 
 HERE = Path(__file__).parent
@@ -58,17 +58,48 @@ class Sections(FortranTest):
             with self.subTest(compiler=compiler, options=options):
                 self.assert_passes(self.build(compiler, "refusals.F90", *options))
 
-    @open_bug("fortran-implicit-interface-loses-section")
+    def test_a_refused_collective_leaves_no_data_for_the_next(self):
+        self.assert_passes(self.build(OURS, "refused_collective.f90"), ranks=2)
+
+    def test_a_pointer_whose_indices_end_at_minus_one(self):
+        self.assert_passes(self.build(OURS, "odd_arguments.f90"), "row_below_zero")
+
+    def test_the_address_of_a_temporary_is_refused(self):
+        for compiler in OURS, MPICHS:
+            with self.subTest(compiler):
+                self.assert_passes(self.build(compiler, "odd_arguments.f90"), "address_of_component")
+
+    def test_blocking_call_with_a_pointer_to_a_component(self):
+        self.assert_passes(self.build(OURS, "send_from_view.f90"))
+
     def test_nonblocking_under_mpif_h(self):
-        self.assert_passes(self.build(OURS, "receive_into_face.F90"))
+        for level in "-O0", "-O2":
+            with self.subTest(level):
+                program = self.build(OURS, "receive_into_face.F90", level)
+                job = subprocess.run(sluice_run(program, ranks=1), capture_output=True, text=True, timeout=120)
+                self.assertNotEqual(job.returncode, 0)
+                self.assertIn("MPI_Irecv: the buffer was a copy of an array section", job.stderr)
+                self.assert_passes(self.build(OURS, "discarded_copies.f90", level))
+
+    @open_bug("fortran-compiler-hides-the-fault")
+    def test_a_section_of_a_pointer_to_a_component(self):
+        self.assert_passes(self.build(OURS, "odd_arguments.f90"), "part_of_view")
+
+    @open_bug("fortran-compiler-hides-the-fault")
+    def test_nonblocking_send_of_an_allocatable_result(self):
+        self.assert_passes(self.build(OURS, "odd_arguments.f90"), "allocated_row")
+
+    @open_bug("fortran-implicit-interface-loses-section")
+    def test_nonblocking_under_mpichs_mpif_h(self):
+        self.assert_passes(self.build(MPICHS, "receive_into_face.F90"))
 
     @open_bug("fortran-implicit-interface-loses-section")
     def test_nonblocking_under_mpichs_mpi_module(self):
         self.assert_passes(self.build(MPICHS, "receive_into_face.F90", "-DUSE_MPI"))
 
     @open_bug("fortran-implicit-interface-loses-section")
-    def test_blocking_call_with_a_pointer_to_a_component(self):
-        self.assert_passes(self.build(OURS, "send_from_view.f90"))
+    def test_pointer_to_a_component_under_mpichs_mpi_module(self):
+        self.assert_passes(self.build(MPICHS, "send_from_view.f90"))
 
 
 class Answers(FortranTest):

@@ -66,6 +66,9 @@ def plain_body(function):
         call = f"{extension_name(function)}()"
     else:
         call = f"{function.name}{'_c' if function.is_large else ''}({arguments})"
+    if function.keeps_buffers:
+        buffers = ", ".join(buffer.name for buffer in function.buffers)
+        call = f'watch_packed_buffers("{function.name}", {call}, request, {{{buffers}}})'
     return finish(function, call)
 
 
@@ -98,8 +101,9 @@ def descriptor_body(function, plain_name):
     if function.keeps_buffers:
         lifetime = "kPersistent" if function.name.endswith("_init") else "kRequest"
         request = "request"
+    refusable = f'{{"P{function.name}", {comm}, {str("collective" in function.marks).lower()}}}'
     return "\n    ".join([
-        f'set_error(ierror, Arrays::run({{"P{function.name}", {comm}, Lifetime::{lifetime}, {request}}}, '
+        f"set_error(ierror, Arrays::run({{{refusable}, Lifetime::{lifetime}, {request}}}, "
         "[&](Arrays& arrays) {", *steps, "int code = MPI_SUCCESS;", call, "return code;", "}));"])
 
 
@@ -155,7 +159,7 @@ def predefined_callbacks():
 def source():
     return "\n".join([
         "// Generated from src/fortran/functions.txt.", "#include <bit>",
-        *(f'#include "fortran/{name}.h"' for name in ("arguments", "arrays", "by_hand")),
+        *(f'#include "fortran/{name}.h"' for name in ("arguments", "arrays", "by_hand", "packing")),
         '#pragma GCC diagnostic ignored "-Wunused-parameter"', "using namespace sluice::fortran;",
         "#pragma GCC visibility push(default)", 'extern "C" {',
         *(text for function in functions() for text in entry_points_of(function)),

@@ -77,7 +77,7 @@ def f08_declaration(function, argument):
     kind = argument.kind
     if kind in BUFFERS:
         # Without TARGET the compiler may assume that a later call leaves the buffer alone.
-        lasts = function.keeps_buffers or kind in ("storage", "location") or function.name.endswith("_begin")
+        lasts = function.keeps_buffers or kind not in ("message", "buffer") or function.name.endswith("_begin")
         return declaration(f"type(*), target{', asynchronous' if lasts else ''}", argument, "(..)")
     if argument.is_procedure:
         return f"procedure(MPI_{kind}) :: {argument.name}"

@@ -7,7 +7,7 @@ from pathlib import Path
 FOLDER = Path(__file__).resolve().parents[1]
 HANDLES = ("Comm", "Datatype", "Errhandler", "File", "Group", "Info", "Message", "Op", "Request",
            "Session", "Win")
-BUFFERS = ("message", "buffer", "storage", "location")
+BUFFERS = ("message", "buffer", "storage", "location", "variable")
 STRINGS = ("string", "text")
 WIDE_INTEGERS = ("address", "count", "offset")
 

@@ -63,15 +63,43 @@ TypeShape shape_in(const ArraySection& section, MPI_Count count, const Datatype&
   return shape;
 }
 
-}  // namespace
+constexpr std::string_view kLostBuffer =
+    "the buffer was a copy of an array section, which the compiler has discarded; pass a "
+    "contiguous array, or pass the section itself with `use mpi_f08` or `use mpi`";
 
-int MPII_Refuse(const char* pmpi_name, MPI_Comm comm, int error_class, const char* why) {
-  return enter(pmpi_name, comm, [&] { fail(error_class, "{}", why); });
+// Keeps a persistent request from being started.
+class LostBuffer final : public BufferCopies {
+ public:
+  explicit LostBuffer(const char* made_by) : made_by_(made_by) {}
+  void copy_in() override { fail(MPI_ERR_BUFFER, "in {}, {}", made_by_, kLostBuffer); }
+  void copy_out() override {}
+
+ private:
+  const char* made_by_;
+};
+
+// A refused collective is counted as C counts it, or the next one would get its messages.
+template <class Body>
+int enter_before(const FortranCall& call, const Body& body) {
+  return enter(call.pmpi_name, call.comm, [&](const char* name) {
+    try {
+      body();
+    } catch (const std::exception&) {
+      if (call.is_collective) Communicator::from(call.comm).collectives.refused.on_call(name);
+      throw;
+    }
+  });
 }
 
-int MPII_Type_create_section(const char* pmpi_name, MPI_Comm comm, const ArraySection* section,
-                             MPI_Count count, MPI_Datatype type, MPI_Datatype* made) {
-  return enter(pmpi_name, comm, [&] {
+}  // namespace
+
+int MPII_Refuse(const FortranCall* call, int error_class, const char* why) {
+  return enter_before(*call, [&] { fail(error_class, "{}", why); });
+}
+
+int MPII_Type_create_section(const FortranCall* call, const ArraySection* section, MPI_Count count,
+                             MPI_Datatype type, MPI_Datatype* made) {
+  return enter_before(*call, [&] {
     const Ref<Datatype> result =
         Datatype::create(shape_in(*section, count, Datatype::committed(type)));
     result->commit();
@@ -82,6 +110,29 @@ int MPII_Type_create_section(const char* pmpi_name, MPI_Comm comm, const ArraySe
 void MPII_Request_keep_copies(MPI_Request handle, BufferCopies* copies) {
   Call call("a nonblocking call", Call::CheckLater());
   Request::from(call, handle).copies.reset(copies);
+}
+
+RequestIdentity MPII_Request_identify(MPI_Request handle) {
+  Call call("a nonblocking call", Call::CheckLater());
+  const Request* request = Request::find(call, handle);
+  return {handle, request ? request->serial : 0};
+}
+
+void MPII_Request_lose_buffer(RequestIdentity identity, const char* name) {
+  if (!is_running()) return;
+  {
+    Call call(name, Call::CheckLater());
+    Request* request = Request::find(call, identity.handle);
+    if (!request || request->serial != identity.serial) return;
+    if (!request->is_active || request->done()) {
+      if (request->is_persistent && !request->copies) {
+        request->copies = std::make_unique<LostBuffer>(name);
+      }
+      return;
+    }
+  }
+  runtime().print_fatal_error(fmt::format("{}: {}", name, kLostBuffer));
+  runtime().abort(EXIT_FAILURE, "stopped on MPI_ERR_BUFFER");
 }
 
 }  // namespace sluice::mpi

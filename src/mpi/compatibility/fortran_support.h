@@ -41,19 +41,38 @@ struct ArraySection {
   std::array<Loop, kMostDimensions> loops;
 };
 
+// A call that may be refused before it reaches the C function.
+struct FortranCall {
+  const char* pmpi_name;
+  MPI_Comm comm = MPI_COMM_WORLD;  // whose error handler hears of it
+  bool is_collective = false;      // on comm, whose other ranks may have made the call
+};
+
+// Tells one request from the later ones that get its handle.
+struct RequestIdentity {
+  MPI_Request handle;
+  std::uint64_t serial;
+};
+
 #pragma GCC visibility push(default)
 extern "C" {
 
-// Gives an error of that function's to comm's handler, and returns its code.
-int MPII_Refuse(const char* pmpi_name, MPI_Comm comm, int error_class, const char* why);
+// Gives an error of that call's to the handler, and returns its code.
+int MPII_Refuse(const FortranCall* call, int error_class, const char* why);
 
 // Makes a committed datatype, of which one, at the section's base, is what `count` of `type` would
 // be in a contiguous copy of the section.
-int MPII_Type_create_section(const char* pmpi_name, MPI_Comm comm, const ArraySection* section,
-                             MPI_Count count, MPI_Datatype type, MPI_Datatype* made);
+int MPII_Type_create_section(const FortranCall* call, const ArraySection* section, MPI_Count count,
+                             MPI_Datatype type, MPI_Datatype* made);
 
 // The request, which has just been made, owns them from now on.
 void MPII_Request_keep_copies(MPI_Request handle, BufferCopies* copies);
+
+RequestIdentity MPII_Request_identify(MPI_Request handle);
+
+// The buffer that `name` gave the request is about to be freed. If the request is pending, this
+// ends the job, since no call is left to return an error. A later MPI_Start fails.
+void MPII_Request_lose_buffer(RequestIdentity request, const char* name);
 
 // These are MPICH's, and are in language_layers.cpp.
 int MPII_Comm_set_attr(MPI_Comm comm, int key, void* value, ValueKind kind);

@@ -29,6 +29,7 @@ class RequestPool {
     request.communicator = {};
     request.datatype = {};
     request.copies.reset();
+    ++request.serial;
     request.is_persistent = request.is_active = request.was_seen_done = false;
     free_.push_back(&request);
   }
@@ -121,11 +122,14 @@ Request& Request::create(Call& /*call*/, Communicator& communicator) {
   return request;
 }
 
-Request& Request::from(Call& /*call*/, MPI_Request handle) {
+Request* Request::find(Call& /*call*/, MPI_Request handle) {
   Request* request = pool().find(handle);
-  if (!request || !request->is_held_by_program) {
-    fail(MPI_ERR_REQUEST, "{:#x} is not a request", static_cast<unsigned>(handle));
-  }
+  return request && request->is_held_by_program ? request : nullptr;
+}
+
+Request& Request::from(Call& call, MPI_Request handle) {
+  Request* request = find(call, handle);
+  if (!request) fail(MPI_ERR_REQUEST, "{:#x} is not a request", static_cast<unsigned>(handle));
   return *request;
 }
 

@@ -38,6 +38,7 @@ struct Request {
   // The Call is the proof that the lock is held.
   static Request& create(Call& call, Communicator& communicator);
   static Request& from(Call& call, MPI_Request handle);
+  static Request* find(Call& call, MPI_Request handle);  // null where from() would fail
   // Frees it, or if it is pending, sees to it that it is freed some time after it is done.
   void release(Call& call);
   // Frees those that were released while pending, and are done by now.
@@ -74,6 +75,7 @@ struct Request {
   bool is_persistent = false;
   bool is_active = false;      // started, and not yet completed by the program
   bool was_seen_done = false;  // by a call that reports so, which no cancel may undo
+  std::uint64_t serial = 0;    // how many requests have had this handle before
   Ref<Communicator> communicator;
   Ref<Datatype> datatype;
   std::unique_ptr<BufferCopies> copies;  // mostly null

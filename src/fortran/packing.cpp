@@ -1,0 +1,99 @@
+#include "fortran/packing.h"
+
+#include <algorithm>
+#include <cstdlib>
+#include <cstring>
+
+#include "fortran/descriptor.h"
+#include "fortran/section_copies.h"
+
+namespace sluice::fortran {
+namespace {
+
+struct PackedCopy {
+  const void* address = nullptr;
+  const char* given_to = nullptr;  // the last call that made a request with it, if any did
+  mpi::RequestIdentity request{};
+};
+
+// This thread's newest copies. A copy for an INTENT(IN) argument is freed without being unpacked,
+// so an entry may be out of date. It then stays unread until its address is packed into again.
+class PackedCopies {
+ public:
+  PackedCopy* find(const void* address) {
+    auto* const found = std::ranges::find(entries_, address, &PackedCopy::address);
+    return found == entries_.end() ? nullptr : found;
+  }
+
+  void add(const void* address) {
+    PackedCopy* entry = find(address);
+    if (!entry) entry = find(nullptr);
+    if (!entry) entry = &entries_[evictions_++ % entries_.size()];
+    *entry = {address};
+  }
+
+ private:
+  std::array<PackedCopy, 16> entries_;
+  std::size_t evictions_ = 0;
+};
+
+thread_local PackedCopies packed_copies;
+
+// Nothing for any other array, which gfortran's library packs rightly.
+std::optional<mpi::ArraySection> as_view_of_components(const Descriptor& array) {
+  if (array.rank == 0 || array.span <= static_cast<std::ptrdiff_t>(array.element_bytes)) return {};
+  const std::optional<mpi::ArraySection> section = array.section();
+  return section && !section->is_contiguous() ? section : std::nullopt;
+}
+
+}  // namespace
+
+int watch_packed_buffers(const char* name, int code, const MPI_Request* request,
+                         std::initializer_list<const void*> buffers) {
+  if (code != MPI_SUCCESS) return code;
+  for (const void* buffer : buffers) {
+    PackedCopy* copy = buffer ? packed_copies.find(buffer) : nullptr;
+    if (copy) *copy = {buffer, name, mpi::MPII_Request_identify(*request)};
+  }
+  return code;
+}
+
+// NOLINTBEGIN(readability-identifier-naming,bugprone-reserved-identifier)
+#pragma GCC visibility push(default)
+extern "C" {
+
+[[noreturn]] void _gfortran_os_error(const char* message);
+void* _gfortran_internal_pack(const Descriptor* array);
+void _gfortran_internal_unpack(const Descriptor* array, const void* copy);
+
+// Returns the array itself if it is contiguous, and otherwise a copy that the caller frees.
+void* __wrap__gfortran_internal_pack(const Descriptor* array) {
+  void* copy = nullptr;
+  if (const auto view = as_view_of_components(*array)) {
+    copy = std::malloc(view->bytes());
+    if (!copy) _gfortran_os_error("no memory for a copy of an array section");
+    gather(*view, static_cast<std::byte*>(copy));
+  } else {
+    copy = _gfortran_internal_pack(array);
+  }
+  if (copy != array->base) packed_copies.add(copy);
+  return copy;
+}
+
+void __wrap__gfortran_internal_unpack(const Descriptor* array, const void* copy) {
+  if (PackedCopy* entry = packed_copies.find(copy)) {
+    if (entry->given_to) mpi::MPII_Request_lose_buffer(entry->request, entry->given_to);
+    *entry = {};
+  }
+  const auto view = as_view_of_components(*array);
+  if (!view) return _gfortran_internal_unpack(array, copy);
+  for_each_run(*view, [&](std::byte* run, std::uint64_t offset) {
+    std::memcpy(run, static_cast<const std::byte*>(copy) + offset, view->run_bytes);
+  });
+}
+
+}  // extern "C"
+#pragma GCC visibility pop
+// NOLINTEND(readability-identifier-naming,bugprone-reserved-identifier)
+
+}  // namespace sluice::fortran
