@@ -1,5 +1,10 @@
 # Each layer depends only on those listed before it. layers.txt has the finer rules.
 sluice_layer(base fmt::fmt-header-only)
+file(GLOB_RECURSE all_sources CONFIGURE_DEPENDS *.cpp *.h)
+add_custom_command(OUTPUT build_id.cpp DEPENDS ${all_sources} ${PROJECT_SOURCE_DIR}/cmake/build_id.cmake
+                   COMMAND ${CMAKE_COMMAND} -DSOURCES=${CMAKE_CURRENT_SOURCE_DIR} -DOUTPUT=build_id.cpp
+                           -P ${PROJECT_SOURCE_DIR}/cmake/build_id.cmake)
+target_sources(sluice_base PRIVATE ${CMAKE_CURRENT_BINARY_DIR}/build_id.cpp)
 sluice_layer(protocol sluice_base ${SODIUM_LIBRARY} ${CMAKE_DL_LIBS})
 target_include_directories(sluice_protocol SYSTEM PRIVATE ${OPENSSL_INCLUDE_DIR})
 if(IPSEC_MB_LIBRARY)

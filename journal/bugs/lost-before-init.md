@@ -11,3 +11,5 @@ of the job is up. Until then [it remains](lost-before-links-are-up.md).
 **Test.** `test_a_machine_loses_power_before_mpi_init` in `tests/fault/test_verdict.py`.
 
 **Cost.** A cut of over 10.9 s before `MPI_Init` now ends the job, as it does later. It used to be forgiven until `--join-timeout`.
+
+**What failed on the way.** A unit test of the cold start demanded the old patience, and was replaced ([LI1](../changed-tests.md)).

@@ -8,8 +8,8 @@ had "already begun". A later one then joined machine 0's second job, which ran o
 **Fix.** A latecomer is refused for good only after a status poll, begun after its call, has found the job running with all of its
 machines. Otherwise it is told to call again, until its `--join-timeout`. That also covers a machine that was killed, of which machine 0
 does not know yet, and a join that has just failed. Secondly, machines must run the same commands (`launch/join/same_launch.h`), or have
-the same `--job-name`. Launches that differ only in variables, directories or input can be told apart by that name alone. So can two whose
-only difference is that each has its machine's number, as shot 0 on machine 0 and shot 1 on machine 1 have.
+the same `--job-name`. Launches that differ only in variables, directories or input can be told apart by that name alone. So can
+[shot 0 on machine 0 and shot 1 on machine 1](series-mixes-shot-k-on-machine-k.md), if the job has only those two machines.
 
 **Test.** `Series` in `tests/launch/test_series.py`, and `SameLaunch` among the unit tests.
 

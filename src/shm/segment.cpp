@@ -2,13 +2,13 @@
 
 #include <fmt/format.h>
 
+#include "base/build_id.h"
+
 namespace sluice::shm {
 namespace {
 
-// Changes with the layout, so that a library and a launcher of different builds refuse each other.
-constexpr std::uint64_t kLayoutVersion = std::uint64_t{2} << 56 |
-                                         (sizeof(AgentBoard) + sizeof(MachineBoard)) << 40 |
-                                         sizeof(RankBoard) << 24 | sizeof(PacketRing);
+// So that a library and a launcher of different builds refuse each other.
+std::uint64_t layout_version() { return std::stoull(std::string(build_id()), nullptr, 16); }
 
 constexpr std::string_view kFailureWord = "the job's state";
 
@@ -48,7 +48,7 @@ os::FileDescriptor Segment::create(const MachineFacts& facts) {
   {  // two mappings at once would need twice the address space
     const os::Mapping memory = os::Mapping::shared(fd.get());
     auto& agent = *reinterpret_cast<AgentBoard*>(memory.bytes().data());
-    agent.layout_version = kLayoutVersion;
+    agent.layout_version = layout_version();
     agent.facts = facts;
   }
   // All else starts as zeroes.
@@ -65,14 +65,14 @@ os::FileDescriptor Segment::create(const MachineFacts& facts) {
 std::size_t Segment::bytes_that_a_rank_maps(int fd) {
   AgentBoard agent{};
   if (pread(fd, &agent, sizeof agent, 0) != sizeof agent ||
-      agent.layout_version != kLayoutVersion) {
+      agent.layout_version != layout_version()) {
     return 0;
   }
   return Offsets(agent.facts).end + agent.facts.job.pool_bytes + agent.facts.job.send_limit_bytes;
 }
 
 Segment::Segment(int fd) : memory_(os::Mapping::shared(fd)) {
-  if (memory_.bytes().size() < sizeof(AgentBoard) || agent().layout_version != kLayoutVersion) {
+  if (memory_.bytes().size() < sizeof(AgentBoard) || agent().layout_version != layout_version()) {
     throw std::runtime_error("this library and `sluice run` are of different versions; use one");
   }
   const Offsets offsets(facts());

@@ -200,8 +200,13 @@ class EndpointScript {
         return change(header.ack);
       case 7:
         return change(header.id);
-      case 8:
-        return change(header.amount);
+      case 8: {
+        std::uint64_t amount = header.amount;
+        change(amount);
+        header.amount = amount;
+        header.stamp = amount >> kAmountBits;
+        return;
+      }
       default:
         return packet.payload.resize(size());
     }

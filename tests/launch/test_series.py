@@ -1,12 +1,14 @@
 """Jobs that follow each other on one port, and machines that come back to a join."""
 
 import os
+import re
 import signal
 import time
 
 import network
 from harness import LaunchTest, subject, wait_until
-from job_test import free_port
+from job_test import BUILD, free_port
+from open_bug import open_bug
 
 
 class Series(LaunchTest):
@@ -54,6 +56,30 @@ class Series(LaunchTest):
     def test_machines_of_different_launches_form_no_job(self):
         for run in [self.node(node, "touch", f"shots/{shot}") for node, shot in enumerate((7, 8))]:
             self.assert_refused(run, "touch shots/7", "touch shots/8", "--job-name")
+
+    def test_a_machine_that_has_got_as_far_as_its_own_number_is_found_out(self):
+        shots = enumerate((0, 0, 0, 3))
+        for run in [self.node(node, "echo", f"shot{shot}", nodes=4) for node, shot in shots]:
+            self.assert_refused(run, "echo shot0", "echo shot3", "--job-name")
+
+    @open_bug("series-mixes-shot-k-on-machine-k")
+    def test_one_of_two_machines_that_has_got_as_far_as_its_own_number_is_found_out(self):
+        for run in [self.node(node, "echo", f"shot{node}") for node in range(2)]:
+            self.assert_refused(run, "echo shot0", "echo shot1")
+
+    def copy_as_another_build(self, name):
+        own_id = re.search(rb'return "(\w+)"', (BUILD / "src/build_id.cpp").read_bytes())[1]
+        copy = self.directory / "other" / name
+        copy.parent.mkdir(parents=True)
+        copy.write_bytes((BUILD / name).read_bytes().replace(own_id, b"0123456789ab"))
+        copy.chmod(0o755)
+        return copy
+
+    def test_a_library_of_another_build_is_refused(self):
+        library = self.copy_as_another_build("lib/libmpich.so.12")
+        run = self.start("-n", 1, "env", f"LD_LIBRARY_PATH={library.parent}", subject(), "sum")
+        self.assertNotEqual(run.code, 0)
+        self.assertIn("different versions", run.err)
 
     def test_a_machine_may_have_its_own_folder_number_and_wrapper(self):
         (self.directory / "subject").symlink_to(subject())

@@ -62,7 +62,7 @@ if(NOT SLUICE_SANITIZE STREQUAL thread)
   add_mpi_test(beyond_int.nodes_small_pool -n 2 --local-nodes 2 --pool 16K ${program})
 endif()
 
-set(suites Interface Files Endings CollectiveLeftovers)
+set(suites Interface Files Endings CollectiveLeftovers UnequalLengths)
 if(NOT SLUICE_SANITIZE)
   list(APPEND suites Wrappers CollectivesWithoutMemory)
 endif()

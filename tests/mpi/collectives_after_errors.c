@@ -1,4 +1,6 @@
 /* After a mistake, no collective succeeds with wrong data on any rank, then or in a later call. */
+#include <unistd.h>
+
 #include "collective_helpers.h"
 
 enum { kMostRanks = 64, kMiB = 1 << 20 };
@@ -43,6 +45,23 @@ static void aliased_blocks(void) {
   for (int peer = 0; peer < size; ++peer) counts[peer] = peer != rank;
   CHECK_CLASS(MPI_ERR_BUFFER,
               MPI_Alltoallv(all, counts, places, MPI_INT, all, counts, places, MPI_INT, comm));
+}
+
+/* The root's own data then lies in the block of rank 0. */
+static void one_buffer_at_the_last_rank(void) {
+  enum { kLong = 50000 };
+  const int root = size - 1;
+  int* const all = malloc(sizeof(int) * kLong * size);
+  for (int count = 1; count <= kLong; count += kLong - 1) {
+    for (int i = 0; i < count; ++i) all[i] = 100 + rank;
+    if (rank == root) usleep(100000); /* so that the others' blocks are waiting */
+    CHECK_ALL_SUCCEED(MPI_Gather(all, count, MPI_INT, all, count, MPI_INT, root, comm));
+    for (int i = 0; rank == root && i < count * size; ++i) CHECK(all[i] == 100 + i / count);
+    if (rank == 0) usleep(100000);
+    CHECK_ALL_SUCCEED(MPI_Scatter(all, count, MPI_INT, all, count, MPI_INT, root, comm));
+    for (int i = 0; i < count; ++i) CHECK(all[i] == 100 + rank);
+  }
+  free(all);
 }
 
 static void aliased_operands(void) {
@@ -133,6 +152,7 @@ int main(void) {
   start_test(MPI_THREAD_SINGLE);
   CHECK(size <= kMostRanks);
   run_case(aliased_blocks);
+  run_case(one_buffer_at_the_last_rank);
   run_case(aliased_operands);
   run_case(refused_on_one_rank_and_repeated);
   run_case(refused_at_the_root_and_left);

@@ -179,6 +179,33 @@ class CollectiveLeftovers(unittest.TestCase):
         sluice_run(2, BUILD / "tests/mpi/collective_leftovers", "skipped")
 
 
+class UnequalLengths(unittest.TestCase):
+    """In each case some message has the size that its receiver expects, and other contents."""
+
+    def assert_none_is_wrong(self, nodes, call, root, *lengths):
+        """A rank may also wait for ever, which the job's deadlock notice then ends."""
+        result = sluice_run(len(lengths), "--local-nodes", str(nodes), "--on-deadlock", "abort",
+                            BUILD / "tests/mpi/unequal_lengths", call, str(root), *map(str, lengths),
+                            check=False)
+        self.assertNotIn("wrong", result.stdout)
+        self.assertIn("error", result.stdout, result.stderr)
+
+    def test_allreduce(self):
+        self.assert_none_is_wrong(2, "allreduce", 0, 2342, 2342, 4684, 4684)
+
+    def test_gather(self):
+        self.assert_none_is_wrong(2, "gather", 3, 512, 512, 256, 256)
+
+    def test_scatter(self):
+        self.assert_none_is_wrong(2, "scatter", 1, 512, 512, 256, 256)
+
+    def test_allgather(self):
+        self.assert_none_is_wrong(2, "allgather", 0, 384, 384, 1536, 384)
+
+    def test_broadcast(self):
+        self.assert_none_is_wrong(2, "bcast", 3, 131072, 131072, 131072, 262144)
+
+
 class CollectivesWithoutMemory(unittest.TestCase):
     """The program replaces malloc, which a sanitizer would not allow."""
 

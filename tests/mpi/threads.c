@@ -1,5 +1,7 @@
 /* MPI_THREAD_MULTIPLE. */
 #include <pthread.h>
+#include <stdatomic.h>
+#include <unistd.h>
 
 #include "check.h"
 
@@ -69,12 +71,43 @@ static void* make_communicators(void* number) {
   return NULL;
 }
 
+static int shared_key;
+static atomic_int deletions[kThreads + 1];
+
+/* The first deletion is slow, so that the other threads replace the attribute meanwhile. */
+static int count_deletion(MPI_Comm comm, int key, void* value, void* state) {
+  static atomic_int calls;
+  (void)comm, (void)key, (void)state;
+  ++*(atomic_int*)value;
+  if (calls++ == 0) usleep(200000);
+  return MPI_SUCCESS;
+}
+
+static void* replace_attribute(void* number) {
+  void* value;
+  int is_set;
+  MPI_Comm_set_attr(WORLD, shared_key, &deletions[*(int*)number]);
+  MPI_Comm_get_attr(WORLD, shared_key, &value, &is_set);
+  CHECK(is_set);
+  return NULL;
+}
+
+static void each_replaced_attribute_is_deleted_once(void) {
+  MPI_Comm_create_keyval(MPI_COMM_NULL_COPY_FN, count_deletion, &shared_key, NULL);
+  MPI_Comm_set_attr(WORLD, shared_key, &deletions[kThreads]);
+  in_threads(replace_attribute);
+  MPI_Comm_delete_attr(WORLD, shared_key);
+  for (int i = 0; i <= kThreads; ++i) CHECK(deletions[i] == 1);
+  MPI_Comm_free_keyval(&shared_key);
+}
+
 int main(void) {
   start_test(MPI_THREAD_MULTIPLE);
   for (int i = 0; i < kThreads; ++i) MPI_Comm_dup(WORLD, &own_comms[i]);
   in_threads(exchange_under_own_tag);
   in_threads(claim_from_one_queue);
   in_threads(make_communicators);
+  each_replaced_attribute_is_deleted_once();
   for (int i = 0; i < kThreads; ++i) MPI_Comm_free(&own_comms[i]);
   return MPI_Finalize();
 }

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "base/build_id.h"
 #include "launch/net/interfaces.h"
 #include "launch/net/sockets.h"
 #include "launch/option_values.h"
@@ -23,7 +24,7 @@ std::string rank_counts_of(const RunOptions& options) {
 
 std::map<std::string, std::string> terms_of(const RunOptions& options) {
   const JobSettings& job = options.job;
-  return {{kVersionTerm, version()},
+  return {{kVersionTerm, fmt::format("{} (build {})", version(), build_id())},
           {"--job-name", options.join->job_name.empty() ? "unset" : options.join->job_name},
           {"-n", rank_counts_of(options)},
           {"--nodes", std::to_string(job.shape.nodes)},

@@ -27,8 +27,16 @@ struct Application {
   std::string link_host;  // empty: the address that this message comes from
   std::uint16_t link_port = 0;
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Application, terms, commands, node, attempt, host_name, boot_id,
-                                   link_host, link_port)
+// A field may be missing, so that another version is understood well enough to be refused.
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Application, terms, commands, node, attempt,
+                                                host_name, boot_id, link_host, link_port)
+
+// A guest's first message, which proves the key and must be short. It has only the version's term.
+inline Application introduction_of(const Application& whole) {
+  return {.terms = {{kVersionTerm, whole.terms.at(kVersionTerm)}},
+          .node = whole.node,
+          .host_name = whole.host_name};
+}
 
 // Columns by machine, which keeps it small: everyone gets all of it.
 struct JoinRoster {

@@ -84,7 +84,7 @@ class Guest {
     SecureConnection connection(
         loop_, start_connecting(applicant_.join_address), SecureConnection::Role::kCaller,
         applicant_.key, {[&](const Message& answer) { on_answer(answer, connection); }, on_closed});
-    connection.send(nullptr);  // to prove the key, since a stranger may send only a short message
+    connection.send(introduction_of(applicant_.application));
     connection.send(applicant_.application);
     const Time greeting_due =
         os::now() + greeting_limit(unanswered_calls_, options_.join->other_hosts.size() + 1);

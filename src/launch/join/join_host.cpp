@@ -56,6 +56,15 @@ Message call_again(const std::string& reason) {
   return {{kRefusalKey, reason}, {kCallAgainKey, true}};
 }
 
+std::optional<std::string> other_commands(const Application& ours, const Application& theirs) {
+  if (run_the_same_commands(ours, theirs)) return std::nullopt;
+  return fmt::format(
+      "machine {} ({}) runs {}, but machine {} ({}) runs {}; if they belong to one job, give every "
+      "machine the same --job-name",
+      theirs.node, theirs.host_name, quoted_commands(theirs), ours.node, ours.host_name,
+      quoted_commands(ours));
+}
+
 std::optional<std::string> disagreement(const Application& ours, const Application& theirs) {
   const auto differs = [&](const std::string& name) -> std::optional<std::string> {
     const std::string value = theirs.terms.contains(name) ? theirs.terms.at(name) : "unset";
@@ -69,12 +78,7 @@ std::optional<std::string> disagreement(const Application& ours, const Applicati
   for (const auto& [name, value] : ours.terms) {
     if (auto line = differs(name)) return line;
   }
-  if (run_the_same_commands(ours, theirs)) return std::nullopt;
-  return fmt::format(
-      "machine {} ({}) runs {}, but machine 0 ({}) runs {}; if they belong to one job, give every "
-      "machine the same --job-name",
-      theirs.node, theirs.host_name, quoted_commands(theirs), ours.host_name,
-      quoted_commands(ours));
+  return other_commands(ours, theirs);
 }
 
 }  // namespace
@@ -87,7 +91,6 @@ JoinHost::JoinHost(const RunOptions& options, os::EventLoop& loop)
       seats_{{0, Seat{own_.application, host_of(loopback_address())}}},
       door_(loop, listen_for_guests(own_), own_.key, options.job.shape.nodes,
             {[this](Door::Caller caller, const Message& message) {
-               if (message.is_null()) return;
                if (message.contains(kRollCallKey)) return on_roll_call_answered(caller);
                if (message.contains(kStatusKey)) return on_status_request(caller, message);
                on_application(caller, message.get<Application>());
@@ -97,16 +100,19 @@ JoinHost::JoinHost(const RunOptions& options, os::EventLoop& loop)
 AgentSetup JoinHost::gather() {
   StartNotice notice(options_);
   while (std::ssize(seats_) < options_.job.shape.nodes || !roll_calls_.empty()) {
-    if (roll_calls_.empty() && os::now() >= deadline()) {
-      const std::string line = failure_line();
-      answer_everyone({{kRefusalKey, line}});
-      throw LaunchError(line);
-    }
+    if (roll_calls_.empty() && os::now() >= deadline()) fail_join(failure_line());
     if (notice.take_turn(os::now()) && !missing_machines().empty()) {
       notice.print("the join waits for " + name_machines(missing_machines()));
     }
     loop_.run_once(std::min(roll_calls_.empty() ? deadline() : next_roll_call_due(), notice.due()));
     unseat_the_silent();
+  }
+  // Where machine 0 has a 0, a guest may have a 0 or its own number, but all must do the same. One
+  // that was refused for that would go on through its series to its own number, so all fail at
+  // once.
+  for (NodeId node = 2; node < options_.job.shape.nodes; ++node) {
+    const auto line = other_commands(seats_.at(1).application, seats_.at(node).application);
+    if (line) fail_join(*line);
   }
   const JoinRoster roster = make_roster();
   answer_everyone({{kRosterKey, roster}});
@@ -114,7 +120,13 @@ AgentSetup JoinHost::gather() {
   return own_.take_place_in(roster);
 }
 
+void JoinHost::fail_join(const std::string& line) {
+  answer_everyone({{kRefusalKey, line}});
+  throw LaunchError(line);
+}
+
 void JoinHost::on_application(Door::Caller caller, const Application& application) {
+  if (application.terms == introduction_of(own_.application).terms) return;  // the rest follows
   if (seat_of_.contains(caller)) return;  // a second seat would stay taken after it has hung up
   const auto seat = seats_.find(application.node);
   if (seat != seats_.end() && seat->second.application.attempt == application.attempt) {

@@ -50,6 +50,7 @@ class JoinHost {
     Time ends_join_at;
   };
 
+  [[noreturn]] void fail_join(const std::string& line);
   void on_application(Door::Caller caller, const Application& application);
   void on_latecomer(Door::Caller caller);
   void on_rival(Door::Caller caller, const Application& rival, Seat& seat);

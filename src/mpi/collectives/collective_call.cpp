@@ -34,7 +34,7 @@ void report(collective::Mismatch mismatch) {
   if (mismatch == collective::Mismatch::kTooLong) {
     fail(MPI_ERR_TRUNCATE, "another rank sent more data than this rank's arguments allow for");
   }
-  if (mismatch == collective::Mismatch::kTooShort) {
+  if (mismatch != collective::Mismatch::kNone) {
     fail(MPI_ERR_OTHER, "the ranks' arguments disagree about the amount of data");
   }
 }

@@ -16,6 +16,9 @@ class Allgather final : public Collective {
 
   collective::Step algorithm(collective::Operation& op) override {
     if (is_inter(op)) return collective::inter::allgather(op, own_, all_);
+    for (int rank = 0; rank < (all_.is_uniform() ? 1 : op.size()); ++rank) {
+      op.stamp_with(all_.block(rank).bytes());
+    }
     return collective::allgather(op, own_, all_);
   }
 
@@ -44,6 +47,7 @@ class Alltoall final : public Collective {
 
   collective::Step algorithm(collective::Operation& op) override {
     if (is_inter(op)) return collective::inter::alltoall(op, input_, output_);
+    if (output_.is_uniform()) op.stamp_with(output_.block(0).bytes());
     return collective::alltoall(op, in_place_ ? output_ : input_, output_);
   }
   bool needs_much_scratch(int ranks) const override {

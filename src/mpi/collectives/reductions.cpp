@@ -79,6 +79,7 @@ class Allreduce final : public Reducing {
   }
   collective::Step algorithm(collective::Operation& op) override {
     if (is_inter(op)) return collective::inter::allreduce(op, input_, output_, reduction_);
+    op.stamp_with(input_.bytes());
     return collective::allreduce(op, input_, output_, reduction_);
   }
 };

@@ -20,6 +20,7 @@ class Broadcast final : public Collective {
 
   collective::Step algorithm(collective::Operation& op) override {
     if (is_inter(op)) return collective::inter::broadcast(op, data_, root_);
+    op.stamp_with(data_.bytes());
     return collective::broadcast(op, data_, root_);
   }
 
@@ -43,6 +44,7 @@ class RootedBlocks : public Collective {
       return;
     }
     own_ = arguments_.view(own);
+    shares_buffer_ = at_root && own.address == all.address && !own_.is_same_as(all_.block(root));
   }
 
   // Blocks of one size may be bundled on their way.
@@ -51,19 +53,42 @@ class RootedBlocks : public Collective {
   }
 
  protected:
+  void stamp(collective::Operation& op) const {
+    if (uniform_) op.stamp_with((op.self() == root_ ? all_.block(root_) : own_).bytes());
+  }
+
   BufferArguments arguments_;
   int root_;
   bool uniform_;
+  bool shares_buffer_ = false;  // so the root's own data may lie in the block of another rank
   collective::Blocks all_;
   collective::View own_;
 };
+
+// At the root. Its data must have left the buffer's beginning before another rank's arrives there.
+collective::Step gather_in_one_buffer(collective::Operation& op, collective::View own,
+                                      const collective::Blocks& all, bool uniform) {
+  const collective::View block = all.block(op.self());
+  op.copy_own(own, block, !uniform);
+  co_await collective::gather(op, block, all, op.self(), uniform);
+}
+
+// At the root. Its data may go to the buffer's beginning only when what lies there has been sent.
+collective::Step scatter_in_one_buffer(collective::Operation& op, const collective::Blocks& all,
+                                       collective::View own, bool uniform) {
+  const collective::View block = all.block(op.self());
+  co_await collective::scatter(op, all, block, op.self(), uniform);
+  op.copy_own(block, own, !uniform);
+}
 
 class Gather final : public RootedBlocks {
  public:
   using RootedBlocks::RootedBlocks;
   collective::Step algorithm(collective::Operation& op) override {
     if (is_inter(op)) return collective::inter::gather(op, own_, all_, root_, uniform_);
-    return collective::gather(op, own_, all_, root_, uniform_);
+    stamp(op);
+    return shares_buffer_ ? gather_in_one_buffer(op, own_, all_, uniform_)
+                          : collective::gather(op, own_, all_, root_, uniform_);
   }
 };
 
@@ -72,7 +97,9 @@ class Scatter final : public RootedBlocks {
   using RootedBlocks::RootedBlocks;
   collective::Step algorithm(collective::Operation& op) override {
     if (is_inter(op)) return collective::inter::scatter(op, all_, own_, root_, uniform_);
-    return collective::scatter(op, all_, own_, root_, uniform_);
+    stamp(op);
+    return shares_buffer_ ? scatter_in_one_buffer(op, all_, own_, uniform_)
+                          : collective::scatter(op, all_, own_, root_, uniform_);
   }
 };
 

@@ -1,6 +1,8 @@
 #include "mpi/objects/attributes.h"
 
+#include <algorithm>
 #include <bit>
+#include <utility>
 
 namespace sluice::mpi {
 namespace {
@@ -34,37 +36,51 @@ Keyval& Keyval::from(int handle, Owner owner) {
   return *key;
 }
 
-const AttributeValue* Attributes::find(const Keyval& key) const {
-  const std::lock_guard lock(mutex_);
-  for (const Attribute& attribute : attributes_) {
-    if (&*attribute.key == &key) return &attribute.value;
-  }
-  return nullptr;
-}
-
 std::optional<void*> Attributes::get(const Keyval& key, ValueKind wanted) const {
-  const AttributeValue* value = find(key);
-  if (!value) return std::nullopt;
-  return wanted == ValueKind::kPointer ? as_c_sees(value->kind, value->bits) : value->bits;
+  const std::lock_guard lock(mutex_);
+  const auto found = std::ranges::find(attributes_, &key, &Attribute::address_of_key);
+  if (found == attributes_.end()) return std::nullopt;
+  const AttributeValue& value = found->value;
+  return wanted == ValueKind::kPointer ? as_c_sees(value.kind, value.bits) : value.bits;
 }
 
 void Attributes::set(int owner, Keyval& key, AttributeValue value) {
-  Ref<Keyval> kept = key;  // the old value may be all that keeps the key alive
-  erase(owner, key);
-  const std::lock_guard lock(mutex_);
-  attributes_.push_back({std::move(kept), value});
+  std::list<Attribute> fresh{{key, value}};  // the old value may be all that keeps the key alive
+  std::unique_lock lock(mutex_);
+  delete_value(owner, key, lock);
+  attributes_.splice(attributes_.end(), fresh);
 }
 
 void Attributes::erase(int owner, const Keyval& key) {
-  const AttributeValue* value = find(key);
-  if (!value) return;
   const Ref<const Keyval> kept = key;
-  if (key.on_delete) {
-    const int code = key.call_delete(key.on_delete, owner, key.handle(), value->kind, value->bits,
+  std::unique_lock lock(mutex_);
+  delete_value(owner, key, lock);
+}
+
+// Other threads may change the attribute while its callback runs. Whichever marks a value calls for
+// it, so each is deleted once. The attribute goes only under the lock, which set() then still
+// holds.
+void Attributes::delete_value(int owner, const Keyval& key, std::unique_lock<std::mutex>& lock) {
+  const auto find = [&] {
+    return std::ranges::find(attributes_, &key, &Attribute::address_of_key);
+  };
+  for (auto found = find(); found != attributes_.end(); found = find()) {
+    if (!key.on_delete || std::exchange(found->is_being_deleted, true)) {
+      attributes_.erase(found);
+      return;
+    }
+    const AttributeValue value = found->value;
+    lock.unlock();
+    const int code = key.call_delete(key.on_delete, owner, key.handle(), value.kind, value.bits,
                                      key.extra_state);
-    if (code != MPI_SUCCESS) fail(code, "an attribute's delete function failed");
+    lock.lock();
+    if (code == MPI_SUCCESS) continue;
+    found = find();
+    if (found != attributes_.end() && found->value.bits == value.bits) {
+      found->is_being_deleted = false;
+    }
+    fail(code, "an attribute's delete function failed");
   }
-  forget(key);
 }
 
 void Attributes::forget(const Keyval& key) {
@@ -73,7 +89,7 @@ void Attributes::forget(const Keyval& key) {
 }
 
 void Attributes::copy_to(int owner, Attributes& duplicate) const {
-  for (const auto& [key, value] : snapshot()) {
+  for (const auto& [key, value, is_being_deleted] : snapshot()) {
     if (!key->on_copy) continue;
     void* copy = nullptr;
     int keep = 0;

@@ -51,8 +51,11 @@ class Attributes {
   struct Attribute {
     Ref<Keyval> key;
     AttributeValue value;
+    bool is_being_deleted = false;
+
+    const Keyval* address_of_key() const { return &*key; }
   };
-  const AttributeValue* find(const Keyval& key) const;
+  void delete_value(int owner, const Keyval& key, std::unique_lock<std::mutex>& lock);
   void forget(const Keyval& key);
   std::vector<Attribute> snapshot() const;
 

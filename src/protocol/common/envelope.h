@@ -11,6 +11,9 @@ using Tag = std::int32_t;
 // never wait behind a program's held messages.
 using ContextId = std::uint32_t;
 
+// Stands for the lengths that a collective's sender was called with. It takes no part in matching.
+using Stamp = std::uint16_t;
+
 inline constexpr RankId kAnySource = -2;
 inline constexpr Tag kAnyTag = -1;
 
@@ -18,6 +21,7 @@ struct Envelope {
   RankId source = 0;
   ContextId context = 0;
   Tag tag = 0;
+  Stamp stamp = 0;
   std::uint64_t bytes = 0;
 };
 

@@ -62,6 +62,9 @@ enum class Urgency : std::uint8_t {
   kUrgent,  // also one that is computing, since the peer is waiting for it
 };
 
+// Enough for a message that is larger than any process's address space.
+inline constexpr int kAmountBits = 48;
+
 struct PacketHeader {
   PacketKind kind = PacketKind::kAck;
   std::uint8_t flags = 0;
@@ -74,9 +77,11 @@ struct PacketHeader {
   std::uint32_t sequence = 0;  // numbers the transmissions of messages on this channel
   std::uint32_t ack = 0;       // the next transmission expected on the opposite channel
   std::uint32_t id = 0;        // names a message that its sender still keeps; never 0 if it does
-  std::uint64_t amount = 0;    // a message's size, unless the kind says otherwise
+  std::uint64_t amount : kAmountBits = 0;  // a message's size, unless the kind says otherwise
+  std::uint64_t stamp : 64 - kAmountBits = 0;
 
   bool has(PacketFlag flag) const { return (flags & flag) != 0; }
+  Envelope envelope() const { return {source, context, tag, static_cast<Stamp>(stamp), amount}; }
 };
 static_assert(sizeof(PacketHeader) == 40);
 

@@ -4,6 +4,7 @@
 
 #include <future>
 
+#include "base/build_id.h"
 #include "launch/join/join.h"
 #include "launch/join/join_host.h"
 #include "launch/net/sockets.h"
@@ -41,6 +42,16 @@ TEST_F(Join, MachinesShareATableAndAKeyThatNoOtherJobHas) {
   EXPECT_EQ(guest.nodes_on_host, 2);
   EXPECT_EQ(port_of(host.addresses[1]), port_of(local_address(guest.listener.get())));
   EXPECT_EQ(port_of(guest.addresses[0]), port_of(local_address(host.listener.get())));
+}
+
+TEST_F(Join, TheVersionNamesTheBuild) {
+  EXPECT_NE(Applicant(options_of(0)).application.terms.at(kVersionTerm).find(build_id()),
+            std::string::npos);
+}
+
+TEST_F(Join, AnApplicationWithOtherFieldsStillGivesItsVersion) {
+  const Message other = {{"terms", {{kVersionTerm, "99.0"}}}, {"unknown", 1}};
+  EXPECT_EQ(other.get<Application>().terms.at(kVersionTerm), "99.0");
 }
 
 TEST_F(Join, AnotherVersionIsNamedBeforeAnyOtherDifference) {

@@ -50,6 +50,7 @@ struct OutgoingMessage {
   std::uint64_t bytes = 0;
   std::uint64_t copy_number = 0;  // the same in a copy and in the request that it came from
   Transmission transmission;
+  Stamp stamp = 0;
   Place place = Place::kUnsent;
   bool rendezvous = false;
   bool accepted = false;  // the receiver has its envelope, or has taken it
@@ -111,6 +112,7 @@ struct SendRequest {
   // For a buffered eager send: a finished message with room for the data behind it. If the send
   // area is full the copy goes there, and the room is in use until that message is finished again.
   OutgoingMessage* room_for_copy = nullptr;
+  Stamp stamp = 0;
 
   bool done = false;
   bool cancelled = false;

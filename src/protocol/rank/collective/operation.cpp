@@ -37,6 +37,13 @@ void Operation::start(Step algorithm) {
   running_ = algorithm_.handle_;
 }
 
+// The modulus is a prime, since lengths are likeliest to differ by round numbers.
+void Operation::stamp_with(std::uint64_t bytes) {
+  constexpr std::uint64_t kPrime = 65521;
+  constexpr std::uint64_t kFactor = 40503;
+  stamp_ = static_cast<Stamp>((stamp_ * kFactor + bytes % kPrime) % kPrime);
+}
+
 bool Operation::is_ready() { return running_ && (!awaited_ || awaited_->wait_is_over()); }
 
 int Operation::receives_missing() const { return awaited_ ? awaited_->receives_missing() : 0; }

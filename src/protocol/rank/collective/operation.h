@@ -65,8 +65,9 @@ class [[nodiscard]] Step {
 // What the ranks' arguments disagreed about. The operation still runs to its end.
 enum class Mismatch : std::uint8_t {
   kNone,
-  kTooLong,   // more data came than this rank has room for
-  kTooShort,  // less came than it expected, or a rank that forwards data met a mismatch
+  kTooLong,       // more data came than this rank has room for
+  kTooShort,      // less came than it expected, or a rank that forwards data met a mismatch
+  kOtherLengths,  // a message had the right size, but came from a rank with other lengths
 };
 
 // A collective is many rounds of messages, and a nonblocking one must go on between MPI calls. So
@@ -95,6 +96,10 @@ class Operation {
 
   // Takes one of the algorithms in collectives.h. Nothing is sent before advance().
   void start(Step algorithm);
+  // For a length that all ranks must have in common, before the algorithm runs. Ranks with other
+  // lengths cut and bundle their data otherwise, so a message of the expected size can still be the
+  // wrong one. Each message therefore bears a stamp of these lengths, and its receiver compares it.
+  void stamp_with(std::uint64_t bytes);
   // Whether advance() would get anywhere.
   bool is_ready();
   // How many pending receives must complete before it is.
@@ -118,9 +123,10 @@ class Operation {
   // Goes on among some of the members, under the same tag.
   void use_team(const Team& team) { team_ = &team; }
   bool is_sound() const { return mismatch_ == Mismatch::kNone; }
-  // The first mismatch is the one that counts.
+  // The first mismatch is the one that counts, unless a later one tells which rank has more.
   void note(Mismatch mismatch) {
-    if (is_sound()) mismatch_ = mismatch;
+    const bool tells_more = mismatch_ == Mismatch::kOtherLengths && mismatch == Mismatch::kTooLong;
+    if (is_sound() || tells_more) mismatch_ = mismatch;
   }
   // A rank's message to itself.
   void copy_own(const View& from, const View& to, bool may_be_short = false);
@@ -137,6 +143,7 @@ class Operation {
   BlockPool& pool_;
   CompletionListener* listener_;
   Serial serial_;
+  Stamp stamp_ = 0;
   Mismatch mismatch_ = Mismatch::kNone;
   bool has_begun_ = false;
   Step algorithm_;

@@ -29,6 +29,7 @@ void Transfers::send(int peer, const View& data, SendMode mode) {
   send.destination = operation_.team().job_rank(peer);
   send.context = operation_.team().context();
   send.tag = operation_.tag();
+  send.stamp = operation_.stamp_;
   send.data = slot.data.buffer();
   send.mode = mode;
   send.listener = operation_.listener_;
@@ -74,6 +75,9 @@ bool Transfers::retire(const Slot& slot) {
   if (!receive) return std::get<SendRequest>(slot.request).done;
   if (!receive->done) return false;
   operation_.check_length(receive->matched.bytes, receive->buffer.bytes, slot.may_be_short);
+  if (receive->matched.bytes > 0 && receive->matched.stamp != operation_.stamp_) {
+    operation_.note(Mismatch::kOtherLengths);
+  }
   return true;
 }
 

@@ -12,10 +12,6 @@ std::uint64_t pool_slots(const PacketHeader& header) {
   return SlotArena::slots_for(header.has(kRendezvous) ? 0 : header.amount);
 }
 
-Envelope envelope_of(const PacketHeader& header) {
-  return {header.source, header.context, header.tag, header.amount};
-}
-
 // Only an eager message, or a noncontiguous one, comes without the address of its data.
 bool is_stand_in(const UnexpectedMessage& message) {
   return message.id != 0 && message.address == 0 && message.envelope.bytes <= kMaxPayload;
@@ -149,14 +145,13 @@ void Receiver::on_message(Channel& channel, const PacketHeader& header, ConstByt
     demand_.on_arrival(in.hold.grant().rendezvous ? eager_slots(header.amount)
                                                   : pool_slots(header));
     if (header.id != 0) search_.on_left_backlog(channel, header.id);
-    return accept(channel, header, payload,
-                  matcher_.earliest_receive(channel, envelope_of(header)));
+    return accept(channel, header, payload, matcher_.earliest_receive(channel, header.envelope()));
   }
   if (header.has(kWantsAck)) owe_ack(channel, Urgency::kUrgent);
   // Behind a rejected message everything is rejected, so that nothing overtakes its resend.
   if (in.hold.is_held() || header.has(kTrimmed)) return reject(channel, header, payload);
 
-  ReceiveRequest* receive = matcher_.earliest_receive(channel, envelope_of(header));
+  ReceiveRequest* receive = matcher_.earliest_receive(channel, header.envelope());
   if (!receive && !grants_.admits(channel.lane, pool_slots(header), episode_.is_running())) {
     return reject(channel, header, payload);
   }
@@ -170,7 +165,7 @@ void Receiver::on_message(Channel& channel, const PacketHeader& header, ConstByt
 void Receiver::accept(Channel& channel, const PacketHeader& header, ConstBytes payload,
                       ReceiveRequest* receive) {
   const std::uint64_t sequence = channel.in.acks.accept(header.sequence);
-  const Envelope envelope = envelope_of(header);
+  const Envelope envelope = header.envelope();
   const bool has_data = !header.has(kRendezvous);
   require_of_peer(!has_data || payload.size() == envelope.bytes, "message of the wrong size");
   const std::uint64_t address = has_data ? 0 : word_in(payload);

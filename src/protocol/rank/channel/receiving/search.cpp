@@ -93,7 +93,7 @@ void Search::on_offer(Channel& channel, const PacketHeader& header, ConstBytes p
   const bool has_data = !header.has(kRendezvous);
   if (const std::optional<Query> asked = accept_reply(channel)) {
     SearchState& state = channel.in.search;
-    const Envelope envelope{channel.peer, header.context, header.tag, header.amount};
+    const Envelope envelope = header.envelope();
     require_of_peer(header.id != 0 && asked->pattern.fits(envelope) &&
                         (!has_data || payload.size() == envelope.bytes),
                     "offer that does not answer the query");

@@ -27,7 +27,9 @@ void Sender::start(SendRequest& send) {
   message.request = &send;
   message.context = send.context;
   message.tag = send.tag;
+  message.stamp = send.stamp;
   message.bytes = send.data.bytes;
+  SLUICE_CHECK(message.bytes >> kAmountBits == 0);
   message.rendezvous = is_rendezvous(send);
   // Only a message that is never copied stays in its buffer.
   if (message.rendezvous) paths_.expose(send);
@@ -130,6 +132,7 @@ bool Sender::send_message(Channel& channel, OutgoingMessage& message, PacketHead
                           bool with_data) {
   header.context = message.context;
   header.tag = message.tag;
+  header.stamp = message.stamp;
   header.amount = message.bytes;
   header.id = message.id;
   if (channel.out.hold.is_held() && keeps_program_waiting(channel.out)) header.flags |= kWantsAck;

@@ -54,7 +54,8 @@ class View {
   std::uint64_t bytes_ = 0;
 };
 
-// The views have the same length, and hold either the same bytes or different ones.
+// The views have the same length. Unless both are contiguous, they hold either the same bytes or
+// different ones.
 void copy(const View& from, const View& to);
 
 // Presents a view to the endpoint, whose buffers always begin at the start of their stream.

@@ -134,6 +134,7 @@ void ColdNetwork::work_on_paths() {
     Host& b = hosts[pair.second];
     if (path.progress < 1) {
       if (now < std::max(a.opens_no_path_until, b.opens_no_path_until)) return false;
+      if (unopenable.contains(pair)) return false;
       path.progress +=
           in_seconds(kTick) / seconds_to_open(std::max(a.paths_opening, b.paths_opening));
       if (path.progress < 1) return false;

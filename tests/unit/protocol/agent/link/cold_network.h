@@ -71,6 +71,7 @@ class ColdNetwork {
 
   Time now{};
   std::deque<Host> hosts;
+  std::set<std::pair<NodeId, NodeId>> unopenable;  // paths, with the lower machine first
   std::size_t dials = 0;
   std::size_t most_unanswered_dials = 0;  // of one machine at one time
   std::size_t paths_opened = 0;

@@ -83,11 +83,13 @@ TEST_F(ColdStart, SilenceIsOnlyDelayUntilTheJobRuns) {
 }
 
 TEST_F(ColdStart, TheLimitBeginsAfreshWhenEachMachineLearnsThatTheJobRuns) {
-  for (NodeId node = 1; node < kMachines; ++node) call_init(node);
+  call_init_everywhere();
+  unopenable = {{2, 3}};  // the last link to come up
   run(20s);
   hosts[1].cut_until = now + 29s;  // it has 16 children, who learn of the start from it
   run(20s);
-  call_init(0);
+  ASSERT_EQ(count_started(), 0u);
+  unopenable.clear();
   run(40s);
   EXPECT_EQ(count_started(), hosts.size());
   EXPECT_EQ(count_failed(), 0u);

@@ -1,0 +1,14 @@
+# A machine with another version was called missing
+
+**Found by.** A tester of the operator's tools, on the running system.
+
+**How it showed.** A machine with `1c29f27` and one with a later build both waited out the join, and no line spoke of versions.
+
+**Cause.** Neither could read the other's application, and every build called itself 0.1.0 in any case.
+
+**Fix.** A guest first sends its version alone, in a form that `1c29f27` can read too. Missing fields are no error, and the version includes
+[the build's id](package-replaced-mixes-builds.md).
+
+**Test.** `Join.TheVersionNamesTheBuild` and `Join.AnApplicationWithOtherFieldsStillGivesItsVersion`.
+
+**Cost.** The join's first message has changed.
