@@ -417,6 +417,7 @@ The reviewer wrote neither the links nor these changes, and read every change to
 | SE1 | `without_ticks.cpp` drops the wake-ups of agents at `ioctl`, and no longer at `eventfd_write`, since the agent's bell is now [a timerfd](bugs/descriptor-replaced-between-check-and-use.md). What the tests assert is the same. | Not yet reviewed. |
 | H2 | The rigs for `srun` and Open MPI's `mpirun` give each job a host file of its own, and under `mpirun` a folder of its own, so that a test can start several at once. No assertion changed | As strict. Only the paths of the host file, the login script and `TMPDIR` differ. |
 | H3 | `test_the_recipe_for_other_launchers_overrides_an_rpath` starts its job through a function that two new tests share. Its command and assertions are the same | Not yet reviewed. |
+| H4 | `LastThread` in `test_stages.py` is skipped under ThreadSanitizer, where it could never pass: the sanitizer has a thread of its own in each rank, so the program's last thread is not the last. It runs unchanged in the other two builds | Not yet reviewed. |
 | H2 | The rigs for `srun` and Open MPI's `mpirun` give each job a host file of its own, and under `mpirun` a folder of its own, so that a test can start several at once. No assertion changed | Not yet reviewed. |
 | FO1 | In `languages.fortran.Sections`, `nonblocking_under_mpif_h` was an expected failure that asked for the data, and now [demands an error](bugs/fortran-packed-copies.md) that names the call. `blocking_call_with_a_pointer_to_a_component` must now pass, and `mpi_module` no longer leaves out blocking calls on views. Both old expected failures remain for binaries built against MPICH | Not yet reviewed. |
 | LI1 | `ColdStart.TheLimitBeginsAfreshWhenEachMachineLearnsThatTheJobRuns` held the start back by one rank's `MPI_Init`, and demanded that a cut of 29 s be survived meanwhile. That was [the bug lost-before-init](bugs/lost-before-init.md). It now holds the start back by one link, with the same cuts, times and assertions | Not yet reviewed. |

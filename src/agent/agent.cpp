@@ -236,7 +236,9 @@ void Agent::on_rank_exited(RankId rank, int wait_status) {
                        WIFSIGNALED(wait_status));
 }
 
-void Agent::on_rank_left(RankId rank) { parts_->on_rank_gone(rank, 0, "ended"); }
+void Agent::on_rank_left(RankId rank, bool has_died) {
+  parts_->on_rank_gone(rank, 0, "ended", has_died);
+}
 
 void Agent::expect_ranks_to_have_joined() {
   const std::optional<RankId> rank = parts_->ranks.find_unjoined();

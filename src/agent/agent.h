@@ -53,7 +53,7 @@ class Agent {
   void on_rank_exited(RankId rank, int wait_status);
   // For a rank that is not our child: it has finalized, or died in a way that only its parent
   // knows.
-  void on_rank_left(RankId rank);
+  void on_rank_left(RankId rank, bool has_died);
   // A rank has no heartbeat until late in MPI_Init. Call this one silence limit after all ranks are
   // known to have entered MPI_Init. It fails the job if one has still not joined.
   void expect_ranks_to_have_joined();

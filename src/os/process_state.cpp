@@ -42,12 +42,17 @@ std::optional<int> status_from_proc(pid_t process) {
 ProcessState state_of(pid_t process) {
   using Life = ProcessState::Life;
   std::ifstream status(fmt::format("/proc/{}/status", process));
-  // We may just be out of descriptors, or /proc may hide the process.
-  if (!status) return {kill(process, 0) != 0 && errno == ESRCH ? Life::kEnded : Life::kAlive};
+  // It may have been collected, even since the opening. But we may just be out of descriptors, or
+  // /proc may hide the process.
+  if (status.peek() == std::ifstream::traits_type::eof()) {
+    return {kill(process, 0) != 0 && errno == ESRCH ? Life::kEnded : Life::kAlive};
+  }
   ProcessState state{Life::kAlive};
   bool is_zombie = false;
   for (std::string line; std::getline(status, line);) {
     if (line.starts_with("State:\tZ")) is_zombie = true;
+    // Its parent is collecting it at this moment.
+    if (line.starts_with("State:\tX") || line == "Threads:\t0") state.life = Life::kEnded;
     if (line.starts_with("PPid:")) state.parent = std::atoi(line.c_str() + line.find('\t'));
     if (line.starts_with("SigCgt:") || line.starts_with("SigBlk:")) {
       const std::uint64_t signals = std::strtoull(line.c_str() + line.find('\t'), nullptr, 16);

@@ -453,6 +453,12 @@ class Ending(Hosted):
                 (self.directory / "go").unlink(missing_ok=True)
                 self.assert_fails(self.signal_in_finalize(script, signal.SIGKILL)[0])
 
+    def test_rank_is_killed_in_finalize_after_all_have_called_it(self):
+        run, victim = self.signal_in_finalize("PROGRAM finalize; true", signal.SIGSTOP)
+        time.sleep(2)
+        os.kill(victim, signal.SIGKILL)
+        self.assert_one_line(run, "rank 1 ended")
+
     def test_short_pause_in_finalize_is_only_delay(self):
         run, victim = self.signal_in_finalize("PROGRAM finalize; exit $?", signal.SIGSTOP)
         time.sleep(5)

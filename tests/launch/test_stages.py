@@ -2,8 +2,10 @@
 
 import signal
 import time
+import unittest
 
 import processes
+from job_test import SANITIZERS
 from watched import OVER_THE_LIMIT, WATCHED, WRAPPER, WatchedTest
 
 STAGES = ("before-init", "in-init", "running", "in-finalize", "after-finalize")
@@ -64,6 +66,7 @@ class OtherChildrenOfAWrapper(WatchedTest):
         self.assert_finished(idle)
 
 
+@unittest.skipIf("thread" in SANITIZERS, "the sanitizer's own thread never ends")
 class LastThread(WatchedTest):
     def test_the_rank_ends_with_it_and_not_before(self):
         runs = {mode: self.start_watched(WATCHED, mode) for mode in

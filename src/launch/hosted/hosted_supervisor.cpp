@@ -59,7 +59,7 @@ HostedSupervisor::HostedSupervisor(const RunOptions& options, AgentSetup setup, 
 void HostedSupervisor::run() {
   agent_.machine().hold_end();
   ranks_.welcome(agent_.inherited_descriptors(), loop_,
-                 [this](RankId rank) { agent_.on_rank_left(rank); });
+                 std::bind_front(&Agent::on_rank_left, &agent_));
   // A rank's heartbeat counts only once it has joined.
   Time joined_by = os::now() + options_.job.silence_limit.with_slack();
   do {
@@ -84,7 +84,7 @@ void HostedSupervisor::run() {
 // No machine's ranks return from MPI_Finalize before the report is there.
 void HostedSupervisor::report_success() {
   Machine& machine = agent_.machine();
-  if (self_ == 0) begin_report();
+  begin_report();
   while (!reporting_.are_done_within(kLongestPause)) {
     agent_.turn(Time{});
     if (machine.failure()) return;

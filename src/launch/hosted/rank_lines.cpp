@@ -69,7 +69,7 @@ void RankLines::share_their_cores() const {
 }
 
 void RankLines::welcome(std::span<const int> descriptors, os::EventLoop& loop,
-                        const std::function<void(RankId)>& on_left) {
+                        const std::function<void(RankId, bool has_died)>& on_left) {
   const pid_t self = getpid();
   for (const auto& [rank, line] : lines_) {
     const int socket = line.socket.get();
@@ -78,11 +78,12 @@ void RankLines::welcome(std::span<const int> descriptors, os::EventLoop& loop,
     // In a PID namespace of its own, a rank would take the number for another process's.
     const pid_t known_as = line.pid != 0 && os::shares_our_pids(line.pid) ? self : 0;
     send(socket, &known_as, sizeof known_as, MSG_NOSIGNAL);
-    loop.add(socket, EPOLLIN, [this, &loop, on_left, socket, id = rank](std::uint32_t) {
+    loop.add(socket, EPOLLIN, [this, &loop, on_left, socket, id = rank](std::uint32_t events) {
       loop.remove(socket);
       lines_.at(id).has_left = true;
       ++left_;
-      on_left(id);
+      // A rank that has finalized shuts only its own direction, and waits for our farewell.
+      on_left(id, (events & EPOLLHUP) != 0);
     });
   }
 }

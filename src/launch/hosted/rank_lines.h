@@ -29,7 +29,7 @@ class RankLines {
   void share_their_cores() const;
   // Lets the ranks go on. The handler runs once for each, when it has finalized or died.
   void welcome(std::span<const int> descriptors, os::EventLoop& loop,
-               const std::function<void(RankId)>& on_left);
+               const std::function<void(RankId, bool has_died)>& on_left);
 
   bool all_have_left() const { return left_ == count_; }
   void kill_the_rest() const;  // apart from those that are writing a core dump
