@@ -120,7 +120,7 @@ There are two problems: another thread may be inside OpenSSL when the cleanup be
   exports its GCM code as plain functions that keep no state in the library. They now stand in whenever a thread has no context, on any processor. They
   are not used all the time, because the AES that goes with them is deprecated and works from tables.
 
-One gap remains: if a rank's very first tag is made by another thread in the instant in which OpenSSL is cleaning up, our function is registered too late.
+Our function came too late if a rank's very first tag was made while OpenSSL was cleaning up, until [`MPI_Init` saw to that](bugs/first-tag-during-openssl-cleanup.md).
 None of this has run on ARM. The tests call the function that ARM would use.
 
 ## Three cases that a review of that change found

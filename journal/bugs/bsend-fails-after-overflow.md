@@ -14,3 +14,7 @@ enough, since the program can also learn it from a third rank or a file.
 
 **Cost.** Two new kinds of packet. An `MPI_Bsend` that really has no room fails a round trip later, and waits for a
 receiver that is paused.
+
+**Review.** The reproduction and the tests pass. 60 jobs of random buffered sends that fill the buffer to the byte, with
+receives in random order, had no refusal and no altered message. They had 2 to 5 ranks and pools from 16 KiB, and some a
+link of 200 Mbit/s or libfabric.

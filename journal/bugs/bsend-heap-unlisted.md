@@ -12,3 +12,5 @@ memory sum lists both.
 **Test.** `e2e.requests.Requests.many_buffered_sends`.
 
 **Cost.** None. A short buffered send is copied once, and no longer twice.
+
+**Review.** The reproduction and the tests pass. Beyond that, the code was only read.

@@ -12,3 +12,7 @@ the heap. A send is now refused only if the sum does not fit.
 **Test.** `e2e.requests.Requests.buffered_sends_that_fit`.
 
 **Cost.** At worst as much heap as the attached buffer has, which [the memory sum](../../docs/memory.md) lists.
+
+**Review.** The reproduction and the tests pass. 60 jobs of random buffered sends that fill the buffer to the byte, with
+receives in random order, had no refusal and no altered message. They had 2 to 5 ranks and pools from 16 KiB, and some a
+link of 200 Mbit/s or libfabric.

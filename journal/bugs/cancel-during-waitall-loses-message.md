@@ -15,3 +15,6 @@ test and wait for the same requests by every means, against a full pool and bloc
 six seeds failed within a second, by lost messages, by cancels of the wrong request, or by a failed check.
 
 **Cost.** Up to two more passes over the requests of an `MPI_Waitall` or `MPI_Testall`.
+
+**Review.** The reproduction and the tests pass. The code was read for other ways to the same end, and none was found.
+No variant was run.

@@ -11,3 +11,6 @@ array is never read again.
 **Test.** `e2e.requests.Requests.cancel_too_late_and_free`, with copies in the send area and in the attached buffer.
 
 **Cost.** A cancelled send's copy stays for one more round trip.
+
+**Review.** The reproduction and the tests pass. The code was read for other ways to the same end, and none was found.
+No variant was run.

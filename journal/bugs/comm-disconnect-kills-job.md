@@ -9,3 +9,6 @@
 **Test.** `e2e.requests.Requests.disconnect`.
 
 **Cost.** None.
+
+**Review.** The reproduction and the tests pass. 87 jobs with random freed sends of three modes and freed receives on
+three communicators had every message when the call returned, also on a slow link and with libfabric.

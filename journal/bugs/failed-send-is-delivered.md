@@ -15,3 +15,7 @@ An error's text needs memory too, and a rank that found none for it aborted. It 
 **Test.** `e2e.requests.Requests.calls_without_memory` fails each allocation of several calls in turn, and retries.
 
 **Cost.** One more look at the table of channels for each send and receive.
+
+**Review.** The reproduction and the tests pass. Failing each allocation of a ping-pong between two machines in turn
+found [a wait that was still unwound](no-memory-unwinds-a-waiting-send.md), and using up the heap found [an
+abort](status-without-memory-aborts.md). By its code, `MPI_Startall` leaves the requests before the refused one started.

@@ -15,3 +15,8 @@ pools, and messages and receives that match nothing.
 
 **Cost.** Two new kinds of packet, and in `MPI_Finalize` one round trip for each pair of ranks that have exchanged
 point-to-point messages. These run side by side.
+
+**Review.** The reproduction and the tests pass. 208 jobs with random freed sends of three modes, freed receives with
+both wildcards, and unmatched ones lost nothing and did not hang. They had 2 to 24 ranks, pools from 16 KiB and each
+kind of recovery, and some a link of 200 Mbit/s or libfabric. A deadlock with a rank in `MPI_Finalize` is still
+announced, and a wait of 14 s there is not taken for one.

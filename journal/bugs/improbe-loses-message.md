@@ -13,3 +13,6 @@ lost the message too.
 **Test.** `e2e.requests.Requests.claim_beside_a_blocked_take`, and `calls_without_memory` for the handle.
 
 **Cost.** An `MPI_Improbe` that finds nothing allocates and frees a small object.
+
+**Review.** The code of both waits was read, and the test passes. The reviewer had three cores, so neither it nor the
+reproduction, which needs four, ran with a shortcut.

@@ -13,3 +13,7 @@ messages.
 **Test.** `e2e.turns.SlowLink.*` on a throttled link, and `NarrowPaths.*` among the unit tests.
 
 **Cost.** A stream now shares the link with a large message that used to wait for it.
+
+**Review.** The reproduction and the throttled tests pass. 33 jobs of random traffic on a link of 200 Mbit/s lost
+nothing and did not hang, but they did not measure fairness. The new order within a channel was read for a packet that
+could stay due unnoticed, and none was found.

@@ -12,3 +12,6 @@ the TCP path, which has its own limit. A peer is never evicted, since only closi
 **Test.** `libfabric.libfabric.Reads.many_peers_leave_the_program_its_descriptors`.
 
 **Cost.** At a limit of 1,024, a rank's 65th peer no longer uses these two providers. Hardware providers are unaffected.
+
+**Review.** The reproduction and the tests pass. Six jobs of 24 ranks with random traffic under `ulimit -n` of 64 and
+128, where only 4 or 8 peers are admitted, lost nothing.

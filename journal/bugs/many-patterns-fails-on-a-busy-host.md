@@ -15,3 +15,7 @@ allows the sender one notice with a tag, and that is what keeps their cost [line
 
 **Cost.** The packet uses two fields that were 0, and a channel is 32 bytes larger. A backlog that itself has thousands of
 different tags between the polled ones still costs a round trip for each.
+
+**Review.** The reproduction and the tests pass. In 31 jobs a rank with a full pool probed for random tags, up to the
+largest, on two communicators, among probes for their neighbours, while the senders added messages. Each message was
+found, and in order.

@@ -10,3 +10,6 @@ ms.
 **Test.** `e2e.requests.Requests.poll_by_cancelling`.
 
 **Cost.** With shortcuts, one system call in each cancel of a receive.
+
+**Review.** The test passes, and with a pool that has room such a loop got its message in one or two polls. Past a full
+pool [it did not](polling-by-cancel-misses-held-message.md).

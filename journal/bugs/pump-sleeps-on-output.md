@@ -12,3 +12,6 @@ channels that share the outbox, where the rank is woken as soon as there is room
 **Test.** `NarrowPaths.OneInboxWithRoomIsServedBehindManyFullOnes` and the two tests after it.
 
 **Cost.** A pump tries every full inbox of the machine, and not only 8.
+
+**Review.** The unit tests pass. Eight refused channels now keep their places, so the code was read for a refusal that
+has another cause than the shared outbox. There is none, since a shortcut that cannot take a packet falls back on it.

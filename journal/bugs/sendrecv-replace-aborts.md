@@ -10,3 +10,6 @@ again.
 **Test.** `e2e.requests.Requests.calls_without_memory`.
 
 **Cost.** A short exchange now also allocates the temporary, without touching it.
+
+**Review.** The reproduction and the tests pass. The code was read for other ways to the same end, and none was found.
+No variant was run.

@@ -13,3 +13,7 @@ nothing until it is half empty, which is also when the agent wakes the rank.
 **Test.** `e2e.turns.SlowLink.a_message_to_another_machine`, and `EndlessStreams.*` among the unit tests.
 
 **Cost.** A rank whose outbox was full refills it in bursts of 1 MiB.
+
+**Review.** The reproduction and the throttled tests pass. 33 jobs of random traffic on a link of 200 Mbit/s lost
+nothing and did not hang, but they did not measure fairness. The wake-up of a rank whose outbox is refused was checked
+by reading.

@@ -17,3 +17,6 @@ has come. For sends that cannot be copied, [the bug is still open](wait-after-la
 **What failed on the way.** At first a short buffered send also counted as done once the answer had come. If its chunk
 was waiting for a full path just then, its request was destroyed while the endpoint still had it. The unit test
 `Sending.ALateCancelLeavesAnEagerSendPendingOnlyForItsChunk` has that case.
+
+**Review.** The reproduction and the tests pass. Reading showed that a send which waits for room for its copy did not
+ask for the acknowledgements that would make room. It does since the fix for long sends.

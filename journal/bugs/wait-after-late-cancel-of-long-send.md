@@ -1,15 +1,23 @@
 # A wait after a late cancel of a long send needs the receiver
 
-**How it showed.** It is what remains of [wait-after-cancel-needs-receiver](wait-after-cancel-needs-receiver.md). A
-matched probe takes a send, and the sender then cancels it and waits. The wait lasts until `MPI_Mrecv` if the send is
-synchronous, or is a standard send of over 64 KiB, or finds the send limit used up. No message is lost.
+**How it showed.** It is what remained of [wait-after-cancel-needs-receiver](wait-after-cancel-needs-receiver.md). A
+matched probe took a send, and the sender then cancelled it and waited. The wait lasted until `MPI_Mrecv` if the send
+was synchronous, or a standard send of over 64 KiB. No message was lost.
 
-**Cause.** The cancel must fail, since the receiver has the message's handle. The only data is in the program's buffer.
+**Cause.** The cancel must fail, since the receiver has the message's handle. The only data was in the program's buffer,
+which the receiver was allowed to read at any time.
 
-**Still open.** For the wait to return, one side would have to keep a whole copy of each such message outside the pool
-and the send limit, which P5 forbids. For a synchronous send the standard asks for two things that contradict each
-other: that the wait returns, and that it does not before `MPI_Mrecv` has begun. We have not built the copy.
+**Fix.** The receiver notes which messages are claimed and not yet being received (`claims.h`). Its `kCancelAck` says
+so, and it will then pull that message in chunks only. So the sender may copy it into the send area, whatever its
+length, and complete the send. For a synchronous send the standard asks both that the wait returns, and that it does not
+before `MPI_Mrecv` has begun. We let it return, since the message has been matched.
 
-**Test.** `e2e.requests.Requests.cancel_long_send_too_late`, which is expected to fail.
+**Still open.** If the copy does not fit under the send limit, the wait lasts until it does, or until `MPI_Mrecv`. No
+fix is possible within the promises: the data must be kept somewhere, and a send is to block rather than exceed that
+limit.
 
-**Cost.** None.
+**Test.** `e2e.requests.Requests.cancel_long_send_too_late`, with messages in the pool and held ones.
+`cancel_send_beyond_the_limit_too_late` is expected to fail.
+
+**Cost.** A third value in `kCancelAck`, and 64 bytes for each claimed message whose data is with its sender. A message
+whose cancel came too late travels in chunks, and its copy takes room from other sends until it is received.

@@ -111,6 +111,10 @@ std::vector<int> Attachment::descriptors() const {
   return descriptors;
 }
 
+bool Attachment::has_lost_a_descriptor() const {
+  return has_agent() && (agent_bell_.get() < 0 || (agent_line_ && agent_line_->descriptor() < 0));
+}
+
 void Attachment::advance_to(shm::RankPhase phase) const {
   // An abort that another thread has reported stands.
   auto before = static_cast<shm::RankPhase>(static_cast<int>(phase) - 1);

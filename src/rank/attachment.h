@@ -51,7 +51,8 @@ class Attachment {
 
   // These are the watchdog's. If the program has closed the agent's doorbell, wake_agent() wakes
   // the watchdog instead, which passes the wake-up on through its own copy.
-  std::vector<int> descriptors() const;  // -1 for one that has been closed
+  std::vector<int> descriptors() const;
+  bool has_lost_a_descriptor() const;  // unlike descriptors(), it needs no memory
   os::Doorbell& watchdog_bell() const { return watchdog_bell_; }
   void pass_on_wakeup() const;
 

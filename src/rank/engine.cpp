@@ -52,7 +52,7 @@ Engine::Engine(const Attachment& attachment)
                  .send_area = send_area_.bytes(),
                  .connections = &connections_,
                  .rdma = {rdma_.get(), attachment.facts().rdma_key},
-                 .on_out_of_memory = [this] { abort(1, "ran out of memory for its messages"); }},
+                 .on_out_of_memory = [this] { on_out_of_memory(); }},
                 port_) {}
 
 Engine::~Engine() = default;
@@ -97,7 +97,7 @@ void Engine::publish_tasks() {
   if (board_.has_tasks.load() != has_tasks) board_.has_tasks.store(has_tasks);
 }
 
-bool Engine::wait(FunctionRef<bool()> done, FunctionRef<int()> receives_missing) {
+bool Engine::wait(FunctionRef<bool()> done, FunctionRef<int()> receives_missing) try {
   const Latch is_done(done);
   const char* const call = publisher_.call();
   while (!has_failed()) {
@@ -116,9 +116,11 @@ bool Engine::wait(FunctionRef<bool()> done, FunctionRef<int()> receives_missing)
     if (idle(receives_missing) && !has_failed()) read_socket(is_done);
   }
   return false;
+} catch (const std::bad_alloc&) {
+  on_out_of_memory();
 }
 
-bool Engine::test(FunctionRef<bool()> done) {
+bool Engine::test(FunctionRef<bool()> done) try {
   if (has_failed()) return false;
   const Latch is_done(done);
   if (is_done()) return true;
@@ -133,14 +135,18 @@ bool Engine::test(FunctionRef<bool()> done) {
   sched_yield();
   mutex_.lock();
   return false;
+} catch (const std::bad_alloc&) {
+  on_out_of_memory();
 }
 
-void Engine::catch_up(FunctionRef<bool()> has_enough) {
+void Engine::catch_up(FunctionRef<bool()> has_enough) try {
   progress(has_enough);
-  read_socket(has_enough);
+  if (!has_failed()) read_socket(has_enough);  // a task may have failed the job
+} catch (const std::bad_alloc&) {
+  on_out_of_memory();
 }
 
-void Engine::leave_call() {
+void Engine::leave_call() try {
   // A message may as well stay in the inbox: if its receive comes soon, that saves it a copy.
   const auto can_wait = [&] {
     return !tasks_.has_unfinished() && inbox_.next_kind() == PacketKind::kMessage;
@@ -157,9 +163,11 @@ void Engine::leave_call() {
   mutex_.leave();
   // Whoever asked for attention during the call left the progress thread asleep.
   if (board_.needs_attention.load()) board_.demand_attention();
+} catch (const std::bad_alloc&) {
+  on_out_of_memory();
 }
 
-void Engine::serve() {
+void Engine::serve() try {
   if (has_failed()) return board_.needs_attention.store(false);
   on_progress_thread_ = true;
   progress([] { return false; });
@@ -167,6 +175,8 @@ void Engine::serve() {
   leave_rdma();
   on_progress_thread_ = false;
   keep_tasks_moving();
+} catch (const std::bad_alloc&) {
+  on_out_of_memory();
 }
 
 // While the program computes, a datagram can wait unless it may move a nonblocking collective on.
@@ -376,6 +386,10 @@ void Engine::fail(std::string_view what) {
     if (!has_failed()) board_.program_bell.sleep(ticket, std::chrono::milliseconds(10));
   }
 }
+
+// A wait cannot return an error instead, since the endpoint may have requests on the caller's
+// stack.
+void Engine::on_out_of_memory() const { abort(1, "ran out of memory for its messages"); }
 
 void Engine::abort(int exit_code, std::string_view what) const {
   static std::mutex one_thread_only;

@@ -118,6 +118,7 @@ class Engine {
   void keep_tasks_moving();
   std::unique_ptr<libfabric::LibfabricDevice> open_rdma() const;
   void leave_rdma();
+  [[noreturn]] void on_out_of_memory() const;
   void report_damage(std::string_view part) const;
   void publish_pressure();
   void publish_tasks();

@@ -7,6 +7,7 @@
 #include <tuple>
 
 #include "pmi/client.h"
+#include "protocol/common/crypto/one_time_tags.h"
 #include "rank/hosted/exit_code.h"
 #include "rank/last_words.h"
 #include "rank/library_thread.h"
@@ -47,6 +48,7 @@ struct Runtime::Parts {
 };
 
 Runtime::Runtime() : parts_(std::make_unique<Parts>()) {
+  if (shape().nodes > 1) link::guard_against_the_programs_openssl();
   parts_->pass(*this, shm::RankPhase::kJoined, parts_->attachment.agent().started);
 }
 

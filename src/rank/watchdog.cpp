@@ -98,7 +98,7 @@ void Watchdog::rest(Duration at_most) {
 void Watchdog::tick(Time now) {
   attachment_.beat();
   if (attachment_.has_agent()) watch_agent(now);
-  if (std::ranges::count(attachment_.descriptors(), -1) > 0) {
+  if (attachment_.has_lost_a_descriptor()) {
     attachment_.report_abort(1,
                              "closed a descriptor that MPI_Init had opened, which this system "
                              "gives the library no way to protect; keep it open");

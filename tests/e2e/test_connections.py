@@ -56,6 +56,11 @@ class Connections(JobTest):
     def test_messages_from_an_exit_handler_after_the_programs_openssl_has_cleaned_up(self):
         self.assert_all_direct("at-exit-with-openssl")
 
+    def test_first_tag_while_the_programs_openssl_cleans_up(self):
+        """The program has started OpenSSL before MPI_Init, or after it."""
+        self.assert_all_direct("cleanup-of-early-openssl")
+        self.assert_all_direct("cleanup-of-late-openssl")
+
     def test_children_get_no_sockets(self):
         self.assert_all_direct("children")
 

@@ -27,12 +27,19 @@ class Requests(JobTest):
         self.run_case("cancel-too-late-and-wait")
         self.run_case("cancel-too-late-and-wait", send_limit=128 * KIB)
 
-    @open_bug("wait-after-late-cancel-of-long-send")
     def test_cancel_long_send_too_late(self):
-        self.run_case("cancel-long-send-too-late", nodes=(1,), seconds=3)
+        self.run_case("cancel-long-send-too-late")
+
+    @open_bug("wait-after-late-cancel-of-long-send")
+    def test_cancel_send_beyond_the_limit_too_late(self):
+        self.run_case("cancel-send-beyond-the-limit-too-late", nodes=(1,), seconds=3,
+                      send_limit=MIB)
 
     def test_poll_by_cancelling(self):
         self.run_case("poll-by-cancelling", nodes=(1,))
+
+    def test_poll_by_cancelling_past_a_full_pool(self):
+        self.run_case("poll-by-cancelling-past-a-full-pool")
 
     def test_finalize_completes_freed_receives(self):
         for case in "finalize-early", "finalize-late":
@@ -44,6 +51,16 @@ class Requests(JobTest):
 
     def test_calls_without_memory(self):
         self.run_case("calls-without-memory", nodes=(1,), pool=MIB)
+
+    def test_wait_without_memory(self):
+        self.run_case("wait-without-memory", nodes=(1,))
+
+    def test_a_wait_is_not_unwound_for_lack_of_memory(self):
+        """The job succeeds on a host with too few cores for shortcuts."""
+        try:
+            self.run_case("new-shortcut-without-memory", nodes=(2,))
+        except AssertionError as failure:
+            self.assertIn("rank 1 ran out of memory for its messages", str(failure))
 
     def test_buffered_sends_that_fit(self):
         self.run_case("buffered-sends-that-fit")

@@ -49,6 +49,7 @@ int claim(const char* function, WaitMode wait_mode, int source, int tag, MPI_Com
     }
     // It is made first, because a message that has been claimed cannot be put back.
     const Ref<Message> message = Message::create(*communicator);
+    call.endpoint().prepare_claim();
     std::optional<ClaimedMessage> claimed;
     *flag = call.until(wait_mode, [&] {
       if (!claimed) claimed = call.endpoint().claim(pattern, wait_mode);

@@ -29,7 +29,7 @@ enum class PacketKind : std::uint8_t {
   kTake,         // message `id` is matched and leaves the backlog
   kClearToSend,  // send message `id` up to byte `amount`, from the offset in the payload, if any
   kRecall,       // a path for large messages has opened: break off the chunks that were pulled
-  kCancelAck,    // message `id` is forgotten here; `amount` is 1 if it was in the pool
+  kCancelAck,    // message `id` is forgotten here; `amount` is a CancelOutcome
   // Between shortcuts; no endpoint sees it.
   kShortcutSetup,  // send datagrams to port `id`, and leave at most `amount` bytes unread there
   // For a piece of a large message that is read by RDMA. Its receiver numbers it, in `amount`.
@@ -53,6 +53,13 @@ enum PacketFlag : std::uint8_t {
   kWithData = 1 << 5,    // query: include an eager message's data; offer, take: it was included
   kOneSend = 1 << 6,     // new-send notice: of this send only, and the next will be reported too
   kLate = 1 << 7,  // it was fenced, and has arrived after the recovery that should have drained it
+};
+
+// Where a receiver found the message that a kCancel names.
+enum class CancelOutcome : std::uint8_t {
+  kNotInPool,
+  kWasInPool,
+  kClaimed,  // by a matched probe; its receive has not begun, and will pull it in chunks
 };
 
 // Whom a packet's arrival must wake.

@@ -79,6 +79,8 @@ void Endpoint::prepare(const ReceiveRequest& receive) {
   if (pattern.source != kAnySource) parts_->channels.get(pattern.source, lane_of(pattern.context));
 }
 
+void Endpoint::prepare_claim() { parts_->receiver.prepare_claim(); }
+
 void Endpoint::start(SendRequest& send) {
   parts_->bytes_sent += send.data.bytes;
   if (lane_of(send.context) == Lane::kCollective) parts_->receiver.on_collective();
@@ -93,7 +95,9 @@ void Endpoint::start(ReceiveRequest& receive, const ClaimedMessage& message) {
 void Endpoint::cancel(SendRequest& send) {
   parts_->in_full([&] { parts_->sender.cancel(send); });
 }
-void Endpoint::cancel(ReceiveRequest& receive) { parts_->receiver.cancel(receive); }
+void Endpoint::cancel(ReceiveRequest& receive) {
+  parts_->in_full([&] { parts_->receiver.cancel(receive); });
+}
 bool Endpoint::is_cancelling_to(RankId destination) {
   return Sender::is_cancelling(parts_->channels.get(destination, Lane::kProgram).out);
 }
@@ -160,7 +164,9 @@ void Endpoint::Parts::on_packet(const PacketHeader& header, ConstBytes payload) 
       sender.on_recall(channel);
       break;
     case PacketKind::kCancelAck:
-      sender.on_cancel_ack(channel, header.id, header.amount != 0);
+      require_of_peer(header.amount <= static_cast<std::uint64_t>(CancelOutcome::kClaimed),
+                      "cancel with an unknown outcome");
+      sender.on_cancel_ack(channel, header.id, static_cast<CancelOutcome>(header.amount));
       break;
     case PacketKind::kFlushAck:
       channel.out.flush.on_answer(header.id);

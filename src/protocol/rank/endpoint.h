@@ -53,6 +53,7 @@ class Endpoint {
   // no effect. It is for a caller that could still return an error.
   void prepare(const SendRequest& send);
   void prepare(const ReceiveRequest& receive);
+  void prepare_claim();
   void start(SendRequest& send);
   void start(ReceiveRequest& receive);
 

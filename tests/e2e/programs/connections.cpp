@@ -7,6 +7,7 @@
 #include <sys/syscall.h>
 #include <sys/wait.h>
 
+#include <atomic>
 #include <csignal>
 #include <functional>
 
@@ -242,6 +243,41 @@ void MessagesAfterOpenSslHasCleanedUp() {
   std::exit(0);
 }
 
+std::atomic<bool> cleanup_is_due = false;
+void (*clean_up_openssl)() = nullptr;
+
+void* AllocateForOpenSsl(std::size_t bytes, const char* /*file*/, int /*line*/) {
+  if (cleanup_is_due.exchange(false)) {
+    std::thread(clean_up_openssl).detach();
+    Sleep(0.2);  // long enough for it to end, unless it waits for this thread as it should
+  }
+  return std::malloc(bytes);
+}
+
+// As a program would, but OpenSSL's allocations come here.
+void StartOpenSsl() {
+  void* const library = dlopen("libcrypto.so.3", RTLD_NOW);
+  clean_up_openssl = reinterpret_cast<void (*)()>(dlsym(library, "OPENSSL_cleanup"));
+  const auto set_allocator = reinterpret_cast<int (*)(decltype(&AllocateForOpenSsl), void*, void*)>(
+      dlsym(library, "CRYPTO_set_mem_functions"));
+  set_allocator(AllocateForOpenSsl, nullptr, nullptr);  // too late if libfabric has started it
+  constexpr std::uint64_t kLoadConfiguration = 0x40;
+  void* const start = dlsym(library, "OPENSSL_init_crypto");
+  EXPECT(reinterpret_cast<int (*)(std::uint64_t, void*)>(start)(kLoadConfiguration, nullptr));
+}
+
+// Another thread of the program cleans OpenSSL up in the middle of the rank's first use of it.
+void FirstTagDuringOpenSslsCleanup() {
+  if (!clean_up_openssl) StartOpenSsl();
+  cleanup_is_due = true;
+  ConnectTheRing();
+  Stream stream(1);
+  for (int step = 0; step < 100; ++step) PassRoundTheRing(stream, 1000);
+  PassRoundTheRing(stream);
+  cleanup_is_due = false;
+  Sleep(0.2);
+}
+
 // Each step has new partners. Prints how long the fastest took.
 void ChangingPartners() {
   Stream stream(1);
@@ -313,6 +349,7 @@ void TransferBesideARecovery(bool pauses) {
 }  // namespace
 
 int main(int argc, char** argv) {
+  if (std::string(argv[1]) == "cleanup-of-early-openssl") StartOpenSsl();
   MPI_Init(&argc, &argv);
   const std::map<std::string, std::function<void()>> scenes{
       {"buffers", EveryKindOfBuffer},
@@ -324,6 +361,8 @@ int main(int argc, char** argv) {
       {"handler", BufferBehindAHandler},
       {"at-exit", MessagesFromAnExitHandler},
       {"at-exit-with-openssl", MessagesAfterOpenSslHasCleanedUp},
+      {"cleanup-of-early-openssl", FirstTagDuringOpenSslsCleanup},
+      {"cleanup-of-late-openssl", FirstTagDuringOpenSslsCleanup},
       {"changing-partners", ChangingPartners},
       {"idle", AfterAnIdleTime},
       {"transfer", [] { TransferBesideARecovery(false); }},

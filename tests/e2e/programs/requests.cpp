@@ -3,6 +3,7 @@
 // repeated or altered by that.
 #include <algorithm>
 #include <array>
+#include <atomic>
 #include <csignal>
 #include <functional>
 #include <new>
@@ -18,12 +19,13 @@ constexpr int kOtherTag = 7, kLongBytes = 100'000;
 
 thread_local int allocations_left = -1;          // -1: any number
 thread_local std::int64_t blocks_allocated = 0;  // and not yet freed
+std::atomic<bool> no_thread_has_memory = false;
 
 }  // namespace
 
 // The library's allocations come here too.
 void* operator new(std::size_t bytes) {
-  if (allocations_left == 0) throw std::bad_alloc();
+  if (allocations_left == 0 || no_thread_has_memory) throw std::bad_alloc();
   if (allocations_left > 0) --allocations_left;
   ++blocks_allocated;
   return std::malloc(std::max<std::size_t>(bytes, 1));
@@ -235,7 +237,19 @@ void CancelTooLateAndWait() {
   for (const int size : {1000, 60'000}) CancelTooLate("standard", MPI_Isend, size, false);
 }
 
-void CancelLongSendTooLate() { CancelTooLate("long", MPI_Isend, kLongBytes, false); }
+void CancelLongSendsTooLate(const std::string& name) {
+  for (const int size : {kLongBytes, 3'000'001}) CancelTooLate(name, MPI_Isend, size, false);
+  for (const int size : {0, 20'000, kLongBytes})
+    CancelTooLate(name + "-s", MPI_Issend, size, false);
+}
+
+void CancelLongSendTooLate() {
+  CancelLongSendsTooLate("pool");
+  const FullPool full(0);
+  CancelLongSendsTooLate("held");
+}
+
+void CancelSendBeyondTheLimitTooLate() { CancelTooLate("huge", MPI_Isend, 3'000'001, false); }
 
 // On one machine, a message is in its receiver's inbox when its send has returned.
 void PollByCancelling() {
@@ -255,6 +269,32 @@ void PollByCancelling() {
     MPI_Cancel(&request);
     MPI_Wait(&request, &status);
     EXPECT(!WasCancelled(status));
+  }
+}
+
+// The sender's answers come while no receive is posted, and each pattern's displaces the other's.
+void PollByCancellingPastAFullPool() {
+  constexpr int kMessages = 10, kMostPolls = 1000;
+  const FullPool full(0);
+  const std::array tags = {kWantedTag, kOtherTag};
+  for (const int source : {1, MPI_ANY_SOURCE}) {
+    std::array streams = {Stream(tags[0]), Stream(tags[1])};
+    for (int i = 0; Rank() == 1 && i < kMessages; ++i) streams[i % 2].StartSend(0, 8);
+    for (int polls = 0, received = 0; Rank() == 0 && received < kMessages; ++polls) {
+      EXPECT(polls < kMostPolls);
+      Bytes bytes(8);
+      MPI_Request request = MPI_REQUEST_NULL;
+      MPI_Status status;
+      MPI_Irecv(bytes.data(), 8, MPI_BYTE, source, tags[polls % 2], kWorld, &request);
+      MPI_Cancel(&request);
+      MPI_Wait(&request, &status);
+      Sleep(0.01);
+      if (WasCancelled(status)) continue;
+      streams[polls % 2].Check(bytes, status);
+      ++received;
+    }
+    for (Stream& stream : streams) stream.FinishSends();
+    MPI_Barrier(kWorld);
   }
 }
 
@@ -393,6 +433,41 @@ void CallsWithoutMemory() {
   back.Check(swapped, status);
 }
 
+// The library's own threads look at the pending send several times meanwhile.
+void WaitWithoutMemory() {
+  Stream wanted(kWantedTag);
+  if (Rank() == 1) {
+    ComputeUntil("started");
+    Sleep(1);
+    wanted.Receive(0, 8);
+    return;
+  }
+  const Bytes bytes = wanted.Next(1, 8);
+  MPI_Request request = MPI_REQUEST_NULL;
+  MPI_Issend(bytes.data(), 8, MPI_BYTE, 1, kWantedTag, kWorld, &request);
+  Raise("started");
+  no_thread_has_memory = true;
+  MPI_Wait(&request, MPI_STATUS_IGNORE);
+  no_thread_has_memory = false;
+}
+
+// Rank 0 offers a shortcut while rank 1 is waiting, and has no memory for that. By then the wait
+// has a request on its stack, so the job may end, but the call must not return an error.
+void NewShortcutWithoutMemory() {
+  MPI_Comm_set_errhandler(kWorld, MPI_ERRORS_RETURN);
+  const int other = 1 - Rank();
+  for (int round = 0; round < 100; ++round) {
+    if (Rank() == 0) Signal(other, kWantedTag);
+    MPI_Request request = MPI_REQUEST_NULL;
+    MPI_Irecv(nullptr, 0, MPI_BYTE, other, kWantedTag, kWorld, &request);
+    if (Rank() == 1) allocations_left = 0;
+    const int code = MPI_Wait(&request, MPI_STATUS_IGNORE);
+    allocations_left = -1;
+    EXPECT(code == MPI_SUCCESS);
+    if (Rank() == 1) Signal(other, kWantedTag);
+  }
+}
+
 // A positive step sends so many units of a buffer of 100, and a negative one has that message
 // received. Long messages stay in the buffer until then.
 void PlayBufferedSends(const std::vector<int>& steps) {
@@ -468,9 +543,13 @@ int main(int argc, char** argv) {
       {"cancel-too-late-and-free", CancelTooLateAndFree},
       {"cancel-too-late-and-wait", CancelTooLateAndWait},
       {"cancel-long-send-too-late", CancelLongSendTooLate},
+      {"cancel-send-beyond-the-limit-too-late", CancelSendBeyondTheLimitTooLate},
       {"poll-by-cancelling", PollByCancelling},
+      {"poll-by-cancelling-past-a-full-pool", PollByCancellingPastAFullPool},
       {"disconnect", Disconnect},
       {"calls-without-memory", CallsWithoutMemory},
+      {"wait-without-memory", WaitWithoutMemory},
+      {"new-shortcut-without-memory", NewShortcutWithoutMemory},
       {"buffered-sends-that-fit", BufferedSendsThatFit},
       {"buffered-send-after-its-receipt", BufferedSendAfterItsReceipt},
       {"many-buffered-sends", ManyBufferedSends}};

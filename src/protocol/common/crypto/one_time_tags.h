@@ -16,6 +16,9 @@ using FrameTag = std::array<std::byte, kTagBytes>;
 
 // Readies the cryptographic libraries, so that the first frame does not pay for it.
 void prepare_cryptography();
+// For a rank as it starts. Its first tag may be made at any time, on any thread, and it must not
+// start using an OpenSSL that its program is cleaning up just then.
+void guard_against_the_programs_openssl();
 // A rank asks this before it relies on tags. If true, it can make them until its process ends, even
 // in an exit handler. This loads OpenSSL only if there is no other GMAC.
 bool can_make_tags();

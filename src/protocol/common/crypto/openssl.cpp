@@ -13,6 +13,9 @@ namespace {
 
 std::atomic<bool> is_cleaning_up = false;
 std::atomic<int> uses = 0;
+std::atomic<bool> shuns_a_foreign_one = false;
+
+std::string library_name() { return "libcrypto.so." + std::to_string(OPENSSL_SHLIB_VERSION); }
 
 // OpenSSL calls this before it frees anything. A use takes microseconds, but it never ends if a
 // signal handler has called exit() or longjmp() in the middle of it, so the wait has a limit.
@@ -28,8 +31,8 @@ void await_the_last_use() {
 void forget_other_threads() { uses.store(0); }
 
 std::optional<OpenSsl> load() {
-  const std::string name = "libcrypto.so." + std::to_string(OPENSSL_SHLIB_VERSION);
-  void* library = dlopen(name.c_str(), RTLD_NOW | RTLD_LOCAL);
+  const bool is_shunned = shuns_a_foreign_one.load() && is_openssl_loaded();
+  void* library = dlopen(library_name().c_str(), RTLD_NOW | RTLD_LOCAL);
   const auto find = [&]<class Function>(Function& function, const char* symbol) {
     function = reinterpret_cast<Function>(dlsym(library, symbol));
     return function != nullptr;
@@ -54,7 +57,8 @@ std::optional<OpenSsl> load() {
   find(openssl.encrypt_aes_block, "AES_encrypt");
   pthread_atfork(nullptr, nullptr, forget_other_threads);
   // If we are the first, there will be no cleanup at exit. If there has been one, this fails.
-  if (!initialize(OPENSSL_INIT_NO_ATEXIT, nullptr) || !before_cleanup(await_the_last_use)) {
+  if (is_shunned || !initialize(OPENSSL_INIT_NO_ATEXIT, nullptr) ||
+      !before_cleanup(await_the_last_use)) {
     is_cleaning_up.store(true);
   }
   return openssl;
@@ -66,6 +70,14 @@ const OpenSsl* load_openssl() {
   static std::optional<OpenSsl> openssl = load();  // not const, so that tests can remove a function
   return openssl ? &*openssl : nullptr;
 }
+
+bool is_openssl_loaded() {
+  void* const library = dlopen(library_name().c_str(), RTLD_LAZY | RTLD_LOCAL | RTLD_NOLOAD);
+  if (library) dlclose(library);
+  return library != nullptr;
+}
+
+void shun_a_foreign_openssl() { shuns_a_foreign_one.store(true); }
 
 OpenSslUse::OpenSslUse() : openssl_(load_openssl()) {
   uses.fetch_add(1);  // either the cleanup sees this, or this thread sees the cleanup

@@ -38,6 +38,11 @@ struct OpenSsl {
 // Null if this machine lacks the library.
 const OpenSsl* load_openssl();
 
+// Whether anybody in this process has loaded the library.
+bool is_openssl_loaded();
+// If somebody else has loaded it by the time that we want it, every OpenSslUse will be false.
+void shun_a_foreign_openssl();
+
 // Holds OpenSSL's cleanup back while it lives, for up to 5 s. It is false if the library is missing
 // or has begun to clean up. Its contexts must then be left alone, and not even be freed.
 class OpenSslUse {

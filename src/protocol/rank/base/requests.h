@@ -93,7 +93,7 @@ struct ClaimedMessage {
 
   // The endpoint's own.
   UnexpectedMessage* unexpected = nullptr;
-  std::uint32_t id = 0;
+  std::uint32_t id = 0;  // not 0: the data is still with its sender
 };
 
 enum class SendMode : std::uint8_t {

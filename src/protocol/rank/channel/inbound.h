@@ -37,9 +37,9 @@ class Acknowledgements {
   std::uint64_t add_unacknowledged(std::uint64_t slots) { return unacknowledged_slots_ += slots; }
 
   void owe_ack(Urgency urgency) { ack_due_ = std::max(ack_due_.value_or(urgency), urgency); }
-  void owe_cancel_ack(std::uint32_t id, bool was_in_pool) {
+  void owe_cancel_ack(std::uint32_t id, CancelOutcome outcome) {
     SLUICE_CHECK(!owes_cancel_ack());
-    cancel_ack_due_ = {id, was_in_pool};
+    cancel_ack_due_ = {id, outcome};
   }
   bool owes_cancel_ack() const { return cancel_ack_due_.has_value(); }
 
@@ -54,7 +54,7 @@ class Acknowledgements {
       const PacketHeader header{.kind = PacketKind::kCancelAck,
                                 .urgency = Urgency::kUrgent,
                                 .id = cancel_ack_due_->id,
-                                .amount = cancel_ack_due_->was_in_pool};
+                                .amount = static_cast<std::uint64_t>(cancel_ack_due_->outcome)};
       if (!send(header)) return false;
       cancel_ack_due_.reset();
     }
@@ -64,7 +64,7 @@ class Acknowledgements {
  private:
   struct CancelAck {
     std::uint32_t id = 0;
-    bool was_in_pool = false;
+    CancelOutcome outcome = CancelOutcome::kNotInPool;
   };
 
   std::uint64_t next_sequence_;

@@ -143,6 +143,7 @@ class RendezvousState {
   friend class Sender;
 
   MessageList streaming_;               // cleared to send, in the order in which they were
+  std::uint64_t streamed_of_copy_ = 0;  // bytes, if the first of those is a copy
   std::uint64_t releases_to_come_ = 0;  // for sends that a path has completed already
   bool chunks_have_turn_ = false;       // before the channel's messages, when the path has room
 };

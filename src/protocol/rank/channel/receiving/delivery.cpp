@@ -29,6 +29,16 @@ void Delivery::from_sender(ReceiveRequest& receive, const Envelope& envelope, st
   fetch(receive, address);
 }
 
+void Delivery::from_senders_copy(ReceiveRequest& receive, const Envelope& envelope,
+                                 std::uint32_t id) {
+  receive.matched = envelope;
+  receive.id = id;
+  receive.pulled_bytes = std::min(envelope.bytes, receive.buffer.bytes);
+  Channel& channel = channels_.get(envelope.source, lane_of(envelope.context));
+  channel.in.delivery.clear_to_send_due_.push_back(receive);
+  channels_.note_output(channel);
+}
+
 void Delivery::fetch(ReceiveRequest& receive, std::uint64_t key) {
   ++fetches_running_;
   ++channels_.get(receive.matched.source, lane_of(receive.matched.context)).in.delivery.on_paths_;

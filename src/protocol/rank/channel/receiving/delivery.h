@@ -11,7 +11,7 @@ namespace sluice {
 // sender then. Delivery fetches them and completes the receive.
 //
 // The Receiver or Search hands over each matched receive once, after it has left the posted queue,
-// by one of three methods. With from_packet() the data is at hand, and with complete() it is in the
+// by one of four methods. With from_packet() the data is at hand, and with complete() it is in the
 // buffer already; both finish the receive at once. With from_sender() it goes through these steps:
 //   1. A path for large messages may take it, and gives it back through on_fetch_ended().
 //   2. send_due() sends the clear-to-send, which names the bytes that are still missing.
@@ -32,6 +32,8 @@ class Delivery {
   // The data is still with the sender. One of the paths fetches it, or else it is pulled in chunks.
   void from_sender(ReceiveRequest& receive, const Envelope& envelope, std::uint32_t id,
                    std::uint64_t address);
+  // The same for data that no path can read.
+  void from_senders_copy(ReceiveRequest& receive, const Envelope& envelope, std::uint32_t id);
   void on_fetch_ended(ReceiveRequest& receive);
   // Asks the peer to break off the chunks that it still owes, so that a path can fetch the rest.
   void recall_chunks(RankId peer);

@@ -43,6 +43,11 @@ void Receiver::start(ReceiveRequest& receive) {
 }
 
 void Receiver::start(ReceiveRequest& receive, const ClaimedMessage& message) {
+  if (message.id != 0 && claims_.remove(message.envelope.source, message.id)) {
+    delivery_.from_senders_copy(receive, message.envelope, message.id);
+    if (message.unexpected) release(*message.unexpected);
+    return;
+  }
   if (message.unexpected) return consume(*message.unexpected, receive);
   delivery_.from_sender(receive, message.envelope, message.id, 0);
 }
@@ -67,9 +72,15 @@ void Receiver::check_shortage() {
   if (demand_.is_short() && episode_.held().empty() && stand_ins_ == 0) demand_.end_shortage();
 }
 
+// A program may poll by starting and cancelling receives, each of which is gone before a held
+// sender can answer for it. So a cancel acts as a matched probe, whose answer is kept for the next
+// one.
 void Receiver::cancel(ReceiveRequest& receive) {
   if (!PostedQueue::is_linked(receive.entry)) return;
   matcher_.unpost(receive.entry);
+  if (const std::optional<Offer> offer = search_.claim(receive.pattern, WaitMode::kTest)) {
+    return delivery_.from_sender(receive, offer->envelope, offer->id, offer->address);
+  }
   receive.cancelled = true;
   mark_done(receive);
 }
@@ -91,11 +102,13 @@ std::optional<ClaimedMessage> Receiver::claim(const Pattern& pattern, WaitMode w
     search_.stop_probing(pattern);
     grants_.on_receive_started(pattern);
     matcher_.unlink(*message);
-    return ClaimedMessage{.envelope = message->envelope, .unexpected = message};
+    if (message->id != 0) claims_.add(message->envelope.source, message->id);
+    return ClaimedMessage{.envelope = message->envelope, .unexpected = message, .id = message->id};
   }
   const std::optional<Offer> offer = search_.claim(pattern, wait_mode);
   if (!offer) return std::nullopt;
   grants_.on_receive_started(pattern);
+  claims_.add(offer->envelope.source, offer->id);
   return ClaimedMessage{.envelope = offer->envelope, .id = offer->id};
 }
 
@@ -221,13 +234,16 @@ void Receiver::on_grant_end(Channel& channel, const BacklogSize& backlog) {
 void Receiver::on_cancel_request(Channel& channel, std::uint32_t id, std::uint64_t sequence) {
   require_of_peer(!channel.in.acks.owes_cancel_ack(), "cancel request out of turn");
   UnexpectedMessage* message = Matcher::find_unexpected(channel, id, sequence);
+  CancelOutcome outcome =
+      claims_.note_cancel(channel.peer, id) ? CancelOutcome::kClaimed : CancelOutcome::kNotInPool;
   if (message) {
+    outcome = CancelOutcome::kWasInPool;
     if (id == 0) SLUICE_MARK("cancel: an eager message left the pool");
     matcher_.unlink(*message);
     release(*message);
   }
   if (id != 0) search_.on_left_backlog(channel, id);
-  channel.in.acks.owe_cancel_ack(id, message != nullptr);
+  channel.in.acks.owe_cancel_ack(id, outcome);
   channels_.note_output(channel);
 }
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "protocol/common/endpoint_status.h"
+#include "protocol/rank/channel/receiving/claims.h"
 #include "protocol/rank/channel/receiving/search.h"
 
 namespace sluice {
@@ -15,6 +16,7 @@ namespace sluice {
 //   Episode     lists the held channels, and starts a recovery
 //   Grants      shares the pool's free slots among the held channels
 //   Search      finds messages for posted receives in the backlogs of held senders
+//   Claims      knows which messages matched probes have left with their senders
 //   PoolDemand  estimates for the report how large the pool should have been
 //
 // Only the Endpoint calls it, so the Endpoint's rules for threads and buffers apply to all of
@@ -29,6 +31,7 @@ class Receiver {
   void start(ReceiveRequest& receive, const ClaimedMessage& message);
   void cancel(ReceiveRequest& receive);
   std::optional<Envelope> probe(const Pattern& pattern, WaitMode wait_mode);
+  void prepare_claim() { claims_.reserve(); }
   std::optional<ClaimedMessage> claim(const Pattern& pattern, WaitMode wait_mode);
 
   void on_packet(Channel& channel, const PacketHeader& header, ConstBytes payload);
@@ -83,6 +86,7 @@ class Receiver {
   std::uint64_t stand_ins_ = 0;  // envelopes in the pool for eager messages that it had no room for
   Grants grants_;
   Search search_;
+  Claims claims_;
   bool closed_ = false;
   bool is_finalizing_ = false;
   std::vector<Channel*> with_last_flush_;

@@ -1,7 +1,7 @@
 #include "protocol/rank/channel/sending/kept_messages.h"
 
 #include <algorithm>
-#include <set>
+#include <array>
 
 #include "base/mark.h"
 
@@ -88,13 +88,14 @@ void KeptMessages::read(const OutgoingMessage& message, std::uint64_t offset, By
   const SendRequest* send = message.request;
   if (send && !send->displaced_copy) return send->data.read(offset, out);
   const OutgoingMessage& copy = send ? *send->displaced_copy : message;
-  SLUICE_CHECK(offset == 0);  // a copy always fits in one packet
   if (copy.is_in_lent_room()) {
-    std::copy_n(reinterpret_cast<const std::byte*>(&copy + 1), out.size(), out.data());
+    std::copy_n(reinterpret_cast<const std::byte*>(&copy + 1) + offset, out.size(), out.data());
     return;
   }
-  arena_.for_each_piece(copy.copy, out.size(), [&](std::uint64_t at, Bytes piece) {
-    std::memcpy(out.data() + at, piece.data(), piece.size());
+  arena_.for_each_piece(copy.copy, offset + out.size(), [&](std::uint64_t at, Bytes piece) {
+    if (at + piece.size() <= offset) return;
+    const std::uint64_t from = std::max(at, offset);
+    std::ranges::copy(piece.subspan(from - at), out.data() + (from - offset));
   });
 }
 
@@ -155,16 +156,20 @@ void KeptMessages::describe(EndpointStatus& status, bool with_peers) const {
                     newest->rendezvous ? SendObstacle::kUnmatched : SendObstacle::kPoolFull);
   }
   if (status.obstacle > SendObstacle::kUnmatched) return;
-  constexpr int kMostLookedAt = 4096;
-  std::set<RankId> peers;
+  constexpr std::size_t kMostLookedAt = 4096;
+  std::array<RankId, kMostLookedAt> peers;  // a rank that only waits must not need the heap
+  std::size_t count = 0;
   auto named = by_id_.begin();
-  for (int looked = 0; named != by_id_.end() && looked < kMostLookedAt; ++named, ++looked) {
+  for (std::size_t looked = 0; named != by_id_.end() && looked < kMostLookedAt; ++named, ++looked) {
     const auto [channel, message] = named->second;
     if (message->request && message->place != OutgoingMessage::Place::kUnsent) {
-      peers.insert(channel->peer);
+      peers[count++] = channel->peer;
     }
   }
-  for (const RankId peer : peers) status.add_send(peer, SendObstacle::kUnmatched);
+  std::sort(peers.begin(), peers.begin() + count);
+  for (std::size_t i = 0; i < count; ++i) {
+    if (i == 0 || peers[i] != peers[i - 1]) status.add_send(peers[i], SendObstacle::kUnmatched);
+  }
 }
 
 }  // namespace sluice

@@ -30,7 +30,7 @@ class KeptMessages {
   // Puts the request back in its copy's place, unless the receiver has accepted or taken the
   // message. True if it did. The data stays in the copy, since the request's may be gone.
   bool take_back_copy(SendRequest& send);
-  // Completes an eager send that a matched probe has taken, as soon as it has a copy.
+  // Completes a send that a matched probe has taken, as soon as it has a copy. It may be long.
   void copy_taken(SendRequest& send);
 
   // Blocking sends at the limit are served from the program's buffer until their copy fits.

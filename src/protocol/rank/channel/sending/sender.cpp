@@ -31,7 +31,7 @@ void Sender::start(SendRequest& send) {
   message.bytes = send.data.bytes;
   SLUICE_CHECK(message.bytes >> kAmountBits == 0);
   message.rendezvous = is_rendezvous(send);
-  // Only a message that is never copied stays in its buffer.
+  // An eager message may be copied at any time, so no path may read its buffer.
   if (message.rendezvous) paths_.expose(send);
   out.queue.add(message);
   out.hold.note_new_send(message.tag_key());
@@ -180,7 +180,7 @@ void Sender::on_clear_to_send(Channel& channel, std::uint32_t id, std::uint64_t 
                       end <= message->bytes,
                   "clear-to-send for a message that is not awaiting one");
   if (end == 0) return kept_.finish(channel, *message);
-  require_of_peer(offset == 0 || (offset < end && message->rendezvous),
+  require_of_peer(offset == 0 || (offset < end && message->rendezvous && message->request),
                   "clear-to-send with an impossible offset");
   if (SendRequest* send = message->request) {
     kept_.stop_waiting(*send);
@@ -225,17 +225,16 @@ bool Sender::stream_chunks(Channel& channel) {
       if (!break_off_chunks(channel, *send)) return false;
       continue;
     }
-    const std::uint64_t offset = send ? send->streamed_bytes : 0;  // a copy fits in one chunk
+    std::uint64_t& offset = send ? send->streamed_bytes : channel.out.rendezvous.streamed_of_copy_;
     const std::uint64_t end = send ? send->pulled_bytes : message->bytes;
     const std::size_t bytes = std::min<std::uint64_t>(end - offset, max_payload_);
     const PacketHeader header{.kind = PacketKind::kChunk, .id = message->id, .amount = offset};
     const auto fill = [&](Bytes payload) { kept_.read(*message, offset, payload); };
     if (!channels_.send(channel, header, bytes, fill)) return false;
-    if (offset + bytes == end) {
-      kept_.finish(channel, streaming.pop_front());
-    } else {
-      send->streamed_bytes += bytes;
-    }
+    offset += bytes;
+    if (offset < end) continue;
+    channel.out.rendezvous.streamed_of_copy_ = 0;
+    kept_.finish(channel, streaming.pop_front());
   }
   return true;
 }

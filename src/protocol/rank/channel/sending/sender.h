@@ -41,7 +41,7 @@ class Sender {
                         std::uint64_t end);
   void on_recall(Channel& channel);
   void on_fetched(SendRequest& send);
-  void on_cancel_ack(Channel& channel, std::uint32_t id, bool was_in_pool);
+  void on_cancel_ack(Channel& channel, std::uint32_t id, CancelOutcome outcome);
   void on_last_flush_ack(Channel& channel);
 
   // Sends all that the channel has due. False if the path filled first, as with each step below.
@@ -66,7 +66,7 @@ class Sender {
                     bool with_data);
 
   void on_accepted(Channel& channel, OutgoingMessage& message);
-  void on_cancel_too_late(OutgoingMessage& message);
+  void on_cancel_too_late(OutgoingMessage& message, bool is_claimed);
   bool reopen_handed_over(SendRequest& send);
   void remove_from_backlog(Channel& channel, OutgoingMessage& message);
   void request_acks();

@@ -15,7 +15,7 @@ void Sender::cancel(SendRequest& send) {
   switch (message.place) {
     case Place::kStreaming:
     case Place::kFinished:
-      return on_cancel_too_late(message);
+      return on_cancel_too_late(message, false);
     case Place::kInFlight:  // tried again once it has been accepted or rejected
       SLUICE_MARK("cancel: of a message in flight");
       channel.out.queue.request_ack();
@@ -53,7 +53,8 @@ bool Sender::reopen_handed_over(SendRequest& send) {
   return true;
 }
 
-void Sender::on_cancel_ack(Channel& channel, std::uint32_t id, bool was_in_pool) {
+void Sender::on_cancel_ack(Channel& channel, std::uint32_t id, CancelOutcome outcome) {
+  const bool was_in_pool = outcome == CancelOutcome::kWasInPool;
   SendRequest* handed_over = channel.out.cancels.on_cancel_ack(id);
   channels_.note_output(channel);
   if (handed_over) {
@@ -65,7 +66,7 @@ void Sender::on_cancel_ack(Channel& channel, std::uint32_t id, bool was_in_pool)
   OutgoingMessage* message = kept_.find(channel, id);
   if (!message || (message->accepted && !was_in_pool)) {
     SLUICE_MARK("cancel: too late");
-    if (message) on_cancel_too_late(*message);
+    if (message) on_cancel_too_late(*message, outcome == CancelOutcome::kClaimed);
     return;
   }
   require_of_peer(message->place == Place::kAwaitingClearToSend,
@@ -77,13 +78,16 @@ void Sender::on_cancel_ack(Channel& channel, std::uint32_t id, bool was_in_pool)
 
 // A matched probe may have taken the message, and its receive may be long in coming. A wait for a
 // cancelled send must not depend on that.
-void Sender::on_cancel_too_late(OutgoingMessage& message) {
+void Sender::on_cancel_too_late(OutgoingMessage& message, bool is_claimed) {
   SendRequest& send = *message.request;
-  if (message.rendezvous) {
-    send.cancel_came_too_late = true;
-  } else if (message.place == Place::kAwaitingClearToSend) {
-    kept_.copy_taken(send);
-  }
+  send.cancel_came_too_late = message.rendezvous;
+  if (message.place != Place::kAwaitingClearToSend) return;
+  // Once its receive has begun, a path may be reading the buffer, and needs no program's help. The
+  // clear-to-send of that receive can overtake the answer.
+  if (message.rendezvous && (!is_claimed || send.pulled_bytes > 0)) return;
+  BulkPaths::conceal(send);
+  kept_.copy_taken(send);
+  if (!send.done && !kept_.copy_fits(send)) request_acks();
 }
 
 }  // namespace sluice

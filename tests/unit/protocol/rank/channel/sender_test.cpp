@@ -231,6 +231,13 @@ TEST_F(Sending, ALateCancelLeavesAnEagerSendPendingOnlyForItsChunk) {
   EXPECT_TRUE(request.done && !request.cancelled);
 }
 
+TEST_F(Sending, CancelAckWithAnUnknownOutcomeIsRefused) {
+  endpoint.cancel(send(0, SendMode::kSynchronous));
+  const std::uint32_t id = sent.at(0).id;
+  feed({.kind = kAck}, kFirst + 1);
+  EXPECT_THROW(feed({.kind = kCancelAck, .id = id, .amount = 3}, kFirst + 1), ProtocolViolation);
+}
+
 TEST_F(Sending, CancelAckAfterAClearToSendCancelsNothing) {
   SendRequest& request = send(0, SendMode::kSynchronous);
   const std::uint32_t id = sent.at(0).id;
