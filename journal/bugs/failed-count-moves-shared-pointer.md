@@ -12,3 +12,5 @@ did not.
 **Test.** `files.pointers.no_room_for_the_count_moves_no_pointer`.
 
 **Cost.** One short write in a rank's first `_shared` call.
+
+**Review.** The reproduction passes. Beyond that the reviewer only read the order of the stores, and found no fault.

@@ -14,3 +14,5 @@ failed write that another rank's has overtaken still leaves a hole, as docs/mpi.
 **Test.** `files.pointers.several_failed_writes_are_all_taken_back`.
 
 **Cost.** Each access takes one more mutex.
+
+**Review.** The reproduction passes. When two ranks' shared writes failed on a full disk, their retries still left a hole.

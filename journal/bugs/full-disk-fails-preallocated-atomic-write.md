@@ -15,3 +15,5 @@
 
 **What failed on the way.** Always writing zeroes there failed a test of deadlocks, which stalls the first rank's first write.
 Zeroes are now written only where there is no `fallocate`.
+
+**Review.** The reproduction passes. Beyond that the reviewer only read the change, and found no fault.

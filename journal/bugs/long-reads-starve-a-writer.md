@@ -13,3 +13,5 @@ as they went on.
 
 **Cost.** If the waiter is itself waiting for a lock of the program's, accesses that conflict with it are held up that much
 longer.
+
+**Review.** The reviewer only read the change and ran its test, also under ASan, and found no fault.

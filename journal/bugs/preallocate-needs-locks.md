@@ -12,3 +12,5 @@
 **Test.** `files.saving.preallocation_needs_locks_only_on_nfs`.
 
 **Cost.** None.
+
+**Review.** The reproduction passes. Preallocation still failed if the file system refused the lock with `EOPNOTSUPP`.

@@ -13,3 +13,6 @@ fails with `MPI_ERR_NOT_SAME`, and can be repeated. It needs a file system on wh
 **Test.** `files.names.a_replaced_file_is_not_taken_for_a_copy`.
 
 **Cost.** One `stat` and one allreduce, only where ranks read copies.
+
+**Review.** The reproduction passes, but 120 of its 2,000 opens were refused, which few programs would repeat. On an overlay, 97
+still gave the ranks different versions.

@@ -14,3 +14,7 @@ that came with a disk image which the machines were cloned from can still agree 
 **Test.** `files.names.files_with_one_number_on_two_disks_differ`.
 
 **Cost.** One `statx` at each open of a local file.
+
+**Review.** The reproduction passes, and two mounted copies of one ext4 image were told apart. None of 2,000 opens failed, on
+ext4 and on an overlay, while another process appended to the file under a lock. Two overlays of one image still passed for one.
+And with `nfs:`, a healthy open failed on a FUSE file system that makes up its inode numbers.

@@ -13,3 +13,6 @@ until they gave up after 25 s.
 
 **Cost.** Such an access first stays back for 2 s, and the one above took 2.0 s. Newcomers to the parts that it has claimed
 wait meanwhile. It was not tried with thousands of ranks.
+
+**Review.** The reproduction passes. For 12 s, six ranks made wide reads, wide writes and calls of `MPI_File_get_size` while 30
+others competed for narrow ranges. None of the six waited for more than 2.2 s.
