@@ -423,3 +423,4 @@ The reviewer wrote neither the links nor these changes, and read every change to
 | LI1 | `ColdStart.TheLimitBeginsAfreshWhenEachMachineLearnsThatTheJobRuns` held the start back by one rank's `MPI_Init`, and demanded that a cut of 29 s be survived meanwhile. That was [the bug lost-before-init](bugs/lost-before-init.md). It now holds the start back by one link, with the same cuts, times and assertions | Not yet reviewed. |
 | LI2 | The planted bug `accepted_behind_rejected` follows a renamed function, and the endpoint's fuzzer changes a header's stamp together with its amount | Not yet reviewed. |
 | PP1 | `cancel_long_send_too_late` is no longer expected to fail, and has more sizes, synchronous sends, a full pool and two machines. It has the usual 60 s, where 3 s kept the expected hang short. A new test, which is expected to fail, has a message beyond the send limit | Not yet reviewed. |
+| PP2 | `requests.cpp` also replaces the `operator new` that does not throw. Without that, `Requests.disconnect` failed under ASan, which saw its own block given to `free`. No assertion changed | Not yet reviewed. |

@@ -31,6 +31,13 @@ void* operator new(std::size_t bytes) {
   return std::malloc(std::max<std::size_t>(bytes, 1));
 }
 void* operator new[](std::size_t bytes) { return operator new(bytes); }
+// AddressSanitizer's own would not go through the above, and its blocks must not be given to
+// free().
+void* operator new(std::size_t bytes, const std::nothrow_t& /*tag*/) noexcept try {
+  return operator new(bytes);
+} catch (const std::bad_alloc&) {
+  return nullptr;
+}
 [[gnu::noinline]] void operator delete(void* block) noexcept {
   blocks_allocated -= block ? 1 : 0;
   std::free(block);
