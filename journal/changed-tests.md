@@ -424,3 +424,5 @@ The reviewer wrote neither the links nor these changes, and read every change to
 | LI2 | The planted bug `accepted_behind_rejected` follows a renamed function, and the endpoint's fuzzer changes a header's stamp together with its amount | Not yet reviewed. |
 | PP1 | `cancel_long_send_too_late` is no longer expected to fail, and has more sizes, synchronous sends, a full pool and two machines. It has the usual 60 s, where 3 s kept the expected hang short. A new test, which is expected to fail, has a message beyond the send limit | Not yet reviewed. |
 | PP2 | `requests.cpp` also replaces the `operator new` that does not throw. Without that, `Requests.disconnect` failed under ASan, which saw its own block given to `free`. No assertion changed | Not yet reviewed. |
+| LA1 | `test_closed_standard_streams` demanded 0 from a job whose output went to a closed descriptor, which [was a bug](bugs/closed-output-exits-0.md). It now demands 1 for that. It still demands success with all three streams closed, from ranks that print elsewhere, and now also the right output with the other two closed | Not yet reviewed. |
+| LA2 | `test_a_user_signal_does_not_end_a_machine_that_waits_to_join` ran a program without a handler, which [now gets the signal](bugs/sigusr1-in-join-dropped.md) after 2 s. Under the name `test_a_user_signal_to_a_machine_that_waits_to_join_is_kept_for_the_program` it runs one with a handler, and demands its checkpoint as well as success | Not yet reviewed. |

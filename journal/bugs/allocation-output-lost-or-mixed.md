@@ -18,3 +18,8 @@ output can still be dropped, and the exit code is 1.
 **What failed on the way.** A reader that paused for 75 s got 34,179 of 900,000 lines, because srun gives up its output
 a minute after the last task has exited. Now, once the reader has held srun up for 5 s, a second step waits for the
 tasks to exit, and the parent then reads all the rest at once.
+
+**Review.** The reviewer reran the original reproduction, which no longer shows the bug, and the test. On a Slurm of three
+nodes, a reader that left early was reported, and six variables of srun's changed nothing in the ranks' output. A [closed
+output](closed-output-exits-0.md) went unnoticed, and so did [a report in the output's
+file](allocation-report-misses-other-machines.md). The pause of over a minute was not repeated.

@@ -15,3 +15,8 @@ signal, so that it does not count as a second one where Slurm has signalled ever
 **Cost.** One more process, and one more Slurm step for each signal. It needs `srun --overlap`, which Slurm has had as
 long as `--whole`. If Slurm cannot start that step, the signal does not arrive, and the job is killed 30 s after the
 grace.
+
+**Review.** The reviewer reran the original reproduction, which no longer shows the bug, and the test. `scancel
+--signal=USR1` gave all checkpoints, the codes of an abort and of a missing program came through, and `kill -9` of the parent
+ended the ranks. The fix had [stopped jobs in the background](allocation-stops-in-background.md), and [dropped an early
+SIGUSR1](sigusr1-in-join-dropped.md).

@@ -11,3 +11,6 @@ interrupt ends the wait at once.
 **Test.** `test_one_signal_ends_a_launcher_whose_report_is_blocked` in `tests/launch/test_report_file.py`.
 
 **Cost.** An interrupted job loses its report if that takes over 5 s to write.
+
+**Review.** The reviewer reran the original reproduction, which no longer shows the bug, and the test. SIGHUP ended a
+launcher with a blocked FIFO after 5 s, with and without `--local-nodes`.

@@ -11,3 +11,6 @@ empty element for the working directory.
 every program and library, built and installed.
 
 **Cost.** None.
+
+**Review.** The reviewer reran the original reproduction, which no longer shows the bug, and the test. `readelf` shows no
+empty element in any RUNPATH of the build's `bin`, `lib` and `libexec`.

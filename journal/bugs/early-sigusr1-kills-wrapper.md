@@ -14,3 +14,7 @@ to a script with a `trap`.
 
 **Cost.** A program that never calls `MPI_Init` and has no handler no longer gets these signals. With `--library system`
 the program is never known, so the signal still goes to the wrapper.
+
+**Review.** The reviewer reran the original reproduction, which no longer shows the bug, and the test. Wrappers still died of
+it [under a low `ulimit -n`](signals-miss-pid-namespace.md), which failed the job, and so did the death of [the inner of
+two](scheduler-signal-loses-checkpoint.md).

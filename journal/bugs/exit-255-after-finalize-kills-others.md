@@ -11,3 +11,6 @@ grace. With `--library system` any code but 0 did that.
 
 **Cost.** Before Linux 6.15, a program that crashes after `MPI_Finalize` below a wrapper
 [no longer ends the other ranks](wrapped-crash-after-finalize-unnamed.md); the job still exits with the wrapper's code. With `--library system`, the machines' last message now carries the exit code.
+
+**Review.** The reviewer reran the original reproduction, which no longer shows the bug, and the test. With the codes 129,
+139 and 255 below a wrapper, on three machines and with no grace, the others finished and the report had the code.

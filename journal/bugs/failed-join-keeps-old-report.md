@@ -12,3 +12,6 @@ leaves the path alone.
 no test.
 
 **Cost.** Two syncs at the end of a job with `--report`.
+
+**Review.** The reviewer reran the original reproduction, which no longer shows the bug, and the test. A missing program also
+leaves no earlier report, on one machine. The syncs were only read.

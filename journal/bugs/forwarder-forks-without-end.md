@@ -11,3 +11,6 @@ names it.
 **Test.** `test_too_few_open_files_are_named` in `tests/launch/test_output.py`.
 
 **Cost.** None.
+
+**Review.** The reviewer reran the original reproduction, which no longer shows the bug, and the test. With seven limits from
+8 to 32 and `--local-nodes 2`, each job ran, or failed at once with a line.

@@ -11,3 +11,6 @@ fails the job and kills the agent. It now prints the cause with one machine too,
 
 **Cost.** None. An agent that a debugger holds is not reported to its parent, so with no other machine the launcher
 waits until the debugger lets go.
+
+**Review.** The reviewer reran the original reproduction, which no longer shows the bug, and the test. With `--silence-limit
+off`, a job whose only agent was stopped for 17 s went on and succeeded.

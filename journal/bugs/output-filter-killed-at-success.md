@@ -14,3 +14,7 @@ filter is killed, a line names it, and the exit code is 1.
 **Cost.** A job whose wrapper leaves a monitor running on the rank's output or error now ends 10 s later, and with 1
 where it ended with 0. We cannot tell such a monitor from a slow filter. One that never stops computing is waited for
 until a signal comes, as under MPICH, and a line names it after 20 s.
+
+**Review.** The reviewer reran the original reproduction, which no longer shows the bug, and the test. Work in the background
+[was still killed in silence](fifo-filter-killed-at-success.md), and [SIGTERM gave a filter no
+grace](sigterm-kills-filter-at-once.md).

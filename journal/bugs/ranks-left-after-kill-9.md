@@ -15,3 +15,6 @@ survivor can still print while it handles its error.
 
 **Cost.** Once `sluice-output` is dead, a process that prints outside MPI dies of SIGPIPE. A program in a PID namespace
 of its own still learns of its agent's death only by silence.
+
+**Review.** The reviewer reran the original reproduction, which no longer shows the bug, and the test. A program below two
+wrappers that was still in `MPI_Init`, with the limit off, printed the cause and ended.

@@ -13,3 +13,6 @@ start, because only a file's owner can replace it there.
 
 **Cost.** In a sticky folder the report exists while the job runs, with a null `exit_code`. A user who takes the name
 before the job starts can still have it refused, but at once and with a clear line.
+
+**Review.** The reviewer reran the original reproduction, which no longer shows the bug, and the test. A private file stayed
+whole behind another user's link, behind our own link to that link, and behind a hard link.

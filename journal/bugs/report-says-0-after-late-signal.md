@@ -11,3 +11,7 @@ code and the cause.
 **Test.** `test_a_signal_after_it_was_written_is_added_to_it` in `tests/launch/test_report_file.py`.
 
 **Cost.** A failed run reads its report once.
+
+**Review.** The reviewer reran the original reproduction, which no longer shows the bug, and the test. The report agreed with
+the exit code after a signal in the wait for filters. [In a Slurm allocation it did
+not](allocation-report-misses-other-machines.md).

@@ -13,3 +13,7 @@ descriptor. A report for any stream waits in memory until the ranks' output has 
 
 **Cost.** Such a report comes only after a slow reader has taken the ranks' output. It waits in a memfd, so `ulimit -f`
 applies to it.
+
+**Review.** The reviewer reran the original reproduction, which no longer shows the bug, and the test. A report on the file
+that the output is appended to, on descriptor 7 and on a process substitution arrived. `/dev/full` and a closed descriptor
+gave a line and exit code 1.

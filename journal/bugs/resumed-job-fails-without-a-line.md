@@ -12,3 +12,6 @@ machine 0 had been stopped.
 **Test.** `test_so_does_one_whose_second_machine_stays_suspended` in `tests/launch/test_silence_limit.py`.
 
 **Cost.** If machine 1 has spoken and left, and a firewall hides the refusal, there are two lines.
+
+**Review.** The reviewer reran the original reproduction, which no longer shows the bug, and the test. The change was read,
+and no variant was tried.

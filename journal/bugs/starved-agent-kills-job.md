@@ -1,8 +1,8 @@
 # An agent that gets no processor is taken for lost by other machines
 
 **How it showed.** It is what remains of [cpu-quota-kills-job](cpu-quota-kills-job.md). In a job of several machines, an agent
-that waits for over 10.9 s for a processor ends the job with "machine M was silent". So does a starved rank or agent that the
-other cannot see in `/proc`, because a PID namespace lies between them.
+that waits for over 10.9 s for a processor ends the job with "machine M was silent". So does a starved agent that a
+rank cannot see in `/proc`, because that rank has a PID namespace of its own.
 
 **Cause.** Only a process's own kernel knows that it is runnable, and a starved agent cannot say so.
 

@@ -226,6 +226,10 @@ std::vector<std::string> Agent::environment(RankId rank) const {
           fmt::format("{}={}", shm::kAgentBellVariable, parts_->bell.get())};
 }
 
+void Agent::on_rank_started(RankId rank, pid_t child) {
+  parts_->crashes.on_rank_started(rank, child);
+}
+
 void Agent::on_rank_exited(RankId rank, int wait_status) {
   const auto crash = parts_->crashes.crash_below(rank);
   // After MPI_Finalize a wrapper may forgive a crash.
@@ -250,6 +254,10 @@ void Agent::expect_ranks_to_have_joined() {
 }
 
 pid_t Agent::wrapped_program(RankId rank) const { return parts_->crashes.wrapped_program(rank); }
+
+void Agent::expect_lost_filters() { parts_->segment.agent().was_signalled.store(true); }
+
+bool Agent::has_lost_a_filter() const { return parts_->segment.machine().has_lost_a_filter.load(); }
 
 void Agent::fail_ranks(const std::string& cause) {
   parts_->segment.declare_failure(parts_->segment.agent_index(), cause);

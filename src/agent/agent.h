@@ -50,6 +50,7 @@ class Agent {
   std::vector<int> inherited_descriptors() const;
   std::vector<std::string> environment(RankId rank) const;
 
+  void on_rank_started(RankId rank, pid_t child);
   void on_rank_exited(RankId rank, int wait_status);
   // For a rank that is not our child: it has finalized, or died in a way that only its parent
   // knows.
@@ -59,6 +60,9 @@ class Agent {
   void expect_ranks_to_have_joined();
   // The MPI program below the rank's wrapper script. 0 if there is none, or it has ended.
   pid_t wrapped_program(RankId rank) const;
+  // From now on a program outlives a filter of its output; see rank/lost_filter.h.
+  void expect_lost_filters();
+  bool has_lost_a_filter() const;
   // Makes the ranks' MPI calls fail, for an owner that has set `owner_fails_ranks`.
   void fail_ranks(const std::string& cause);
 

@@ -7,6 +7,7 @@
 #include "os/clock.h"
 #include "os/exit_status.h"
 #include "os/local_socket.h"
+#include "os/process_tree.h"
 #include "os/run_queue.h"
 #include "protocol/common/liveness.h"
 
@@ -25,6 +26,20 @@ bool is_our_descendant(pid_t process) {
   return process == self;
 }
 
+// Our number for the program that has told us its own. In a PID namespace, as in a container, the
+// two differ. Returns 0 if there is no such process below us.
+pid_t find_program(pid_t child, pid_t own_id) {
+  if (child != 0 && os::state_of(child).parent == getpid()) {
+    // Of nested namespaces each has a process 1, and the outer ones are wrappers.
+    const std::vector<pid_t> family = os::family_of(child);
+    const auto found = std::find_if(family.rbegin(), family.rend(), [own_id](pid_t process) {
+      return os::state_of(process).own_id == own_id;
+    });
+    if (found != family.rend()) return *found;
+  }
+  return is_our_descendant(os::state_of(own_id).parent) ? own_id : 0;
+}
+
 }  // namespace
 
 CrashWatch::CrashWatch(const shm::Segment& segment, const std::vector<pid_t>& pids)
@@ -35,6 +50,10 @@ CrashWatch::CrashWatch(const shm::Segment& segment, const std::vector<pid_t>& pi
   for (std::size_t index = 0; index < pids.size(); ++index) programs_.at(index).pid = pids[index];
 }
 
+void CrashWatch::on_rank_started(RankId rank, pid_t child) {
+  programs_.at(rank - segment_.first_rank()).child = child;
+}
+
 void CrashWatch::meet_new_programs() {
   std::erase_if(unmet_, [this](std::int32_t index) {
     const pid_t pid = segment_.board(index).pid.load();
@@ -43,13 +62,11 @@ void CrashWatch::meet_new_programs() {
   });
 }
 
-void CrashWatch::meet(Program& program, pid_t pid) {
-  const pid_t parent = os::state_of(pid).parent;
-  // A rank in a PID namespace of its own gives a number that means another process to us.
-  if (!is_our_descendant(parent)) return;
-  program.pid = pid;
-  program.is_wrapped = parent != getpid();
+void CrashWatch::meet(Program& program, pid_t own_id) {
+  const pid_t pid = program.pid = find_program(program.child, own_id);
+  program.is_wrapped = pid != 0 && os::state_of(pid).parent != getpid();
   if (!program.is_wrapped) return;
+  program.birth = os::birth_of(pid);
   program.pidfd = os::open_process(pid);
   if (program.pidfd.get() > sysconf(_SC_OPEN_MAX) / 2) program.pidfd = {};  // links need the rest
 }
@@ -96,8 +113,12 @@ bool CrashWatch::is_runnable(std::int32_t index) const {
 
 pid_t CrashWatch::wrapped_program(RankId rank) const {
   const Program& program = programs_[rank - segment_.first_rank()];
+  if (!program.is_wrapped) return 0;
   // A pidfd becomes readable when its process ends.
-  return program.pidfd && !os::wait_for_input(program.pidfd.get(), Time{}) ? program.pid : 0;
+  const bool is_running = program.pidfd ? !os::wait_for_input(program.pidfd.get(), Time{})
+                                        : os::state_of(program.pid).life != Life::kEnded &&
+                                              os::birth_of(program.pid) == program.birth;
+  return is_running ? program.pid : 0;
 }
 
 }  // namespace sluice

@@ -26,6 +26,7 @@ class CrashWatch {
   // With no pids given, the ranks are our descendants, and each tells its pid in MPI_Init.
   CrashWatch(const shm::Segment& segment, const std::vector<pid_t>& pids);
 
+  void on_rank_started(RankId rank, pid_t child);
   // Call it after reading the ranks' news and before the job can start, so that every program is
   // known while it is still held in MPI_Init.
   void meet_new_programs();
@@ -41,12 +42,14 @@ class CrashWatch {
 
  private:
   struct Program {
-    pid_t pid = 0;  // 0 if it cannot be watched
+    pid_t child = 0;  // the process that we started for the rank
+    pid_t pid = 0;    // 0 if it cannot be watched
     bool is_wrapped = false;
-    os::FileDescriptor pidfd;
+    os::FileDescriptor pidfd;  // unless descriptors are scarce
+    std::uint64_t birth = 0;   // then this tells it from a later process with its id
   };
 
-  void meet(Program& program, pid_t pid);
+  void meet(Program& program, pid_t own_id);
   std::optional<Crash> look_at(std::int32_t index) const;
 
   const shm::Segment& segment_;

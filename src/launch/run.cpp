@@ -29,6 +29,8 @@ bool is_machine_zero(const RunOptions& options) { return !options.join || option
   RunOptions for_job = options;
   if (is_machine_zero(options)) for_job.report_path = report.path_for_job();
   hold_signals();
+  // We cannot tell when such a program has started, so a signal from the join would kill it.
+  if (options.library == Library::kSystem) drop_waiting_user_signals();
   Console console(options.is_below_srun);
   Ending ending;
   try {
@@ -71,12 +73,14 @@ bool is_machine_zero(const RunOptions& options) { return !options.join || option
 }  // namespace
 
 void prepare_process() {
-  // Were a standard stream closed, a socket of ours would take its number.
+  // Were a standard stream closed, a socket of ours would take its number. Writing to a closed
+  // output must still fail, but `2>&-` is a common way to ask for silence.
   for (int fd = 0; fd <= STDERR_FILENO; ++fd) {
-    if (fcntl(fd, F_GETFD) < 0) os::checked(open("/dev/null", O_RDWR), "opening /dev/null");
+    if (fcntl(fd, F_GETFD) >= 0) continue;
+    os::checked(open("/dev/null", fd == STDOUT_FILENO ? O_RDONLY : O_RDWR), "opening /dev/null");
   }
   std::signal(SIGINT, SIG_DFL);  // a shell ignores it for background commands
-  disregard_user_signals();
+  hold_user_signals();
   if (const std::size_t limit = raise_file_limit(); limit < kLeastFileLimit) {
     throw LaunchError(
         fmt::format("`ulimit -n` allows {} open files, and sluice run needs at least {}; raise it",

@@ -17,10 +17,19 @@ std::string identity_of(int fd) {
   return fmt::format("[{}:{}]", file.st_dev, file.st_ino);
 }
 
-KeptDescriptor hold(int stream) {
+bool is_launchers_pipe(int stream) {
   const char* const pipes = std::getenv(kVariable);
-  if (!pipes || std::string_view(pipes).find(identity_of(stream)) == std::string_view::npos)
-    return {};
+  return pipes && std::string_view(pipes).find(identity_of(stream)) != std::string_view::npos;
+}
+
+bool leads_to_a_filter(int stream) {
+  struct stat file {};
+  return fstat(stream, &file) == 0 && (S_ISFIFO(file.st_mode) || S_ISSOCK(file.st_mode)) &&
+         !is_launchers_pipe(stream);
+}
+
+KeptDescriptor hold(int stream) {
+  if (!is_launchers_pipe(stream)) return {};
   const std::string path = fmt::format("/proc/self/fd/{}", stream);
   return KeptDescriptor(FileDescriptor(open(path.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC)));
 }
@@ -33,6 +42,10 @@ std::string name_output_pipes(int output, int error) {
 
 std::array<KeptDescriptor, 2> hold_output_pipes() {
   return {hold(STDOUT_FILENO), hold(STDERR_FILENO)};
+}
+
+bool prints_through_a_filter() {
+  return leads_to_a_filter(STDOUT_FILENO) || leads_to_a_filter(STDERR_FILENO);
 }
 
 }  // namespace sluice::os

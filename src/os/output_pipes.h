@@ -19,4 +19,7 @@ std::string name_output_pipes(int output, int error);
 // For the rank: reading ends for those of its standard streams that are still these pipes.
 std::array<KeptDescriptor, 2> hold_output_pipes();
 
+// For the rank: whether its standard output or error is some other pipe, or a socket.
+bool prints_through_a_filter();
+
 }  // namespace sluice::os

@@ -26,15 +26,20 @@ std::optional<int> status_from_pidfd(const FileDescriptor& pidfd) {
   return (info.mask & kInfoHasExit) != 0 ? std::optional(info.wait_status) : std::nullopt;
 }
 
-// The status is field 52 of this file. Field 2, the name, may itself have spaces.
-std::optional<int> status_from_proc(pid_t process) {
+// /proc/PID/stat from that field on. Field 2, the name, may itself have spaces.
+std::istringstream stat_from_field(pid_t process, int first) {
   std::string line;
   std::getline(std::ifstream(fmt::format("/proc/{}/stat", process)), line, '\0');
   std::istringstream fields(line.substr(line.rfind(')') + 1));
   std::string skipped;
-  for (int field = 3; field < 52; ++field) fields >> skipped;
+  for (int field = 3; field < first; ++field) fields >> skipped;
+  return fields;
+}
+
+std::optional<int> status_from_proc(pid_t process) {
+  constexpr int kStatusField = 52;
   int status = 0;
-  return fields >> status ? std::optional(status) : std::nullopt;
+  return stat_from_field(process, kStatusField) >> status ? std::optional(status) : std::nullopt;
 }
 
 }  // namespace
@@ -54,6 +59,7 @@ ProcessState state_of(pid_t process) {
     // Its parent is collecting it at this moment.
     if (line.starts_with("State:\tX") || line == "Threads:\t0") state.life = Life::kEnded;
     if (line.starts_with("PPid:")) state.parent = std::atoi(line.c_str() + line.find('\t'));
+    if (line.starts_with("NSpid:")) state.own_id = std::atoi(line.c_str() + line.rfind('\t'));
     if (line.starts_with("SigCgt:") || line.starts_with("SigBlk:")) {
       const std::uint64_t signals = std::strtoull(line.c_str() + line.find('\t'), nullptr, 16);
       state.expects_sigterm |= (signals >> (SIGTERM - 1) & 1) != 0;
@@ -70,6 +76,13 @@ std::string name_of(pid_t process) {
   std::string name;
   std::getline(std::ifstream(fmt::format("/proc/{}/comm", process)), name);
   return name;
+}
+
+std::size_t environment_bytes_of(pid_t process) {
+  constexpr int kEnvironmentStartField = 50;
+  std::size_t start = 0;
+  std::size_t end = 0;
+  return stat_from_field(process, kEnvironmentStartField) >> start >> end ? end - start : 0;
 }
 
 FileDescriptor open_process(pid_t process) {

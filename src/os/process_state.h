@@ -18,6 +18,7 @@ struct ProcessState {
   bool expects_sigterm = false;  // it has a handler, or blocks the signal in order to wait for it
   pid_t parent = 0;              // 0 once the process has been collected
   std::uint64_t caught_signals = 0;
+  pid_t own_id = 0;  // what getpid() gives it, which differs if it has a PID namespace of its own
 
   bool catches(int signal) const { return (caught_signals >> (signal - 1) & 1) != 0; }
 };
@@ -29,6 +30,9 @@ inline bool is_dumping_core(pid_t process) {
 
 // Even another user can read it. Empty if there is no such process.
 std::string name_of(pid_t process);
+
+// Of the variables with which it was started. 0 if they are hidden from us.
+std::size_t environment_bytes_of(pid_t process);
 
 // A pidfd, which stands for this process even after its id has been given to another. None before
 // Linux 5.3.

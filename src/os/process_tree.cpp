@@ -55,6 +55,14 @@ std::vector<pid_t> children_of(pid_t process) {
   return children;
 }
 
+std::vector<pid_t> family_of(pid_t process) {
+  std::vector<pid_t> family{process};
+  for (std::size_t next = 0; next < family.size(); ++next) {
+    std::ranges::copy(children_of(family[next]), std::back_inserter(family));
+  }
+  return family;
+}
+
 bool has_one_thread(pid_t process) { return has_line(process, "status", "Threads:\t1"); }
 
 bool is_mpi_program(pid_t process) {

@@ -11,6 +11,8 @@
 namespace sluice::os {
 
 std::vector<pid_t> children_of(pid_t process);
+// The process and all below it, each before its own children.
+std::vector<pid_t> family_of(pid_t process);
 bool has_one_thread(pid_t process);
 
 // Whether it has loaded an MPI library. This waits for the process's memory lock.

@@ -79,6 +79,10 @@ std::uint64_t birth_of_this_process() {
   return Words("/proc/self/stat").number_at(Words::kBirth).value_or(0);
 }
 
+std::uint64_t birth_of(pid_t process) {
+  return Words(fmt::format("/proc/{}/stat", process).c_str()).number_at(Words::kBirth).value_or(0);
+}
+
 bool is_first_thread_runnable(pid_t process, std::uint64_t birth) {
   std::array<char, 32> path{};
   fmt::format_to_n(path.data(), path.size() - 1, "/proc/{}/stat", process);

@@ -17,6 +17,7 @@ bool has_runnable_thread(pid_t process);
 // When this process began, in the kernel's ticks. It tells the process from any other that has its
 // id, later or in another PID namespace.
 std::uint64_t birth_of_this_process();
+std::uint64_t birth_of(pid_t process);  // 0 if it cannot be read
 
 // Takes no lock and no memory.
 bool is_first_thread_runnable(pid_t process, std::uint64_t birth);

@@ -11,6 +11,7 @@
 #include "rank/hosted/exit_code.h"
 #include "rank/last_words.h"
 #include "rank/library_thread.h"
+#include "rank/lost_filter.h"
 #include "rank/progress_thread.h"
 #include "rank/watchdog.h"
 
@@ -42,6 +43,7 @@ struct Runtime::Parts {
 
   Attachment attachment = Attachment::from_environment();
   ExitCodeGuard exit_code_guard{attachment};
+  LostFilterGuard lost_filter_guard{attachment};
   Engine engine{attachment};
   std::optional<Watchdog> watchdog{std::in_place, attachment, engine};
   std::optional<ProgressThread> progress_thread{std::in_place, attachment, engine};

@@ -99,7 +99,7 @@ struct AgentBoard {
   std::uint64_t layout_version;  // written once, like the facts
   MachineFacts facts;
 
-  // The next three are read in every call and seldom written, so they have a line of their own.
+  // The next four are read often and seldom written, so they have a line of their own.
   //
   // The number of stops and resumes so far, which is odd during a recovery. It is the agent's side
   // of the handshakes with RankBoard::awaits_resume and RankBoard::busy_connection.
@@ -107,6 +107,8 @@ struct AgentBoard {
   // MPI_Init and MPI_Finalize may return. The agent sets each once, and then wakes every rank.
   std::atomic<bool> started;
   std::atomic<bool> finalized;
+  // The job has had SIGTERM, SIGUSR1 or SIGUSR2. It is set once; see rank/lost_filter.h.
+  std::atomic<bool> was_signalled;
 
   // Stored in every turn of the agent, for the ranks' watchdogs. Relaxed: it orders nothing.
   alignas(2 * kCacheLine) std::atomic<Time> heartbeat;
@@ -135,6 +137,8 @@ struct MachineBoard {
   // printed. A stray store can only get an error printed again.
   SeenTexts<7> errors_claimed;
   SeenTexts<7> errors_printed;
+  // A rank sets this before it exits. The agent reads it at the end, if `was_signalled` is set.
+  Flag has_lost_a_filter;
 
   bool has_failed() const { return failed_by.load() != 0; }
   // True for the one process that is to tell the user of the failure.

@@ -124,5 +124,10 @@ class Inheritance(LaunchTest):
             self.assertNotIn(SECRET, run.out)
 
     def test_closed_standard_streams(self):
-        run = self.start_command("sh", "-c", f"exec {SLUICE} run -n 2 {subject()} sum <&- >&- 2>&-")
+        run = self.start_command("sh", "-c", f"exec {SLUICE} run -n 2 {subject()} sum <&- 2>&-")
+        self.assert_sums([run], 2)
+        run = self.start_command("sh", "-c", f"exec {SLUICE} run -n 2 {subject()} sum >&-")
+        self.assert_refused(run, "output is being lost")
+        run = self.start_command("sh", "-c", f"exec {SLUICE} run -n 2 sh -c "
+                                 f"'exec {subject()} sum > /dev/null' <&- >&- 2>&-")
         self.assert_succeeds(run)

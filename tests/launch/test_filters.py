@@ -4,6 +4,7 @@ import json
 import os
 import signal
 import subprocess
+import sys
 import time
 
 from harness import LaunchTest, subject, wait_until
@@ -19,6 +20,41 @@ class Filters(LaunchTest):
                     file = self.directory / f"out.{rank}"
                     self.assertEqual(file.read_text(), f"rank {rank} of 3: sum 3\n")
                     file.unlink()
+
+    def test_so_does_one_that_reads_a_named_pipe_or_a_socket(self):
+        named = ("exec &> /dev/null; mkfifo pipe; (sleep 2; cat <&20) 20< pipe > named & "
+                 f"{subject()} sum > pipe")
+        by_socket = ("import socket, subprocess as s; ours, its = socket.socketpair(); "
+                     "s.Popen('sleep 1; cat > socket', shell=True, stdin=its, stdout=s.DEVNULL, "
+                     "stderr=s.DEVNULL); ours.send(b'line')")
+        self.assert_succeeds(self.start("-n", 1, "bash", "-c", named),
+                             self.start("-n", 1, sys.executable, "-c", by_socket))
+        self.assertEqual((self.directory / "named").read_text(), "rank 0 of 1: sum 0\n")
+        self.assertEqual((self.directory / "socket").read_text(), "line")
+
+    def test_work_in_the_background_is_waited_for_and_is_never_cut_short_in_silence(self):
+        script = "exec &> /dev/null; (until [ -e {0} ]; do :; done; echo saved > {0}) &"
+        short, endless = (self.start("-n", 1, "--grace", grace, "--report", f"{name}.json", "bash",
+                                     "-c", script.format(name))
+                          for name, grace in (("short", 600), ("endless", 0)))
+        wait_until((self.directory / "short.json").exists, "the job's end")
+        time.sleep(1)
+        (self.directory / "short").touch()
+        self.assert_succeeds(short)
+        self.assertEqual((self.directory / "short").read_text(), "saved\n")
+        self.assertEqual(endless.code, 1)
+        self.assertIn("output may be lost", endless.err)
+
+    def test_sigterm_leaves_a_filter_the_grace(self):
+        script = "echo line > >(until [ -e go ]; do sleep 0.05; done; cat)"
+        run = self.start("-n", 1, "--grace", 600, "--report", "report", "bash", "-c", script)
+        wait_until((self.directory / "report").exists, "the job's end")
+        time.sleep(1)
+        os.kill(run.pid, signal.SIGTERM)
+        time.sleep(1)
+        (self.directory / "go").touch()
+        self.assert_succeeds(run)
+        self.assertEqual(run.out, "line\n")
 
     def test_a_slow_reader_or_a_long_computation_is_waited_for_but_an_idler_is_not(self):
         """Each outlasts the 10 s for which a filter may do nothing."""

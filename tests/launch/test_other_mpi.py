@@ -65,6 +65,23 @@ class OtherMpi(LaunchTest):
     def test_a_wrapper_that_resets_the_library_path(self):
         self.assert_refused_everywhere("MPICH", "env", "-u", "LD_LIBRARY_PATH", subject(), "sum")
 
+    def test_the_systems_mpich_does_not_run_alone_when_a_wrapper_clears_the_environment(self):
+        for runs in self.each_form(3, "--grace", 600, "env", "-i", subject(), "until", "never"):
+            for run in runs:
+                self.assert_fatal(run, "cleared the environment")
+
+    def test_nor_does_it_succeed_below_a_script(self):
+        script = f"env -i SLEEP_BEFORE_INIT=2 {subject()} tool 0; exit 0"
+        self.assert_fatal(self.start("-n", 2, "sh", "-c", script), "cleared the environment")
+
+    def test_but_a_script_may_run_such_a_tool_before_its_program(self):
+        script = f"env -i SLEEP_BEFORE_INIT=1 {subject()} tool 0 2> /dev/null; {subject()} sum"
+        self.assert_sums([self.start("-n", 2, "sh", "-c", script)], 2)
+
+    @open_bug("clean-wrapper-runs-mpich-binary-alone")
+    def test_nor_does_a_static_mpich_run_alone_there(self):
+        self.assert_fatal(self.start("-n", 2, "env", "-i", self.built / "static", "sum"))
+
     def test_one_rank_of_another_mpi_among_ours(self):
         script = f"[ $SLUICE_RANK = 3 ] && exec {self.built}/open_mpi sum; exec {subject()} sum"
         self.assert_refused_everywhere("Open MPI", "sh", "-c", script)

@@ -114,12 +114,16 @@ class Signals(hosted.Hosted, hydra.HydraTest):
             for run in runs:
                 self.assert_fatal(run, "interrupted by SIGTERM", code=143)
 
-    def test_a_user_signal_does_not_end_a_machine_that_waits_to_join(self):
+    def test_a_user_signal_to_a_machine_that_waits_to_join_is_kept_for_the_program(self):
         port = free_port()
-        first = self.start_node(0, 2, port, "-n", 2, subject(), "sum")
+        first = self.start_node(0, 2, port, "-n", 6, subject(), "checkpoint")
         wait_until(lambda: f":{port:04X} " in Path("/proc/net/tcp").read_text(), "it to listen")
         os.kill(first.pid, signal.SIGUSR1)
-        self.assert_sums([first, self.start_node(1, 2, port, "-n", 2, subject(), "sum")], 2)
+        second = self.start_node(1, 2, port, "-n", 6, subject(), "checkpoint")
+        second.wait_ready(3)
+        os.kill(second.pid, signal.SIGUSR1)
+        self.assert_checkpoints([first, second], signal.SIGUSR1)
+        self.assert_succeeds(first, second)
 
     def test_through_mpichs_mpiexec(self):
         for number in (signal.SIGUSR1, signal.SIGTERM):

@@ -102,3 +102,37 @@ class Allocation(slurm.SlurmTest):
         os.write(keyboard, b"x\n")
         self.assert_ends_with(run, 0)
         self.assertEqual(run.out, "Name: x\n")
+
+    def test_a_job_in_the_background_of_a_terminal_runs_to_its_end(self):
+        keyboard, terminal = os.openpty()
+        self.addCleanup(os.close, keyboard)
+        self.addCleanup(os.close, terminal)
+        script = f"set -m; {SLUICE} run -n 3 echo line > out & wait $!"
+        run = self.start_command("salloc", "--quiet", "-N", 3, "sh", "-c",
+                                 f'exec setsid --wait --ctty bash -c "$0" <> {os.ttyname(terminal)} 2>&0',
+                                 script)
+        self.assertEqual(run.code, 0)
+        self.assertEqual((self.directory / "out").read_text(), "line\n" * 3)
+
+    def test_a_user_signal_waits_for_machines_that_are_slow_to_start(self):
+        prolog = self.directory / "prolog"
+        prolog.write_text("#!/bin/sh\ntouch slow\nuntil [ -e go ]; do sleep 0.05; done\n")
+        prolog.chmod(0o755)
+        run = self.spread("-n", 6, subject(), "checkpoint", env={"SLURM_TASK_PROLOG": str(prolog)})
+        wait_until((self.directory / "slow").exists, "the prolog")
+        self.send(signal.SIGUSR1)
+        time.sleep(3)
+        (self.directory / "go").touch()
+        self.assert_ends_with(run, 0)
+        self.assertEqual(len(run.lines("checkpoint")), 6)
+
+    def test_the_report_knows_of_a_filter_that_another_machine_had_to_kill(self):
+        """Nor may Slurm's WaitTime cut that machine's wait short."""
+        run = self.spread("-n", 3, "sh", "-c", "[ $PMI_RANK != 2 ] || sleep 1000 &",
+                          env={"SLURM_WAIT": "1"})
+        self.assert_ends_with(run, 1)
+        self.assertIn("output may be lost", run.err)
+
+    def test_the_report_does_not_replace_the_file_that_has_the_output(self):
+        self.assert_refused(self.spread("-n", 3, "echo", "line", redirection="> report"),
+                            "--report /dev/stdout")

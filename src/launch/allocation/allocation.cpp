@@ -30,7 +30,7 @@ using Command = std::vector<std::string>;
 
 constexpr LineSink::Author kLauncher = 1;
 constexpr Duration kLookEvery = 20ms;
-// A signal waits this long for machines whose greeting may be on its way.
+// An interrupt waits this long for machines whose greeting may be on its way.
 constexpr Duration kGreetingTimeout = 2s;
 // Beyond the ranks' own time: for Slurm to deliver a signal, and for the machines to end.
 constexpr Duration kSigtermSlack = 30s;
@@ -41,6 +41,10 @@ constexpr Duration kTimeoutWhenInterrupted = 1s;
 constexpr Duration kLookAtBacklogsEvery = 250ms;
 constexpr Duration kSlowReader =
     5s;  // for which it has held srun up, less the time that it has not
+
+constexpr Duration kTryTerminalEvery = 250ms;
+
+bool is_user_signal(int signal) { return signal == SIGUSR1 || signal == SIGUSR2; }
 
 // In a session of its own, since it must not get the signals that are sent to our process group.
 pid_t start_srun(const Command& command, std::array<int, 3> streams) {
@@ -113,7 +117,7 @@ class AllocationLauncher {
           loop,
           {.on_interrupt = [this](int signal) { on_interrupt(signal); },
            .on_child_exited = [this](pid_t child, int status) { on_child_exited(child, status); },
-           .on_user_signal = [this](int signal) { relay(signal); }});
+           .on_user_signal = [this](int signal) { on_user_signal(signal); }});
       while (!srun_code_) {
         loop.run_once(to_relay_.empty() ? next_look_at_backlogs_ : os::now() + kLookEvery);
         watch_backlogs();
@@ -142,6 +146,7 @@ class AllocationLauncher {
                     "--input=0",
                     "--label",
                     "--kill-on-bad-exit=0",
+                    "--wait=0",  // a machine may still wait for filters when the others have ended
                     std::filesystem::read_symlink("/proc/self/exe")};
     command.insert(command.end(), arguments.begin(), arguments.end());
     Pipe input;
@@ -163,10 +168,22 @@ class AllocationLauncher {
     copy(error.reader.release(), STDERR_FILENO, error_sink_);
   }
 
+  // In the background a read would stop this whole process, whether or not rank 0 wants input.
+  // With SIGTTIN blocked it fails instead.
   static void copy_input(const os::FileDescriptor& pipe) {
+    sigset_t background_read;
+    sigemptyset(&background_read);
+    sigaddset(&background_read, SIGTTIN);
+    pthread_sigmask(SIG_BLOCK, &background_read, nullptr);
     std::array<char, 4 * kKiB> chunk;
-    for (ssize_t count; (count = read(STDIN_FILENO, chunk.data(), chunk.size())) > 0;) {
-      if (write_all(pipe.get(), {chunk.data(), static_cast<std::size_t>(count)}) != 0) return;
+    while (true) {
+      const ssize_t count = read(STDIN_FILENO, chunk.data(), chunk.size());
+      if (count < 0 && errno == EIO && tcgetpgrp(STDIN_FILENO) > 0) {
+        std::this_thread::sleep_for(kTryTerminalEvery);
+      } else if (count <= 0 ||
+                 write_all(pipe.get(), {chunk.data(), static_cast<std::size_t>(count)}) != 0) {
+        return;
+      }
     }
   }
 
@@ -197,7 +214,10 @@ class AllocationLauncher {
 
   void on_interrupt(int signal) {
     const bool is_first = interrupted_by_ == 0;
-    if (is_first) interrupted_by_ = signal;
+    if (is_first) {
+      interrupted_by_ = signal;
+      greeted_by_ = os::now() + kGreetingTimeout;
+    }
     is_user_waiting_ = !is_first || signal != SIGTERM;
     if (is_user_waiting_) {
       // To the machines a second SIGTERM might look like an echo of the first.
@@ -209,8 +229,14 @@ class AllocationLauncher {
                                                                 : options_.grace + kSigtermSlack));
   }
 
+  // A machine greets us when it has joined. Only with our library can it keep an early signal.
+  void on_user_signal(int signal) {
+    if (options_.library == Library::kSluice || std::ssize(greetings_.all()) == nodes_) {
+      relay(signal);
+    }
+  }
+
   void relay(int signal) {
-    if (to_relay_.empty()) greeted_by_ = os::now() + kGreetingTimeout;
     if (std::ranges::count(to_relay_, signal) == 0) to_relay_.push_back(signal);
   }
 
@@ -223,7 +249,7 @@ class AllocationLauncher {
     const int signal = to_relay_.front();
     to_relay_.pop_front();
     if (machines.empty()) {  // no rank has started, so there is nothing to save
-      if (signal != SIGUSR1 && signal != SIGUSR2) kill_job();
+      if (!is_user_signal(signal)) kill_job();
       return;
     }
     messenger_ =
@@ -286,7 +312,8 @@ class AllocationLauncher {
       ending = {kExitFailure, ending.interrupted || !has_copied_all, kOutputWasLost};
       if (!has_lost_output_) line = ending.cause;
     }
-    if (!ending.cause.empty() && !options_.report_path.empty()) {
+    // Machine 0 does not know if another has lost output, or a wrapper, after the job's end.
+    if (ending.exit_code != 0 && !options_.report_path.empty()) {
       do_last_errand(ending, [this, ending] {
         correct_report(options_.report_path, ending.exit_code, ending.cause);
       });
@@ -311,7 +338,7 @@ class AllocationLauncher {
   std::optional<int> srun_code_;
   pid_t messenger_ = 0;  // one at a time, so that signals keep their order
   std::deque<int> to_relay_;
-  Time greeted_by_{};
+  Time greeted_by_ = kNever;  // a user signal waits for as long as the join takes
   pid_t lookout_ = 0;
   Duration held_up_for_{};
   Time next_look_at_backlogs_{};
@@ -330,6 +357,14 @@ void run_in_allocation(const RunOptions& options, int nodes, const Command& argu
   for (const char* name : {"SLURM_STDOUTMODE", "SLURM_STDERRMODE", "SLURM_UNBUFFEREDIO",
                            "SRUN_OUTPUT", "SRUN_ERROR"}) {
     unsetenv(name);
+  }
+  // Machine 0 does not share our output, so it would replace that file.
+  if (std::error_code missing;
+      is_regular_file(std::filesystem::symlink_status(options.report_path, missing)) &&
+      is_stream(options.report_path)) {
+    throw LaunchError(fmt::format(
+        "the report {} is also the file for the job's output; give --report /dev/stdout",
+        options.report_path));
   }
   try {
     if (!options.report_path.empty())

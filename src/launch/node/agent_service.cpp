@@ -11,6 +11,7 @@ class AgentService : public NodeService {
   RankInheritance prepare(RankId rank) override {
     return {.environment = agent_.environment(rank), .descriptors = agent_.inherited_descriptors()};
   }
+  void on_rank_started(RankId rank, pid_t child) override { agent_.on_rank_started(rank, child); }
   void on_rank_exited(RankId rank, int wait_status) override {
     agent_.on_rank_exited(rank, wait_status);
   }
@@ -22,6 +23,8 @@ class AgentService : public NodeService {
   bool has_started() override { return agent_.has_started(); }
   bool watches_heartbeats() override { return agent_.has_started() && !agent_.has_finalized(); }
   pid_t wrapped_program(RankId rank) override { return agent_.wrapped_program(rank); }
+  void expect_lost_filters() override { agent_.expect_lost_filters(); }
+  bool has_lost_a_filter() override { return agent_.has_lost_a_filter(); }
   const std::optional<JobFailure>& failure() override { return agent_.machine().failure(); }
   bool claim_announcement() override { return agent_.claim_announcement(); }
   std::optional<int> exit_code() override { return agent_.machine().exit_code(); }

@@ -21,6 +21,7 @@ class NodeService {
 
   // Called once for each rank, just before it is started.
   virtual RankInheritance prepare(RankId rank) = 0;
+  virtual void on_rank_started(RankId, pid_t) {}
   virtual void on_rank_exited(RankId rank, int wait_status) = 0;
   virtual void fail(const std::string& what, int exit_code) = 0;
 
@@ -33,6 +34,9 @@ class NodeService {
   virtual bool watches_heartbeats() { return false; }
   // The MPI program below the rank's wrapper script, if one is known to be running; or else 0.
   virtual pid_t wrapped_program(RankId) { return 0; }
+  // A signal may have killed the filters of the ranks' output; and a program has found that it did.
+  virtual void expect_lost_filters() {}
+  virtual bool has_lost_a_filter() { return false; }
   virtual const std::optional<JobFailure>& failure() = 0;
   // False if the user has been told of the failure already.
   virtual bool claim_announcement() { return true; }

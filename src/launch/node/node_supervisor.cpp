@@ -8,6 +8,7 @@
 #include "base/quantity.h"
 #include "launch/binding/binding.h"
 #include "launch/process/filters.h"
+#include "os/ancestors.h"
 #include "os/clock.h"
 #include "os/exit_status.h"
 #include "os/process_state.h"
@@ -58,7 +59,8 @@ NodeSupervisor::NodeSupervisor(const Launch& launch, AgentSetup setup, os::Event
       first_rank_(launch.options.job.shape.first_rank(self_)),
       end_rank_(launch.options.job.shape.first_rank(self_ + 1)),
       exec_errors_(end_rank_ - first_rank_),
-      wrappers_(launch.options.job.silence_limit) {
+      wrappers_(launch.options.job.silence_limit),
+      hidden_mpi_(launch.options, launch.programs) {
   if (Machine* machine = service_->machine()) {
     status_service_.emplace(launch.options, std::bind_front(&Console::say, &launch.console),
                             *machine, loop);
@@ -68,7 +70,7 @@ NodeSupervisor::NodeSupervisor(const Launch& launch, AgentSetup setup, os::Event
 Ending NodeSupervisor::run() {
   do {
     const Time next_start = start_ranks();
-    const Time next_look = look_below_wrappers();
+    const Time next_look = std::min(look_below_wrappers(), look_for_hidden_mpi());
     service_->turn(std::min({next_start, next_look, check_stopped_at_, user_signals_.deadline(),
                              countdown_.deadline()}));
     if (check_stopped_at_ != kNever && os::now() >= check_stopped_at_) {
@@ -134,6 +136,7 @@ bool NodeSupervisor::start_next_rank() {
   if (trap_) std::ranges::move(trap_->environment(), std::back_inserter(inheritance.environment));
   const pid_t child = spawn_rank(program_of(launch_, next_rank_), streams, inheritance,
                                  exec_errors_[next_rank_ - first_rank_]);
+  service_->on_rank_started(next_rank_, child);
   running_[child] = next_rank_++;
   return true;
 }
@@ -145,9 +148,13 @@ void NodeSupervisor::on_child_exited(pid_t child, int wait_status) {
       fail_to_start(rank.mapped(), fmt::format("{}: {}", program_of(launch_, rank.mapped()).path,
                                                std::strerror(error)));
     }
-    if (WIFSIGNALED(wait_status) && WTERMSIG(wait_status) == SIGTERM) {
-      if (outlive_wrapper(rank.mapped())) return;
-      if (is_terminating_) fail_as_interrupted(SIGTERM);
+    // Only our own library tells us that the job has started.
+    if (wait_status == 0 && service_->machine() && !service_->has_started()) {
+      if (const auto cause = hidden_mpi_.blame(rank.mapped())) fail(*cause, kExitFailure);
+    }
+    if (outlive_wrapper(rank.mapped(), wait_status)) return;
+    if (is_terminating_ && WIFSIGNALED(wait_status) && WTERMSIG(wait_status) == SIGTERM) {
+      fail_as_interrupted(SIGTERM);
     }
     service_->on_rank_exited(rank.mapped(), wait_status);
   } else if (child == launch_.console.forwarder()) {
@@ -194,6 +201,15 @@ void NodeSupervisor::fail_as_stopped(RankId rank) {
        kExitFailure);
 }
 
+// Returns when to call it again. It goes on after a failure, of which such a program never hears.
+Time NodeSupervisor::look_for_hidden_mpi() {
+  if (!trap_) return kNever;
+  const std::optional<std::string> cause = hidden_mpi_.look(running_);
+  if (!cause) return hidden_mpi_.deadline();
+  on_other_mpi(*cause);
+  return kAtOnce;
+}
+
 // Nothing here has got past MPI_Init, so a grace would only keep the user waiting.
 void NodeSupervisor::on_other_mpi(const std::string& cause) {
   fail(cause, kExitFailure);
@@ -223,6 +239,7 @@ void NodeSupervisor::on_interrupt(int signal) {
 // which takes all of its ranks and a working MPI. So the job fails only when the grace is over.
 void NodeSupervisor::begin_termination() {
   if (std::exchange(is_terminating_, true)) return;
+  note_signal(SIGTERM);
   if (service_->has_started()) {
     service_->machine()->begin_termination();
     if (self_ == 0 && !service_->failure()) {
@@ -255,7 +272,13 @@ void NodeSupervisor::on_started() {
   user_signals_.on_job_started();
 }
 
+void NodeSupervisor::note_signal(int signal) {
+  latest_signal_ = signal;
+  service_->expect_lost_filters();
+}
+
 void NodeSupervisor::on_user_signal(int signal) {
+  note_signal(signal);
   // The system's MPICH never tells us which process is the program.
   if (!service_->machine()) return pass_on(signal);
   user_signals_.pass_on(signal, recipients());
@@ -285,14 +308,19 @@ void NodeSupervisor::pass_on_sigterm() {
   }
 }
 
-// A scheduler signals every process, and so kills wrapper scripts. The orphaned program is now our
-// child, and takes the wrapper's place. False if there is no such program.
-bool NodeSupervisor::outlive_wrapper(RankId rank) {
+// A scheduler signals every process, and so kills wrapper scripts. One that catches the signal
+// exits with the code of the inner wrapper that did not. The orphaned program, or a wrapper that is
+// left above it, is now our child and takes the wrapper's place. False if there is no such program.
+bool NodeSupervisor::outlive_wrapper(RankId rank, int wait_status) {
+  const int signal = os::exit_code_of(wait_status) - os::exit_code_for_signal(0);
+  if (signal != SIGTERM && signal != SIGUSR1 && signal != SIGUSR2) return false;
   const pid_t program = service_->wrapped_program(rank);
   if (program == 0 || !service_->has_started() || service_->failure()) return false;
-  running_[program] = rank;
+  const pid_t successor = os::task_of(program, getpid());
+  if (successor == 0) return false;
+  running_[successor] = rank;
   has_lost_a_wrapper_ = true;
-  begin_termination();
+  signal == SIGTERM ? begin_termination() : note_signal(signal);
   return true;
 }
 
@@ -319,8 +347,14 @@ Ending NodeSupervisor::conclude() {
                     failure ? failure->exit_code : service_->exit_code().value_or(kExitFailure)),
                 .interrupted = interrupted_by_ != 0 && failed_};
   // Whatever the wrapper was to do after the program has not been done.
-  if (ending.exit_code == 0 && has_lost_a_wrapper_)
-    ending.exit_code = os::exit_code_for_signal(SIGTERM);
+  if (ending.exit_code == 0 && latest_signal_ != 0 &&
+      (has_lost_a_wrapper_ || service_->has_lost_a_filter())) {
+    ending.exit_code = os::exit_code_for_signal(latest_signal_);
+    ending.cause = fmt::format("the ranks have finished, but {} had killed {}",
+                               os::signal_name(latest_signal_),
+                               has_lost_a_wrapper_ ? "a wrapper" : "a filter of their output");
+    launch_.console.say(ending.cause);
+  }
   Report report{.job = launch_.options.job,
                 .host_names = host_names_,
                 .elapsed = os::now() - began_,
@@ -336,9 +370,15 @@ Ending NodeSupervisor::conclude() {
 // After a failure they get only a moment, in which to pass on the ranks' last words.
 void NodeSupervisor::let_filters_finish(Ending& ending) {
   if (ending.interrupted) return;
-  const FilterWait wait = wait_for_filters(
-      descendants_, launch_.console, std::max(launch_.options.grace, kLeastFilterPatience),
-      failed_ ? os::now() + kFarewellLimit / 2 : countdown_.deadline());
+  const auto wait_until = [this](Time deadline) {
+    return wait_for_filters(descendants_, launch_.console,
+                            std::max(launch_.options.grace, kLeastFilterPatience), deadline);
+  };
+  FilterWait wait = wait_until(failed_ ? os::now() + kFarewellLimit / 2 : countdown_.deadline());
+  if (wait.interrupted_by == SIGTERM && interrupted_by_ == 0 && !failed_) {
+    countdown_.kill_within(launch_.options.grace);  // as the ranks would have had
+    wait = wait_until(countdown_.deadline());
+  }
   if (wait.interrupted_by != 0) {
     ending.interrupted = true;
     descendants_.stop_sparing_core_dumps();

@@ -6,6 +6,7 @@
 #include <unordered_map>
 
 #include "launch/ending.h"
+#include "launch/node/hidden_mpi_watch.h"
 #include "launch/node/node_service.h"
 #include "launch/node/other_mpi_trap.h"
 #include "launch/node/user_signals.h"
@@ -63,17 +64,19 @@ class NodeSupervisor {
   void check_stopped_ranks();
   Time look_below_wrappers();
   void fail_as_stopped(RankId rank);
+  Time look_for_hidden_mpi();
   void on_other_mpi(const std::string& cause);
   void on_interrupt(int signal);
   void begin_termination();
   void fail_as_interrupted(int signal);
   pid_t process_to_signal(pid_t child, RankId rank);
   void on_started();
+  void note_signal(int signal);
   void on_user_signal(int signal);
   std::vector<UserSignals::Recipient> recipients();
   void pass_on(int signal);
   void pass_on_sigterm();
-  bool outlive_wrapper(RankId rank);
+  bool outlive_wrapper(RankId rank, int wait_status);
   void notice_failure();
   bool is_over();
   Ending conclude();
@@ -101,6 +104,7 @@ class NodeSupervisor {
   std::map<RankId, Time> stopped_;  // until when that is only delay
   Time check_stopped_at_ = kNever;
   WrapperWatch wrappers_;
+  HiddenMpiWatch hidden_mpi_;
 
   bool failed_ = false;
   int interrupted_by_ = 0;       // the first signal that this process itself was sent
@@ -108,6 +112,7 @@ class NodeSupervisor {
   std::set<RankId> sent_sigterm_;
   std::set<RankId> wrapped_;  // ranks whose program was below a wrapper when the job started
   UserSignals user_signals_;
+  int latest_signal_ = 0;  // of those that the job outlives: SIGTERM, SIGUSR1 and SIGUSR2
   bool has_lost_a_wrapper_ = false;
   Countdown countdown_;
 };

@@ -21,9 +21,12 @@ struct FilterWait {
   int interrupted_by = 0;
 };
 
-// Call it when the ranks have exited. Any process with a pipe for a standard stream counts as a
-// filter. Time in which one of them computes, or our own reader holds them up, does not count
-// against the patience; but nothing postpones the deadline.
+// Call it when the ranks have exited. A process counts as a filter if it has a pipe or a socket for
+// a standard stream, or reads a named pipe. Time in which one of them computes, or our own reader
+// holds them up, does not count against the patience; but nothing postpones the deadline.
+//
+// Any other process is waited for only while it is at work, as `cp result /archive &` is. That time
+// does count, because it may as well be a helper that never ends.
 FilterWait wait_for_filters(const Descendants& descendants, Console& console, Duration patience,
                             Time deadline);
 

@@ -48,7 +48,7 @@ int as_new_interrupt(int signal) {
 
 int relayed_sigterm() { return SIGRTMIN + SIGTERM; }
 
-void disregard_user_signals() {
+void hold_user_signals() {
   const sigset_t signals = set_of({SIGUSR1, SIGUSR2});
   sigprocmask(SIG_BLOCK, &signals, nullptr);
 }
@@ -58,7 +58,9 @@ void hold_signals() {
   // With these two blocked, a write that would raise them fails with an error instead.
   const sigset_t signals = set_of({SIGPIPE, SIGXFSZ}, watched_signals());
   sigprocmask(SIG_BLOCK, &signals, nullptr);
-  // One that came during the join would kill the new ranks before they could set a handler.
+}
+
+void drop_waiting_user_signals() {
   const sigset_t stale = set_of({SIGUSR1, SIGUSR2});
   const timespec at_once{};
   while (sigtimedwait(&stale, nullptr, &at_once) > 0) continue;

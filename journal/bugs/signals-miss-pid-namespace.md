@@ -1,0 +1,18 @@
+# Signals missed a program in a PID namespace, or under a low `ulimit -n`
+
+**Found by.** A tester of the operator's tools.
+
+**How it showed.** Below `unshare --pid --fork`, the program never got SIGTERM, and SIGUSR1 killed the wrapper and failed the
+job. SIGUSR1 did the same to 40 wrapped ranks under `ulimit -n 64`.
+
+**Cause.** The agent knew a wrapped program only by the id that it gave, and only while it could spare a pidfd for it.
+Otherwise it took the wrapper for the program.
+
+**Fix.** The agent looks below the rank's process for the one whose `NSpid` ends in that id. Without a pidfd, it tells the
+program from a later process by the time of its start.
+
+**Test.** `test_a_program_in_a_pid_namespace_of_its_own` and `test_more_wrappers_than_the_launcher_has_descriptors_to_spare`
+in `tests/launch/test_wrapped_signals.py`.
+
+**Cost.** The agent reads a few more files of `/proc` for each wrapped rank, once. A program that a daemon starts is not
+below us, and is still not found.

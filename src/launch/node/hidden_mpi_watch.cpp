@@ -1,0 +1,116 @@
+#include "launch/node/hidden_mpi_watch.h"
+
+#include <fmt/format.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <ctime>
+#include <filesystem>
+
+#include "os/process_environment.h"
+#include "os/process_state.h"
+#include "os/process_tree.h"
+#include "pmi/client.h"
+#include "shm/segment.h"
+
+namespace sluice::launch {
+namespace {
+
+using namespace std::chrono_literals;
+
+// Looks are frequent at first, because most programs start at once and a trial run is short.
+constexpr Duration kShortestInterval = 5ms;
+constexpr Duration kUsualInterval = 250ms;
+constexpr int kLooksPerDoublingOfAge = 20;
+// With thousands of ranks, looking takes about one part in this many of a processor on each host.
+constexpr int kShareOfTime = 20;
+constexpr Duration kLongestInterval = 4s;
+// Well under what we add to each rank's environment.
+constexpr std::size_t kLeastAddedBytes = 256;
+
+Duration time_on_processor() {
+  timespec time{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
+}
+
+std::string real_path_of(const std::string& folder) {
+  std::error_code missing;
+  return std::filesystem::weakly_canonical(folder, missing);
+}
+
+// Ours, or one that a rank has started for a tool.
+bool knows_of_a_launcher(pid_t process) {
+  return std::ranges::any_of(
+      std::array<const char*, 4>{shm::kRankVariable, pmi::kSocketVariable, "PMI_PORT",
+                                 pmi::kPmixRankVariable},
+      [process](const char* name) { return os::variable_of(process, name).has_value(); });
+}
+
+std::string cause_for(RankId rank, const std::string& program) {
+  return fmt::format(
+      "something has cleared the environment of rank {}, so its program {} has loaded another MPI "
+      "library and would run alone; pass on LD_LIBRARY_PATH and the variables SLUICE_* and PMI_*",
+      rank, program);
+}
+
+}  // namespace
+
+HiddenMpiWatch::HiddenMpiWatch(const RunOptions& options, const std::vector<Program>& programs)
+    : own_libraries_(real_path_of(own_library_directory()) + "/"),
+      share_of_time_(kShareOfTime * (options.local_nodes ? options.job.shape.nodes : 1)),
+      next_look_(options.job.shape.ranks > 1 ? began_ + kShortestInterval : kNever) {
+  for (const Program& program : programs) {
+    std::size_t bytes = kLeastAddedBytes;
+    for (const std::string& entry : program.environment) bytes += entry.size() + 1;
+    usual_environment_bytes_ = std::max(usual_environment_bytes_, bytes);
+  }
+}
+
+std::optional<std::string> HiddenMpiWatch::look(const std::unordered_map<pid_t, RankId>& ranks) {
+  if (os::now() < next_look_) return std::nullopt;
+  const Duration before = time_on_processor();
+  for (const auto& [child, rank] : ranks) {
+    for (const pid_t process : os::family_of(child)) {
+      // A /proc from another PID namespace would show us strangers.
+      if (!is_hidden_mpi(process) || os::state_of(child).parent != getpid()) continue;
+      if (process == child) return cause_for(rank, os::name_of(process));
+      suspects_[rank] = os::name_of(process);
+    }
+  }
+  const Time now = os::now();
+  next_look_ = now + std::max(std::clamp<Duration>((now - began_) / kLooksPerDoublingOfAge,
+                                                   kShortestInterval, kUsualInterval),
+                              std::min<Duration>(share_of_time_ * (time_on_processor() - before),
+                                                 kLongestInterval));
+  return std::nullopt;
+}
+
+std::optional<std::string> HiddenMpiWatch::blame(RankId rank) const {
+  const auto suspect = suspects_.find(rank);
+  return suspect == suspects_.end() ? std::nullopt
+                                    : std::optional(cause_for(rank, suspect->second));
+}
+
+// The size comes first, because the rest waits for the process's memory lock. The libraries come
+// last again, because a process seems to have no variables while it exits or starts another
+// program.
+bool HiddenMpiWatch::is_hidden_mpi(pid_t process) const {
+  return os::environment_bytes_of(process) < usual_environment_bytes_ &&
+         has_other_mpi_library(process) && !knows_of_a_launcher(process) &&
+         has_other_mpi_library(process);
+}
+
+bool HiddenMpiWatch::has_other_mpi_library(pid_t process) const {
+  bool found = false;
+  std::ifstream maps(fmt::format("/proc/{}/maps", process));
+  for (std::string line; std::getline(maps, line);) {
+    const auto has = [&](std::string_view text) { return line.find(text) != std::string::npos; };
+    if (!has("/libmpi.so") && !has("/libmpich.so")) continue;
+    if (has(own_libraries_)) return false;
+    found = true;
+  }
+  return found;
+}
+
+}  // namespace sluice::launch

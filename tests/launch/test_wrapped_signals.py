@@ -1,0 +1,67 @@
+"""A program gets its signal and writes its checkpoint, whatever stands between it and us."""
+
+import os
+import signal
+
+from harness import FATAL, LaunchTest, subject
+from job_test import SLUICE
+
+WRAPPER = ("sh", "-c", '"$@"; exit $?', "sh")
+CONTAINER = ("unshare", "--map-root-user", "--pid", "--fork", "--mount-proc")
+
+
+class WrappedSignals(LaunchTest):
+    def assert_checkpoints(self, run, ranks, number, code):
+        self.assertEqual(run.code, code, run.err)
+        self.assertEqual(len(run.lines("checkpoint ")), ranks)
+        self.assertIn(f" on {number}: ", run.lines("checkpoint ")[0])
+        self.assertNotIn(FATAL, run.err)
+
+    def signal_every_process(self, number, *arguments):
+        run = self.start("-n", 2, "--grace", 600, *arguments)
+        run.wait_ready(2)
+        os.killpg(run.pid, number)
+        return run
+
+    def test_a_user_signal_that_kills_the_wrappers_spares_the_checkpoint_but_is_no_success(self):
+        for form in ((), ("--local-nodes", 2)):
+            run = self.signal_every_process(signal.SIGUSR1, *form, *WRAPPER, subject(), "checkpoint")
+            self.assert_checkpoints(run, 2, signal.SIGUSR1, 128 + signal.SIGUSR1)
+            self.assertIn("had killed a wrapper", run.err)
+
+    def test_so_does_a_signal_that_kills_only_one_of_two_wrappers(self):
+        hardy = ("sh", "-c", 'trap : TERM USR2; "$@"; exit $?', "sh")
+        runs = [(number, self.signal_every_process(number, *wrappers, subject(), "checkpoint"))
+                for number in (signal.SIGTERM, signal.SIGUSR2)
+                for wrappers in (hardy + WRAPPER, WRAPPER + hardy)]
+        for number, run in runs:
+            self.assert_checkpoints(run, 2, number, 128 + number)
+
+    def test_a_program_outlives_the_filter_that_the_signal_has_killed(self):
+        """Its last line goes to the dead filter, so only the launcher can tell that it finished."""
+        runs = [(number, self.signal_every_process(number, "bash", "-c", script))
+                for number in (signal.SIGTERM, signal.SIGUSR1)
+                for script in (f"{subject()} checkpoint | cat", f"exec {subject()} checkpoint > >(cat)")]
+        for number, run in runs:
+            self.assertEqual(run.code, 128 + number, run.err)
+            self.assertIn("the ranks have finished", run.err)
+            self.assertNotIn(FATAL, run.err)
+
+    def test_without_a_signal_a_lost_filter_still_kills_its_program(self):
+        script = f"exec > >(:); wait $!; exec {subject()} sum"
+        self.assert_fatal(self.start("-n", 1, "bash", "-c", script), "SIGPIPE")
+
+    def test_a_program_in_a_pid_namespace_of_its_own(self):
+        for number, wrappers in ((signal.SIGTERM, CONTAINER), (signal.SIGUSR1, CONTAINER * 2),
+                                 (signal.SIGUSR2, CONTAINER + WRAPPER)):
+            run = self.start("-n", 2, *wrappers, subject(), "checkpoint")
+            run.wait_ready(2)
+            os.kill(run.pid, number)
+            self.assert_checkpoints(run, 2, number, 0)
+
+    def test_more_wrappers_than_the_launcher_has_descriptors_to_spare(self):
+        run = self.start_command("prlimit", "--nofile=40", SLUICE, "run", "-n", 12, *WRAPPER,
+                                 subject(), "checkpoint")
+        run.wait_ready(12)
+        os.kill(run.pid, signal.SIGUSR1)
+        self.assert_checkpoints(run, 12, signal.SIGUSR1, 0)
