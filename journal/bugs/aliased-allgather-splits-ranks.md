@@ -10,7 +10,7 @@ remote leader in the constructors of intercommunicators, which only the leader l
 
 **Fix.** Those collectives now work in place, which gives the result that the program meant. `MPI_Alltoallv` looks at
 every block, and not only at the rank's own. A leader tells its group of its mistake. For the mistakes that remain,
-`RefusedCalls` counts a refused call as made once the rank goes on to another function, so that the others' messages for
+`CallHistory` counts a refused call as made once the rank goes on to another function, so that the others' messages for
 it match nothing. [One case is still open](skipped-collective-taken-for-retry.md).
 
 **Test.** `tests/mpi/collectives_after_errors.c`.
@@ -18,3 +18,7 @@ it match nothing. [One case is still open](skipped-collective-taken-for-retry.md
 **Cost.** Programs are no longer told of these aliased buffers, as they are by MPICH. A rank that alone makes an extra
 collective call with bad arguments, and then calls another function, is now out of step, as it would be after any extra
 collective.
+
+**Review.** The reproduction passes. The counting of refused calls did not hold: a second refusal, a constructor in between, or a
+refused call on one rank alone [each gave wrong data](refused-twice-gets-later-data.md), and the last had worked before. MPICH's
+test `errors/coll/noalias` now fails, which is the cost above.

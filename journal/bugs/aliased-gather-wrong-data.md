@@ -11,3 +11,6 @@
 **Test.** `one_buffer_at_the_last_rank` in `tests/mpi/collectives_after_errors.c`.
 
 **Cost.** None with separate buffers.
+
+**Review.** The reproduction passes. Blocks that are columns, and intercommunicators, [were still
+wrong](one-buffer-with-gaps-or-two-groups.md).

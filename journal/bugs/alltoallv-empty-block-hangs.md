@@ -13,3 +13,6 @@ nothing came. One that allowed for nothing was not told that it had lost a block
 With two blocks for each of 32 ranks, as 4 nodes on 4 busy cores, a call went from roughly 0.15 to 0.62 ms. The factor
 grows with the number of ranks. The neighbourhood collectives send only along their edges, and are the way to avoid
 that.
+
+**Review.** The reproduction passes, as do the tests of collectives from MPICH 4.1.3 that were run. Reading the other receives
+that may be short showed none that leaves out an empty block.

@@ -11,3 +11,6 @@
 **Test.** `each_replaced_attribute_is_deleted_once` in `tests/mpi/threads.c`.
 
 **Cost.** None.
+
+**Review.** The reproduction passes. Six threads set and deleted one key 300,000 times, on a communicator and on a datatype that
+they also duplicated, with a callback that yields and reads the key. Each value was deleted once.

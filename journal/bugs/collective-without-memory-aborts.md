@@ -14,3 +14,5 @@ and a program that repeated the call would be matched with their next one.
 scratch space, and then ones that exceed the reserve.
 
 **Cost.** 8 MiB of address space in each rank, which is not touched otherwise.
+
+**Review.** The reproduction and the test pass. The paths that fail the job were only read, and no variant was tried.

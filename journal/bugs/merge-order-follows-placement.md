@@ -10,3 +10,5 @@ group first, which changed the bits of a sum.
 **Test.** `mpi.intercommunicators.scattered`.
 
 **Cost.** None.
+
+**Review.** The reproduction and the test pass. No variant was tried.

@@ -16,3 +16,5 @@ to write a type on which all agree.
 extent.
 
 **Cost.** None.
+
+**Review.** Measured again: the extent is 8 here and in Open MPI, and 16 in MPICH. docs/mpi.md says so, and the test exists.

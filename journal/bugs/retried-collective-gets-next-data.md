@@ -14,3 +14,6 @@ kept only once it is complete. What happens after the first message is in
 **Test.** `mpi.CollectivesWithoutMemory` fails each allocation of a call in turn, and repeats the call.
 
 **Cost.** None.
+
+**Review.** The reproduction and the test pass. Reading showed that two refusals and then another function [counted as two
+calls](refused-twice-gets-later-data.md), which was then run with bad arguments.

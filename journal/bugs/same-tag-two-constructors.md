@@ -11,3 +11,6 @@ communicator and tag. The job hung, aborted, or got a wrong remote group.
 **Test.** `tests/mpi/constructors_at_once.c`.
 
 **Cost.** The leaders swap their members one after the other, which adds one message's latency.
+
+**Review.** The reproduction passes. Six threads made 200 communicators each at once, with three kinds of constructor and equal
+tags, on 4 and 5 ranks with a pool of 16 KiB. Each had the right partners.

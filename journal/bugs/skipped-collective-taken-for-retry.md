@@ -1,17 +1,24 @@
 # A rank that leaves out a refused collective gets its data in the next call
 
-**How it showed.** One rank's `MPI_Bcast` is refused for a negative count, under `MPI_ERRORS_RETURN`. It goes on to its
-next `MPI_Bcast`, which returns success with the data of the first. MPICH does the same. Two constructors of
-communicators can be paired wrongly in the same way, after one rank alone was refused or ran out of memory.
+**How it showed.** One rank's `MPI_Bcast` was refused for a negative count, under `MPI_ERRORS_RETURN`. It went on to its
+next `MPI_Bcast`, which returned success with the data of the first. MPICH does the same. Two constructors of
+communicators were paired wrongly in the same way.
 
 **Cause.** The rank cannot know whether its second call is another attempt at the first. A program that corrects its
-count and calls again has made exactly the same calls up to that point, on every rank, and must get the first
-broadcast's data.
+count and calls again has made exactly the same calls up to that point, on every rank. No rule gives both programs the right data.
 
-**Still open.** No rule gives both programs the right data. To give both an error, the rank would have to know that the
-others were not refused, since a program whose ranks were all refused may go on. The others have then perhaps left the
-call, or are waiting for this rank and send it nothing. So it could only wait for them, and the correct program that
-repeats its call would hang. What could be told apart [has been fixed](aliased-allgather-splits-ranks.md): mistakes that
-all ranks make with aliased buffers, and a next call of another function.
+**Fix.** Both now get an error. `CallHistory` sums up a rank's calls on a communicator, with a mark for each that was in doubt, in the
+stamp that its messages bear. Empty messages and the votes of constructors bear it too. Ranks that were all refused have the same
+marks and go on. Otherwise the first message between a rank with the mark and one without shows the difference.
 
-**Test.** `mpi.CollectiveLeftovers` has it as an expected failure.
+**Still open.** After `MPI_ERR_NO_MEM` the next call of the same function is still taken for a second attempt, without a mark. A rank that
+left the refused call out gets its data. The mark would close this too, but then no rank could
+[repeat a collective](retried-collective-gets-next-data.md) for which it had no memory, although its program has made no mistake.
+Comparing the arguments would not tell the two apart, since a loop repeats them.
+
+**Test.** `mpi.CollectiveLeftovers`. `mpi.CollectivesWithoutMemory` has the open case as an expected failure. In a random test that
+refused calls on some ranks, which then repeated or skipped them, 4,156 results were wrong before the fix and none after it.
+
+**Cost.** A rank whose arguments alone were refused can no longer correct them and call again. That call and the communicator's later
+collectives fail. So do those after ranks have called different functions, such as `MPI_Gather` and `MPI_Gatherv`, which the standard forbids.
+Each call takes a hash of its function's name. No message is added or longer.

@@ -11,3 +11,6 @@ thread receives a message leaves it for the one with that string.
 **Test.** `tests/mpi/constructors_at_once.c`.
 
 **Cost.** An allocation and a copy for each of these messages.
+
+**Review.** The reproduction passes. Two threads with strings of one length, beside four with other constructors, made 200
+communicators each, and got the right partners.

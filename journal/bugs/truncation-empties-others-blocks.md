@@ -12,3 +12,6 @@ since no mismatch can have spoilt them. Nothing else goes to a receive that may 
 **Test.** `TruncatedBlock.*` in the unit tests, for all three.
 
 **Cost.** None.
+
+**Review.** The reproduction passes. An empty message could still pass for data [where an empty one was
+expected](stamp-missed-other-lengths.md).

@@ -20,3 +20,6 @@ within the noise.
 
 **What failed on the way.** Ending every reduction on a short piece was rejected. Ranks whose lengths differ by more
 than a little then cut that piece into different slices, and wait for ever.
+
+**Review.** The reproduction passes. A random test of 4,500 collectives with unequal lengths, on 3 to 7 ranks, gave no wrong
+result, now that messages [bear stamps](unequal-lengths-give-wrong-data.md).

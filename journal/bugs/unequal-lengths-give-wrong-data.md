@@ -12,7 +12,10 @@ allgathers gave blocks of the wrong rank, and a broadcast was cut, all with `MPI
 **Test.** `mpi.UnequalLengths`.
 
 **Cost.** The packets' format has changed, and a message must be under 256 TiB. No message is added. Lengths that differ by a multiple of
-65,521 bytes have one stamp, and are noticed only by their sizes, as before. Collectives between two groups have no stamp.
+65,521 bytes have one stamp, and are noticed only by their sizes, as before.
 
 **What failed on the way.** At first empty messages were compared too, and a stamp hid a later truncation. A broadcast's root then got an error
 that was not its own, and its receiver the wrong class. An older test caught both.
+
+**Review.** The reproduction passes, and 4,500 more random calls gave no wrong result. Every use of the header's size was read,
+and none needs over 48 bits in practice. Three cases [got past the stamp](stamp-missed-other-lengths.md).

@@ -13,3 +13,6 @@ address, it has room from the address on.
 
 **Cost.** Up to one extent more of scratch space for each of two operands. A user's operation is refused on a type whose
 extent is over 64 GiB.
+
+**Review.** The reproduction passes. An operation that assigns structs of 3 KiB, of which the datatype names 8 bytes in the
+middle, was right in allreduces, scans and reduce-scatters of 1 to 2,401 elements.

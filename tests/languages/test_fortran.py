@@ -61,6 +61,9 @@ class Sections(FortranTest):
     def test_a_refused_collective_leaves_no_data_for_the_next(self):
         self.assert_passes(self.build(OURS, "refused_collective.f90"), ranks=2)
 
+    def test_a_refused_collective_write_fails_on_all_ranks(self):
+        self.assert_passes(self.build(OURS, "refused_file_access.f90"), ranks=2)
+
     def test_a_pointer_whose_indices_end_at_minus_one(self):
         self.assert_passes(self.build(OURS, "odd_arguments.f90"), "row_below_zero")
 

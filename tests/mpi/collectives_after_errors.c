@@ -64,6 +64,60 @@ static void one_buffer_at_the_last_rank(void) {
   free(all);
 }
 
+/* Each rank's block is a column, so the own data overlaps every block, its own too. */
+static void one_buffer_with_columns(void) {
+  enum { kRows = 5000 };
+  const int root = 1;
+  int* const all = malloc(sizeof(int) * kRows * size);
+  MPI_Datatype strided, column;
+  MPI_Type_vector(kRows, 1, size, MPI_INT, &strided);
+  MPI_Type_create_resized(strided, 0, sizeof(int), &column);
+  MPI_Type_commit(&column);
+  for (int to_all = 0; to_all < 2; ++to_all) {
+    for (int row = 0; row < kRows; ++row) all[row] = row * size + rank;
+    CHECK_ALL_SUCCEED(to_all ? MPI_Allgather(all, kRows, MPI_INT, all, 1, column, comm)
+                             : MPI_Gather(all, kRows, MPI_INT, all, 1, column, root, comm));
+    for (int i = 0; (to_all || rank == root) && i < kRows * size; ++i) CHECK(all[i] == i);
+  }
+  CHECK_ALL_SUCCEED(MPI_Scatter(all, kRows, MPI_INT, all, 1, column, root, comm));
+  for (int row = 0; row < kRows; ++row) CHECK(all[row * size] == rank * kRows + row);
+  MPI_Type_free(&column);
+  MPI_Type_free(&strided);
+  free(all);
+}
+
+/* Of the even ranks and the odd ones. */
+static MPI_Comm two_groups(void) {
+  MPI_Comm half, made;
+  MPI_Comm_split(comm, rank % 2, 0, &half);
+  MPI_Intercomm_create(half, 0, comm, 1 - rank % 2, 0, &made);
+  MPI_Comm_free(&half);
+  return made;
+}
+
+static void one_buffer_between_groups(void) {
+  int all[kMostRanks] = {rank}, others;
+  MPI_Comm groups = two_groups();
+  MPI_Comm_remote_size(groups, &others);
+  CHECK_ALL_SUCCEED(MPI_Allgather(all, 1, MPI_INT, all, 1, MPI_INT, groups));
+  for (int peer = 0; peer < others; ++peer) CHECK(all[peer] == 2 * peer + 1 - rank % 2);
+  CHECK_CLASS(MPI_ERR_BUFFER, MPI_Alltoall(all, 1, MPI_INT, all, 1, MPI_INT, groups));
+  MPI_Comm_free(&groups);
+}
+
+/* Rank 2 has the counts of the first two blocks the other way round, with the same sum. */
+static void counts_in_another_order(void) {
+  int in[2 * kMostRanks] = {0}, out[2 * kMostRanks], counts[kMostRanks], places[kMostRanks];
+  for (int peer = 0; peer < size; ++peer) counts[peer] = 1, places[peer] = 2 * peer;
+  counts[rank == 2 ? 1 : 0] = 2;
+  CHECK_CLASS(MPI_ERR_OTHER, MPI_Reduce_scatter(in, out, counts, MPI_INT, MPI_SUM, comm));
+  MPI_Comm groups = two_groups();
+  const int code =
+      MPI_Allgatherv(in, rank < 2 ? 2 : 1, MPI_INT, out, counts, places, MPI_INT, groups);
+  CHECK(rank != 2 || class_of(code) == MPI_ERR_OTHER);
+  MPI_Comm_free(&groups);
+}
+
 static void aliased_operands(void) {
   int values[kMostRanks], counts[kMostRanks];
   values[0] = 1;
@@ -79,12 +133,16 @@ static void aliased_operands(void) {
   CHECK(rank == 0 || values[0] == size * (rank - 1));
 }
 
+/* The other ranks cannot tell this from a program that has left the refused call out. */
 static void refused_on_one_rank_and_repeated(void) {
-  for (int round = 0; round < 2; ++round) {
-    int value = rank == 0 ? round : -1;
-    if (rank == 1) CHECK_CLASS(MPI_ERR_COUNT, MPI_Bcast(&value, -1, MPI_INT, 0, comm));
-    CHECK(MPI_Bcast_c(&value, 1, MPI_INT, 0, comm) == MPI_SUCCESS && value == round);
-  }
+  MPI_Comm spoilt;
+  int value = 1;
+  MPI_Comm_dup(comm, &spoilt);
+  if (rank == 1)
+    CHECK_CLASS(MPI_ERR_COUNT, MPI_Allreduce(MPI_IN_PLACE, &value, -1, MPI_INT, MPI_SUM, spoilt));
+  CHECK_CLASS(MPI_ERR_OTHER, MPI_Allreduce_c(MPI_IN_PLACE, &value, 1, MPI_INT, MPI_SUM, spoilt));
+  CHECK_CLASS(MPI_ERR_OTHER, MPI_Barrier(spoilt));
+  MPI_Comm_free(&spoilt);
 }
 
 /* Only the root can see the mistake. What the others sent must not pass for a later call's data. */
@@ -153,6 +211,9 @@ int main(void) {
   CHECK(size <= kMostRanks);
   run_case(aliased_blocks);
   run_case(one_buffer_at_the_last_rank);
+  run_case(one_buffer_with_columns);
+  run_case(one_buffer_between_groups);
+  run_case(counts_in_another_order);
   run_case(aliased_operands);
   run_case(refused_on_one_rank_and_repeated);
   run_case(refused_at_the_root_and_left);

@@ -174,9 +174,29 @@ class CollectiveLeftovers(unittest.TestCase):
     def test_a_persistent_collective_that_failed_goes_on_failing(self):
         sluice_run(2, BUILD / "tests/mpi/collective_leftovers", "persistent")
 
-    @open_bug("skipped-collective-taken-for-retry")
     def test_a_rank_that_skips_a_refused_call_does_not_get_its_data_later(self):
         sluice_run(2, BUILD / "tests/mpi/collective_leftovers", "skipped")
+
+    def test_nor_does_it_get_an_empty_block_of_that_call(self):
+        sluice_run(2, BUILD / "tests/mpi/collective_leftovers", "skipped-empty")
+
+    def test_two_refused_attempts_count_as_one_call(self):
+        sluice_run(2, BUILD / "tests/mpi/collective_leftovers", "refused-twice")
+
+    def test_a_constructor_ends_the_attempts_at_a_refused_call(self):
+        sluice_run(2, BUILD / "tests/mpi/collective_leftovers", "constructor-between")
+
+    def test_a_refused_call_that_no_other_rank_made_shifts_no_data(self):
+        sluice_run(2, BUILD / "tests/mpi/collective_leftovers", "extra")
+
+    def test_a_skipped_split_is_not_paired_with_the_next(self):
+        sluice_run(2, BUILD / "tests/mpi/collective_leftovers", "skipped-split")
+
+    def test_a_skipped_constructor_is_not_paired_with_another(self):
+        sluice_run(2, BUILD / "tests/mpi/collective_leftovers", "skipped-create")
+
+    def test_ranks_that_are_refused_alike_go_on(self):
+        sluice_run(2, BUILD / "tests/mpi/collective_leftovers", "all-refused")
 
 
 class UnequalLengths(unittest.TestCase):
@@ -205,6 +225,9 @@ class UnequalLengths(unittest.TestCase):
     def test_broadcast(self):
         self.assert_none_is_wrong(2, "bcast", 3, 131072, 131072, 131072, 262144)
 
+    def test_broadcast_of_lengths_with_one_stamp(self):
+        self.assert_none_is_wrong(2, "bcast", 3, 131072, 131072, 131072, 131072 + 65521)
+
 
 class CollectivesWithoutMemory(unittest.TestCase):
     """The program replaces malloc, which a sanitizer would not allow."""
@@ -217,6 +240,10 @@ class CollectivesWithoutMemory(unittest.TestCase):
 
     def test_a_blocking_one_that_was_refused_can_be_repeated(self):
         self.run_case("blocking")
+
+    @open_bug("skipped-collective-taken-for-retry")
+    def test_a_rank_that_does_not_repeat_one_does_not_get_its_data_later(self):
+        self.run_case("skipped")
 
     def test_a_nonblocking_one_that_was_refused_can_be_repeated(self):
         self.run_case("repeated")

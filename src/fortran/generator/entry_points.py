@@ -101,7 +101,9 @@ def descriptor_body(function, plain_name):
     if function.keeps_buffers:
         lifetime = "kPersistent" if function.name.endswith("_init") else "kRequest"
         request = "request"
-    refusable = f'{{"P{function.name}", {comm}, {str("collective" in function.marks).lower()}}}'
+    is_collective = str("collective" in function.marks).lower()
+    file = "PMPI_File_f2c(*fh)" if arguments[0].kind == "File" else "MPI_FILE_NULL"
+    refusable = f'{{"P{function.name}", {comm}, {is_collective}, {file}}}'
     return "\n    ".join([
         f"set_error(ierror, Arrays::run({{{refusable}, Lifetime::{lifetime}, {request}}}, "
         "[&](Arrays& arrays) {", *steps, "int code = MPI_SUCCESS;", call, "return code;", "}));"])

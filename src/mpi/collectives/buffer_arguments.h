@@ -47,6 +47,31 @@ struct Mixed {
   const MPI_Datatype* types;
 };
 
+// For an input that has the address of its call's output. Unless both are contiguous, nothing short
+// of a whole copy keeps the one from overwriting the other.
+class InputCopy {
+ public:
+  // Of different arguments at MPI_BOTTOM, the addresses say nothing.
+  static bool is_one_buffer(const void* input, const void* output) {
+    return input == output && input != MPI_BOTTOM;
+  }
+  // Whether collective::copy() is enough for one such block.
+  static bool can_move(const collective::View& from, const collective::View& to) {
+    return from.is_same_as(to) || (from.is_contiguous() && to.is_contiguous());
+  }
+
+  void make_room_for(const collective::View& input) { room_.resize(input.bytes()); }
+  // The input itself, unless room was made.
+  collective::View of(const collective::View& input) {
+    if (room_.empty()) return input;
+    input.read(room_.data());
+    return {room_.data(), room_.size()};
+  }
+
+ private:
+  std::vector<std::byte> room_;
+};
+
 // Checks such arguments, and keeps alive the datatypes that the results refer to.
 class BufferArguments {
  public:

@@ -24,9 +24,9 @@ collective::Team& team_of(Communicator& communicator) {
   return *team;
 }
 
-collective::Team& team_in_step(const char* name, Communicator& communicator) {
+collective::Team& team_in_step(Communicator& communicator) {
   collective::Team& team = team_of(communicator);
-  communicator.collectives.refused.catch_up(name, team);
+  communicator.collectives.history.catch_up(team);
   return team;
 }
 
@@ -35,7 +35,9 @@ void report(collective::Mismatch mismatch) {
     fail(MPI_ERR_TRUNCATE, "another rank sent more data than this rank's arguments allow for");
   }
   if (mismatch != collective::Mismatch::kNone) {
-    fail(MPI_ERR_OTHER, "the ranks' arguments disagree about the amount of data");
+    fail(
+        MPI_ERR_OTHER,
+        "the ranks disagree about the amount of data, or about which collectives they have called");
   }
 }
 
@@ -87,7 +89,7 @@ class PendingCollective final : public RequestTask {
     // It takes its number only now, when the call that starts it can no longer be refused.
     if (!operation_) {
       operation_.emplace(team_, endpoint_, collective_pool(), this);
-      communicator_->collectives.refused.on_accepted();
+      communicator_->collectives.history.on_accepted();
     }
     run_or_fail_job([&] { go_on(); });
   }
@@ -214,8 +216,8 @@ collective::BlockPool& collective_pool() {
 
 void run_to_end(const char* name, Communicator& communicator, Collective& what) {
   Call call(name);
-  RefusedCalls& refused = communicator.collectives.refused;
-  collective::Team& team = team_in_step(name, communicator);
+  CallHistory& history = communicator.collectives.history;
+  collective::Team& team = team_in_step(communicator);
   collective::Operation operation(team, call.endpoint(), collective_pool());
   try {
     operation.start(what.algorithm(operation));
@@ -224,14 +226,14 @@ void run_to_end(const char* name, Communicator& communicator, Collective& what) 
     }
   } catch (const std::bad_alloc&) {
     // One that is only a step of a larger call, such as a file's, cannot be repeated by itself.
-    if (operation.has_begun() || !refused.has_open_call()) {
+    if (operation.has_begun() || !history.has_open_call()) {
       runtime().fail(kOutOfMemory);
       fail_job();
     }
     team.take_back_operation();
     throw;
   }
-  refused.on_accepted();
+  history.on_accepted();
   report(operation.mismatch());
 }
 
@@ -240,21 +242,21 @@ MPI_Request run_as_request(const char* name, Communicator& communicator,
   Call call(name);
   return start_request_task(
       call, communicator,
-      std::make_unique<PendingCollective>(call.endpoint(), communicator,
-                                          team_in_step(name, communicator), std::move(what)));
+      std::make_unique<PendingCollective>(call.endpoint(), communicator, team_in_step(communicator),
+                                          std::move(what)));
 }
 
 MPI_Request keep_as_persistent_request(const char* name, Communicator& communicator,
                                        std::unique_ptr<Collective> what) {
   Call call(name);
-  if (!team_in_step(name, communicator).has_series_left()) {
+  if (!team_in_step(communicator).has_series_left()) {
     fail(MPI_ERR_OTHER, "the communicator has made too many persistent collectives");
   }
   auto task = std::make_unique<PersistentCollective>(communicator, std::move(what));
   PersistentCollective& kept = *task;
   const MPI_Request handle = keep_request_task(call, communicator, std::move(task));
   kept.take_tag();
-  communicator.collectives.refused.on_accepted();
+  communicator.collectives.history.on_accepted();
   return handle;
 }
 

@@ -52,18 +52,27 @@ MPI_Request run_as_request(const char* name, Communicator& communicator,
 MPI_Request keep_as_persistent_request(const char* name, Communicator& communicator,
                                        std::unique_ptr<Collective> what);
 
-inline Communicator& communicator_for(const char* name, MPI_Comm comm) {
-  Communicator& communicator = Communicator::from(comm);
-  communicator.collectives.refused.on_call(name);
-  return communicator;
+// Every call that is collective over a communicator checks its arguments, and begins, in `body`.
+template <class Body>
+void record_call(const char* name, Communicator& communicator, CallKind kind, const Body& body) {
+  CallHistory& history = communicator.collectives.history;
+  history.on_call(name, kind);
+  try {
+    body();
+  } catch (const std::exception& error) {
+    if (is_lack_of_memory(error)) history.on_no_memory(name, kind);
+    throw;
+  }
 }
 
 template <class Kind, class... Arguments>
 int blocking(const char* pmpi_name, MPI_Comm comm, Arguments... arguments) {
   return enter(pmpi_name, comm, [&](const char* name) {
-    Communicator& communicator = communicator_for(name, comm);
-    Kind what(communicator, arguments...);
-    run_to_end(name, communicator, what);
+    Communicator& communicator = Communicator::from(comm);
+    record_call(name, communicator, CallKind::kOperation, [&] {
+      Kind what(communicator, arguments...);
+      run_to_end(name, communicator, what);
+    });
   });
 }
 
@@ -71,9 +80,12 @@ template <class Kind, class... Arguments>
 int nonblocking(const char* pmpi_name, MPI_Comm comm, MPI_Request* request,
                 Arguments... arguments) {
   return enter(pmpi_name, comm, [&](const char* name) {
-    Communicator& communicator = communicator_for(name, comm);
-    MPI_Request& handle = required(request, "request");
-    handle = run_as_request(name, communicator, std::make_unique<Kind>(communicator, arguments...));
+    Communicator& communicator = Communicator::from(comm);
+    record_call(name, communicator, CallKind::kOperation, [&] {
+      MPI_Request& handle = required(request, "request");
+      handle =
+          run_as_request(name, communicator, std::make_unique<Kind>(communicator, arguments...));
+    });
   });
 }
 
@@ -81,11 +93,13 @@ template <class Kind, class... Arguments>
 int persistent(const char* pmpi_name, MPI_Comm comm, MPI_Info hints, MPI_Request* request,
                Arguments... arguments) {
   return enter(pmpi_name, comm, [&](const char* name) {
-    Communicator& communicator = communicator_for(name, comm);
-    Info::check(hints);
-    MPI_Request& handle = required(request, "request");
-    handle = keep_as_persistent_request(name, communicator,
-                                        std::make_unique<Kind>(communicator, arguments...));
+    Communicator& communicator = Communicator::from(comm);
+    record_call(name, communicator, CallKind::kSeries, [&] {
+      Info::check(hints);
+      MPI_Request& handle = required(request, "request");
+      handle = keep_as_persistent_request(name, communicator,
+                                          std::make_unique<Kind>(communicator, arguments...));
+    });
   });
 }
 

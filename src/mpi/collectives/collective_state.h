@@ -4,7 +4,7 @@
 #include <optional>
 
 #include "base/intrusive_list.h"
-#include "mpi/collectives/refused_calls.h"
+#include "mpi/collectives/call_history.h"
 #include "mpi/collectives/scratch_queue.h"
 #include "protocol/rank/collective/team.h"
 #include "rank/tasks.h"
@@ -20,7 +20,7 @@ struct CollectiveState {
   std::optional<collective::Team> team;         // made on first use
   IntrusiveList<Turn, &Turn::hook> unfinished;  // the nonblocking ones, oldest first
   ScratchQueue scratch_queue;                   // for the persistent ones
-  RefusedCalls refused;
+  CallHistory history;
 };
 
 }  // namespace sluice::mpi

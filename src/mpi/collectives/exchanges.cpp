@@ -12,21 +12,28 @@ class Allgather final : public Collective {
       : all_(arguments_.blocks(all, communicator.peers().size())) {
     const bool in_place = own.address == MPI_IN_PLACE && !communicator.is_inter();
     own_ = in_place ? all_.block(communicator.rank()) : arguments_.view(own);
+    if (!InputCopy::is_one_buffer(own.address, all.address)) return;
+    if (communicator.is_inter() || !InputCopy::can_move(own_, all_.block(communicator.rank()))) {
+      copy_.make_room_for(own_);
+    }
   }
 
   collective::Step algorithm(collective::Operation& op) override {
-    if (is_inter(op)) return collective::inter::allgather(op, own_, all_);
-    for (int rank = 0; rank < (all_.is_uniform() ? 1 : op.size()); ++rank) {
-      op.stamp_with(all_.block(rank).bytes());
-    }
-    return collective::allgather(op, own_, all_);
+    if (is_inter(op)) return collective::inter::allgather(op, copy_.of(own_), all_);
+    op.stamp_with(all_.partition(), op.size());
+    return collective::allgather(op, copy_.of(own_), all_);
   }
 
  private:
   BufferArguments arguments_;
   collective::Blocks all_;
   collective::View own_;
+  InputCopy copy_;
 };
+
+bool begin_together(const collective::View& one, const collective::View& other) {
+  return one.bytes() > 0 && other.bytes() > 0 && one.part(0, 1).is_same_as(other.part(0, 1));
+}
 
 class Alltoall final : public Collective {
  public:
@@ -36,12 +43,10 @@ class Alltoall final : public Collective {
         output_(arguments_.blocks(output, communicator.peers().size())) {
     if (in_place_) return;
     input_ = arguments_.blocks(input, communicator.peers().size());
-    if (communicator.is_inter()) return;
     // Any block, since a rank's own is often empty. Even ones begin together if the first do.
-    const int blocks = output_.is_uniform() ? 1 : communicator.size();
+    const int blocks = output_.is_uniform() ? 1 : communicator.peers().size();
     for (int rank = 0; rank < blocks; ++rank) {
-      const collective::View block = input_.block(rank);
-      if (block.bytes() > 0 && block.is_same_as(output_.block(rank))) fail_aliased();
+      if (begin_together(input_.block(rank), output_.block(rank))) fail_aliased();
     }
   }
 

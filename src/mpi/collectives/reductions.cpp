@@ -108,6 +108,7 @@ class ReduceScatter final : public Reducing {
   collective::Step algorithm(collective::Operation& op) override {
     if (is_inter(op))
       return collective::inter::reduce_scatter(op, input_, output_, shares_, reduction_);
+    op.stamp_with(shares_, op.size());
     return collective::reduce_scatter(op, input_, output_, shares_, reduction_);
   }
 

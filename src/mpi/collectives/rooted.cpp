@@ -34,7 +34,8 @@ class Broadcast final : public Collective {
 class RootedBlocks : public Collective {
  public:
   template <class All>
-  RootedBlocks(const Communicator& communicator, const Even& own, const All& all, int root)
+  RootedBlocks(const Communicator& communicator, const Even& own, const All& all, int root,
+               bool gathers)
       : root_(checked_root(communicator, root)), uniform_(std::is_same_v<All, Even>) {
     const bool at_root = is_root(communicator, root);
     if (at_root) all_ = arguments_.blocks(all, communicator.peers().size());
@@ -45,6 +46,10 @@ class RootedBlocks : public Collective {
     }
     own_ = arguments_.view(own);
     shares_buffer_ = at_root && own.address == all.address && !own_.is_same_as(all_.block(root));
+    if (at_root && InputCopy::is_one_buffer(own.address, all.address) &&
+        !InputCopy::can_move(own_, all_.block(root))) {
+      copy_.make_room_for(gathers ? own_ : all_.block(root));
+    }
   }
 
   // Blocks of one size may be bundled on their way.
@@ -63,6 +68,7 @@ class RootedBlocks : public Collective {
   bool shares_buffer_ = false;  // so the root's own data may lie in the block of another rank
   collective::Blocks all_;
   collective::View own_;
+  InputCopy copy_;  // of the root's own data
 };
 
 // At the root. Its data must have left the buffer's beginning before another rank's arrives there.
@@ -75,30 +81,32 @@ collective::Step gather_in_one_buffer(collective::Operation& op, collective::Vie
 
 // At the root. Its data may go to the buffer's beginning only when what lies there has been sent.
 collective::Step scatter_in_one_buffer(collective::Operation& op, const collective::Blocks& all,
-                                       collective::View own, bool uniform) {
+                                       collective::View own, bool uniform, InputCopy& copy) {
   const collective::View block = all.block(op.self());
   co_await collective::scatter(op, all, block, op.self(), uniform);
-  op.copy_own(block, own, !uniform);
+  op.copy_own(copy.of(block), own, !uniform);
 }
 
 class Gather final : public RootedBlocks {
  public:
-  using RootedBlocks::RootedBlocks;
+  Gather(const Communicator& communicator, const Even& own, const auto& all, int root)
+      : RootedBlocks(communicator, own, all, root, /*gathers=*/true) {}
   collective::Step algorithm(collective::Operation& op) override {
     if (is_inter(op)) return collective::inter::gather(op, own_, all_, root_, uniform_);
     stamp(op);
-    return shares_buffer_ ? gather_in_one_buffer(op, own_, all_, uniform_)
+    return shares_buffer_ ? gather_in_one_buffer(op, copy_.of(own_), all_, uniform_)
                           : collective::gather(op, own_, all_, root_, uniform_);
   }
 };
 
 class Scatter final : public RootedBlocks {
  public:
-  using RootedBlocks::RootedBlocks;
+  Scatter(const Communicator& communicator, const Even& own, const auto& all, int root)
+      : RootedBlocks(communicator, own, all, root, /*gathers=*/false) {}
   collective::Step algorithm(collective::Operation& op) override {
     if (is_inter(op)) return collective::inter::scatter(op, all_, own_, root_, uniform_);
     stamp(op);
-    return shares_buffer_ ? scatter_in_one_buffer(op, all_, own_, uniform_)
+    return shares_buffer_ ? scatter_in_one_buffer(op, all_, own_, uniform_, copy_)
                           : collective::scatter(op, all_, own_, root_, uniform_);
   }
 };

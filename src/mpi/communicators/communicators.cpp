@@ -82,8 +82,14 @@ Group& subgroup_of(const Communicator& parent, MPI_Group handle) {
 
 }  // namespace
 
-Ref<Communicator> derive_communicator(const char* name, const Communicator& parent,
-                                      Ref<Group> group, Ref<Group> remote) {
+// A lone rank cannot be out of step, and threads often share MPI_COMM_SELF.
+void record_constructor(const char* name, Communicator& parent, FunctionRef<void()> body) {
+  if (parent.everyone().size() == 1) return body();
+  record_call(name, parent, CallKind::kConstructor, body);
+}
+
+Ref<Communicator> derive_communicator(const char* name, Communicator& parent, Ref<Group> group,
+                                      Ref<Group> remote) {
   return child_of(parent, std::move(group), agree_on_context(name, parent), std::move(remote));
 }
 
@@ -117,14 +123,16 @@ SLUICE_MPI(Comm_create)(MPI_Comm comm, MPI_Group group, MPI_Comm* result) {
 }
 
 SLUICE_MPI(Comm_create_group)(MPI_Comm comm, MPI_Group handle, int tag, MPI_Comm* result) {
-  return create_communicator(__func__, comm, result, [&](const char* name, Communicator& parent) {
-    parent.check_intra();
-    const Ref<Group> group = subgroup_of(parent, handle);
+  return enter(__func__, comm, [&](const char* name) {
+    const Ref<Communicator> parent = Communicator::from(comm);
+    required(result, "new communicator") = MPI_COMM_NULL;
+    parent->check_intra();
+    const Ref<Group> group = subgroup_of(*parent, handle);
     checked_tag(tag);
     check_job();
-    if (!group->contains(runtime().rank())) return Ref<Communicator>();
-    return child_of(parent, group,
-                    agree_on_context(name, Conversation::of_group(parent, tag), *group));
+    if (!group->contains(runtime().rank())) return;
+    const ContextId context = agree_on_context(name, Conversation::of_group(*parent, tag), *group);
+    *result = give_or_null(child_of(*parent, group, context));
   });
 }
 

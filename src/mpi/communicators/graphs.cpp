@@ -134,7 +134,7 @@ std::vector<Edge> checked_named_edges(const Communicator& parent, int count, con
   return edges;
 }
 
-Ref<Communicator> create_distributed(const char* name, const Communicator& parent,
+Ref<Communicator> create_distributed(const char* name, Communicator& parent,
                                      DistributedGraph graph) {
   Ref<Communicator> communicator = derive_communicator(name, parent, parent.group());
   Neighbourhood neighbourhood =
@@ -231,6 +231,7 @@ SLUICE_MPI(Dist_graph_create)
       edges.ranks.push_back(rank);
       if (graph.is_weighted) edges.weights.push_back(weight);
     };
+    parent.collectives.history.on_accepted();  // it goes on with collectives of other names
     for (const Edge& edge : deliver_to_their_ends(parent, named)) {
       if (edge.destination == parent.rank()) add(graph.incoming, edge.source, edge.weight);
       if (edge.source == parent.rank()) add(graph.outgoing, edge.destination, edge.weight);

@@ -78,6 +78,7 @@ SLUICE_MPI(Intercomm_create)
   return create_communicator(__func__, comm, result, [&](const char* name, Communicator& local) {
     local.check_intra();
     local.checked_world_rank(local_leader);
+    local.collectives.history.on_accepted();  // it goes on with collectives of other names
     Bridge bridge{local};
     return connect(name, bridge, local_leader, [&] {
       const Communicator& peer = Communicator::from(peer_comm);

@@ -91,15 +91,15 @@ int* output_for(const Dimensions& dimensions, int* array, int room, const char* 
   return required_array(array, count_of(dimensions), what).data();
 }
 
-MPI_Comm create_grid(const char* name, const Communicator& parent, std::vector<int> ranks,
-                     const Dimensions& dimensions) {
+Ref<Communicator> create_grid(const char* name, Communicator& parent, std::vector<int> ranks,
+                              const Dimensions& dimensions) {
   for (int& rank : ranks) rank = parent.group().world_rank(rank);
-  const Ref<Communicator> communicator = derive_communicator(name, parent, Group::of(ranks));
+  Ref<Communicator> communicator = derive_communicator(name, parent, Group::of(ranks));
   if (communicator) {
     communicator->set_topology(
         {CartesianGrid{dimensions}, neighbourhood_in(dimensions, communicator->rank())});
   }
-  return give_or_null(communicator);
+  return communicator;
 }
 
 }  // namespace
@@ -128,23 +128,19 @@ SLUICE_MPI(Dims_create)(int points, int count, int sizes[]) {
 SLUICE_MPI(Cart_create)
 (MPI_Comm comm, int count, const int sizes[], const int periodic[], int /*reorder*/,
  MPI_Comm* result) {
-  return enter(__func__, comm, [&](const char* name) {
-    const Ref<Communicator> parent = Communicator::from(comm);
-    required(result, "new communicator") = MPI_COMM_NULL;
-    const Dimensions dimensions = checked_grid(*parent, count, sizes, periodic);
+  return create_communicator(__func__, comm, result, [&](const char* name, Communicator& parent) {
+    const Dimensions dimensions = checked_grid(parent, count, sizes, periodic);
     std::vector<int> ranks(points_in(dimensions));
     std::iota(ranks.begin(), ranks.end(), 0);
-    *result = create_grid(name, *parent, std::move(ranks), dimensions);
+    return create_grid(name, parent, std::move(ranks), dimensions);
   });
 }
 
 SLUICE_MPI(Cart_sub)(MPI_Comm comm, const int keep[], MPI_Comm* result) {
-  return enter(__func__, comm, [&](const char* name) {
-    const Ref<Communicator> parent = Communicator::from(comm);
-    const Dimensions& dimensions = dimensions_of(*parent);
-    required(result, "new communicator") = MPI_COMM_NULL;
+  return create_communicator(__func__, comm, result, [&](const char* name, Communicator& parent) {
+    const Dimensions& dimensions = dimensions_of(parent);
     required_array(keep, count_of(dimensions), "kept dimensions");
-    const std::vector<int> own = coordinates_of(dimensions, parent->rank());
+    const std::vector<int> own = coordinates_of(dimensions, parent.rank());
     Dimensions kept;
     std::vector<int> ranks = {0};  // in the grid of the axes so far
     for (int axis = 0; axis < count_of(dimensions); ++axis) {
@@ -157,7 +153,7 @@ SLUICE_MPI(Cart_sub)(MPI_Comm comm, const int keep[], MPI_Comm* result) {
       }
     }
     if (kept.empty()) ranks = {0};  // as in MPICH, only one rank gets a grid of no dimensions
-    *result = create_grid(name, *parent, std::move(ranks), kept);
+    return create_grid(name, parent, std::move(ranks), kept);
   });
 }
 

@@ -3,7 +3,9 @@
 #include <algorithm>
 #include <limits>
 
+#include "mpi/collectives/collective_call.h"
 #include "mpi/entry.h"
+#include "mpi/files/data_access.h"
 #include "mpi/objects/request/request.h"
 
 namespace sluice::mpi {
@@ -78,15 +80,19 @@ class LostBuffer final : public BufferCopies {
   const char* made_by_;
 };
 
-// A refused collective is counted as C counts it, or the next one would get its messages.
+// The other ranks learn of a refusal as they would in C. Otherwise they would take this rank's next
+// call for the refused one.
 template <class Body>
 int enter_before(const FortranCall& call, const Body& body) {
+  if (call.file != MPI_FILE_NULL) return check_before_access(call.pmpi_name, call.file, body);
   return enter(call.pmpi_name, call.comm, [&](const char* name) {
     try {
       body();
     } catch (const std::exception&) {
-      if (call.is_collective) Communicator::from(call.comm).collectives.refused.on_call(name);
-      throw;
+      if (!call.is_collective) throw;
+      const bool is_series = std::string_view(name).ends_with("_init");
+      record_call(name, Communicator::from(call.comm),
+                  is_series ? CallKind::kSeries : CallKind::kOperation, [] { throw; });
     }
   });
 }

@@ -46,6 +46,7 @@ struct FortranCall {
   const char* pmpi_name;
   MPI_Comm comm = MPI_COMM_WORLD;  // whose error handler hears of it
   bool is_collective = false;      // on comm, whose other ranks may have made the call
+  MPI_File file = MPI_FILE_NULL;   // if it reads or writes one, this takes comm's place
 };
 
 // Tells one request from the later ones that get its handle.

@@ -1,5 +1,9 @@
 // Reading and writing files, in all of MPI's forms. Every form takes its place in the file, and
 // moves its file pointer, before it returns. One that fails takes the move back.
+#include "mpi/files/data_access.h"
+
+#include <cstring>
+
 #include "mpi/entry.h"
 #include "mpi/files/file_request.h"
 #include "mpi/objects/request/status.h"
@@ -140,6 +144,23 @@ int end_split(const char* function, MPI_File handle, MPI_Status* status) {
 }
 
 }  // namespace
+
+int check_before_access(const char* pmpi_name, MPI_File handle, FunctionRef<void()> checks) {
+  return enter_file(pmpi_name, handle, [&](const char* name, OpenFile& file) {
+    CollectiveFileCall call(name, file.ranks());
+    call.attempt(checks);
+    if (!call.own_error()) return;
+    const auto is = [&](const char* form) { return std::strstr(name, form) != nullptr; };
+    if (is("_all") && is("File_i")) {
+      start_failed_collective(file, call);
+    } else if (is("_all") || is("_ordered")) {
+      Arguments refused{};
+      refused.start = is("_ordered") ? Start::kAtSharedPointer : Start::kAtOffset;
+      run_collectively(call, file, refused);
+    }
+    throw Error(*call.own_error());
+  });
+}
 
 // `run` is blocking or nonblocking, and `Last` is the type of its status or request.
 #define SLUICE_AT_POINTER(name, Data, direction, start, run, party, Last)                         \

@@ -90,10 +90,13 @@ OpenFile::OpenFile(Ref<Communicator> ranks, std::string_view name, int mode)
 
 void OpenFile::open(const char* call, Communicator& parent, const char* name, int mode,
                     MPI_Info info, MPI_File* handle) {
-  parent.check_intra();
-  // Not a duplicate, which would call the program's attribute callbacks.
-  const auto file = std::make_shared<OpenFile>(derive_communicator(call, parent, parent.group()),
-                                               name ? name : "", mode);
+  std::shared_ptr<OpenFile> file;
+  record_constructor(call, parent, [&] {
+    parent.check_intra();
+    // Not a duplicate, which would call the program's attribute callbacks.
+    file = std::make_shared<OpenFile>(derive_communicator(call, parent, parent.group()),
+                                      name ? name : "", mode);
+  });
   CollectiveFileCall collective_call(call, file->ranks());
   collective_call.attempt([&] {
     required(name, "name");

@@ -26,10 +26,102 @@ static void skipped(void) {
   }
 }
 
+/* Rank 0 sends one more than rank 1 asks for, so rank 1 waits for none even if it is one ahead.
+   Returns how many succeeded, all of them with their own data. */
+static int broadcasts(void) {
+  int succeeded = 0;
+  for (int round = 0; round < (rank == 0 ? 3 : 2); ++round) {
+    int value = rank == 0 ? round : -1;
+    if (MPI_Bcast(&value, 1, MPI_INT, 0, WORLD) != MPI_SUCCESS) continue;
+    CHECK(value == round);
+    ++succeeded;
+  }
+  return succeeded;
+}
+
+static void refused_twice(void) {
+  int values[2] = {7, 7}, own;
+  for (int attempt = 0; attempt <= rank; ++attempt) {
+    MPI_Scatter(values, 1, MPI_INT, &own, rank == 1 ? -1 : 1, MPI_INT, 0, WORLD);
+  }
+  CHECK(broadcasts() >= 2);
+}
+
+/* The constructor shows that the next broadcast is no second attempt. */
+static void constructor_between(void) {
+  int value = 7;
+  MPI_Comm copy;
+  MPI_Bcast(&value, rank == 1 ? -1 : 1, MPI_INT, 0, WORLD);
+  CHECK(MPI_Comm_dup(WORLD, &copy) == MPI_SUCCESS);
+  CHECK(broadcasts() >= 2);
+  MPI_Comm_free(&copy);
+}
+
+/* Rank 0 does not make the refused call at all. */
+static void extra(void) {
+  int value = 7;
+  if (rank == 1)
+    CHECK_CLASS(MPI_ERR_COUNT, MPI_Reduce(&value, NULL, -1, MPI_INT, MPI_SUM, 0, WORLD));
+  broadcasts();
+}
+
+/* Rank 1's second call meets rank 0's first. */
+static void skipped_split(void) {
+  MPI_Comm made;
+  if (rank == 1) CHECK_CLASS(MPI_ERR_ARG, MPI_Comm_split(WORLD, -5, 0, &made));
+  CHECK_CLASS(MPI_ERR_OTHER, MPI_Comm_split(WORLD, 0, 0, &made));
+}
+
+static void skipped_create(void) {
+  MPI_Comm made;
+  if (rank == 0) {
+    CHECK_CLASS(MPI_ERR_OTHER, MPI_Comm_create(WORLD, MPI_GROUP_EMPTY, &made));
+  } else {
+    CHECK_CLASS(MPI_ERR_GROUP, MPI_Comm_create(WORLD, MPI_GROUP_NULL, &made));
+    CHECK_CLASS(MPI_ERR_OTHER, MPI_Comm_dup(WORLD, &made));
+  }
+}
+
+/* The refused call's message is empty, and so would pass for a shorter block. */
+static void skipped_empty(void) {
+  const int counts[2] = {0, 0}, places[2] = {0, 0};
+  int value = 7;
+  if (rank == 1) MPI_Scatterv(NULL, NULL, NULL, MPI_INT, &value, -1, MPI_INT, 0, WORLD);
+  CHECK_CLASS(rank == 0 ? MPI_SUCCESS : MPI_ERR_OTHER,
+              MPI_Scatterv(places, counts, places, MPI_INT, &value, 1, MPI_INT, 0, WORLD));
+}
+
+/* Ranks that are refused alike stay in step, however often each tries. */
+static void all_refused(void) {
+  int value = 7;
+  MPI_Comm made;
+  for (int attempt = 0; attempt <= rank; ++attempt) MPI_Comm_split(WORLD, -5, 0, &made);
+  CHECK(MPI_Comm_split(WORLD, 0, 0, &made) == MPI_SUCCESS);
+  MPI_Comm_free(&made);
+  for (int attempt = 0; attempt <= rank; ++attempt) MPI_Bcast(&value, -1, MPI_INT, 0, WORLD);
+  CHECK(broadcasts() >= 2);
+}
+
 int main(int argc, char** argv) {
   MPI_Init(&argc, &argv);
   MPI_Comm_rank(WORLD, &rank);
   MPI_Comm_set_errhandler(WORLD, MPI_ERRORS_RETURN);
-  (strcmp(argv[1], "persistent") == 0 ? persistent : skipped)();
-  return MPI_Finalize();
+  const struct {
+    const char* name;
+    void (*run)(void);
+  } cases[] = {{"persistent", persistent},
+               {"skipped", skipped},
+               {"refused-twice", refused_twice},
+               {"constructor-between", constructor_between},
+               {"extra", extra},
+               {"skipped-split", skipped_split},
+               {"skipped-create", skipped_create},
+               {"skipped-empty", skipped_empty},
+               {"all-refused", all_refused}};
+  for (size_t index = 0; index < sizeof cases / sizeof *cases; ++index) {
+    if (strcmp(argv[1], cases[index].name) != 0) continue;
+    cases[index].run();
+    return MPI_Finalize();
+  }
+  return 1;
 }

@@ -93,6 +93,20 @@ static void blocking_repeated(void) {
   }
 }
 
+/* Rank 1 goes on to its next broadcast, which looks just like a second attempt. */
+static void skipped(void) {
+  MPI_Comm_set_errhandler(WORLD, MPI_ERRORS_RETURN);
+  for (int round = 0; round < 2; ++round) {
+    int value = rank == 0 ? round : -1;
+    MPI_Request request;
+    if (rank == kShortRank && round == 0) mallocs_before_failure = 0;
+    int code = MPI_Ibcast(&value, 1, MPI_INT, 0, WORLD, &request);
+    mallocs_before_failure = -1;
+    if (code == MPI_SUCCESS) code = MPI_Wait(&request, MPI_STATUS_IGNORE);
+    CHECK(code != MPI_SUCCESS || value == round);
+  }
+}
+
 static void keep_right(void* in, void* in_out, int* count, MPI_Datatype* type) {
   (void)in, (void)in_out, (void)count, (void)type;
 }
@@ -123,6 +137,7 @@ int main(int argc, char** argv) {
   if (strcmp(argv[1], "long") == 0) long_ones();
   if (strncmp(argv[1], "repeated", 8) == 0) repeated(argv[1][8] != '\0');
   if (strcmp(argv[1], "blocking") == 0) blocking_repeated();
+  if (strcmp(argv[1], "skipped") == 0) skipped();
   if (strncmp(argv[1], "beyond", 6) == 0) beyond_the_reserve(argv[1][6] != '\0');
   return MPI_Finalize() != MPI_SUCCESS;
 }

@@ -6,6 +6,7 @@
 #include <set>
 
 #include "mpi/objects/process.h"
+#include "protocol/rank/collective/stamp.h"
 
 namespace sluice::mpi {
 namespace {
@@ -16,10 +17,12 @@ Vote merged(const Vote& one, const Vote& other) {
 
 // Merges the votes up a binomial tree, and hands the result back down. MPI_Allreduce would not do
 // for MPI_Comm_create_group, whose members have no communicator yet.
+//
+// Each vote bears the stamp of its sender's earlier calls, or kSpoiltStamp once two have differed.
 class Ballot {
  public:
-  Ballot(Call& call, const Conversation& conversation, const Group& members)
-      : call_(call), conversation_(conversation), members_(members) {}
+  Ballot(Call& call, const Conversation& conversation, const Group& members, Stamp history = 0)
+      : call_(call), conversation_(conversation), members_(members), history_(history) {}
 
   Vote hold(Vote vote) {
     const int rank = members_.rank_of(runtime().rank());
@@ -34,12 +37,17 @@ class Ballot {
     for (int step = subtree / 2; step > 0; step /= 2) {
       if (members_.has_rank(rank + step)) send(rank + step, vote);
     }
+    if (history_ == collective::kSpoiltStamp) {
+      fail(MPI_ERR_OTHER, "the ranks disagree about which collectives they have called");
+    }
     return vote;
   }
 
  private:
+  static constexpr int kStampBits = std::numeric_limits<Stamp>::digits;
+
   void send(int rank, const Vote& vote) {
-    const std::uint64_t word = vote.context << 1 | vote.objects;
+    const std::uint64_t word = (vote.context << 1 | vote.objects) << kStampBits | history_;
     conversation_.send(call_, members_.world_rank(rank), std::as_bytes(std::span(&word, 1)));
   }
 
@@ -47,12 +55,15 @@ class Ballot {
     std::uint64_t word = 0;
     conversation_.receive(call_, members_.world_rank(rank),
                           std::as_writable_bytes(std::span(&word, 1)));
+    if (static_cast<Stamp>(word) != history_) history_ = collective::kSpoiltStamp;
+    word >>= kStampBits;
     return {word >> 1, word & 1};
   }
 
   Call& call_;
   const Conversation& conversation_;
   const Group& members_;
+  Stamp history_;
 };
 
 // This process's contexts. The runtime's lock guards them.
@@ -141,8 +152,16 @@ ContextId Agreement::checked_context() const {
   return *agreed;
 }
 
-ContextId agree_on_context(const char* name, const Communicator& parent) {
-  return agree_on_context(name, Conversation::of_all(parent), parent.everyone());
+ContextId agree_on_context(const char* name, Communicator& parent) {
+  Call call(name);
+  CallHistory& history = parent.collectives.history;
+  const Conversation conversation = Conversation::of_all(parent);
+  Ballot ballot(call, conversation, parent.everyone(), history.stamp());
+  return agree([&](Vote vote) {
+    vote = ballot.hold(vote);
+    history.on_accepted();
+    return vote;
+  });
 }
 
 ContextId agree_on_context(const char* name, const Conversation& conversation,

@@ -50,7 +50,7 @@ class Agreement {
 };
 
 // Collective over all of the parent.
-ContextId agree_on_context(const char* name, const Communicator& parent);
+ContextId agree_on_context(const char* name, Communicator& parent);
 // Collective over some of it.
 ContextId agree_on_context(const char* name, const Conversation& conversation,
                            const Group& members);

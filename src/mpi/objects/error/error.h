@@ -16,6 +16,12 @@ struct Error : std::runtime_error {
   int error_class;  // or the code that one of the program's callbacks returned
 };
 
+inline bool is_lack_of_memory(const std::exception& thrown) {
+  const auto* const error = dynamic_cast<const Error*>(&thrown);
+  return error ? error->error_class == MPI_ERR_NO_MEM
+               : dynamic_cast<const std::bad_alloc*>(&thrown) != nullptr;
+}
+
 // The job has failed. It carries no text, since it may be thrown under the runtime's lock.
 struct JobFailed : std::exception {};
 

@@ -9,17 +9,24 @@
 namespace sluice::collective::inter {
 namespace {
 
-// While it exists, the operation's team is this rank's side alone.
+// While it exists, the operation's team is this rank's side alone. What it adds to the stamp
+// meanwhile, the other side need not know.
 class WithinSide {
  public:
-  explicit WithinSide(Operation& op) : op_(op), whole_(op.team()) { op.use_team(whole_.side()); }
+  explicit WithinSide(Operation& op) : op_(op), whole_(op.team()), stamp_(op.stamp()) {
+    op.use_team(whole_.side());
+  }
   WithinSide(const WithinSide&) = delete;
   WithinSide& operator=(const WithinSide&) = delete;
-  ~WithinSide() { op_.use_team(whole_); }
+  ~WithinSide() {
+    op_.use_team(whole_);
+    op_.restore_stamp(stamp_);
+  }
 
  private:
   Operation& op_;
   const Team& whole_;
+  Stamp stamp_;
 };
 
 RankRange own_side(const Operation& op) { return op.team().own_side(); }
@@ -64,6 +71,7 @@ Step reduce_to_leader(Operation& op, View input, View result, Reduction& reducti
 Step deal_piece(Operation& op, View piece, std::uint64_t offset, const Partition& shares,
                 View output) {
   const WithinSide within(op);
+  op.stamp_with(shares, op.size());
   Transfers transfers(op, op.tuning().window);
   const std::uint64_t piece_end = offset + piece.bytes();
   for (std::uint64_t first = offset; first < piece_end;) {
@@ -87,6 +95,7 @@ Step deal_piece(Operation& op, View piece, std::uint64_t offset, const Partition
 }  // namespace
 
 Step broadcast(Operation& op, View data, int root) {
+  op.stamp_with(data.bytes());
   co_await limit_run_ahead(op);
   if (root == kSelfIsRoot) {
     co_await send_whole(op, data, other_side(op).first);
@@ -123,6 +132,7 @@ Step allgather(Operation& op, View input, const Blocks& output) {
   if (sends_first) co_await hand_in_block(op, input, other.first);
   if (is_leader(op)) co_await collect_blocks(op, other, {}, output, false);
   if (!sends_first) co_await hand_in_block(op, input, other.first);
+  op.stamp_with(output.partition(), other.size());
   co_await spread_from_leader(op, output.range({0, other.size()}));
 }
 
@@ -148,7 +158,9 @@ Step alltoall(Operation& op, const Blocks& input, const Blocks& output) {
 Step reduce(Operation& op, View input, View output, Reduction& reduction, int root) {
   co_await limit_run_ahead(op);
   if (root == kRootIsBeside) co_return;
-  const Pieces pieces = pieces_of(op, root == kSelfIsRoot ? output : input, reduction);
+  const View vector = root == kSelfIsRoot ? output : input;
+  op.stamp_with(vector.bytes());
+  const Pieces pieces = pieces_of(op, vector, reduction);
   const Scratch scratch(op.pool(), root == kSelfIsRoot ? 0 : leaders_room(op, pieces));
   for (std::uint64_t next = 0; next < pieces.count(); ++next) {
     if (root == kSelfIsRoot) {
@@ -162,6 +174,7 @@ Step reduce(Operation& op, View input, View output, Reduction& reduction, int ro
 }
 
 Step allreduce(Operation& op, View input, View output, Reduction& reduction) {
+  op.stamp_with(input.bytes());
   const Pieces inputs = pieces_of(op, input, reduction);
   const Pieces outputs = pieces_of(op, output, reduction);
   const Scratch scratch(op.pool(), leaders_room(op, inputs));
@@ -176,6 +189,7 @@ Step allreduce(Operation& op, View input, View output, Reduction& reduction) {
 Step reduce_scatter(Operation& op, View input, View output, const Partition& shares,
                     Reduction& reduction) {
   SLUICE_CHECK(input.bytes() == shares.offset(own_side(op).size()));
+  op.stamp_with(input.bytes());
   co_await limit_run_ahead(op);
   const Pieces inputs = pieces_of(op, input, reduction);
   const Scratch leaving(op.pool(), leaders_room(op, inputs));

@@ -3,6 +3,7 @@
 #include <exception>
 #include <new>
 
+#include "protocol/rank/collective/stamp.h"
 #include "protocol/rank/collective/transfers.h"
 
 namespace sluice::collective {
@@ -37,11 +38,12 @@ void Operation::start(Step algorithm) {
   running_ = algorithm_.handle_;
 }
 
-// The modulus is a prime, since lengths are likeliest to differ by round numbers.
-void Operation::stamp_with(std::uint64_t bytes) {
-  constexpr std::uint64_t kPrime = 65521;
-  constexpr std::uint64_t kFactor = 40503;
-  stamp_ = static_cast<Stamp>((stamp_ * kFactor + bytes % kPrime) % kPrime);
+void Operation::stamp_with(std::uint64_t bytes) { stamp_ = stamped(stamp_, bytes); }
+
+void Operation::stamp_with(const Partition& blocks, int ranks) {
+  for (int rank = 0; rank < (blocks.is_uniform() ? 1 : ranks); ++rank) {
+    stamp_with(blocks.bytes(rank));
+  }
 }
 
 bool Operation::is_ready() { return running_ && (!awaited_ || awaited_->wait_is_over()); }

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "protocol/rank/collective/memory/block_pool.h"
+#include "protocol/rank/collective/memory/blocks.h"
 #include "protocol/rank/collective/memory/view.h"
 #include "protocol/rank/collective/team.h"
 #include "protocol/rank/endpoint.h"
@@ -65,9 +66,9 @@ class [[nodiscard]] Step {
 // What the ranks' arguments disagreed about. The operation still runs to its end.
 enum class Mismatch : std::uint8_t {
   kNone,
-  kTooLong,       // more data came than this rank has room for
-  kTooShort,      // less came than it expected, or a rank that forwards data met a mismatch
-  kOtherLengths,  // a message had the right size, but came from a rank with other lengths
+  kTooLong,     // more data came than this rank has room for
+  kTooShort,    // less came than it expected, or a rank that forwards data met a mismatch
+  kOtherStamp,  // a message had the right size, but its sender other lengths or calls
 };
 
 // A collective is many rounds of messages, and a nonblocking one must go on between MPI calls. So
@@ -100,6 +101,7 @@ class Operation {
   // lengths cut and bundle their data otherwise, so a message of the expected size can still be the
   // wrong one. Each message therefore bears a stamp of these lengths, and its receiver compares it.
   void stamp_with(std::uint64_t bytes);
+  void stamp_with(const Partition& blocks, int ranks);
   // Whether advance() would get anywhere.
   bool is_ready();
   // How many pending receives must complete before it is.
@@ -122,10 +124,13 @@ class Operation {
   BlockPool& pool() const { return pool_; }
   // Goes on among some of the members, under the same tag.
   void use_team(const Team& team) { team_ = &team; }
+  // For lengths that only the ranks of one part of the algorithm know. No transfer may be pending.
+  Stamp stamp() const { return stamp_; }
+  void restore_stamp(Stamp earlier) { stamp_ = earlier; }
   bool is_sound() const { return mismatch_ == Mismatch::kNone; }
   // The first mismatch is the one that counts, unless a later one tells which rank has more.
   void note(Mismatch mismatch) {
-    const bool tells_more = mismatch_ == Mismatch::kOtherLengths && mismatch == Mismatch::kTooLong;
+    const bool tells_more = mismatch_ == Mismatch::kOtherStamp && mismatch == Mismatch::kTooLong;
     if (is_sound() || tells_more) mismatch_ = mismatch;
   }
   // A rank's message to itself.
@@ -136,6 +141,8 @@ class Operation {
   friend class Transfers;
 
   Tag tag() const { return serial_.tag; }
+  // An empty message holds nothing that other lengths could misplace.
+  Stamp stamp_for(std::uint64_t bytes) const { return bytes > 0 ? stamp_ : serial_.history; }
   void check_length(std::uint64_t bytes, std::uint64_t expected, bool may_be_short);
 
   const Team* team_;
@@ -143,7 +150,7 @@ class Operation {
   BlockPool& pool_;
   CompletionListener* listener_;
   Serial serial_;
-  Stamp stamp_ = 0;
+  Stamp stamp_ = serial_.history;
   Mismatch mismatch_ = Mismatch::kNone;
   bool has_begun_ = false;
   Step algorithm_;

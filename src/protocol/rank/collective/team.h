@@ -24,6 +24,7 @@ struct RankRange {
 struct Serial {
   Tag tag = 0;               // of its messages
   std::uint32_t number = 0;  // how many came before it, in the team or in its own series
+  Stamp history = 0;         // of the calls that led to it, which a member's mistake can alter
 };
 
 // In this folder a plain `int` rank counts within the team; a RankId counts within the job.
@@ -61,7 +62,7 @@ class Team {
   // Members start their operations in the same order, so they agree on these numbers.
   Serial next_operation() {
     const std::uint32_t number = operations_++;
-    return {static_cast<Tag>(number % kTagsOfEachKind), number};
+    return {static_cast<Tag>(number % kTagsOfEachKind), number, history_};
   }
   // For the newest operation, if it has not begun and never will.
   void take_back_operation() { --operations_; }
@@ -70,7 +71,7 @@ class Team {
   // other operations. Members reserve their series in the same order.
   Serial reserve_series() {
     SLUICE_CHECK(has_series_left());
-    return {static_cast<Tag>(kTagsOfEachKind + series_++), 0};
+    return {static_cast<Tag>(kTagsOfEachKind + series_++), 0, history_};
   }
   bool has_series_left() const { return series_ < kTagsOfEachKind; }
   // Passes over numbers that the other members have used without this one.
@@ -78,6 +79,8 @@ class Team {
     operations_ += operations;
     series_ += series;
   }
+  // For the operations and series from now on.
+  void set_history(Stamp history) { history_ = history; }
 
  private:
   static constexpr std::uint32_t kTagsOfEachKind = 1U << 30;
@@ -96,6 +99,7 @@ class Team {
   std::unique_ptr<const Team> side_;
   std::uint32_t operations_ = 0;
   std::uint32_t series_ = 0;
+  Stamp history_ = 0;
 };
 
 }  // namespace sluice::collective

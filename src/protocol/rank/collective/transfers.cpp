@@ -1,11 +1,15 @@
 #include "protocol/rank/collective/transfers.h"
 
+#include "protocol/rank/collective/stamp.h"
+
 namespace sluice::collective {
 
-void Transfers::send(int peer, const View& data) { send_own(peer, unless_spoilt(data)); }
+void Transfers::send(int peer, const View& data) {
+  send_unless_spoilt(peer, data, operation_.tuning().send_mode);
+}
 
 void Transfers::send_own(int peer, const View& data) {
-  send(peer, data, operation_.tuning().send_mode);
+  send(peer, data, operation_.stamp_for(data.bytes()), operation_.tuning().send_mode);
 }
 
 void Transfers::send_slice(int peer, const View& data) {
@@ -14,22 +18,24 @@ void Transfers::send_slice(int peer, const View& data) {
   const bool spares_the_agent =
       data.bytes() >= team.tuning().rendezvous_bytes && site.size() > 1 && !site.contains(peer) &&
       !operation_.endpoint_.has_shortcut_for(team.job_rank(peer), data.bytes());
-  send(peer, unless_spoilt(data),
-       spares_the_agent ? SendMode::kSynchronous : team.tuning().send_mode);
+  send_unless_spoilt(peer, data,
+                     spares_the_agent ? SendMode::kSynchronous : team.tuning().send_mode);
 }
 
-// After a mismatch our data may be wrong. Sending none of it passes the error on.
-View Transfers::unless_spoilt(const View& data) const {
-  return operation_.is_sound() ? data : View();
+// After a mismatch our data may be wrong. Sending none of it passes the error on, and the stamp
+// does so where the receiver expects none.
+void Transfers::send_unless_spoilt(int peer, const View& data, SendMode mode) {
+  if (!operation_.is_sound()) return send(peer, {}, kSpoiltStamp, mode);
+  send(peer, data, operation_.stamp_for(data.bytes()), mode);
 }
 
-void Transfers::send(int peer, const View& data, SendMode mode) {
+void Transfers::send(int peer, const View& data, Stamp stamp, SendMode mode) {
   Slot& slot = *new (next_slot()) Slot(data, std::in_place_type<SendRequest>);
   auto& send = std::get<SendRequest>(slot.request);
   send.destination = operation_.team().job_rank(peer);
   send.context = operation_.team().context();
   send.tag = operation_.tag();
-  send.stamp = operation_.stamp_;
+  send.stamp = stamp;
   send.data = slot.data.buffer();
   send.mode = mode;
   send.listener = operation_.listener_;
@@ -75,8 +81,8 @@ bool Transfers::retire(const Slot& slot) {
   if (!receive) return std::get<SendRequest>(slot.request).done;
   if (!receive->done) return false;
   operation_.check_length(receive->matched.bytes, receive->buffer.bytes, slot.may_be_short);
-  if (receive->matched.bytes > 0 && receive->matched.stamp != operation_.stamp_) {
-    operation_.note(Mismatch::kOtherLengths);
+  if (receive->matched.stamp != operation_.stamp_for(receive->matched.bytes)) {
+    operation_.note(Mismatch::kOtherStamp);
   }
   return true;
 }

@@ -28,8 +28,7 @@ class Transfers {
 
   // There must be room for these.
   void send(int peer, const View& data);
-  // For the program's own data, which no mismatch can have spoilt. Only this may go to a receive
-  // that may be short, since that would take the empty message of a mismatch for data.
+  // For the program's own data, or an invitation to send, which no mismatch can have spoilt.
   void send_own(int peer, const View& data);
   // For when every rank of the site sends at once, and the receives are posted or about to be.
   void send_slice(int peer, const View& data);
@@ -58,8 +57,8 @@ class Transfers {
   };
 
   Slot* slot(int index) const { return reinterpret_cast<Slot*>(storage_.data()) + index; }
-  View unless_spoilt(const View& data) const;
-  void send(int peer, const View& data, SendMode mode);
+  void send_unless_spoilt(int peer, const View& data, SendMode mode);
+  void send(int peer, const View& data, Stamp stamp, SendMode mode);
   void start(auto& request) {
     operation_.endpoint_.prepare(request);
     operation_.has_begun_ = true;

@@ -41,6 +41,7 @@ class Blocks final : Layout {
   explicit Blocks(std::vector<Buffer> blocks);
 
   bool is_uniform() const { return partition_.is_uniform(); }
+  const Partition& partition() const { return partition_; }
   View block(int rank) const { return range({rank, rank + 1}); }
   // Several blocks as one stream. It may refer to this object.
   View range(RankRange ranks) const;

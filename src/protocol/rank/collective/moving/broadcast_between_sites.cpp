@@ -40,7 +40,7 @@ Step lead_site(Operation& op, View data, const Pipeline& pipeline) {
         receives.receive(pipeline.parent, crossing[posted]);
         if (!ends_an_invitation(posted, crossing.count())) continue;
         co_await invitations.room_for(1);
-        invitations.send(pipeline.parent, {});
+        invitations.send_own(pipeline.parent, {});
       }
       co_await receives.all_but(static_cast<int>(posted - next - 1));
     }

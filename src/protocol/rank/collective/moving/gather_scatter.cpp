@@ -77,7 +77,7 @@ Step collect_blocks(Operation& op, RankRange ranks, View own, const Blocks& outp
     if (rank == op.self()) continue;
     co_await transfers.room_for(2);
     transfers.receive(rank, output.block(rank - ranks.first), may_be_short);
-    if (calls) transfers.send(rank, {});
+    if (calls) transfers.send_own(rank, {});
   }
   if (ranks.contains(op.self())) {
     op.copy_own(own, output.block(op.self() - ranks.first), may_be_short);

@@ -1,0 +1,54 @@
+// The collective calls that this rank has made on a communicator, including those that were refused
+// before they began.
+//
+// Ranks match their messages by counting collectives, and a rank that is refused cannot know
+// whether the others were. So it guesses whether the call counts, and sums up its calls and guesses
+// in a stamp that all its messages bear. A wrong guess then gives errors, and not another call's
+// data. docs/collectives.md has the rules.
+#pragma once
+
+#include <string_view>
+
+#include "protocol/rank/collective/team.h"
+
+namespace sluice::mpi {
+
+enum class CallKind : std::uint8_t {
+  kOperation,    // blocking or nonblocking
+  kSeries,       // persistent
+  kConstructor,  // of a communicator; no rank can finish one that another was refused
+};
+
+// It needs no lock, since a program makes one collective call at a time on a communicator.
+class CallHistory {
+ public:
+  // Before the arguments are looked at. The call is held to be refused until on_accepted().
+  void on_call(std::string_view function, CallKind kind);
+  // The call has failed with MPI_ERR_NO_MEM.
+  void on_no_memory(std::string_view function, CallKind kind);
+  // Before the call takes its number from the team.
+  void catch_up(collective::Team& team);
+  void on_accepted();
+
+  // Whether the program itself has called what is about to begin.
+  bool has_open_call() const { return state_ != State::kAccepted; }
+  // Of all calls, up to the newest.
+  Stamp stamp() const;
+
+ private:
+  enum class State : std::uint8_t { kAccepted, kOpen, kToBeRepeated };
+
+  void give_up_refused_call();
+
+  // Of the newest call.
+  State state_ = State::kAccepted;
+  CallKind kind_ = CallKind::kOperation;
+  Stamp function_ = 0;
+  bool is_in_doubt_ = false;  // it may be a refused call's second attempt, or the call after that
+
+  Stamp earlier_calls_ = 0;
+  std::uint32_t skipped_operations_ = 0;
+  std::uint32_t skipped_series_ = 0;
+};
+
+}  // namespace sluice::mpi

@@ -1,0 +1,20 @@
+// A stamp sums up numbers that the ranks of a collective must have in common. Each message bears
+// its sender's, and the receiver compares it with its own.
+#pragma once
+
+#include "protocol/common/envelope.h"
+
+namespace sluice::collective {
+
+// On an empty message that stands for data which a mismatch has spoilt. No numbers give this stamp.
+inline constexpr Stamp kSpoiltStamp = 65535;
+
+// Stamps that differ still do so once they have taken in the same number. The modulus is a prime,
+// since lengths are likeliest to differ by round numbers.
+constexpr Stamp stamped(Stamp stamp, std::uint64_t number) {
+  constexpr std::uint64_t kPrime = 65521;
+  constexpr std::uint64_t kFactor = 40503;
+  return static_cast<Stamp>((stamp * kFactor + number % kPrime) % kPrime);
+}
+
+}  // namespace sluice::collective
