@@ -9,11 +9,11 @@ loaded and finds no launcher, and [our own check](clean-wrapper-runs-ranks-alone
 
 **Fix.** Until the job has started, the launcher looks below its ranks for a process with another MPI library and no
 launcher's variables (`launch/node/hidden_mpi_watch.h`). If that is a rank's own process, the job fails at once. Otherwise it
-fails when the rank ends without having started our library, since until then the process may be a tool.
+fails when the rank ends without having joined the job, since until then the process may be a tool.
 
 **Still open.** A look misses a library that is linked statically, and a program that ends between two looks. Those are 5 ms
-apart at first, and 250 ms after 5 s, or up to 4 s with many `--local-nodes`. With `--library system` only a rank's own
-process is judged. To see every process we would have to trace the ranks, which would lock debuggers out.
+apart at first, and 250 ms after 5 s, or up to 4 s with many `--local-nodes`. To see every process we would have to trace the
+ranks, which would lock debuggers out.
 
 **Test.** `test_the_systems_mpich_does_not_run_alone_when_a_wrapper_clears_the_environment` and the two after it in
 `tests/launch/test_other_mpi.py`. `test_nor_does_a_static_mpich_run_alone_there` is expected to fail.

@@ -12,8 +12,8 @@ one is also kept for the program.
 **Test.** The three tests in `tests/launch/test_signals.py` of a signal before `MPI_Init`, after the program's exit, and
 to a script with a `trap`.
 
-**Cost.** A program that never calls `MPI_Init` and has no handler no longer gets these signals. With `--library system`
-the program is never known, so the signal still goes to the wrapper.
+**Cost.** A program that never calls `MPI_Init` and has no handler no longer gets these signals. `--library system`
+was [fixed later](system-library-misses-signals.md).
 
 **Review.** The reviewer reran the original reproduction, which no longer shows the bug, and the test. Wrappers still died of
 it [under a low `ulimit -n`](signals-miss-pid-namespace.md), which failed the job, and so did the death of [the inner of

@@ -16,5 +16,5 @@ stream (`rank/lost_filter.h`). Either loss makes the exit code 128 plus the sign
 **Test.** The first four tests in `tests/launch/test_wrapped_signals.py`.
 
 **Cost.** A program that prints through a filter has a handler for SIGPIPE, and without a signal dies of it 1 s later than
-before. The shared memory has two more flags. Under other launchers nothing has changed. A filter that is killed after its
-program's `MPI_Finalize` still kills it.
+before. The shared memory has two more flags. Under other launchers nothing has changed, and the system's MPICH forgives no
+SIGPIPE. A filter that is killed after its program's `MPI_Finalize` still kills it.

@@ -116,8 +116,7 @@ pid_t CrashWatch::wrapped_program(RankId rank) const {
   if (!program.is_wrapped) return 0;
   // A pidfd becomes readable when its process ends.
   const bool is_running = program.pidfd ? !os::wait_for_input(program.pidfd.get(), Time{})
-                                        : os::state_of(program.pid).life != Life::kEnded &&
-                                              os::birth_of(program.pid) == program.birth;
+                                        : os::is_still_running(program.pid, program.birth);
   return is_running ? program.pid : 0;
 }
 

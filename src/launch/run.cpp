@@ -29,8 +29,6 @@ bool is_machine_zero(const RunOptions& options) { return !options.join || option
   RunOptions for_job = options;
   if (is_machine_zero(options)) for_job.report_path = report.path_for_job();
   hold_signals();
-  // We cannot tell when such a program has started, so a signal from the join would kill it.
-  if (options.library == Library::kSystem) drop_waiting_user_signals();
   Console console(options.is_below_srun);
   Ending ending;
   try {

@@ -11,6 +11,7 @@
 
 #include "os/clock.h"
 #include "os/file_descriptor.h"
+#include "os/process_state.h"
 
 namespace sluice::os {
 namespace {
@@ -81,6 +82,10 @@ std::uint64_t birth_of_this_process() {
 
 std::uint64_t birth_of(pid_t process) {
   return Words(fmt::format("/proc/{}/stat", process).c_str()).number_at(Words::kBirth).value_or(0);
+}
+
+bool is_still_running(pid_t process, std::uint64_t birth) {
+  return state_of(process).life != ProcessState::Life::kEnded && birth_of(process) == birth;
 }
 
 bool is_first_thread_runnable(pid_t process, std::uint64_t birth) {

@@ -18,6 +18,7 @@ bool has_runnable_thread(pid_t process);
 // id, later or in another PID namespace.
 std::uint64_t birth_of_this_process();
 std::uint64_t birth_of(pid_t process);  // 0 if it cannot be read
+bool is_still_running(pid_t process, std::uint64_t birth);
 
 // Takes no lock and no memory.
 bool is_first_thread_runnable(pid_t process, std::uint64_t birth);

@@ -2,9 +2,10 @@
 
 import os
 import signal
+import unittest
 
 from harness import FATAL, LaunchTest, subject
-from job_test import SLUICE
+from job_test import SANITIZED, SLUICE
 
 WRAPPER = ("sh", "-c", '"$@"; exit $?', "sh")
 CONTAINER = ("unshare", "--map-root-user", "--pid", "--fork", "--mount-proc")
@@ -65,3 +66,17 @@ class WrappedSignals(LaunchTest):
         run.wait_ready(12)
         os.kill(run.pid, signal.SIGUSR1)
         self.assert_checkpoints(run, 12, signal.SIGUSR1, 0)
+
+    @unittest.skipIf(SANITIZED, "MPICH leaks")
+    def test_a_program_on_the_systems_mpich(self):
+        command = ("--library", "system", "--grace", 600, *WRAPPER, subject(), "checkpoint")
+        for runs in self.each_form(3, *command):
+            for run in runs:
+                run.wait_ready(3 // len(runs))
+            os.kill(runs[-1].pid, signal.SIGTERM)
+            for run in runs:
+                self.assert_checkpoints(run, 3 // len(runs), signal.SIGTERM, 0)
+        run = self.start("-n", 1, *command)
+        run.wait_ready(1)
+        os.kill(run.pid, signal.SIGUSR1)
+        self.assert_checkpoints(run, 1, signal.SIGUSR1, 0)

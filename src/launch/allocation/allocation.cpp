@@ -117,7 +117,7 @@ class AllocationLauncher {
           loop,
           {.on_interrupt = [this](int signal) { on_interrupt(signal); },
            .on_child_exited = [this](pid_t child, int status) { on_child_exited(child, status); },
-           .on_user_signal = [this](int signal) { on_user_signal(signal); }});
+           .on_user_signal = [this](int signal) { relay(signal); }});
       while (!srun_code_) {
         loop.run_once(to_relay_.empty() ? next_look_at_backlogs_ : os::now() + kLookEvery);
         watch_backlogs();
@@ -227,13 +227,6 @@ class AllocationLauncher {
     }
     kill_at_ = std::min(kill_at_, os::now() + (is_user_waiting_ ? kInterruptSlack
                                                                 : options_.grace + kSigtermSlack));
-  }
-
-  // A machine greets us when it has joined. Only with our library can it keep an early signal.
-  void on_user_signal(int signal) {
-    if (options_.library == Library::kSluice || std::ssize(greetings_.all()) == nodes_) {
-      relay(signal);
-    }
   }
 
   void relay(int signal) {

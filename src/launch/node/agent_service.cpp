@@ -21,6 +21,8 @@ class AgentService : public NodeService {
   void turn(Time deadline) override { agent_.turn(deadline); }
 
   bool has_started() override { return agent_.has_started(); }
+  void begin_termination() override { agent_.machine().begin_termination(); }
+  bool is_terminating() override { return agent_.machine().is_terminating(); }
   bool watches_heartbeats() override { return agent_.has_started() && !agent_.has_finalized(); }
   pid_t wrapped_program(RankId rank) override { return agent_.wrapped_program(rank); }
   void expect_lost_filters() override { agent_.expect_lost_filters(); }

@@ -21,19 +21,22 @@ class NodeService {
 
   // Called once for each rank, just before it is started.
   virtual RankInheritance prepare(RankId rank) = 0;
-  virtual void on_rank_started(RankId, pid_t) {}
+  virtual void on_rank_started(RankId rank, pid_t child) = 0;
   virtual void on_rank_exited(RankId rank, int wait_status) = 0;
   virtual void fail(const std::string& what, int exit_code) = 0;
 
   // Runs the event loop once, waiting at most until the deadline.
   virtual void turn(Time deadline) = 0;
 
-  // True once the ranks are known to have passed Sluice's MPI_Init, or to have exited.
-  virtual bool has_started() { return false; }
+  // True once the ranks are known to have come to MPI_Init's barrier, or to have exited.
+  virtual bool has_started() = 0;
+  // Tells all machines of a SIGTERM, once the job has started; and whether any machine has done so.
+  virtual void begin_termination() = 0;
+  virtual bool is_terminating() = 0;
   // True while a missing heartbeat would give away any rank that is stopped.
   virtual bool watches_heartbeats() { return false; }
   // The MPI program below the rank's wrapper script, if one is known to be running; or else 0.
-  virtual pid_t wrapped_program(RankId) { return 0; }
+  virtual pid_t wrapped_program(RankId rank) = 0;
   // A signal may have killed the filters of the ranks' output; and a program has found that it did.
   virtual void expect_lost_filters() {}
   virtual bool has_lost_a_filter() { return false; }

@@ -80,9 +80,7 @@ Ending NodeSupervisor::run() {
     if (status_service_) status_service_->turn();
     if (trap_ && service_->has_started()) on_started();
     if (user_signals_.is_due()) user_signals_.deliver(recipients());
-    if (Machine* machine = service_->machine(); machine && machine->is_terminating()) {
-      begin_termination();
-    }
+    if (service_->is_terminating()) begin_termination();
     notice_failure();
   } while (!is_over());
   return conclude();
@@ -148,8 +146,7 @@ void NodeSupervisor::on_child_exited(pid_t child, int wait_status) {
       fail_to_start(rank.mapped(), fmt::format("{}: {}", program_of(launch_, rank.mapped()).path,
                                                std::strerror(error)));
     }
-    // Only our own library tells us that the job has started.
-    if (wait_status == 0 && service_->machine() && !service_->has_started()) {
+    if (wait_status == 0 && !service_->has_started()) {
       if (const auto cause = hidden_mpi_.blame(rank.mapped())) fail(*cause, kExitFailure);
     }
     if (outlive_wrapper(rank.mapped(), wait_status)) return;
@@ -241,7 +238,7 @@ void NodeSupervisor::begin_termination() {
   if (std::exchange(is_terminating_, true)) return;
   note_signal(SIGTERM);
   if (service_->has_started()) {
-    service_->machine()->begin_termination();
+    service_->begin_termination();
     if (self_ == 0 && !service_->failure()) {
       launch_.console.say(
           fmt::format("SIGTERM: the ranks have {} to finish; a second signal ends the job at once",
@@ -279,8 +276,6 @@ void NodeSupervisor::note_signal(int signal) {
 
 void NodeSupervisor::on_user_signal(int signal) {
   note_signal(signal);
-  // The system's MPICH never tells us which process is the program.
-  if (!service_->machine()) return pass_on(signal);
   user_signals_.pass_on(signal, recipients());
 }
 

@@ -60,12 +60,6 @@ void hold_signals() {
   sigprocmask(SIG_BLOCK, &signals, nullptr);
 }
 
-void drop_waiting_user_signals() {
-  const sigset_t stale = set_of({SIGUSR1, SIGUSR2});
-  const timespec at_once{};
-  while (sigtimedwait(&stale, nullptr, &at_once) > 0) continue;
-}
-
 int wait_for_interrupt(Duration timeout) {
   const sigset_t signals = interrupts();
   const auto seconds = std::chrono::floor<std::chrono::seconds>(timeout);

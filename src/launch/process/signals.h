@@ -12,9 +12,8 @@ namespace sluice::launch {
 int relayed_sigterm();
 
 // SIGUSR1 and SIGUSR2 are meant for the ranks. Until there are any, they must not end this process.
-// They wait for a SignalWatch, unless they are dropped.
+// They wait for a SignalWatch.
 void hold_user_signals();
-void drop_waiting_user_signals();
 
 // From here on, the signals wait for a SignalWatch, in this process and in those that it forks.
 void hold_signals();

@@ -4,7 +4,10 @@
 #include <sys/epoll.h>
 #include <sys/socket.h>
 
+#include <cstring>
 #include <sstream>
+
+#include "os/run_queue.h"
 
 namespace sluice::launch {
 namespace {
@@ -19,6 +22,22 @@ KeyValues parse_words(const std::string& line) {
     if (equals != std::string::npos) words[word.substr(0, equals)] = word.substr(equals + 1);
   }
   return words;
+}
+
+// As recv() without waiting. The socket must have SO_PASSCRED.
+ssize_t receive_with_sender(int socket, std::span<char> bytes, pid_t& sender) {
+  iovec data{bytes.data(), bytes.size()};
+  alignas(cmsghdr) char control[CMSG_SPACE(sizeof(ucred))];
+  msghdr message{
+      .msg_iov = &data, .msg_iovlen = 1, .msg_control = control, .msg_controllen = sizeof control};
+  const ssize_t count = recvmsg(socket, &message, MSG_DONTWAIT);
+  const cmsghdr* const header = count > 0 ? CMSG_FIRSTHDR(&message) : nullptr;
+  ucred credentials{};
+  if (header && header->cmsg_type == SCM_CREDENTIALS) {
+    std::memcpy(&credentials, CMSG_DATA(header), sizeof credentials);
+  }
+  sender = credentials.pid;
+  return count;
 }
 
 }  // namespace
@@ -49,6 +68,8 @@ RankInheritance PmiServer::connect(RankId rank, int application) {
   int ends[2];
   os::checked(socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, ends), "making a socket");
   clients_[rank].socket = os::FileDescriptor(ends[0]);
+  const int on = 1;
+  setsockopt(ends[0], SOL_SOCKET, SO_PASSCRED, &on, sizeof on);
   clients_[rank].application = application;
   loop_.add(ends[0], EPOLLIN, [this, rank](std::uint32_t) { read_requests(rank); });
   return {.environment = {fmt::format("PMI_FD={}", ends[1])},
@@ -62,7 +83,14 @@ PmiServer::Stage PmiServer::disconnect(RankId rank) {
   return client.stage;
 }
 
+pid_t PmiServer::program_of(RankId rank) const {
+  const Client& client = clients_.at(rank);
+  return client.program != 0 && os::is_still_running(client.program, client.birth) ? client.program
+                                                                                   : 0;
+}
+
 void PmiServer::end_barrier(const KeyValues& new_entries) {
+  has_started_ = true;
   for (const auto& [key, value] : new_entries) store_[key] = value;
   for (const RankId rank : std::exchange(in_barrier_, {})) reply(rank, "cmd=barrier_out");
 }
@@ -70,9 +98,14 @@ void PmiServer::end_barrier(const KeyValues& new_entries) {
 void PmiServer::read_requests(RankId rank) {
   Client& client = clients_.at(rank);
   char chunk[kLongestRequest];
-  const ssize_t count = recv(client.socket.get(), chunk, sizeof chunk, MSG_DONTWAIT);
+  pid_t sender = 0;
+  const ssize_t count = receive_with_sender(client.socket.get(), chunk, sender);
   if (count < 0 && errno == EAGAIN) return;
   if (count <= 0) return close(client);
+  if (client.stage == Stage::kNew) {
+    client.program = sender;
+    client.birth = os::birth_of(sender);
+  }
   client.unfinished.append(chunk, count);
   for (std::size_t end; (end = client.unfinished.find('\n')) != std::string::npos;) {
     KeyValues request = parse_words(client.unfinished.substr(0, end));
@@ -90,6 +123,7 @@ void PmiServer::serve(RankId rank, KeyValues request) {
   const std::string command = request["cmd"];
   if (command == "init") {
     clients_.at(rank).stage = Stage::kInitialized;
+    has_started_ |= shape_.ranks == 1;  // which needs no barrier
     reply(rank, fmt::format("cmd=response_to_init pmi_version=1 pmi_subversion=1 rc={}",
                             request["pmi_version"] == "1" ? 0 : -1));
   } else if (command == "get_maxes") {

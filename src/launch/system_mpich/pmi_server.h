@@ -36,6 +36,11 @@ class PmiServer {
   // Serves what an exited rank had still sent, and tells how far it got.
   Stage disconnect(RankId rank);
 
+  // The MPI program that has spoken for the rank, for as long as it runs; or else 0.
+  pid_t program_of(RankId rank) const;
+  // Whether all ranks of the job have come far into MPI_Init.
+  bool has_started() const { return has_started_; }
+
   bool is_barrier_begun() const { return !in_barrier_.empty(); }
   void end_barrier(const KeyValues& new_entries);
 
@@ -45,6 +50,8 @@ class PmiServer {
     std::string unfinished;
     int application = 0;
     Stage stage = Stage::kNew;
+    pid_t program = 0;
+    std::uint64_t birth = 0;
   };
   void read_requests(RankId rank);
   void serve(RankId rank, KeyValues request);
@@ -60,6 +67,7 @@ class PmiServer {
   KeyValues store_;
   KeyValues unshared_;  // put since the last barrier
   std::vector<RankId> in_barrier_;
+  bool has_started_ = false;
 };
 
 }  // namespace sluice::launch

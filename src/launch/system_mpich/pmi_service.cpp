@@ -14,9 +14,10 @@ namespace sluice::launch {
 namespace {
 
 // Each message is an object with one of these keys, both up to machine 0 and down from it.
-constexpr const char* kBarrier = "barrier";    // with the entries put since the last one
-constexpr const char* kAbsent = "absent";      // a rank that exited without MPI_Init; only up
-constexpr const char* kFinished = "finished";  // with the exit code
+constexpr const char* kBarrier = "barrier";          // with the entries put since the last one
+constexpr const char* kAbsent = "absent";            // a rank that exited without MPI_Init; only up
+constexpr const char* kFinished = "finished";        // with the exit code
+constexpr const char* kTerminating = "terminating";  // some machine has had SIGTERM
 constexpr const char* kFailed = "failed";
 
 constexpr int kLeastErrorCode = 1 << 16;
@@ -52,6 +53,8 @@ class PmiService : public NodeService {
   RankInheritance prepare(RankId rank) override {
     return server_.connect(rank, options_.application_of(rank));
   }
+
+  void on_rank_started(RankId rank, pid_t child) override { children_[rank] = child; }
 
   void on_rank_exited(RankId rank, int wait_status) override {
     const PmiServer::Stage stage = server_.disconnect(rank);
@@ -92,6 +95,15 @@ class PmiService : public NodeService {
     }
   }
 
+  bool has_started() override { return server_.has_started(); }
+  pid_t wrapped_program(RankId rank) override {
+    const pid_t program = server_.program_of(rank);
+    return program != children_.at(rank) ? program : 0;
+  }
+  void begin_termination() override {
+    if (!is_terminating_ && !exit_code_) star_.report({{kTerminating, true}});
+  }
+  bool is_terminating() override { return is_terminating_; }
   const std::optional<JobFailure>& failure() override { return failure_; }
   std::optional<int> exit_code() override {
     return star_.is_alone() || os::now() >= leave_at_ ? exit_code_ : std::nullopt;
@@ -113,6 +125,8 @@ class PmiService : public NodeService {
   void on_report(const Message& message) {
     if (message.contains(kFailed)) {
       star_.announce_last(message);
+    } else if (message.contains(kTerminating)) {
+      if (!is_terminating_ && !exit_code_) star_.announce(message);
     } else if (message.contains(kAbsent)) {
       absent_ = message.at(kAbsent).get<RankId>();
     } else if (message.contains(kFinished)) {
@@ -128,6 +142,10 @@ class PmiService : public NodeService {
 
   void on_announcement(const Message& message) {
     if (message.contains(kBarrier)) return server_.end_barrier(message.at(kBarrier));
+    if (message.contains(kTerminating)) {
+      is_terminating_ = true;
+      return;
+    }
     end_with(message);
     star_.leave();
   }
@@ -151,6 +169,8 @@ class PmiService : public NodeService {
   PmiServer server_;
   Star star_;
 
+  std::map<RankId, pid_t> children_;
+  bool is_terminating_ = false;
   std::int32_t ranks_exited_ = 0;
   int ranks_code_ = 0;  // the first exit code that was not 0
   std::optional<RankId> absent_;
