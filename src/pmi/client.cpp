@@ -175,8 +175,9 @@ std::optional<std::string> Client::find(const std::string& key, std::optional<in
 
 std::string Client::get(const std::string& key, int owner) {
   if (auto value = find(key, owner)) return *value;
-  throw std::runtime_error(
-      fmt::format("the launcher has no {}; do all ranks have Sluice in LD_LIBRARY_PATH?", key));
+  throw std::runtime_error(fmt::format(
+      "the launcher has no {}; do all ranks have Sluice in LD_LIBRARY_PATH, and of one version?",
+      key));
 }
 
 void Client::barrier(Duration timeout) { ask("barrier_in", timeout); }

@@ -62,6 +62,16 @@ class Series(LaunchTest):
         for run in [self.node(node, "echo", f"shot{shot}", nodes=4) for node, shot in shots]:
             self.assert_refused(run, "echo shot0", "echo shot3", "--job-name")
 
+    def test_so_are_machines_that_have_all_got_as_far_as_their_own_numbers(self):
+        host = self.node(0, "echo", "shot0", nodes=3)
+        first = self.node(1, "--join-timeout", 5, "echo", "shot1", nodes=3)
+        self.assert_refused(self.node(2, "echo", "shot1", nodes=3), "echo shot0", "echo shot1")
+        # On a very busy host the join fails before a guest comes, which then waits in vain.
+        second = self.node(2, "--join-timeout", 5, "echo", "shot2", nodes=3)
+        self.assert_refused(host, "echo shot0", "echo shot1")
+        self.assertNotEqual(second.code, 0)
+        self.assertEqual(first.out + second.out, "")
+
     @open_bug("series-mixes-shot-k-on-machine-k")
     def test_one_of_two_machines_that_has_got_as_far_as_its_own_number_is_found_out(self):
         for run in [self.node(node, "echo", f"shot{node}") for node in range(2)]:
@@ -86,6 +96,10 @@ class Series(LaunchTest):
         long = "x" * 20000
         self.assert_sums([self.node(0, subject(), "sum", "scratch-0", long),
                           self.node(1, "env", "A=b", "./subject", "sum", "scratch-1", long)], 2)
+
+    def test_each_machine_may_have_another_wrapper(self):
+        wrappers = enumerate(([], ["env", "A=b"], ["nice"]))
+        self.assert_sums([self.node(node, *words, subject(), "sum", nodes=3) for node, words in wrappers], 3)
 
     def test_a_name_stands_for_the_commands(self):
         self.assert_sums([self.node(node, "--job-name", "first", subject(), "sum", word)

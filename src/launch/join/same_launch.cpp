@@ -30,7 +30,7 @@ struct Word {
   }
 };
 
-bool are_alike(Word one, Word other) {
+bool are_alike(Word one, Word other, OwnNumber own_number) {
   const auto skip = [&](std::size_t in_one, std::size_t in_other) {
     if (in_one == 0 || in_other == 0) return false;
     one.rest.remove_prefix(in_one);
@@ -40,10 +40,9 @@ bool are_alike(Word one, Word other) {
   while (one.rest != other.rest) {
     if (one.rest.empty() || other.rest.empty()) return false;
     const std::size_t common = one.next_token() == other.next_token() ? one.next_token().size() : 0;
-    if (!skip(one.own_host_name(), other.own_host_name()) &&
-        !skip(one.own_number(), other.own_number()) && !skip(common, common)) {
-      return false;
-    }
+    if (skip(one.own_host_name(), other.own_host_name())) continue;
+    if (own_number == OwnNumber::kIsAlike && skip(one.own_number(), other.own_number())) continue;
+    if (!skip(common, common)) return false;
   }
   return true;
 }
@@ -52,7 +51,7 @@ std::string_view without_folder(std::string_view path) { return path.substr(path
 
 }  // namespace
 
-bool run_the_same_commands(const Application& one, const Application& other) {
+bool run_the_same_commands(const Application& one, const Application& other, OwnNumber own_number) {
   using Command = std::vector<std::string>;
   return std::ranges::equal(one.commands, other.commands, [&](const Command& a, const Command& b) {
     // From the end, since a wrapper comes first.
@@ -62,10 +61,19 @@ bool run_the_same_commands(const Application& one, const Application& other) {
         const std::string_view text = command[command.size() - back];
         return back == words ? without_folder(text) : text;
       };
-      if (!are_alike({word(a), one}, {word(b), other})) return false;
+      if (!are_alike({word(a), one}, {word(b), other}, own_number)) return false;
     }
     return true;
   });
+}
+
+Application without_wrappers(Application wrapped, const Application& model) {
+  for (std::size_t i = 0; i < wrapped.commands.size(); ++i) {
+    std::vector<std::string>& words = wrapped.commands[i];
+    const std::ptrdiff_t extra = std::ssize(words) - std::ssize(model.commands.at(i));
+    if (extra > 0) words.erase(words.begin(), words.begin() + extra);
+  }
+  return wrapped;
 }
 
 }  // namespace sluice::launch

@@ -1,0 +1,13 @@
+# A job was refused if two guests had different wrappers
+
+**Found by.** A tester who tried to break the fix of [series-mixes-shot-k-on-machine-k](series-mixes-shot-k-on-machine-k.md), which brought it.
+
+**How it showed.** Machine 0 ran `./sum`, machine 1 `env A=1 ./sum` and machine 2 `nice ./sum`. The join failed everywhere.
+
+**Cause.** The guests were compared with each other over all the words that both had, wrappers included.
+
+**Fix.** They are compared only over as many words as machine 0 has.
+
+**Test.** `test_each_machine_may_have_another_wrapper` in `tests/launch/test_series.py`.
+
+**Cost.** None.
