@@ -14,3 +14,7 @@ makes no trial dials. Each link can still have one.
 
 **Cost.** An agent that is so short of descriptors gives up a dial after 250 ms, or after two known round trips, and needs a longer
 gap between two cuts.
+
+**Review.** The reproduction passes, and the unit test fails if no agent is ever crowded. Jobs of 32 and 64 machines, with limits from 64 to 200, survived
+three cuts of 9.5 s each: with and without UDP, one way, with 2% loss, and with a pause in place of the cut. A fault that let only the dials through
+[still used up the descriptors](answered-dials-use-up-descriptors.md).

@@ -40,9 +40,7 @@ Connection& Dialer::begin_attempt(Time now) {
   if (is_unanswered() && attempts_.back()->id == trial_) give_up(*attempts_.back());
   // When a machine is cut off all its links dial, and it must be able to take calls afterwards.
   if (connections_.is_crowded()) {
-    for (Connection* older : std::vector(attempts_)) {
-      if (older->stage == Connection::Stage::kDialing) give_up(*older);
-    }
+    while (!attempts_.empty()) give_up(*attempts_.back());
   }
   if (attempts_.size() == kMaxAttempts) {
     // The oldest stays, so that even a very slow peer finishes one.

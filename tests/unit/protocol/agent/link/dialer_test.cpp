@@ -21,7 +21,10 @@ class Star {
       const ConnectionId id = star.owners_.size();
       star.owners_.insert(star.owners_.end(), {self, peer});
       star.post(id ^ 1, [=, this](LinkSet& other) { other.on_accepted(id ^ 1, star.now); });
-      star.post(id, [=, this](LinkSet& own) { own.on_connected(id, star.now); });
+      if (!star.is_cut || star.answers_dials) {
+        star.events_.emplace_back(self,
+                                  [=, this](LinkSet& own) { own.on_connected(id, star.now); });
+      }
       return id;
     }
     std::size_t write(ConnectionId id, std::span<const ConstBytes> pieces) override {
@@ -78,6 +81,7 @@ class Star {
   std::optional<std::size_t> descriptor_limit;
   bool is_cut = false;
   bool passes_datagrams = false;  // even while it is cut off
+  bool answers_dials = false;     // then too, though nothing passes on their connections
   std::deque<Host> hosts;
 
  private:
@@ -111,9 +115,10 @@ TEST(LinkDialer, APartitionCausesNoStorm) {
   }
 }
 
-TEST(LinkDialer, LeavesDescriptorsForCalls) {
+void expect_descriptors_for_calls(bool answers_dials) {
   constexpr std::size_t kLinks = 64;
   Star star(kLinks);
+  star.answers_dials = answers_dials;
   Star::Host& hub = star.hosts[0];
   star.run(1s);
   star.descriptor_limit = 4 * kLinks;
@@ -125,6 +130,12 @@ TEST(LinkDialer, LeavesDescriptorsForCalls) {
   star.is_cut = false;
   star.run(5s);
   EXPECT_TRUE(hub.records.losses.empty());
+}
+
+TEST(LinkDialer, LeavesDescriptorsForCalls) { expect_descriptors_for_calls(false); }
+
+TEST(LinkDialer, LeavesDescriptorsIfOnlyThePeersKernelsAnswer) {
+  expect_descriptors_for_calls(true);
 }
 
 TEST(LinkDialer, LinksWithoutAConnectionCauseNoStormEither) {

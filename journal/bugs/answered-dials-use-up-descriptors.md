@@ -1,0 +1,17 @@
+# Dials that only the peer's kernel had answered used up an agent's descriptors
+
+**Found by.** A tester who tried to break the fix of [dials-use-up-descriptors](dials-use-up-descriptors.md).
+
+**How it showed.** 32 machines ran with UDP blocked and a limit of 90 open files. Ten times, all of machine 0's packets of over 64 bytes were dropped
+for 9.5 s, so that connections opened and carried nothing. Six of six jobs ended with "was silent".
+
+**Cause.** A crowded agent gave up only the dials that had no answer at all. Each link still kept up to six that waited for the peer's welcome.
+
+**Fix.** A crowded agent's new dial replaces all of its link's older ones. Six of six such jobs then finished, and used at most 81 descriptors.
+
+**Test.** `LinkDialer.LeavesDescriptorsIfOnlyThePeersKernelsAnswer`.
+
+**Cost.** A crowded agent waits for a welcome for only 1 s, or two known round trips.
+
+**What failed on the way.** In another trial, of five such jobs on three cores, one still ended at its first fault, with descriptors to spare. The cause
+was not found. Such dials follow each other only once a second, which leaves little of the 10.9 s after a fault of 9.5 s.
