@@ -6,15 +6,21 @@ with 256 descriptors unable to open a file.
 
 **Cause.** A fabric authenticates nobody. A provider accepts connections and serves reads by itself, and tells us of neither.
 
-**Fix.** For the first only. The sender exposes a copy of each piece, in memory that belongs to the library. So a stranger reaches no buffer
-of the program's, and learns none of its addresses.
+**Fix.** The sender exposes a copy of each piece, in memory that belongs to the library. So a stranger reaches no buffer
+of the program's, and learns none of its addresses. And with the providers `net` and `tcp`, a rank counts the callers at a port whenever one has come. If
+they are more than its peers can be, it hangs up on those that the provider has never answered, and if need be on all.
 
 **Still open.** A stranger who has a key can read those copies. That is data of messages, which are not encrypted on any path. And a stranger
-can use up the provider's descriptors or memory, or reach its bugs. We found no way to prevent that through libfabric: a reliable datagram
+who speaks the provider's protocol can use up its memory, or reach its bugs. `ofi_rxm` kept 150 MB of a stranger's messages after 2 s.
+We found no way to prevent that through libfabric: a reliable datagram
 endpoint has no event at which to refuse a caller, and `verbs`, `net` and `tcp` take no `auth_key`. Connected endpoints have that event, but
 only after the provider has accepted the socket and parsed the request, and EFA and Slingshot have none. A filter by address on the listening
 socket would cover only the two providers that are there for testing, and not other users of the job's machines. It was not built.
 
-**Test.** `Strangers` in `tests/libfabric/test_libfabric.py`. The test of idle callers is expected to fail.
+**Test.** `Strangers` in `tests/libfabric/test_libfabric.py`. The test of a stranger's messages is expected to fail.
 
 **Cost.** With `--bulk libfabric`, one more copy of each large message, at its sender, and up to 16 MiB a rank. As much memory is locked as before.
+With `net` and `tcp`, each turn of the provider takes one more system call.
+
+**Review.** Of the copies: their test passes, and beyond that they were only read. The reviewer then wrote the limit on callers, which nobody else has tried to
+break. With it, jobs on both providers finished beside 600 callers that sent nothing, one byte, junk, or the start of a handshake.

@@ -7,6 +7,11 @@ target_include_directories(faulty_libfabric SYSTEM PRIVATE ${LIBFABRIC_INCLUDE_D
 set_target_properties(faulty_libfabric PROPERTIES OUTPUT_NAME fabric SUFFIX .so.1
                       LIBRARY_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/tests/faulty)
 
+add_executable(libfabric_stranger stranger.cpp)
+target_include_directories(libfabric_stranger SYSTEM PRIVATE ${LIBFABRIC_INCLUDE_DIR})
+target_link_libraries(libfabric_stranger PRIVATE ${LIBFABRIC_LIBRARY})
+set_target_properties(libfabric_stranger PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/tests)
+
 sluice_job_tests(libfabric Start 1)
 sluice_job_tests(libfabric Reads 2)
 sluice_job_tests(libfabric Strangers 2)

@@ -108,9 +108,12 @@ void DrawnOutRead() {
   EXPECT(Figure("test_drawn_out_read") != 's');
 }
 
-// Rank 0 names the provider's ports, and exchanges messages until the stranger has done.
+// Rank 0 names the provider's ports, and exchanges messages until the stranger has done. It then
+// says by how many KiB its memory has grown.
 void AmongStrangers() {
   Stream stream(1);
+  Exchange(stream);
+  const long resident = std::stol(StatusField("/proc/self", "VmRSS:"));
   if (Rank() == 0) {
     std::ofstream ports("ports.draft");
     for (int fd = 3; fd < 256; ++fd) {
@@ -130,7 +133,9 @@ void AmongStrangers() {
     if (Rank() == 0 && access("done", F_OK) == 0) --rounds_left;
     MPI_Bcast(&rounds_left, 1, MPI_INT, 0, MPI_COMM_WORLD);
   }
-  EXPECT(std::ofstream("result").is_open());
+  std::ofstream growth("growth" + std::to_string(Rank()));
+  EXPECT(growth.is_open());
+  growth << std::stol(StatusField("/proc/self", "VmRSS:")) - resident;
 }
 
 void LateRead() {

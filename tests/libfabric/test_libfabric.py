@@ -1,5 +1,6 @@
 """Large messages that are read through libfabric. README.md here says how to choose the provider."""
 
+import contextlib
 import json
 import os
 import re
@@ -178,21 +179,40 @@ class Strangers(LibfabricTest):
     def test_a_drawn_out_read_reaches_no_buffer_of_the_program(self):
         self.scene("drawn-out")
 
-    @open_bug("stranger-on-the-fabric")
-    def test_idle_callers_at_the_providers_ports_do_no_harm(self):
+    def run_beside(self, stranger):
+        """`stranger` gets the ports of rank 0's provider. The job must succeed."""
+        for name in ("ports", "done"):
+            (self.scratch / name).unlink(missing_ok=True)
         command = ["prlimit", "--nofile=256:", *sluice_run(
-            "libfabric_scenes", "strangers", ranks=2, local_nodes=2, bulk="libfabric:net", grace=1)]
+            "libfabric_scenes", "strangers", ranks=2, local_nodes=2, grace=1)]
         with subprocess.Popen(command, cwd=self.scratch, stdin=subprocess.DEVNULL) as job:
             try:
                 processes.wait_until((self.scratch / "ports").exists, 60, "the ports")
-                for port in (self.scratch / "ports").read_text().split() * 300:
-                    caller = self.enterContext(socket.socket())
-                    caller.setblocking(False)
-                    caller.connect_ex(("127.0.0.1", int(port)))
+                stranger((self.scratch / "ports").read_text().split())
                 (self.scratch / "done").touch()
                 self.assertEqual(job.wait(60), 0)
             finally:
                 job.send_signal(signal.SIGINT)
+
+    @for_each_provider
+    def test_idle_callers_at_the_providers_ports_do_no_harm(self):
+        def call(ports):
+            for port in ports * 300:
+                caller = callers.enter_context(socket.socket())
+                caller.setblocking(False)
+                caller.connect_ex(("127.0.0.1", int(port)))
+
+        with contextlib.ExitStack() as callers:
+            self.run_beside(call)
+
+    @open_bug("stranger-on-the-fabric")
+    def test_a_strangers_messages_take_no_memory(self):
+        provider = "tcp;ofi_rxm"
+        stranger = [BUILD / "tests" / "libfabric_stranger", provider]
+        # The provider turns away a caller whose buffers have another size than its own.
+        with environment(SLUICE_BULK=f"libfabric:{provider}", FI_OFI_RXM_BUFFER_SIZE="256"):
+            self.run_beside(lambda ports: subprocess.run([*stranger, ports[0]], check=True, timeout=60))
+        self.assertLess(int((self.scratch / "growth0").read_text()) * KIB, 16 * MIB)
 
 
 class Pace(LibfabricTest):

@@ -9,7 +9,6 @@
 
 #include "base/quantity.h"
 #include "protocol/common/crypto/one_time_tags.h"
-#include "rank/libfabric/tcp_provider.h"
 
 namespace sluice::libfabric {
 namespace {
@@ -80,7 +79,7 @@ LibfabricDevice::LibfabricDevice(const Attachment& attachment)
       watcher_(std::in_place, attachment, epoll_) {
   epoll_event input{.events = EPOLLIN};
   os::checked(epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, timer_.get(), &input), "epoll_ctl");
-  serving_ = open_endpoint(kLimits.exposed_pieces);
+  open_serving();
   open_reading();
   try_exposing_the_most();
 }
@@ -93,10 +92,16 @@ std::unique_ptr<RdmEndpoint> LibfabricDevice::open_endpoint(std::size_t places) 
   return endpoint;
 }
 
+void LibfabricDevice::open_serving() {
+  serving_ = open_endpoint(kLimits.exposed_pieces);
+  serving_limit_ = CallerLimit(*info_, serving_->name());
+}
+
 void LibfabricDevice::open_reading() {
   std::unique_ptr<RdmEndpoint> endpoint = open_endpoint(1);
   require_registered(endpoint->register_memory(0, landing_.bytes(), FI_READ));
   reading_ = std::move(endpoint);
+  reading_limit_ = CallerLimit(*info_, reading_->name());
 }
 
 // Only the provider knows whether it locks memory, and how much it needs for itself. Trying now
@@ -144,7 +149,7 @@ std::optional<rdma::Region> LibfabricDevice::expose(std::size_t place, RankId re
                                                     ConstBytes piece) {
   if (!is_usable()) return std::nullopt;
   try {
-    if (!serving_) serving_ = open_endpoint(kLimits.exposed_pieces);
+    if (!serving_) open_serving();
   } catch (const Unusable&) {
     return std::nullopt;
   }
@@ -168,7 +173,7 @@ void LibfabricDevice::conceal_all() {
 }
 
 void LibfabricDevice::serve() {
-  if (is_usable() && serving_) serving_->poll();
+  if (is_usable() && serving_) serving_limit_.poll(*serving_);
 }
 
 Bytes LibfabricDevice::slot_at(std::size_t slot) const {
@@ -204,7 +209,7 @@ std::optional<fi_addr_t> LibfabricDevice::address_of(RankId peer, const RdmEndpo
 
 std::optional<rdma::Device::EndedRead> LibfabricDevice::take_ended_read() {
   if (!is_usable() || !reading_) return std::nullopt;
-  while (const std::optional<RdmEndpoint::Completion> completion = reading_->poll()) {
+  while (const std::optional<RdmEndpoint::Completion> completion = reading_limit_.poll(*reading_)) {
     // Providers also report errors of their own operations, such as those of a lost connection.
     for (std::size_t slot = 0; slot < contexts_.size(); ++slot) {
       if (completion->context == &contexts_[slot] && is_running_.test(slot)) {

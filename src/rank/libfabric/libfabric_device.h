@@ -12,6 +12,7 @@
 #include "os/mapping.h"
 #include "protocol/rank/bulk/rdma/config.h"
 #include "rank/libfabric/rdm_endpoint.h"
+#include "rank/libfabric/tcp_provider.h"
 #include "rank/socket_watcher.h"
 
 namespace sluice::libfabric {
@@ -55,8 +56,9 @@ class LibfabricDevice final : public rdma::Device {
     fi_addr_t address = FI_ADDR_NOTAVAIL;
   };
 
-  // These three throw Unusable.
+  // These four throw Unusable.
   std::unique_ptr<RdmEndpoint> open_endpoint(std::size_t places);
+  void open_serving();
   void open_reading();
   void try_exposing_the_most();
   std::optional<fi_addr_t> address_of(RankId peer, const RdmEndpoint::Name& name);
@@ -81,6 +83,8 @@ class LibfabricDevice final : public rdma::Device {
   // One that has been closed is opened again when it is next needed.
   std::unique_ptr<RdmEndpoint> serving_;
   std::unique_ptr<RdmEndpoint> reading_;
+  CallerLimit serving_limit_;
+  CallerLimit reading_limit_;
   std::unordered_map<RankId, Peer> peers_;
   std::size_t stale_addresses_ = 0;
   std::bitset<kLimits.landing_slots> is_running_;

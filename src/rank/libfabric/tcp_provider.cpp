@@ -1,14 +1,18 @@
 #include "rank/libfabric/tcp_provider.h"
 
 #include <fcntl.h>
+#include <linux/tcp.h>
 #include <netinet/in.h>
+#include <poll.h>
 #include <pthread.h>
 #include <sys/resource.h>
 #include <sys/socket.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <atomic>
 #include <filesystem>
+#include <utility>
 
 namespace sluice::libfabric {
 namespace {
@@ -53,6 +57,33 @@ RdmEndpoint::Name name_from(int (*ask)(int, sockaddr*, socklen_t*), int socket) 
   return name;
 }
 
+bool is_listening(int socket) {
+  int listens = 0;
+  socklen_t length = sizeof listens;
+  return getsockopt(socket, SOL_SOCKET, SO_ACCEPTCONN, &listens, &length) == 0 && listens != 0;
+}
+
+bool was_answered(int socket) {
+  tcp_info state{};
+  socklen_t length = sizeof state;
+  getsockopt(socket, IPPROTO_TCP, TCP_INFO, &state, &length);
+  return state.tcpi_data_segs_out > 0;
+}
+
+// Nothing tells a stranger who speaks the provider's protocol from a peer. So if those are too many
+// as well, all go. A peer's read then fails, and its message takes the TCP path.
+void hang_up_on_callers_beyond(std::size_t most, const RdmEndpoint::Name& endpoint) {
+  std::vector<int> callers = tcp_sockets();
+  std::erase_if(callers, [&](int socket) {
+    return name_from(getsockname, socket) != endpoint || is_listening(socket);
+  });
+  if (callers.size() <= most) return;
+  if (std::cmp_less_equal(std::ranges::count_if(callers, was_answered), most)) {
+    std::erase_if(callers, was_answered);
+  }
+  for (const int socket : callers) shutdown(socket, SHUT_RDWR);
+}
+
 }  // namespace
 
 std::size_t most_peers_each_way(const fi_info& info) {
@@ -60,6 +91,25 @@ std::size_t most_peers_each_way(const fi_info& info) {
   rlimit files{};
   if (!uses_tcp(info) || getrlimit(RLIMIT_NOFILE, &files) != 0) return SIZE_MAX;
   return files.rlim_cur / kDescriptorsPerPeer;
+}
+
+CallerLimit::CallerLimit(const fi_info& info, const RdmEndpoint::Name& endpoint) : info_(&info) {
+  if (!uses_tcp(info)) return;
+  for (const int socket : tcp_sockets()) {
+    if (is_listening(socket) && name_from(getsockname, socket) == endpoint) listener_ = socket;
+  }
+}
+
+// A call that comes in the middle of this is counted with the next one that does not.
+std::optional<RdmEndpoint::Completion> CallerLimit::poll(RdmEndpoint& endpoint) const {
+  constexpr std::size_t kRoomToReconnect = 4;
+  pollfd calls{.fd = listener_, .events = POLLIN};
+  const bool is_called = listener_ >= 0 && ::poll(&calls, 1, 0) > 0;
+  const std::optional<RdmEndpoint::Completion> completion = endpoint.poll();
+  if (is_called) {
+    hang_up_on_callers_beyond(most_peers_each_way(*info_) + kRoomToReconnect, endpoint.name());
+  }
+  return completion;
 }
 
 bool can_close_during_read(const fi_info& info) {

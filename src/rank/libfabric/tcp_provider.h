@@ -1,5 +1,5 @@
-// Ways round three faults in the providers `tcp` and `net` of libfabric 1.17, which is Debian 12's.
-// Two need the provider's sockets, which libfabric does not show us. But these providers name an
+// Ways round four faults in the providers `tcp` and `net` of libfabric 1.17, which is Debian 12's.
+// Three need the provider's sockets, which libfabric does not show us. But these providers name an
 // endpoint by its socket address, so we can look for them ourselves.
 #pragma once
 
@@ -12,6 +12,21 @@ namespace sluice::libfabric {
 // These providers keep a socket for each peer of an endpoint for ever, and the program needs
 // descriptors too. Other providers have no limit.
 std::size_t most_peers_each_way(const fi_info& info);
+
+// These providers accept every caller and keep its socket, so strangers could take all of the
+// program's descriptors. This bounds the callers of one endpoint. It does nothing for others.
+class CallerLimit {
+ public:
+  CallerLimit() = default;
+  CallerLimit(const fi_info& info, const RdmEndpoint::Name& endpoint);
+
+  // Gives the provider a turn. If that may have brought it too many callers, this hangs up on some.
+  std::optional<RdmEndpoint::Completion> poll(RdmEndpoint& endpoint) const;
+
+ private:
+  const fi_info* info_ = nullptr;
+  int listener_ = -1;  // the provider's
+};
 
 // If an endpoint is closed when only a part of a read's data has arrived, the provider frees that
 // read twice, and the process may crash. It copes if the connection ends first.
