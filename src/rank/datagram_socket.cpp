@@ -47,6 +47,7 @@ DatagramSocket::DatagramSocket(const Attachment& attachment)
   socket_ =
       keep(socket(address.any.sa_family, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0), "socket");
   const int fd = socket_.get();
+  guard_ = os::SendGuard(fd);
   // Many networks drop IP's fragments, or pass them slowly, so we make our own: see fragments.h.
   set_option(fd, IPPROTO_IP, IP_MTU_DISCOVER, IP_PMTUDISC_DO);
   if (address.any.sa_family == AF_INET6) {
@@ -76,9 +77,12 @@ DatagramSocket::DatagramSocket(const Attachment& attachment)
 ShortcutWire::Sent DatagramSocket::send(const os::SocketAddress& address, ConstBytes datagram) {
   if (is_broken_.load()) return ShortcutWire::Sent::kNo;
   if (datagram.size() < shortest_refused_) {
-    const ssize_t sent =
-        sendto(socket_.get(), datagram.data(), datagram.size(), 0, &address.any, address.length());
-    if (sent >= 0) return ShortcutWire::Sent::kYes;
+    iovec whole{const_cast<std::byte*>(datagram.data()), datagram.size()};
+    const msghdr message{.msg_name = const_cast<sockaddr*>(&address.any),
+                         .msg_namelen = address.length(),
+                         .msg_iov = &whole,
+                         .msg_iovlen = 1};
+    if (guard_.send(socket_.get(), message) >= 0) return ShortcutWire::Sent::kYes;
     if (errno != EMSGSIZE) return ShortcutWire::Sent::kNo;
     shortest_refused_ = datagram.size();
   }
@@ -104,7 +108,7 @@ bool DatagramSocket::send_in_fragments(const os::SocketAddress& address, ConstBy
   request->cmsg_level = SOL_UDP;
   request->cmsg_type = UDP_SEGMENT;
   std::memcpy(CMSG_DATA(request), &fragment_bytes, sizeof fragment_bytes);
-  return sendmsg(socket_.get(), &message, 0) >= 0;
+  return guard_.send(socket_.get(), message) >= 0;
 }
 
 bool DatagramSocket::receive(FunctionRef<void(ConstBytes)> sink) {

@@ -5,6 +5,7 @@
 #pragma once
 
 #include "os/kept_descriptor.h"
+#include "os/send_guard.h"
 #include "os/socket_address.h"
 #include "protocol/rank/shortcut/fragments.h"
 #include "rank/socket_watcher.h"
@@ -40,6 +41,7 @@ class DatagramSocket {
 
   RankId self_;
   os::KeptDescriptor socket_;
+  os::SendGuard guard_;
   os::KeptDescriptor timer_;
   os::KeptDescriptor epoll_;
   std::uint16_t port_ = 0;

@@ -139,6 +139,7 @@ std::optional<RankConnection> SocketConnections::take_news() {
 bool SocketConnections::add(const RankConnection& connection, os::FileDescriptor fd) {
   Socket& socket = socket_of(0);
   try {
+    socket.guard = os::SendGuard(fd.get());
     socket.fd = os::KeptDescriptor(std::move(fd));
     epoll_event any{.events = EPOLLIN | EPOLLOUT | EPOLLET, .data = {.u64 = connection.id}};
     os::checked(epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, socket.fd.get(), &any), "epoll_ctl");
@@ -191,7 +192,7 @@ std::optional<std::size_t> SocketConnections::write(ConnectionId id,
   }
   std::array<iovec, kMostPieces> vectors;
   const msghdr message = message_of(pieces, vectors);
-  const ssize_t bytes = sendmsg(socket.fd.get(), &message, MSG_DONTWAIT | MSG_NOSIGNAL);
+  const ssize_t bytes = socket.guard.send(socket.fd.get(), message, MSG_DONTWAIT | MSG_NOSIGNAL);
   const int error = errno;
   busy_connection.store(0);
   if (job_is_stopped()) attachment_.wake_agent();  // its drain is waiting for this

@@ -14,6 +14,7 @@
 #include <array>
 #include <memory>
 
+#include "os/send_guard.h"
 #include "protocol/common/rank_connections.h"
 #include "rank/attachment.h"
 #include "rank/socket_watcher.h"
@@ -73,6 +74,7 @@ class SocketConnections final : public RankConnections {
   struct Socket {
     ConnectionId id = 0;  // 0: this place is free
     os::KeptDescriptor fd;
+    os::SendGuard guard;
     bool is_readable = false;
     bool is_writable = false;
     bool receives_data = false;

@@ -42,9 +42,14 @@ class Descriptors(hosted.Hosted, hydra.HydraTest):
     def test_a_file_that_replaces_the_bell_just_after_its_check_is_left_alone(self):
         self.assert_race_is_harmless("bell")
 
+    @unittest.skipIf(SANITIZERS == "thread", "TSan reports the race that this test makes")
+    def test_a_socket_that_replaces_ours_just_before_a_send_is_left_alone(self):
+        self.assert_race_is_harmless("connection")
+        self.assert_race_is_harmless("datagrams")
+
     @open_bug("descriptor-replaced-between-check-and-use")
-    def test_a_socket_that_replaces_ours_just_after_its_check_is_left_alone(self):
-        self.assert_race_is_harmless("socket")
+    def test_a_socket_that_replaces_ours_just_before_a_receive_is_left_alone(self):
+        self.assert_race_is_harmless("input")
 
     def test_replacing_one_before_init_is_refused(self):
         for variable in ("SLUICE_AGENT_BELL_FD", "SLUICE_SEGMENT_FD"):

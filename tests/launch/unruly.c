@@ -7,6 +7,7 @@
 #include <linux/seccomp.h>
 #include <linux/userfaultfd.h>
 #include <mpi.h>
+#include <netinet/in.h>
 #include <pthread.h>
 #include <signal.h>
 #include <stdarg.h>
@@ -99,11 +100,24 @@ static void exchange_slowly(void) {
 
 /* The library makes these calls just after it has checked their descriptor. Once asked, they do
  * what another thread could do at that moment: they put one of the program's in its place. */
-static _Atomic int replaces_bell, replaces_socket;
+static _Atomic int replaces_bell, replaces_connection, replaces_datagrams, replaces_input;
 
 static void race_for_bell(int fd) {
   if (!replaces_bell || gettid() != getpid() || !atomic_exchange(&replaces_bell, 0)) return;
   files[file_count++] = dup2(open("data.race", O_RDWR | O_CREAT, 0600), fd);
+}
+
+/* Puts one end of a new TCP connection under this number, and returns the other end. */
+static int replace_with_connection(int fd) {
+  struct sockaddr_in address = {.sin_family = AF_INET, .sin_addr = {htonl(INADDR_LOOPBACK)}};
+  socklen_t length = sizeof address;
+  const int listener = socket(AF_INET, SOCK_STREAM, 0);
+  const int caller = socket(AF_INET, SOCK_STREAM, 0);
+  require(bind(listener, (struct sockaddr*)&address, length) == 0 && listen(listener, 1) == 0 &&
+              getsockname(listener, (struct sockaddr*)&address, &length) == 0 &&
+              connect(caller, (struct sockaddr*)&address, length) == 0 && dup2(caller, fd) == fd,
+          "a connection");
+  return accept(listener, NULL, NULL);
 }
 
 #pragma GCC visibility push(default)
@@ -122,12 +136,20 @@ int ioctl(int fd, unsigned long request, ...) {
 }
 
 ssize_t sendmsg(int fd, const struct msghdr* message, int flags) {
-  int pair[2];
-  if (!atomic_exchange(&replaces_socket, 0)) return syscall(SYS_sendmsg, fd, message, flags);
-  require(socketpair(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK, 0, pair) == 0, "socketpair");
-  const ssize_t sent = syscall(SYS_sendmsg, dup2(pair[0], fd), message, flags);
-  require(sent <= 0, "a socket was written to");
+  const int races =
+      atomic_exchange(message->msg_name ? &replaces_datagrams : &replaces_connection, 0);
+  if (races) replace_with_connection(fd);
+  const ssize_t sent = syscall(SYS_sendmsg, fd, message, flags);
+  require(!races || sent <= 0, "a socket was written to");
   return sent;
+}
+
+ssize_t recvmsg(int fd, struct msghdr* message, int flags) {
+  const int races = atomic_exchange(&replaces_input, 0);
+  if (races) require(write(replace_with_connection(fd), "x", 1) == 1, "write");
+  const ssize_t received = syscall(SYS_recvmsg, fd, message, flags);
+  require(!races || received <= 0, "a socket's input was taken");
+  return received;
 }
 #pragma GCC visibility pop
 
@@ -267,7 +289,10 @@ int main(int argc, char** argv) {
     exchange_slowly();
   }
   if (strcmp(mode, "race") == 0) {
-    atomic_store(strcmp(argv[2], "bell") == 0 ? &replaces_bell : &replaces_socket, 1);
+    replaces_bell = strcmp(argv[2], "bell") == 0;
+    replaces_connection = strcmp(argv[2], "connection") == 0;
+    replaces_datagrams = strcmp(argv[2], "datagrams") == 0;
+    replaces_input = strcmp(argv[2], "input") == 0;
     exchange_slowly();
     require(!replaces_bell, "the bell was never rung");
   }
