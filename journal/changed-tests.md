@@ -414,13 +414,15 @@ The reviewer wrote neither the links nor these changes, and read every change to
 |---|---|---|
 | H1 | `test_large_messages_go_from_rank_to_rank`, under every other launcher, demanded that the second round of messages go wholly by TCP. It still does, unless the report counts a connection that was lost with a message on it. Then the rounds go on, for at most 100 s, until all six messages of one round have come by TCP. See [the bug](bugs/hydra-test-fails-on-a-stall.md) | It was less strict: a connection that was lost for any reason was excused. The reviewer has added that some rank must then have waited for about a second in a round. With that it excuses only what a stall looks like. |
 | IO1 | `test_file_locks.py` no longer takes a lock from byte 2^62 on for the lock that it wants the victim frozen with. A waiter now holds such a lock to claim its turn ([atomic-write-starves](bugs/atomic-write-starves.md)), so the test could have frozen a waiter and not the holder | **As strict.** Only locks that start at 2^62 are left out, and none of those guards data. The victim must still hold the real lock, both at the freeze and after the survivors have ended, and no limit or assertion changed. |
-| SE1 | `without_ticks.cpp` drops the wake-ups of agents at `ioctl`, and no longer at `eventfd_write`, since the agent's bell is now [a timerfd](bugs/descriptor-replaced-between-check-and-use.md). What the tests assert is the same. | Not yet reviewed. |
+| SE1 | `without_ticks.cpp` drops the wake-ups of agents at `ioctl`, and no longer at `eventfd_write`, since the agent's bell is now [a timerfd](bugs/descriptor-replaced-between-check-and-use.md). What the tests assert is the same. | As strict. The hook reports success, so the bell's other way to ring is never tried, and `LostWakeups.of_an_agent`, which passes only if a wake-up is really lost, still passes. |
 | H2 | The rigs for `srun` and Open MPI's `mpirun` give each job a host file of its own, and under `mpirun` a folder of its own, so that a test can start several at once. No assertion changed | As strict. Only the paths of the host file, the login script and `TMPDIR` differ. |
 | H3 | `test_the_recipe_for_other_launchers_overrides_an_rpath` starts its job through a function that two new tests share. Its command and assertions are the same | Not yet reviewed. |
 | H4 | `LastThread` in `test_stages.py` is skipped under ThreadSanitizer, where it could never pass: the sanitizer has a thread of its own in each rank, so the program's last thread is not the last. It runs unchanged in the other two builds | Not yet reviewed. |
 | H2 | The rigs for `srun` and Open MPI's `mpirun` give each job a host file of its own, and under `mpirun` a folder of its own, so that a test can start several at once. No assertion changed | Not yet reviewed. |
 | FO1 | In `languages.fortran.Sections`, `nonblocking_under_mpif_h` was an expected failure that asked for the data, and now [demands an error](bugs/fortran-packed-copies.md) that names the call. `blocking_call_with_a_pointer_to_a_component` must now pass, and `mpi_module` no longer leaves out blocking calls on views. Both old expected failures remain for binaries built against MPICH | Not yet reviewed. |
-| LI1 | `ColdStart.TheLimitBeginsAfreshWhenEachMachineLearnsThatTheJobRuns` held the start back by one rank's `MPI_Init`, and demanded that a cut of 29 s be survived meanwhile. That was [the bug lost-before-init](bugs/lost-before-init.md). It now holds the start back by one link, with the same cuts, times and assertions | Not yet reviewed. |
+| LI1 | `ColdStart.TheLimitBeginsAfreshWhenEachMachineLearnsThatTheJobRuns` held the start back by one rank's `MPI_Init`, and demanded that a cut of 29 s be survived meanwhile. That was [the bug lost-before-init](bugs/lost-before-init.md). It now holds the start back by one link, with the same cuts, times and assertions | As strict. It fails if the limit does not begin afresh when the start ends, which was tried. |
+| LI2 | `ColdStartRace.NoRankRunsWhileAMachineThatIsCutOffWouldStillBePatient` cut a machine off around the ranks' `MPI_Init`. Since [lost-before-init](bugs/lost-before-init.md) the patience is over by then, so there was no race left. The cut now falls around the last link. The test fails if ranks run one stage early | Not yet reviewed. |
+| SE2 | The tests of two open bugs, in `test_unruly.py` and `test_libfabric.py`, were expected to fail and must now pass. That of a socket that replaces ours uses TCP in place of a local socket, and also tries datagrams. That of idle callers runs on both providers, after a first exchange. Each bug has a new test for what is still open | Not yet reviewed. |
 | LI2 | The planted bug `accepted_behind_rejected` follows a renamed function, and the endpoint's fuzzer changes a header's stamp together with its amount | Not yet reviewed. |
 | PP1 | `cancel_long_send_too_late` is no longer expected to fail, and has more sizes, synchronous sends, a full pool and two machines. It has the usual 60 s, where 3 s kept the expected hang short. A new test, which is expected to fail, has a message beyond the send limit | Not yet reviewed. |
 | PP2 | `requests.cpp` also replaces the `operator new` that does not throw. Without that, `Requests.disconnect` failed under ASan, which saw its own block given to `free`. No assertion changed | Not yet reviewed. |

@@ -11,3 +11,5 @@ is random. A flood from the machine's own address, or from very many, then spare
 **Test.** `Door.AFloodFromElsewhereDoesNotPushOutASlowCaller`.
 
 **Cost.** Each eviction looks at all strangers, which takes less than the newcomer's key exchange.
+
+**Review.** The reproduction passes. Beyond that the change was only read.

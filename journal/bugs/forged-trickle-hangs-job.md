@@ -12,3 +12,5 @@ network.
 **Test.** `LinkStrangers.TrickledBytesAreNotTakenForOursMoving`.
 
 **Cost.** None.
+
+**Review.** The reproduction passes, in 33 s. Beyond that the change was only read.

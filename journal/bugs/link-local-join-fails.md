@@ -9,3 +9,5 @@
 **Test.** `test_link_local_addresses_on_interfaces_with_different_names` in `tests/launch/test_series.py`.
 
 **Cost.** None.
+
+**Review.** The reproduction and the test pass. Beyond that the change was only read.

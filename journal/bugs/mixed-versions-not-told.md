@@ -12,3 +12,6 @@
 **Test.** `Join.TheVersionNamesTheBuild` and `Join.AnApplicationWithOtherFieldsStillGivesItsVersion`.
 
 **Cost.** The join's first message has changed.
+
+**Review.** The reproduction passes. Under MPICH's mpiexec, two hosts whose builds differed only in their id named both versions, either way round.
+With `1c29f27` on one host the job failed at once, but the line spoke only of a key that the launcher lacked. It now asks about versions too. srun was not tried.

@@ -18,3 +18,6 @@ machine's number or host name, now need `--job-name`. Under `--library system` t
 at its timeout.
 
 **What failed on the way.** Commands cannot simply be required to be equal: our own audit gives each machine a folder of its own.
+
+**Review.** The reproduction passes. Commands with 100,000 arguments, and with bytes that are not UTF-8, were compared rightly. The program's
+folder is not compared, so by the code a series of `shot4/run.sh` and `shot5/run.sh` can still mix; the README now says so.

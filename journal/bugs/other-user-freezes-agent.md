@@ -14,3 +14,5 @@ on that machine and without new connections between ranks. `SO_PASSRIGHTS` would
 **Test.** `tests/launch/test_other_users.py`, for the status socket, the ranks' socket, and the socket under another launcher.
 
 **Cost.** A thread and two descriptors, from the first such caller on, or from when a listener closes. The agent handles SIGURG.
+
+**Review.** The reproduction and the tests pass. Beyond that the change was only read, with every other `accept` in the sources; those are all of TCP, which passes no descriptors.

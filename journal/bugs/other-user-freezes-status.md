@@ -9,3 +9,5 @@
 **Test.** `test_a_squatted_name_does_not_freeze_status` in `tests/launch/test_other_users.py`.
 
 **Cost.** None.
+
+**Review.** The reproduction and the test pass. Beyond that the change was only read.

@@ -12,3 +12,6 @@ of a false error about its arguments, or hung.
 **Test.** `test_a_library_of_another_build_is_refused` in `tests/launch/test_series.py`.
 
 **Cost.** Builds that differ in any source, even in a comment, refuse each other.
+
+**Review.** The reproduction passes. Under MPICH's mpiexec and Open MPI's mpirun, two ranks of one host got different libraries: this one and
+`1c29f27`, or this one and a copy with another id, in both orders. All eight jobs failed within 2 s, with "different versions".

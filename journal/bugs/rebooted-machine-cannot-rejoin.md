@@ -11,3 +11,5 @@ The guests' sockets also have keepalive, so a dead machine's seat is free after 
 **Test.** The two tests of lost power in `tests/launch/test_series.py`.
 
 **Cost.** One more kind of message in the join. A guest that is cut off for 11 s has to call again, which it does by itself.
+
+**Review.** The reproduction and the tests pass. Beyond that the change was only read. A guest whose seat was freed during a cut learns so by its own keepalive.

@@ -12,3 +12,7 @@ before the report is written, and when a rank's pipes, a dial or an accept find 
 **Test.** `tests/launch/test_crowds.py`.
 
 **Cost.** One descriptor for each door's timer.
+
+**Review.** The reproduction and the tests pass. Does the smaller lobby push out real peers? With 4 to 12 places, and jobs of 32 or 64 machines that redialled one
+of them after a cut, every job survived: the kernel holds a call back until its hello is there, and the hello takes it out of the lobby at once. Only a peer
+whose hello is over a second late can be pushed out, and it dials again.

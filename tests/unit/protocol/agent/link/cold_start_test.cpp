@@ -102,8 +102,11 @@ TEST_F(ColdStart, TheLimitBeginsAfreshWhenEachMachineLearnsThatTheJobRuns) {
 TEST(ColdStartRace, NoRankRunsWhileAMachineThatIsCutOffWouldStillBePatient) {
   for (Duration moment = 0ms; moment < 200ms; moment += 10ms) {
     ColdNetwork network(20);
-    network.run(20s);
+    network.unopenable = {{2, 3}};  // the patience lasts until this link is up
     network.call_init_everywhere();
+    network.run(20s);
+    network.unopenable.clear();
+    network.run(100ms);  // nearly what a path takes to open
     network.run(moment);
     network.hosts[19].cut_until = kNever;
     network.run(12s);
