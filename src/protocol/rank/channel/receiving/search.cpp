@@ -49,11 +49,15 @@ Search::Search(const EndpointConfig& config, Channels& channels, Matcher& matche
       counters_(counters),
       probes_(matcher, config.search, config.ranks),
       hints_(config.search.tag_hints),
+      late_data_(config.max_payload),
       max_payload_(config.max_payload) {}
 
 void Search::on_posted(const Pattern& pattern) {
-  if (episode_.held().empty() || pattern.source == kAnySource)
-    return;  // a wildcard must wait its turn
+  if (episode_.held().empty()) return;
+  if (pattern.source == kAnySource) {  // it must wait its turn to query anyone
+    if (Channel* late = late_data_.give_chance()) to_examine_.include(*late);
+    return;
+  }
   Channel& channel = channels_.get(pattern.source, lane_of(pattern.context));
   if (channel.in.hold.is_held()) to_examine_.include(channel);
 }
@@ -67,12 +71,14 @@ void Search::on_held(Channel& channel) {
 void Search::on_reopened(Channel& channel) {
   to_examine_.exclude(channel);
   hints_.drop_all(channel);
+  late_data_.forget(channel);
   if (episode_.held().empty()) probes_.clear();
 }
 
 void Search::on_left_backlog(Channel& channel, std::uint32_t id) {
   std::optional<Offer>& offer = channel.in.search.offer_;
   if (offer && offer->id == id) offer.reset();
+  if (late_data_.of(channel, id)) late_data_.forget(channel);
   probes_.forget(channel.peer, id);
 }
 
@@ -105,6 +111,7 @@ void Search::on_offer(Channel& channel, const PacketHeader& header, ConstBytes p
         .address = has_data ? 0 : word_in(payload)};
     if (state.query_is_for_probe_) answer_probe(asked->pattern, *state.offer_);
     if (has_data && use_offer(channel, payload)) return;
+    if (has_data) late_data_.keep(channel, header.id, payload);
   }
   if (has_data) counters_.bytes_resent += payload.size();
 }
@@ -195,7 +202,7 @@ void Search::continue_round() {
 
 bool Search::awaits_turn_for_data(Channel& channel) {
   const std::optional<Offer>& offer = channel.in.search.offer_;
-  if (!offer || !offer->data_can_be_queried) return false;
+  if (!offer || !offer->data_can_be_queried || late_data_.of(channel, offer->id)) return false;
   const ReceiveRequest* receive = matcher_.earliest_receive(channel, offer->envelope);
   return receive && receive->pattern.source == kAnySource &&
          !data_queries_.has_room_for(receive->entry);
@@ -208,7 +215,7 @@ bool Search::examine(Channel& channel) {
   SLUICE_CHECK(hold.is_held());
   if (!hold.is_idle()) return true;
   if (awaits_turn_for_data(channel)) return false;
-  if (offer) use_offer(channel, std::nullopt);
+  if (offer) use_offer(channel, late_data_.of(channel, offer->id));
   while (hold.is_idle()) {
     PostedEntry* entry = next_entry(channel);
     if (!entry) break;

@@ -5,6 +5,7 @@
 #include "protocol/rank/channel/receiving/delivery.h"
 #include "protocol/rank/channel/receiving/episode.h"
 #include "protocol/rank/channel/receiving/grants.h"
+#include "protocol/rank/channel/receiving/late_data.h"
 #include "protocol/rank/channel/receiving/pending_probes.h"
 #include "protocol/rank/channel/receiving/pool_demand.h"
 #include "protocol/rank/channel/receiving/tag_hints.h"
@@ -20,7 +21,8 @@ namespace sluice {
 // Only the Receiver calls it. The on_... methods report events, and most of them only list the
 // channel to be examined. advance() then examines those channels and issues the queries. It runs in
 // each pump after the grants have been issued, since a channel that has a grant gets no query. An
-// offer's data is valid only during on_offer(), so it is delivered there or else thrown away.
+// offer's data is valid only during on_offer(), so it is delivered there, or kept as LateData, or
+// thrown away.
 class Search {
  public:
   Search(const EndpointConfig& config, Channels& channels, Matcher& matcher, Delivery& delivery,
@@ -79,6 +81,7 @@ class Search {
   PendingProbes probes_;
   TagHints hints_;
   DataQueries data_queries_;
+  LateData late_data_;
   const std::size_t max_payload_;
   Time now_{};  // of the last advance()
   bool answered_probe_ = false;

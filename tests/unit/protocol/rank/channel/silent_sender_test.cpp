@@ -85,6 +85,25 @@ TEST_F(SilentSender, ThatHasOfferedAMessageButNotItsData) {
   EXPECT_EQ(receive.matched.source, first.destination);
 }
 
+TEST_F(SilentSender, WhoseDataCameTooLateServesTheNextReceive) {
+  const ReceiveRequest& receive = receive_any(kWanted);
+  ASSERT_EQ(pump(), (Kinds{kQuery, kQuery}));
+  const PacketHeader slow = sent[0], quick = sent[1];
+  offer(quick);
+  pump();
+  ASSERT_EQ(wait_for_the_deadline(), Kinds{kQuery});
+  offer(sent[0]);
+  pump();
+  ASSERT_TRUE(receive.done);
+  offer(slow);
+  pump();
+
+  const ReceiveRequest& next = receive_any(kWanted);
+  pump();
+  EXPECT_TRUE(next.done);
+  EXPECT_EQ(next.matched.source, slow.destination);
+}
+
 TEST_F(SilentSender, TwoReceivesHaveDataQueriesAtOnce) {
   receive_any(kWanted);
   receive_any(kWanted);
