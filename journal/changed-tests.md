@@ -430,3 +430,5 @@ The reviewer wrote neither the links nor these changes, and read every change to
 | LA2 | `test_a_user_signal_does_not_end_a_machine_that_waits_to_join` ran a program without a handler, which [now gets the signal](bugs/sigusr1-in-join-dropped.md) after 2 s. Under the name `test_a_user_signal_to_a_machine_that_waits_to_join_is_kept_for_the_program` it runs one with a handler, and demands its checkpoint as well as success | Not yet reviewed. |
 | LI2 | The planted bug `accepted_behind_rejected` follows a renamed function, and the endpoint's fuzzer changes a header's stamp together with its amount | **As strict.** The planted bug differs only in that name, and is still caught. The fuzzer can still reach all 64 bits of the word, though a small step now clears the stamp, which is 0 in its own sends. |
 | CO1 | `refused_on_one_rank_and_repeated` demanded the right data from a call that one rank repeats with a corrected count. That cannot be told from [a skipped call](bugs/skipped-collective-taken-for-retry.md), so it now demands an error on every rank. The skipped call's test was an expected failure, and must now pass | Not yet reviewed. |
+| OP1 | `files.names.ranks_that_get_different_files_fail` makes the kernel say that the files are on NFS, since [the prefix no longer does](bugs/nfs-prefix-refuses-healthy-open.md). Its assertions are the same | Not yet reviewed. |
+| OP2 | `files.pointers.a_removed_count_is_noticed` runs without extended attributes, since with them [the overlap is prevented](bugs/removed-count-overwrites-records.md), which a new test checks. Its assertions are the same | Not yet reviewed. |

@@ -9,7 +9,7 @@ either pointer.
 
 **Fix.** A rank remembers the failed moves that it could not take back, and takes them back with the one that follows them. It
 forgets them when it starts another access, since the program may have repaired the hole by then. At the shared pointer, a
-failed write that another rank's has overtaken still leaves a hole, as docs/mpi.md says.
+failed write that another rank's has overtaken took [another fix](overtaken-failure-leaves-hole.md).
 
 **Test.** `files.pointers.several_failed_writes_are_all_taken_back`.
 

@@ -8,7 +8,7 @@ ranks got different versions, with success.
 **Cause.** Any other file that a rank only reads was taken for its machine's copy, except on NFS.
 
 **Fix.** If a rank has another file, the first rank looks at its own name again. If that no longer leads to its file, the open
-fails with `MPI_ERR_NOT_SAME`, and can be repeated. It needs a file system on which the ranks can compare their files.
+[starts again](replaced-input-fails-the-open.md).
 
 **Test.** `files.names.a_replaced_file_is_not_taken_for_a_copy`.
 

@@ -9,7 +9,7 @@ data, and every call succeeded.
 
 **Fix.** Ranks that have the file on ext4, XFS, Btrfs or tmpfs also compare its device and its time of birth, if the kernel
 tells that. The kernel's boot id would be no better guide, since containers that share a disk may each have their own. A file
-that came with a disk image which the machines were cloned from can still agree in all three.
+that came with a disk image which the machines were cloned from can still agree in all three, which took [another fix](clones-pass-for-one-file.md).
 
 **Test.** `files.names.files_with_one_number_on_two_disks_differ`.
 

@@ -8,9 +8,8 @@ overwritten, and every call succeeded.
 **Fix.** Places that do not overlap cannot all end before the sum of their lengths. The close and every collective call on
 the pointer check that, from the ranks' own memory, and fail with `MPI_ERR_IO`. A sync need not wait for the others, so each
 rank also keeps its share in the hidden file. The sync compares those with the count, and fails if another file has taken the
-hidden one's name. This reports the overlap and does not prevent it: the overwritten records must be written again. To
-prevent it, the pointer would have to be [served by a rank](../files-of-our-own.md#choices-within-it), which we have not
-tried.
+hidden one's name. This reports the overlap and does not prevent it: the overwritten records must be written again. Later
+fixes prevent most of it, [with local locks](local-locks-split-shared-pointer.md) and [after a removal](removed-count-overwrites-records.md).
 
 **Test.** `files.pointers.a_removed_count_is_noticed` and `a_lost_update_of_the_count_is_noticed`.
 

@@ -35,7 +35,7 @@ struct AdvanceGuard {
 // The shared pointer is left to the caller, since how it moves depends on the party.
 Access checked_access(const char* name, OpenFile& file, const Arguments& given,
                       AdvanceGuard& guard) {
-  file.forget_overtaken_failures();
+  if (given.start != Start::kAtSharedPointer) file.forget_overtaken_failures();
   file.check_allows(given.direction);
   if (given.start != Start::kAtSharedPointer) file.check_not_sequential();
   if (file.atomic_mode.is_on()) check_job();  // it may depend on other ranks' locks
@@ -50,7 +50,7 @@ Access independent_access(const char* name, OpenFile& file, const Arguments& giv
                           AdvanceGuard& guard) {
   Access access = checked_access(name, file, given, guard);
   if (given.start == Start::kAtSharedPointer) {
-    guard.advance = {true, file.shared_pointer->advance(name, access.etypes())};
+    guard.advance = file.advance_shared_pointer(name, access);
     access.place_at(guard.advance.move.from);
   }
   return access;

@@ -3,12 +3,10 @@
 #include <fcntl.h>
 
 #include <bit>
-#include <climits>
-#include <random>
 
 #include "mpi/communicators/communicators.h"
+#include "mpi/files/opening.h"
 #include "mpi/objects/error/error_codes.h"
-#include "mpi/text.h"
 
 namespace sluice::mpi {
 namespace {
@@ -42,11 +40,6 @@ void check_mode(int mode) {
 int access_flag_for(int mode) {
   if ((mode & MPI_MODE_RDWR) != 0) return O_RDWR;
   return (mode & MPI_MODE_WRONLY) != 0 ? O_WRONLY : O_RDONLY;
-}
-
-std::uint64_t random_number() {
-  std::random_device source;
-  return std::uniform_int_distribution<std::uint64_t>()(source);
 }
 
 // The error handler of a file's communicator, which hears of what fails in a wait or a test for the
@@ -105,64 +98,13 @@ void OpenFile::open(const char* call, Communicator& parent, const char* name, in
     Info::check(info);
   });
   collective_call.agree_that_all_gave(mode, "modes");
-  file->open_on_all_ranks(collective_call, info);
+  file->two_phase.update_hints(collective_call, info);
+  file->place_.position = open_on_all_ranks(collective_call, *file);
 
   const std::lock_guard lock(registry().mutex);
   file->handle_ = reinterpret_cast<MPI_File>(++registry().last_number);
   registry().files[file->handle_] = file;
   *handle = file->handle_;
-}
-
-// Only the first rank creates the file. If the machines have no file system in common, the others
-// then fail, where they would otherwise each write a part of the data to a file of their own.
-void OpenFile::open_on_all_ranks(CollectiveFileCall& call, MPI_Info info) {
-  two_phase.update_hints(call, info);
-  struct {
-    std::uint64_t opening;
-    FileIdentity identity;
-    MPI_Offset start;
-    char path[PATH_MAX];
-  } first{};
-  if (call.is_first_rank()) {
-    call.attempt([&] {
-      const int exclusive = has_mode(MPI_MODE_EXCL) ? O_EXCL : 0;
-      disk.open(has_mode(MPI_MODE_CREATE) ? O_CREAT | exclusive : 0);
-      if (has_mode(MPI_MODE_APPEND)) first.start = MPI_Offset(atomic_mode.file_size(call.name()));
-      first.opening = random_number();
-      first.identity = disk.identity();
-      copy_out(path_to_hide_beside(disk), first.path, sizeof first.path);
-    });
-  }
-  call.agree();
-  call.broadcast(std::as_writable_bytes(std::span(&first, 1)));
-  call.attempt([&] {
-    if (!call.is_first_rank()) open_same_file(first.identity);
-    place_.position = first.start;
-    hidden_files.emplace(disk, first.path, first.opening);
-    shared_pointer.emplace(disk, ranks(), *hidden_files, first.start);
-  });
-  const bool has_copy = disk.was_opened() && disk.identity().is_surely_not(first.identity);
-  if (call.agree({.sum = has_copy ? 1U : 0U}).sum == 0) return;
-  call.attempt([&] {
-    if (!call.is_first_rank() || disk.is_at(disk.path()) == true) return;
-    fail(MPI_ERR_NOT_SAME, "{} was replaced while the ranks opened it", disk.path());
-  });
-  call.agree();
-}
-
-// Even a rank that may never need the file opens it now, since the name may later be another's.
-void OpenFile::open_same_file(const FileIdentity& first_ranks) {
-  // Programs do read copies of their input from each machine's own disk.
-  const auto may_be_a_copy = [&] { return !disk.is_writable() && !disk.is_on_nfs(); };
-  try {
-    disk.open();
-    if (!disk.identity().is_surely_not(first_ranks) || may_be_a_copy()) return;
-    disk.close();
-    fail(MPI_ERR_NOT_SAME, "{} is not the file that rank 0 has opened", disk.path());
-  } catch (const Error& error) {
-    if (two_phase.is_aggregator() || !two_phase.hints().is_only_collective) throw;
-    disk.give_up(error);
-  }
 }
 
 // The handle is closed even if the file system or the job fails, unless the job fails while a
@@ -279,11 +221,11 @@ void OpenFile::take_back(const char* call, Advance advance) {
       const std::lock_guard lock(place_mutex_);
       const auto before = overtaken_failures_.extract({advance.is_shared, advance.move.from});
       if (!before) return;
-      advance.move = before.mapped();
+      advance = before.mapped().advance;
     }
     const std::lock_guard lock(place_mutex_);
-    overtaken_failures_[{advance.is_shared, advance.move.from + advance.move.etypes}] =
-        advance.move;
+    overtaken_failures_[{advance.is_shared, advance.move.from + advance.move.etypes}] = {
+        advance, std::this_thread::get_id()};
   } catch (const std::exception&) {  // the program hears of the first failure
   }
 }
@@ -295,6 +237,30 @@ bool OpenFile::move_back(const char* call, const Advance& advance) {
   if (place_.version != move.version || place_.position != move.from + move.etypes) return false;
   place_.position = move.from;
   return true;
+}
+
+// Another thread's access is not its retry. And this thread's later ones must keep their order, so
+// only its next one can be.
+OpenFile::Advance OpenFile::advance_shared_pointer(const char* call, const Access& access) {
+  std::optional<Advance> failed;
+  {
+    const std::lock_guard lock(place_mutex_);
+    const auto is_own = [](const auto& entry) {
+      return entry.second.advance.is_shared && entry.second.told == std::this_thread::get_id();
+    };
+    std::erase_if(overtaken_failures_,
+                  [](const auto& entry) { return !entry.second.advance.is_shared; });
+    const auto first = std::ranges::find_if(overtaken_failures_, is_own);
+    if (first != overtaken_failures_.end() &&
+        first->second.advance.direction == access.direction() &&
+        first->second.advance.move.etypes == access.etypes()) {
+      failed = overtaken_failures_.extract(first).mapped().advance;
+    } else if (access.etypes() > 0) {
+      std::erase_if(overtaken_failures_, is_own);
+    }
+  }
+  if (failed && shared_pointer->still_counts(failed->move)) return *failed;
+  return {true, access.direction(), shared_pointer->advance(call, access.etypes())};
 }
 
 void OpenFile::forget_overtaken_failures() {

@@ -5,6 +5,7 @@
 #pragma once
 
 #include <map>
+#include <thread>
 
 #include "mpi/files/shared_pointer.h"
 #include "mpi/files/transfer/two_phase.h"
@@ -51,13 +52,17 @@ class OpenFile {
 
   // A read or write moves its pointer before it starts. If it fails, a retry must find the pointer
   // where it was. That is not possible once another call has moved it, unless that one fails too.
+  // At the shared pointer the program cannot know which place is left empty, so its retry gets it.
   struct Advance {
     bool is_shared = false;
+    Direction direction = Direction::kRead;  // only at the shared pointer
     PointerMove move;
   };
   PointerMove advance_own_pointer(Access& access);
+  Advance advance_shared_pointer(const char* call, const Access& access);
   void take_back(const char* call, Advance advance);
-  // For each new access, since it may be the program's own repair of such a failure.
+  // For each access that could be the program's own repair of such a failure, and for a program
+  // that asks where its next one will go.
   void forget_overtaken_failures();
 
   DiskFile disk;
@@ -74,8 +79,6 @@ class OpenFile {
   Worker independent_worker;
 
  private:
-  void open_on_all_ranks(CollectiveFileCall& call, MPI_Info info);
-  void open_same_file(const FileIdentity& first_ranks);
   bool move_back(const char* call, const Advance& advance);
   void remove_hidden_files();
 
@@ -85,7 +88,11 @@ class OpenFile {
   mutable std::mutex place_mutex_;
   Place place_;
   // Failed moves that a later one kept from being taken back, by `is_shared` and their end.
-  std::map<std::pair<bool, MPI_Offset>, PointerMove> overtaken_failures_;
+  struct Failure {
+    Advance advance;
+    std::thread::id told;
+  };
+  std::map<std::pair<bool, MPI_Offset>, Failure> overtaken_failures_;
 };
 
 // That of MPI_FILE_NULL, which a file inherits when it is opened.

@@ -119,6 +119,7 @@ SLUICE_MPI(File_seek_shared)(MPI_File handle, MPI_Offset offset, int whence) {
 
 SLUICE_MPI(File_get_position_shared)(MPI_File handle, MPI_Offset* position) {
   return enter_file(__func__, handle, [&](const char* name, OpenFile& file) {
+    file.forget_overtaken_failures();
     required(position, "offset") = file.shared_pointer->advance(name, 0).from;
   });
 }

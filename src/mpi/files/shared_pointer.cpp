@@ -3,14 +3,22 @@
 #include <numeric>
 #include <vector>
 
+#include "mpi/files/transfer/name_lock.h"
 #include "mpi/files/transfer/range_lock.h"
 #include "mpi/objects/process.h"
 
 namespace sluice::mpi {
+namespace {
 
-SharedPointer::SharedPointer(const DiskFile& file, const Communicator& ranks,
-                             const HiddenFiles& hidden, MPI_Offset position)
-    : counts_(file, hidden.path_for("shfp")),
+constexpr const char* kLabel = "user.sluice.shared_pointer";
+
+}  // namespace
+
+SharedPointer::SharedPointer(DiskFile& file, const Communicator& ranks, const HiddenFiles& hidden,
+                             MPI_Offset position)
+    : file_(file),
+      counts_(file, hidden.path_for("shfp")),
+      turn_path_(hidden.path_for("turn")),
       rank_(ranks.rank()),
       ranks_(ranks.size()),
       position_less_count_(position) {}
@@ -18,13 +26,38 @@ SharedPointer::SharedPointer(const DiskFile& file, const Communicator& ranks,
 PointerMove SharedPointer::advance(const char* call, MPI_Offset etypes) {
   const std::lock_guard lock(mutex_);
   check_job();  // the pointer depends on other ranks
-  if (!counts_.was_opened()) counts_.open(O_CREAT);
+  if (!counts_.was_opened()) open_counts();
   PointerMove move{.etypes = etypes, .version = collective_moves_};
   with_count(call, [&](std::uint64_t count) {
     move.from = static_cast<MPI_Offset>(position_less_count_ + count);
     if (etypes > 0) add_to_count(count, etypes);
   });
   return move;
+}
+
+// A rank that comes late must not start a new count if the hidden file has been removed, since it
+// would write over the others' data. So the first to come labels the real file with its name.
+void SharedPointer::open_counts() {
+  if (!file_.was_opened() || !file_.is_writable()) return counts_.open(O_CREAT);
+  const std::string name = std::filesystem::path(counts_.path()).filename();
+  if (!file_.has_label(kLabel, name)) {
+    counts_.open(O_CREAT);
+    file_.set_label(kLabel, name);
+    has_set_label_ = true;
+    return;
+  }
+  try {
+    counts_.open();
+  } catch (const Error& error) {
+    if (error.error_class != MPI_ERR_NO_SUCH_FILE) throw;
+    fail(MPI_ERR_IO, "the shared file pointer is lost, since {} was removed", counts_.path());
+  }
+}
+
+bool SharedPointer::still_counts(const PointerMove& move) {
+  const std::lock_guard lock(mutex_);
+  check_job();
+  return move.version == collective_moves_;
 }
 
 bool SharedPointer::take_back(const char* call, const PointerMove& move) {
@@ -39,12 +72,17 @@ bool SharedPointer::take_back(const char* call, const PointerMove& move) {
   return is_last;
 }
 
+// Even a lock that holds on one machine only makes an NFS client fetch the count and send it off.
 void SharedPointer::with_count(const char* call, FunctionRef<void(std::uint64_t)> work) {
-  run_locked(call, counts_, kWholeFile, Direction::kWrite, LockNeed::kAlways, [&] {
-    std::uint64_t count = 0;
-    counts_.read(0, std::as_writable_bytes(std::span(&count, 1)));
-    work(count);
-  });
+  const auto under_lock = [&] {
+    run_locked(call, counts_, kWholeFile, Direction::kWrite, LockNeed::kAlways, [&] {
+      std::uint64_t count = 0;
+      counts_.read(0, std::as_writable_bytes(std::span(&count, 1)));
+      work(count);
+    });
+  };
+  if (are_locks_shared_) return under_lock();
+  run_holding_name(call, turn_path_, under_lock);
 }
 
 // The rank's share in the file must never be more than the count has of it, even if a write fails.
@@ -118,6 +156,7 @@ void SharedPointer::move(CollectiveFileCall& call,
 void SharedPointer::remove_hidden_file() {
   const std::lock_guard lock(mutex_);
   HiddenFiles::remove(counts_);
+  if (has_set_label_) file_.remove_label(kLabel);
 }
 
 }  // namespace sluice::mpi

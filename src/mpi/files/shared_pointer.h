@@ -6,9 +6,9 @@
 // count by adding up what each rank has added. A program that uses only them therefore needs
 // neither the hidden file nor locks.
 //
-// If the locks hold on one machine only, or the hidden file is removed, two accesses can get the
-// same place. The count then falls short of what the ranks have added, which every collective
-// function here and check() take for an error.
+// If a removed hidden file is made anew, or the machines do not see each other's changes to it, two
+// accesses can get the same place. The count then falls short of what the ranks have added, which
+// every collective function here and check() take for an error.
 #pragma once
 
 #include "mpi/files/transfer/collective_file_call.h"
@@ -25,10 +25,15 @@ struct PointerMove {
 
 class SharedPointer {
  public:
-  SharedPointer(const DiskFile& file, const Communicator& ranks, const HiddenFiles& hidden,
+  SharedPointer(DiskFile& file, const Communicator& ranks, const HiddenFiles& hidden,
                 MPI_Offset position);
 
+  // They hold on one machine only, so the ranks must also take turns by a name. All must call it.
+  void distrust_locks() { are_locks_shared_ = false; }
+
   PointerMove advance(const char* call, MPI_Offset etypes);
+  // False if a collective call has moved the pointer since.
+  bool still_counts(const PointerMove& move);
   // False if the pointer has moved since.
   bool take_back(const char* call, const PointerMove& move);
   // Without the other ranks, so it sees only what they have written to the same hidden file.
@@ -49,6 +54,7 @@ class SharedPointer {
 
  private:
   // These need the mutex.
+  void open_counts();
   void with_count(const char* call, FunctionRef<void(std::uint64_t)> work);
   void add_to_count(std::uint64_t count, MPI_Offset etypes);
   std::uint64_t agree_on_count(CollectiveFileCall& call);
@@ -57,7 +63,11 @@ class SharedPointer {
   // Keeps other threads out from when a collective call reads the pointer until it has moved it.
   // Such a call takes it only once all ranks have come, since one may be waiting for that thread.
   std::mutex mutex_;
+  DiskFile& file_;
+  bool has_set_label_ = false;
   DiskFile counts_;  // the count, and then what each rank has added to it
+  std::string turn_path_;
+  bool are_locks_shared_ = true;
   std::size_t rank_;
   std::size_t ranks_;
   std::uint64_t added_here_ = 0;

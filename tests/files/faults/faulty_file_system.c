@@ -14,6 +14,7 @@
 #include <sys/stat.h>
 #include <sys/syscall.h>
 #include <sys/vfs.h>
+#include <sys/xattr.h>
 #include <unistd.h>
 
 Faults faults;
@@ -77,6 +78,11 @@ int open(const char* path, int flags, ...) {
   if (hook && below_root(path)) hook(below_root(path));
   if (is_named(path, stale_folder)) stale_name = NULL;
   if (is_named(path, stale_name)) path = stale_file;
+  char cloned[PATH_MAX];
+  if (faults.is_on_clone && below_root(path)) {
+    snprintf(cloned, sizeof cloned, "clone/%s", below_root(path));
+    return syscall(SYS_openat, AT_FDCWD, cloned, flags, mode);
+  }
   return syscall(SYS_openat, AT_FDCWD, path, flags, mode);
 }
 
@@ -89,23 +95,26 @@ static int is_on_own_disk(int descriptor) {
 int fstatfs(int descriptor, struct statfs* system) {
   if (syscall(SYS_fstatfs, descriptor, system) < 0) return -1;
   if (is_on_own_disk(descriptor)) system->f_type = EXT4_SUPER_MAGIC;
+  if (faults.kind && kind_of(descriptor) != kElsewhere) system->f_type = faults.kind;
   return 0;
 }
 
 static void put_on_own_disk(struct stat* status) {
-  status->st_dev = status->st_ino;
+  status->st_dev = faults.are_disks_clones ? 1 : status->st_ino;
   status->st_ino = 12;
 }
 
 int fstat(int descriptor, struct stat* status) {
   if (syscall(SYS_fstat, descriptor, status) < 0) return -1;
   if (is_on_own_disk(descriptor)) put_on_own_disk(status);
+  if (faults.inode_shift && kind_of(descriptor) != kElsewhere) status->st_ino += faults.inode_shift;
   return 0;
 }
 
 int stat(const char* path, struct stat* status) {
   if (syscall(SYS_newfstatat, AT_FDCWD, path, status, 0) < 0) return -1;
   if (faults.has_many_disks && below_root(path)) put_on_own_disk(status);
+  if (below_root(path)) status->st_ino += faults.inode_shift;
   return 0;
 }
 
@@ -113,7 +122,8 @@ int statx(int descriptor, const char* path, int flags, unsigned wanted, struct s
   if (syscall(SYS_statx, descriptor, path, flags, wanted | STATX_INO, status) < 0) return -1;
   if (!is_on_own_disk(descriptor)) return 0;
   status->stx_mask |= STATX_BTIME;
-  status->stx_btime = (struct statx_timestamp){.tv_sec = status->stx_ino};
+  status->stx_btime =
+      (struct statx_timestamp){.tv_sec = faults.are_disks_clones ? 1 : status->stx_ino};
   status->stx_ino = 12;
   return 0;
 }
@@ -166,7 +176,9 @@ ssize_t pread(int descriptor, void* data, size_t bytes, off_t offset) {
   const FileHook hook = faults.before_read;
   if (hook && kind_of(descriptor) == kProgramsOwn) hook(descriptor);
   if (is_cached(descriptor) && offset >= trusted_size) return 0;
-  return syscall(SYS_pread64, descriptor, data, bytes, offset);
+  const ssize_t moved = syscall(SYS_pread64, descriptor, data, bytes, offset);
+  if (faults.has_local_locks && kind_of(descriptor) == kHidden) usleep(5000);
+  return moved;
 }
 
 ssize_t pwrite(int descriptor, const void* data, size_t bytes, off_t offset) {
@@ -182,10 +194,25 @@ ssize_t pwrite(int descriptor, const void* data, size_t bytes, off_t offset) {
   return bytes;
 }
 
+static int sync_folder(int descriptor) {
+  char link[32], path[PATH_MAX] = "";
+  snprintf(link, sizeof link, "/proc/self/fd/%d", descriptor);
+  if (!faults.sync_of_folder || readlink(link, path, sizeof path - 1) < 0) return 0;
+  const int error = faults.sync_of_folder(below_root(path));
+  return error ? fail_with(error) : 0;
+}
+
 int fsync(int descriptor) {
+  struct stat status;
+  if (fstat(descriptor, &status) == 0 && S_ISDIR(status.st_mode)) return sync_folder(descriptor);
   if (kind_of(descriptor) == kProgramsOwn && use_up(&faults.failing_syncs)) return fail_with(EIO);
   ask_server(descriptor);
   return syscall(SYS_fsync, descriptor);
+}
+
+int fsetxattr(int descriptor, const char* name, const void* value, size_t bytes, int flags) {
+  if (faults.has_no_extended_attributes) return fail_with(EOPNOTSUPP);
+  return syscall(SYS_fsetxattr, descriptor, name, value, bytes, flags);
 }
 
 int fallocate(int descriptor, int mode, off_t offset, off_t bytes) {
@@ -217,6 +244,8 @@ int fcntl(int descriptor, int command, ...) {
   va_end(rest);
   if (command == F_OFD_SETLK && kind_of(descriptor) != kElsewhere) {
     if (faults.has_no_locks) return fail_with(ENOSYS);
+    if (faults.refuses_locks) return fail_with(EOPNOTSUPP);
+    if (faults.has_local_locks) return 0;
     const int is_unlock = ((struct flock*)argument)->l_type == F_UNLCK;
     if (is_unlock && use_up(&faults.failing_unlocks)) return fail_with(ENOLCK);
     ask_server(descriptor);

@@ -12,22 +12,32 @@ typedef void (*OpenHook)(const char* name);
 
 typedef struct {
   _Atomic OpenHook before_open;
+  /* It gives the errno of the sync, or 0. */
+  int (*_Atomic sync_of_folder)(const char* name);
 
   /* These concern the program's files, and not the hidden ones. */
   _Atomic FileHook before_read, before_write;
   atomic_int is_full;       /* writes fail with ENOSPC */
   atomic_int failing_syncs; /* so many fail with EIO. Linux reports a lost write-back once */
   atomic_int has_no_fallocate;
+  atomic_int has_no_extended_attributes;
   /* As an NFS client does, it keeps writes until a lock, an unlock or a sync. Until then
      it also trusts the size that it saw at the last of those. For one file and one thread. */
   atomic_int caches;
 
   atomic_int failing_unlocks; /* so many fail with ENOLCK */
   atomic_int has_no_locks;    /* ENOSYS, as Lustre says if it is mounted without them */
+  atomic_int refuses_locks;   /* EOPNOTSUPP */
+  /* No other process sees them. Reads of hidden files are slow, so that ranks meet there. */
+  atomic_int has_local_locks;
   atomic_int has_no_room_for_hidden_files; /* they cannot grow */
   /* Each of the program's files seems to be on an ext4 of its own, and all have one inode number.
    */
   atomic_int has_many_disks;
+  atomic_int are_disks_clones; /* then the files agree in all that the kernel tells */
+  atomic_int is_on_clone;      /* it opens all files in the folder "clone" instead */
+  atomic_int inode_shift;      /* added to the inode numbers of all files */
+  atomic_int kind;             /* what statfs says, unless it is 0 */
 } Faults;
 extern Faults faults;
 

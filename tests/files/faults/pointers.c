@@ -1,6 +1,7 @@
 /* A file pointer gives each write a place of its own, and leaves no hole. */
 #include <glob.h>
 #include <pthread.h>
+#include <sys/xattr.h>
 
 #include "fault_case.h"
 
@@ -47,6 +48,7 @@ static void links_lead_to_one_shared_pointer(void) {
 }
 
 static void a_removed_count_is_noticed(void) {
+  faults.has_no_extended_attributes = 1;
   open_file("data");
   append_in_turn(0, 1);
   if (rank == 0) CHECK(for_each_hidden_file(remove_file) == 1);
@@ -58,6 +60,32 @@ static void a_removed_count_is_noticed(void) {
   CHECK_CLASS(MPI_ERR_IO, MPI_File_close(&file));
   MPI_Barrier(WORLD);
   CHECK(for_each_hidden_file(remove_file) == 0);
+}
+
+static int append_after_the_count_is_removed(void) {
+  open_file("data");
+  append_in_turn(0, 1);
+  if (rank == 0) CHECK(for_each_hidden_file(remove_file) == 1);
+  MPI_Barrier(WORLD);
+  const int code = rank == 3 ? append("x") : MPI_SUCCESS;
+  append_in_turn(0, 1);
+  return code;
+}
+
+static void a_removed_count_is_not_made_anew(void) {
+  make_file(own_letter(), "");
+  if (setxattr(own_letter(), "user.test", "", 0, 0) < 0) return; /* the open bug below */
+  CHECK_CLASS(rank == 3 ? MPI_ERR_IO : MPI_SUCCESS, append_after_the_count_is_removed());
+  SUCCEEDS(MPI_File_close(&file));
+  CHECK(holds("data", "abab") && getxattr("data", "user.sluice.shared_pointer", NULL, 0) < 0);
+}
+
+/* An open bug, which tests/mpi/test_library.py runs. */
+static void remove_the_count_without_extended_attributes(void) {
+  faults.has_no_extended_attributes = 1;
+  append_after_the_count_is_removed();
+  MPI_File_close(&file);
+  CHECK(strncmp(text_of("data"), "ab", 2) == 0);
 }
 
 /* With locks that hold on one machine only, one rank's update of the count can undo another's. */
@@ -75,6 +103,14 @@ static void a_lost_update_of_the_count_is_noticed(void) {
   append_in_turn(1, 3);
   CHECK_CLASS(MPI_ERR_IO, MPI_File_sync(file));
   CHECK_CLASS(MPI_ERR_IO, MPI_File_close(&file));
+}
+
+static void locks_that_are_not_shared_split_no_pointer(void) {
+  faults.has_local_locks = 1;
+  open_file("data");
+  for (int i = 0; i < 20; ++i) SUCCEEDS(append(own_letter()));
+  SUCCEEDS(MPI_File_close(&file));
+  CHECK(strlen(text_of("data")) == 80 && for_each_hidden_file(remove_file) == 0);
 }
 
 static void check_is_private(const char* name) {
@@ -221,6 +257,57 @@ static void several_failed_writes_are_all_taken_back(void) {
   SUCCEEDS(MPI_File_close(&file));
 }
 
+/* Two writes of rank 0 fail, and rank 1 has written behind them before it hears of that. */
+static void be_overtaken(void) {
+  MPI_Request requests[2];
+  open_file("data");
+  SUCCEEDS(MPI_File_set_size(file, 0));
+  if (rank == 0) fail_to_write(1, 2, requests);
+  MPI_Barrier(WORLD);
+  append_in_turn(1, 1);
+  for (int i = 0; rank == 0 && i < 2; ++i) hear_of_failure(&requests[i]);
+}
+
+static void a_retry_fills_the_place_of_an_overtaken_write(void) {
+  be_overtaken();
+  if (rank == 0) {
+    faults.is_full = 1;
+    CHECK_CLASS(MPI_ERR_NO_SPACE, append("1"));
+    faults.is_full = 0;
+    SUCCEEDS(append("1"));
+    SUCCEEDS(append("2"));
+    SUCCEEDS(append("3"));
+  }
+  SUCCEEDS(MPI_File_close(&file));
+  CHECK(holds("data", "12b3"));
+}
+
+static void* append_once(void* unused) {
+  SUCCEEDS(append("n"));
+  return unused;
+}
+
+static void what_is_no_retry_goes_to_the_shared_pointer(void) {
+  enum { kRepair, kOtherLength, kQuestion, kOtherThread, kSeek, kReasons };
+  for (int reason = 0; reason < kReasons; ++reason) {
+    pthread_t thread;
+    be_overtaken();
+    if (reason == kSeek) SUCCEEDS(MPI_File_seek_shared(file, 3, MPI_SEEK_SET));
+    if (rank == 0) {
+      if (reason == kRepair) SUCCEEDS(write_at(0, "12"));
+      if (reason == kOtherLength) SUCCEEDS(append("nn"));
+      if (reason == kQuestion) CHECK(position_of(1) == 3);
+      if (reason != kOtherThread) append_once(NULL);
+      if (reason == kOtherThread) {
+        CHECK(pthread_create(&thread, NULL, append_once, NULL) == 0);
+        pthread_join(thread, NULL);
+      }
+    }
+    SUCCEEDS(MPI_File_close(&file));
+    CHECK(strcmp(text_of("data") + 2, reason == kOtherLength ? "bnnn" : "bn") == 0);
+  }
+}
+
 static void no_room_for_the_count_moves_no_pointer(void) {
   open_file("data");
   append_in_turn(0, 0);
@@ -259,14 +346,19 @@ int main(int count, char** arguments) {
   const char* chosen = start_case(count, arguments);
   CASE(links_lead_to_one_shared_pointer);
   CASE(a_removed_count_is_noticed);
+  CASE(a_removed_count_is_not_made_anew);
   CASE(a_lost_update_of_the_count_is_noticed);
+  CASE(locks_that_are_not_shared_split_no_pointer);
   CASE(no_other_user_can_open_a_hidden_file);
   CASE(an_ordered_write_leaves_room_for_another_threads);
   CASE(collective_moves_lose_no_other_threads_write);
   CASE(a_retry_lands_where_the_failed_write_should_have);
   CASE(a_retry_at_the_shared_pointer_does_too);
   CASE(several_failed_writes_are_all_taken_back);
+  CASE(a_retry_fills_the_place_of_an_overtaken_write);
+  CASE(what_is_no_retry_goes_to_the_shared_pointer);
   CASE(no_room_for_the_count_moves_no_pointer);
   CASE(a_failed_write_undoes_no_later_move);
+  OPEN_BUG(remove_the_count_without_extended_attributes);
   return 2;
 }

@@ -1,4 +1,6 @@
 /* What a call has confirmed is in the file, and nothing else has changed. */
+#include <errno.h>
+
 #include "fault_case.h"
 
 static void close_reports_a_failed_write_back(void) {
@@ -41,6 +43,31 @@ static void sync_of_a_ranks_own_writes_waits_for_nobody(void) {
   SUCCEEDS(write_at(0, own_letter()));
   if (rank == 1) SUCCEEDS(MPI_File_sync(file));
   MPI_Barrier(WORLD);
+  SUCCEEDS(MPI_File_close(&file));
+}
+
+static int folder_error;
+
+static int note_sync_of_folder(const char* name) {
+  if (strcmp(name, "real") == 0) make_file("synced", "");
+  return folder_error;
+}
+
+static void a_new_name_is_saved_before_any_ranks_sync_returns(void) {
+  if (rank == 0) CHECK(mkdir("real", 0700) == 0 && symlink("real/data", "link") == 0);
+  faults.sync_of_folder = note_sync_of_folder;
+  open_file("link");
+  if (rank == 3) {
+    SUCCEEDS(write_at(0, "d"));
+    SUCCEEDS(MPI_File_sync(file));
+    CHECK(access("synced", F_OK) == 0);
+  }
+  SUCCEEDS(MPI_File_close(&file));
+
+  folder_error = EIO;
+  CHECK_CLASS(MPI_ERR_IO, try_to_open("data", MPI_MODE_CREATE | MPI_MODE_RDWR, NULL, NULL));
+  folder_error = EINVAL; /* the file system has no way to do it */
+  open_file("data");
   SUCCEEDS(MPI_File_close(&file));
 }
 
@@ -117,6 +144,14 @@ static void preallocation_needs_locks_only_on_nfs(void) {
   close_and_check_blocks("data", (size + 1) * kBlock);
 }
 
+static void preallocation_needs_no_locks_that_are_not_supported(void) {
+  faults.has_no_fallocate = faults.refuses_locks = 1;
+  open_file("data");
+  write_own_block();
+  SUCCEEDS(MPI_File_preallocate(file, (size + 1) * kBlock));
+  close_and_check_blocks("data", (size + 1) * kBlock);
+}
+
 static void an_atomic_write_needs_no_room_beyond_its_own(void) {
   open_atomic("data");
   SUCCEEDS(MPI_File_preallocate(file, size * kBlock));
@@ -135,11 +170,13 @@ int main(int count, char** arguments) {
   CASE(a_failed_write_back_is_not_forgotten);
   CASE(sync_reports_an_aggregators_failure);
   CASE(sync_of_a_ranks_own_writes_waits_for_nobody);
+  CASE(a_new_name_is_saved_before_any_ranks_sync_returns);
   CASE(no_hint_makes_a_write_touch_its_gaps);
   CASE(preallocation_leaves_no_zeroes_in_a_cache);
   CASE(preallocation_trusts_no_old_size);
   CASE(preallocation_needs_no_right_to_read);
   CASE(preallocation_needs_locks_only_on_nfs);
+  CASE(preallocation_needs_no_locks_that_are_not_supported);
   CASE(an_atomic_write_needs_no_room_beyond_its_own);
   return 2;
 }

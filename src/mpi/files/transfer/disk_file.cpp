@@ -1,8 +1,10 @@
 #include "mpi/files/transfer/disk_file.h"
 
 #include <linux/magic.h>
+#include <strings.h>
 #include <sys/stat.h>
 #include <sys/vfs.h>
+#include <sys/xattr.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -41,10 +43,16 @@ int class_of_system_error(int system_error) {
   }
 }
 
-// A program written for MPICH may put the kind of file system before a name, as in "nfs:image".
+bool has_prefix(std::string_view name, std::string_view prefix) {
+  return name.size() >= prefix.size() &&
+         strncasecmp(name.data(), prefix.data(), prefix.size()) == 0;
+}
+
+// A program written for MPICH may put the kind of file system before a name, as in "nfs:image" or
+// "NFS:image".
 std::string path_in(std::string_view name) {
   for (const std::string_view prefix : {"ufs:", "nfs:", "lustre:", "gpfs:"}) {
-    if (name.starts_with(prefix)) name.remove_prefix(prefix.size());
+    if (has_prefix(name, prefix)) name.remove_prefix(prefix.size());
   }
   std::error_code error;
   const std::filesystem::path path = std::filesystem::absolute(name, error);
@@ -57,7 +65,7 @@ std::string path_in(std::string_view name) {
 // See journal/files-of-our-own.md.
 bool is_said_to_be_on_nfs(std::string_view name) {
   const char* const forced = std::getenv("ROMIO_FSTYPE_FORCE");
-  return name.starts_with("nfs:") || (forced && std::string_view(forced) == "nfs:");
+  return has_prefix(name, "nfs:") || (forced && has_prefix(forced, "nfs:"));
 }
 
 // An NFS client trusts what it remembers of a folder's names for up to a minute, or until the
@@ -70,31 +78,31 @@ void refresh_folders_above(const std::filesystem::path& file) {
   }
 }
 
-void refresh_name(const std::filesystem::path& file) {
-  refresh_folders_above(file);
-  std::error_code error;
-  const std::filesystem::path real = std::filesystem::weakly_canonical(file, error);
-  if (!error && real != file) refresh_folders_above(real);
-}
-
 // File systems of other kinds, such as many that use FUSE, make up their own inode numbers on each
-// machine. And 9P passes for the kind that its server has, but tells no time of birth.
-FileIdentity identity_of(int descriptor, const struct stat& status, std::uint32_t kind,
-                         bool is_on_nfs) {
+// machine. An overlay's change when a file is first written. And 9P passes for the kind that its
+// server has, but tells no time of birth.
+FileIdentity identity_of(int descriptor, const struct stat& status, std::uint32_t kind) {
   constexpr std::uint32_t kLustre = 0x0bd00bd0;
   constexpr std::uint32_t kGpfs = 0x47504653;
-  constexpr std::uint32_t kLocalKinds[] = {EXT4_SUPER_MAGIC, XFS_SUPER_MAGIC, BTRFS_SUPER_MAGIC,
-                                           TMPFS_MAGIC};
-  if (std::ranges::count(kLocalKinds, kind) == 0) {
-    return {.inode = is_on_nfs || kind == kLustre || kind == kGpfs ? status.st_ino : 0};
+  constexpr std::uint32_t kZfs = 0x2fc12fc1;
+  const auto is_one_of = [&](std::initializer_list<std::uint32_t> kinds) {
+    return std::ranges::count(kinds, kind) > 0;
+  };
+  if (is_one_of({NFS_SUPER_MAGIC, kLustre, kGpfs})) {
+    return {.inode = status.st_ino, .is_on_nfs = kind == NFS_SUPER_MAGIC};
   }
+  if (!is_one_of({EXT4_SUPER_MAGIC, XFS_SUPER_MAGIC, BTRFS_SUPER_MAGIC, TMPFS_MAGIC})) {
+    return {.is_on_own_disk =
+                is_one_of({OVERLAYFS_SUPER_MAGIC, RAMFS_MAGIC, F2FS_SUPER_MAGIC, kZfs})};
+  }
+  FileIdentity identity{.inode = status.st_ino, .is_on_own_disk = true};
   struct statx more {};
-  if (statx(descriptor, "", AT_EMPTY_PATH, STATX_BTIME, &more) < 0 ||
-      (more.stx_mask & STATX_BTIME) == 0) {
-    return {.inode = status.st_ino};
+  if (statx(descriptor, "", AT_EMPTY_PATH, STATX_BTIME, &more) == 0 &&
+      (more.stx_mask & STATX_BTIME) != 0) {
+    identity.device = status.st_dev;
+    identity.birth = std::uint64_t(more.stx_btime.tv_sec) * std::nano::den + more.stx_btime.tv_nsec;
   }
-  return {status.st_ino, status.st_dev,
-          std::uint64_t(more.stx_btime.tv_sec) * std::nano::den + more.stx_btime.tv_nsec};
+  return identity;
 }
 
 // Runs a system call again if a signal has interrupted it.
@@ -135,9 +143,17 @@ struct RunGroup {
 
 }  // namespace
 
-bool FileIdentity::is_surely_not(const FileIdentity& other) const {
+void fail_on_file(const std::string& path, int system_error) {
+  fail(class_of_system_error(system_error), "{}: {}", path,
+       std::generic_category().message(system_error));
+}
+
+Likeness FileIdentity::likeness_to(const FileIdentity& other) const {
   const auto differ = [](std::uint64_t a, std::uint64_t b) { return a != 0 && b != 0 && a != b; };
-  return differ(inode, other.inode) || differ(device, other.device) || differ(birth, other.birth);
+  if (differ(inode, other.inode) || differ(device, other.device) || differ(birth, other.birth)) {
+    return Likeness::kOther;
+  }
+  return inode == 0 || other.inode == 0 ? Likeness::kUnknown : Likeness::kSame;
 }
 
 DiskFile::DiskFile(std::string_view name, int flags)
@@ -153,20 +169,24 @@ DiskFile::~DiskFile() {
   if (was_opened()) ::close(descriptor_);
 }
 
-void DiskFile::fail_with(int system_error) const {
-  fail(class_of_system_error(system_error), "{}: {}", path_,
-       std::generic_category().message(system_error));
+void DiskFile::fail_with(int system_error) const { fail_on_file(path_, system_error); }
+
+void DiskFile::refresh_name() const {
+  refresh_folders_above(path_);
+  std::error_code error;
+  const std::filesystem::path real = std::filesystem::weakly_canonical(path_, error);
+  if (!error && real != path_) refresh_folders_above(real);
 }
 
 void DiskFile::remove(std::string_view name) {
   const DiskFile file(name, 0);
-  refresh_name(file.path_);
+  file.refresh_name();
   if (unlink(file.path_.c_str()) < 0) file.fail_with(errno);
 }
 
 void DiskFile::open(int extra_flags) {
   SLUICE_CHECK(!was_opened());
-  refresh_name(path_);
+  refresh_name();
   const int opened = uninterrupted(
       [&] { return ::open(path_.c_str(), flags_ | extra_flags | O_CLOEXEC, permissions_); });
   if (opened < 0) fail_with(errno);
@@ -174,7 +194,10 @@ void DiskFile::open(int extra_flags) {
   is_on_nfs_ |= fstatfs(opened, &system) == 0 && system.f_type == NFS_SUPER_MAGIC;
   struct stat status {};
   is_regular_ = fstat(opened, &status) == 0 && S_ISREG(status.st_mode);
-  if (is_regular_) identity_ = identity_of(opened, status, system.f_type, is_on_nfs_);
+  identity_ = is_regular_ ? identity_of(opened, status, system.f_type) : FileIdentity();
+  if (is_regular_ && is_on_nfs_ && identity_.inode == 0 && !identity_.is_on_own_disk) {
+    identity_.doubtful_inode = status.st_ino;
+  }
   descriptor_ = opened;
 }
 
@@ -289,6 +312,34 @@ void DiskFile::sync() {
   }
   if (sync_error_ != 0) fail_with(sync_error_);
 }
+
+// Whoever has created a file does this before writing, so one that holds data does not need it.
+// File systems that cannot sync a folder say so in many ways, and are no reason to fail.
+void DiskFile::sync_name_if_new() {
+  struct stat status {};
+  if (!is_regular_ || (fstat(descriptor(), &status) == 0 && status.st_size > 0)) return;
+  std::error_code ignored;
+  const std::filesystem::path name = std::filesystem::canonical(path_, ignored).parent_path();
+  const int folder = ::open(name.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC);
+  // A folder may let a user create files and not read it.
+  const int result =
+      uninterrupted([&] { return folder >= 0 ? fsync(folder) : syncfs(descriptor()); });
+  const int error = result < 0 ? errno : 0;
+  if (folder >= 0) ::close(folder);
+  if (error == EIO || error == ENOSPC || error == EDQUOT) fail_with(error);
+}
+
+void DiskFile::set_label(const char* name, std::string_view value) {
+  fsetxattr(descriptor(), name, value.data(), value.size(), 0);
+}
+
+bool DiskFile::has_label(const char* name, std::string_view value) {
+  std::string found(value.size(), 0);
+  return fgetxattr(descriptor(), name, found.data(), found.size()) == ssize_t(found.size()) &&
+         found == value;
+}
+
+void DiskFile::remove_label(const char* name) const { removexattr(path_.c_str(), name); }
 
 int DiskFile::control_lock(int command, struct flock& request) {
   return uninterrupted([&] { return fcntl(descriptor(), command, &request); }) == 0 ? 0 : errno;

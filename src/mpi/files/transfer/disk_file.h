@@ -19,14 +19,23 @@ namespace sluice::mpi {
 
 enum class Direction : bool { kRead, kWrite };
 
+[[noreturn]] void fail_on_file(const std::string& path, int system_error);
+
+enum class Likeness : std::uint8_t { kSame, kUnknown, kOther };
+
 // What a file looks like from any machine. A zero stands for something that is not known to.
 struct FileIdentity {
   std::uint64_t inode = 0;
   // Only on a machine's own disk, where another such disk may well have the same inode number.
   std::uint64_t device = 0;
   std::uint64_t birth = 0;
+  // Only where `nfs:` names another file system, which may make it up on each machine.
+  std::uint64_t doubtful_inode = 0;
+  // As the kernel says, whatever the program has put before the name.
+  bool is_on_own_disk = false;
+  bool is_on_nfs = false;
 
-  bool is_surely_not(const FileIdentity& other) const;
+  Likeness likeness_to(const FileIdentity& other) const;
 };
 
 class DiskFile {
@@ -40,6 +49,8 @@ class DiskFile {
 
   // It is absolute, since the program may change its working directory.
   const std::string& path() const { return path_; }
+  // Makes this machine forget what it remembers of the name. open() begins with that.
+  void refresh_name() const;
   void open(int extra_flags = 0);
   bool was_opened() const { return descriptor_.load() >= 0; }
   // Drops all of its locks. Every later use fails for this reason.
@@ -71,6 +82,14 @@ class DiskFile {
   void fill_with_zeroes(FileRange range);
   // Once it has failed, it always does.
   void sync();
+  // A new file's name is on the storage only once its folder has been synced.
+  void sync_name_if_new();
+
+  // An extended attribute. Many file systems have none, so these report no failure. The last goes
+  // by the path, and so works after close().
+  void set_label(const char* name, std::string_view value);
+  bool has_label(const char* name, std::string_view value);
+  void remove_label(const char* name) const;
 
   // For range_lock.h. This is fcntl(2), and returns its errno or 0.
   int control_lock(int command, struct flock& request);

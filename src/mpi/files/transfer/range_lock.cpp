@@ -30,6 +30,11 @@ class RangeLock {
   // Also after an acquire() that has failed.
   void release();
 
+  // These are for a mark, which is a claim to the shadow alone.
+  bool try_to_claim() { return set(shadow(), type_) == 0; }
+  bool is_claimed() { return obstacle_in(shadow()).has_value(); }
+  void give_up_claim() { unlock(shadow()); }
+
  private:
   FileRange shadow() const { return {kShadows + range_.start, kShadows + range_.end}; }
   static struct flock request_for(FileRange range, short type) {
@@ -97,7 +102,7 @@ bool RangeLock::try_to_lock(FileRange range) {
   if (range.start >= range.end) return true;
   const int error = set(range, type_);
   if (error == 0) return may_hold_range_ = true;
-  if (error == ENOSYS && need_ == LockNeed::kIfOffered) return true;
+  if ((error == ENOSYS || error == EOPNOTSUPP) && need_ == LockNeed::kIfOffered) return true;
   if (error != EAGAIN && error != EACCES) {
     fail(MPI_ERR_IO, "{} cannot be locked: {}", file_.path(),
          std::generic_category().message(error));
@@ -154,7 +159,16 @@ void RangeLock::unlock(FileRange range) {
   throw Error(failure);
 }
 
+RangeLock mark(DiskFile& file, std::uint64_t number) {
+  const std::uint64_t byte = kShadows / 2 + number % (kShadows / 4);
+  return {file, {byte, byte + 1}, Direction::kWrite, LockNeed::kAlways};
+}
+
 }  // namespace
+
+bool try_to_mark(DiskFile& file, std::uint64_t number) { return mark(file, number).try_to_claim(); }
+bool has_mark(DiskFile& file, std::uint64_t number) { return mark(file, number).is_claimed(); }
+void remove_mark(DiskFile& file, std::uint64_t number) { mark(file, number).give_up_claim(); }
 
 void run_locked(const char* call, DiskFile& file, FileRange range, Direction direction,
                 LockNeed need, FunctionRef<void()> work) {

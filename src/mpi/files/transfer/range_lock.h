@@ -27,6 +27,12 @@ enum class LockNeed : std::uint8_t {
 void run_locked(const char* call, DiskFile& file, FileRange range, Direction direction,
                 LockNeed need, FunctionRef<void()> work);
 
+// A mark is a lock on a byte far beyond any data, which the number chooses. Another program's lock
+// that reaches so far keeps it from being set, and passes for it.
+bool try_to_mark(DiskFile& file, std::uint64_t number);
+bool has_mark(DiskFile& file, std::uint64_t number);
+void remove_mark(DiskFile& file, std::uint64_t number);
+
 // Asks less and less often, and throws JobFailed if the job fails meanwhile.
 void poll_until(const char* call, FunctionRef<bool()> is_done);
 
