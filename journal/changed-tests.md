@@ -432,3 +432,4 @@ The reviewer wrote neither the links nor these changes, and read every change to
 | CO1 | `refused_on_one_rank_and_repeated` demanded the right data from a call that one rank repeats with a corrected count. That cannot be told from [a skipped call](bugs/skipped-collective-taken-for-retry.md), so it now demands an error on every rank. The skipped call's test was an expected failure, and must now pass | Not yet reviewed. |
 | OP1 | `files.names.ranks_that_get_different_files_fail` makes the kernel say that the files are on NFS, since [the prefix no longer does](bugs/nfs-prefix-refuses-healthy-open.md). Its assertions are the same | Not yet reviewed. |
 | OP2 | `files.pointers.a_removed_count_is_noticed` runs without extended attributes, since with them [the overlap is prevented](bugs/removed-count-overwrites-records.md), which a new test checks. Its assertions are the same | Not yet reviewed. |
+| OP3 | Two cases of `collective_leftovers.c` have `MPI_Comm_split` refused for a null result, since [a negative colour is now accepted](bugs/mpich-programs-refused.md). Their assertions are the same | Not yet reviewed. |

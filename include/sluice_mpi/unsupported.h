@@ -1,5 +1,6 @@
 /* Part of mpi.h: the functions that load, and fail with MPI_ERR_UNSUPPORTED_OPERATION. The library
-   makes their definitions from this list; the error goes to the parameter named comm, if any. */
+   makes their definitions from this list; the error goes to the parameter named comm or
+   errhandler, if any. */
 /* clang-format off */
 
 /* One-sided communication */
@@ -83,8 +84,8 @@ SLUICE_FUNCTION(int, Win_unlock_all, (MPI_Win))
 SLUICE_FUNCTION(int, Win_wait, (MPI_Win))
 
 /* Sessions */
-SLUICE_FUNCTION(int, Comm_create_from_group, (MPI_Group, const char*, MPI_Info, MPI_Errhandler,
-    MPI_Comm*))
+SLUICE_FUNCTION(int, Comm_create_from_group, (MPI_Group, const char*, MPI_Info,
+    MPI_Errhandler errhandler, MPI_Comm*))
 SLUICE_FUNCTION(int, Group_from_session_pset, (MPI_Session, const char*, MPI_Group*))
 SLUICE_FUNCTION(int, Session_call_errhandler, (MPI_Session, int))
 SLUICE_FUNCTION(int, Session_create_errhandler, (MPI_Session_errhandler_function*, MPI_Errhandler*))
@@ -94,7 +95,7 @@ SLUICE_FUNCTION(int, Session_get_info, (MPI_Session, MPI_Info*))
 SLUICE_FUNCTION(int, Session_get_nth_pset, (MPI_Session, MPI_Info, int, int*, char*))
 SLUICE_FUNCTION(int, Session_get_num_psets, (MPI_Session, MPI_Info, int*))
 SLUICE_FUNCTION(int, Session_get_pset_info, (MPI_Session, const char*, MPI_Info*))
-SLUICE_FUNCTION(int, Session_init, (MPI_Info, MPI_Errhandler, MPI_Session*))
+SLUICE_FUNCTION(int, Session_init, (MPI_Info, MPI_Errhandler errhandler, MPI_Session*))
 SLUICE_FUNCTION(int, Session_set_errhandler, (MPI_Session, MPI_Errhandler))
 
 /* Spawning, and connecting to other jobs */

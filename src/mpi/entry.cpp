@@ -8,6 +8,7 @@
 namespace sluice::mpi {
 
 int code_of_current_exception(const char* name) {
+  if (ErrorHandler::threw_current_exception()) throw;
   const auto code_for = [&](int error_class, const char* detail) {
     try {
       return make_error_code(error_class, fmt::format("{}: {}", name, detail));

@@ -58,7 +58,8 @@ void store_or_undefined(Count& variable, std::uint64_t value) {
   variable = std::in_range<Count>(value) ? static_cast<Count>(value) : MPI_UNDEFINED;
 }
 
-// The error code for the exception being handled. The name is that of the MPI function.
+// The error code for the exception being handled. The name is that of the MPI function. An
+// exception of the program's own error handler is thrown on.
 [[gnu::cold]] int code_of_current_exception(const char* name);
 
 // Gives the exception being handled to comm's error handler, or the world's if comm is invalid.

@@ -50,10 +50,12 @@ endforeach()
 add_mpi_test(files.nfs_driver -n 4 --local-nodes 2 --pool 16K ${CMAKE_CURRENT_BINARY_DIR}/files)
 set_tests_properties(mpi.files.nfs_driver PROPERTIES ENVIRONMENT ROMIO_FSTYPE_FORCE=nfs:)
 
-file(GLOB programs CONFIGURE_DEPENDS special/*.c)
+file(GLOB programs CONFIGURE_DEPENDS special/*.c special/*.cpp)
 foreach(source ${programs})
   add_mpi_program(${source})
 endforeach()
+
+add_mpi_test(throwing_handler -n 1 ${CMAKE_CURRENT_BINARY_DIR}/throwing_handler)
 
 # It moves gigabytes, which would take too long under TSan and shows nothing about threads.
 if(NOT SLUICE_SANITIZE STREQUAL thread)

@@ -150,6 +150,18 @@ static void a_resized_member_sets_the_bounds_of_its_struct(void) {
   MPI_Type_free(&member);
 }
 
+static void an_empty_member_adds_no_bounds_to_its_struct(void) {
+  MPI_Datatype member, type;
+  MPI_Aint lower, extent;
+  MPI_Type_contiguous(0, MPI_DOUBLE, &member);
+  MPI_Type_create_struct(2, (int[]){1, 1}, (MPI_Aint[]){0, 8}, (MPI_Datatype[]){MPI_INT, member},
+                         &type);
+  MPI_Type_get_extent(type, &lower, &extent);
+  CHECK(lower == 0 && extent == (is_sluice() ? 4 : 8));
+  MPI_Type_free(&type);
+  MPI_Type_free(&member);
+}
+
 int main(void) {
   start_test(MPI_THREAD_SINGLE);
   RUN(a_halo_is_replaced_and_its_surroundings_are_not);
@@ -160,5 +172,6 @@ int main(void) {
   RUN(a_type_remembers_how_it_was_made);
   RUN(a_lower_bound_alone_leaves_the_upper_at_zero);
   RUN(a_resized_member_sets_the_bounds_of_its_struct);
+  RUN(an_empty_member_adds_no_bounds_to_its_struct);
   return MPI_Finalize();
 }

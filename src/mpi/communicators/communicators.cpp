@@ -35,8 +35,8 @@ class AllgatherOfChoices final : public Collective {
   collective::Blocks all_;
 };
 
+// As in MPICH, a negative colour is one like any other, apart from MPI_UNDEFINED.
 Ref<Communicator> split(const char* name, Communicator& parent, int color, int key) {
-  if (color < 0 && color != MPI_UNDEFINED) fail(MPI_ERR_ARG, "color {} is negative", color);
   const std::vector<Choice> choices = gather_choices(name, parent, {color, key});
   const auto choice_of = [&](RankId member) { return choices[parent.everyone().rank_of(member)]; };
   const auto part_of = [&](const Group& group) {

@@ -59,10 +59,11 @@ std::span<const int> checked_neighbours(MPI_Comm comm, int rank) {
   return graph.neighbours_of(rank);
 }
 
+// As in MPICH, a rank may list a neighbour that is missing, as MPI_Cart_shift does at a border.
 Edges checked_edges(const Communicator& parent, int count, const int* ranks, const int* weights) {
   Edges edges;
   for (const int rank : required_array(ranks, count, "neighbours")) {
-    parent.checked_world_rank(rank);
+    if (rank != MPI_PROC_NULL) parent.checked_world_rank(rank);
     edges.ranks.push_back(rank);
   }
   if (weights == MPI_UNWEIGHTED) return edges;
@@ -128,6 +129,7 @@ std::vector<Edge> checked_named_edges(const Communicator& parent, int count, con
   }
   const Edges ends = checked_edges(parent, static_cast<int>(edges.size()), destinations, weights);
   for (std::size_t at = 0; at < edges.size(); ++at) {
+    parent.checked_world_rank(ends.ranks[at]);  // an edge that is named needs two ends
     edges[at].destination = ends.ranks[at];
     if (!ends.weights.empty()) edges[at].weight = ends.weights[at];
   }

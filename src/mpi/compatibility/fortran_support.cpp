@@ -107,7 +107,7 @@ int MPII_Type_create_section(const FortranCall* call, const ArraySection* sectio
                              MPI_Datatype type, MPI_Datatype* made) {
   return enter_before(*call, [&] {
     const Ref<Datatype> result =
-        Datatype::create(shape_in(*section, count, Datatype::committed(type)));
+        Datatype::create(shape_in(*section, count, Datatype::of_message(type, count)));
     result->commit();
     *made = result->give_to_program();
   });

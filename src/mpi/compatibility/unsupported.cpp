@@ -2,17 +2,28 @@
 #include <array>
 
 #include "mpi/entry.h"
+#include "mpi/objects/error/error_handler.h"
 
 namespace sluice::mpi {
 namespace {
 
-// In a function that has a communicator, its parameter hides this.
+// In a function that has a communicator or an error handler, its parameter hides these.
 constexpr MPI_Comm comm = MPI_COMM_WORLD;
+constexpr MPI_Errhandler errhandler = MPI_ERRHANDLER_NULL;
 
-[[gnu::noinline]] int refuse(const char* function, MPI_Comm owner) {
-  return enter_any_time(function, owner, [] {
+[[gnu::noinline]] int refuse(const char* function, MPI_Comm owner,
+                             MPI_Errhandler given = errhandler) {
+  const auto refusal = [] {
     fail(MPI_ERR_UNSUPPORTED_OPERATION, "Sluice does not support this function");
-  });
+  };
+  const ErrorHandler* handler = nullptr;
+  try {
+    handler = &ErrorHandler::for_communicator(given);
+    refusal();
+  } catch (const std::exception&) {
+    if (handler) return handler->invoke(MPI_COMM_NULL, code_of_current_exception(function + 1));
+  }
+  return enter_any_time(function, owner, refusal);
 }
 
 std::array<int, 2> weight_markers;
@@ -20,7 +31,7 @@ std::array<int, 2> weight_markers;
 }  // namespace
 
 #define SLUICE_FUNCTION(Result, name, parameters) \
-  SLUICE_MPI_RETURNING(Result, name) parameters { return refuse(__func__, comm); }
+  SLUICE_MPI_RETURNING(Result, name) parameters { return refuse(__func__, comm, errhandler); }
 #include <sluice_mpi/unsupported.h>
 
 // MPICH's own extensions. A linker insists on them, because its Fortran layer imports them.

@@ -78,7 +78,7 @@ TypeShape array_in_order(int order, const Datatype& item, std::vector<ArraySlice
 
 ArraySlice dealt_slice(MPI_Aint size, int distribution, MPI_Aint length, int processes,
                        int position) {
-  if (size <= 0) fail(MPI_ERR_ARG, "a dimension has size {}", size);
+  if (size < 0) fail(MPI_ERR_ARG, "a dimension has size {}", size);
   if (distribution == MPI_DISTRIBUTE_NONE) {
     if (processes != 1) fail(MPI_ERR_ARG, "an undistributed dimension has {} processes", processes);
     return {size, 0, size, size};
@@ -87,7 +87,7 @@ ArraySlice dealt_slice(MPI_Aint size, int distribution, MPI_Aint length, int pro
   if (!is_cyclic && distribution != MPI_DISTRIBUTE_BLOCK) {
     fail(MPI_ERR_ARG, "{} is not a distribution", distribution);
   }
-  const MPI_Aint least = is_cyclic ? 1 : (size - 1) / processes + 1;
+  const MPI_Aint least = is_cyclic || size == 0 ? 1 : (size - 1) / processes + 1;
   if (length == MPI_DISTRIBUTE_DFLT_DARG) length = least;
   if (length < least) fail(MPI_ERR_ARG, "blocks of {} cannot cover the array", length);
   return {size, checked_product(position, length), length, checked_product(processes, length)};
@@ -101,7 +101,7 @@ TypeShape subarray_shape(Arguments& arguments, const Datatype& item) {
   for (int axis = 0; axis < dimensions; ++axis) {
     const MPI_Aint size = sizes.count();
     const ArraySlice slice{size, arguments.count(), lengths.count(), size};
-    if (size <= 0 || slice.start < 0 || slice.length < 0 || slice.length > size - slice.start) {
+    if (size < 0 || slice.start < 0 || slice.length < 0 || slice.length > size - slice.start) {
       fail(MPI_ERR_ARG, "the subarray is not inside the array in dimension {}", axis);
     }
     slices.push_back(slice);

@@ -11,7 +11,7 @@ int send_and_wait(const char* function, const void* data, MPI_Count count, MPI_D
                   int destination, int tag, MPI_Comm comm, SendMode mode) {
   return enter(function, comm, [&](const char* name) {
     const Communicator& communicator = Communicator::from(comm);
-    const Ref<Datatype> type = Datatype::committed(datatype);
+    const Ref<Datatype> type = Datatype::of_message(datatype, count);
     SendRequest send = send_of(communicator, destination, tag, type->buffer(data, count), mode);
     Call call(name);
     prepare(call, send);
@@ -39,7 +39,7 @@ int send_buffered(const char* function, const void* data, MPI_Count count, MPI_D
                   int destination, int tag, MPI_Comm comm) {
   return enter(function, comm, [&](const char* name) {
     const Communicator& communicator = Communicator::from(comm);
-    const Ref<Datatype> type = Datatype::committed(datatype);
+    const Ref<Datatype> type = Datatype::of_message(datatype, count);
     const SendRequest send =
         send_of(communicator, destination, tag, type->buffer(data, count), SendMode::kNonblocking);
     Call call(name);
@@ -51,7 +51,7 @@ int receive_message(const char* function, void* buffer, MPI_Count count, MPI_Dat
                     int source, int tag, MPI_Comm comm, MPI_Status* status) {
   return enter(function, comm, [&](const char* name) {
     const Ref<Communicator> communicator = Communicator::from(comm);
-    const Ref<Datatype> type = Datatype::committed(datatype);
+    const Ref<Datatype> type = Datatype::of_message(datatype, count);
     ReceiveRequest receive{pattern_of(*communicator, source, tag), type->buffer(buffer, count)};
     Call call(name);
     prepare(call, receive);
@@ -66,8 +66,8 @@ int send_and_receive(const char* function, const void* data, MPI_Count send_coun
                      int receive_tag, MPI_Comm comm, MPI_Status* status) {
   return enter(function, comm, [&](const char* name) {
     const Ref<Communicator> communicator = Communicator::from(comm);
-    const Ref<Datatype> send_type = Datatype::committed(send_datatype);
-    const Ref<Datatype> receive_type = Datatype::committed(receive_datatype);
+    const Ref<Datatype> send_type = Datatype::of_message(send_datatype, send_count);
+    const Ref<Datatype> receive_type = Datatype::of_message(receive_datatype, receive_count);
     SendRequest send = send_of(*communicator, destination, send_tag,
                                send_type->buffer(data, send_count), SendMode::kBlocking);
     ReceiveRequest receive{pattern_of(*communicator, source, receive_tag),
@@ -87,7 +87,7 @@ int send_and_replace(const char* function, void* buffer, MPI_Count count, MPI_Da
                      MPI_Status* status) {
   return enter(function, comm, [&](const char* name) {
     const Ref<Communicator> communicator = Communicator::from(comm);
-    const Ref<Datatype> type = Datatype::committed(datatype);
+    const Ref<Datatype> type = Datatype::of_message(datatype, count);
     const Buffer data = type->buffer(buffer, count);
     SendRequest send = send_of(*communicator, destination, send_tag, data, SendMode::kBlocking);
     ReceiveRequest receive{pattern_of(*communicator, source, receive_tag), data};

@@ -36,7 +36,7 @@ int create_send(const char* function, const void* data, MPI_Count count, MPI_Dat
                 SendMode mode = SendMode::kNonblocking) {
   return enter(function, comm, [&](const char* name) {
     Communicator& communicator = Communicator::from(comm);
-    Datatype& type = Datatype::committed(datatype);
+    Datatype& type = Datatype::of_message(datatype, count);
     create_request(name, communicator, type, use, handle, [&] {
       return Work{send_of(communicator, destination, tag, type.buffer(data, count), mode)};
     });
@@ -47,7 +47,7 @@ int create_receive(const char* function, void* buffer, MPI_Count count, MPI_Data
                    int source, int tag, MPI_Comm comm, MPI_Request* handle, Use use) {
   return enter(function, comm, [&](const char* name) {
     Communicator& communicator = Communicator::from(comm);
-    Datatype& type = Datatype::committed(datatype);
+    Datatype& type = Datatype::of_message(datatype, count);
     create_request(name, communicator, type, use, handle, [&] {
       return ReceiveRequest{pattern_of(communicator, source, tag), type.buffer(buffer, count)};
     });
@@ -69,8 +69,8 @@ int create_send_and_receive(const char* function, Buffers buffers, const Half& o
                             MPI_Comm comm, MPI_Request* handle) {
   return enter(function, comm, [&](const char* name) {
     Communicator& communicator = Communicator::from(comm);
-    Datatype& send_type = Datatype::committed(out.type);
-    Datatype& receive_type = Datatype::committed(in.type);
+    Datatype& send_type = Datatype::of_message(out.type, out.count);
+    Datatype& receive_type = Datatype::of_message(in.type, in.count);
     const Buffer data = send_type.buffer(out.address, out.count);
     auto both = std::make_unique<SendAndReceive>(SendAndReceive{
         send_of(communicator, out.peer, out.tag, data, SendMode::kNonblocking),

@@ -99,7 +99,7 @@ int receive_matched(const char* function, void* address, MPI_Count count, MPI_Da
   MPI_Comm comm = MPI_COMM_WORLD;
   return enter(function, comm, [&](const char* name) {
     MatchedReceive matched(message, comm);
-    const Ref<Datatype> type = Datatype::committed(datatype);
+    const Ref<Datatype> type = Datatype::of_message(datatype, count);
     ReceiveRequest receive;
     Call call(name);
     matched.start(call, receive, type->buffer(address, count));
@@ -113,7 +113,7 @@ int start_matched_receive(const char* function, void* address, MPI_Count count,
   MPI_Comm comm = MPI_COMM_WORLD;
   return enter(function, comm, [&](const char* name) {
     MatchedReceive matched(message, comm);
-    Datatype& type = Datatype::committed(datatype);
+    Datatype& type = Datatype::of_message(datatype, count);
     const Buffer buffer = type.buffer(address, count);
     required(handle, "request") = MPI_REQUEST_NULL;
     Call call(name);

@@ -68,7 +68,7 @@ static void extra(void) {
 /* Rank 1's second call meets rank 0's first. */
 static void skipped_split(void) {
   MPI_Comm made;
-  if (rank == 1) CHECK_CLASS(MPI_ERR_ARG, MPI_Comm_split(WORLD, -5, 0, &made));
+  if (rank == 1) CHECK_CLASS(MPI_ERR_ARG, MPI_Comm_split(WORLD, 0, 0, NULL));
   CHECK_CLASS(MPI_ERR_OTHER, MPI_Comm_split(WORLD, 0, 0, &made));
 }
 
@@ -95,7 +95,7 @@ static void skipped_empty(void) {
 static void all_refused(void) {
   int value = 7;
   MPI_Comm made;
-  for (int attempt = 0; attempt <= rank; ++attempt) MPI_Comm_split(WORLD, -5, 0, &made);
+  for (int attempt = 0; attempt <= rank; ++attempt) MPI_Comm_split(WORLD, 0, 0, NULL);
   CHECK(MPI_Comm_split(WORLD, 0, 0, &made) == MPI_SUCCESS);
   MPI_Comm_free(&made);
   for (int attempt = 0; attempt <= rank; ++attempt) MPI_Bcast(&value, -1, MPI_INT, 0, WORLD);

@@ -22,6 +22,10 @@ static void expect_refusal(const char* name_and_colon, void (*function)(void)) {
 int main(void) {
   MPI_Errhandler handler;
   MPI_Win window;
+  MPI_Session session;
+  /* A library may try this first, and fall back on MPI_Init. */
+  CHECK_CLASS(MPI_ERR_UNSUPPORTED_OPERATION,
+              MPI_Session_init(MPI_INFO_NULL, MPI_ERRORS_RETURN, &session));
   MPI_Init(NULL, NULL);
   MPI_Comm_create_errhandler(record, &handler);
   MPI_Comm_set_errhandler(MPI_COMM_SELF, handler);

@@ -63,6 +63,11 @@ class Datatype final : public Object<Datatype, MPI_DATATYPE_NULL>, private Layou
     return type;
   }
 
+  // As in MPICH, a point-to-point message of no items may have any datatype, even the null one.
+  static Datatype& of_message(MPI_Datatype handle, MPI_Count count) {
+    return committed(count == 0 ? MPI_BYTE : handle);
+  }
+
   // Bytes in the stream. Padding is not sent: MPI_DOUBLE_INT has size 12 and extent 16.
   std::uint64_t size() const { return shape_.map.bytes(); }
   MPI_Aint extent() const { return shape_.extent; }

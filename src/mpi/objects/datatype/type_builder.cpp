@@ -16,7 +16,7 @@ MPI_Aint checked_sum(MPI_Aint a, MPI_Aint b, MPI_Aint c = 0) {
 TypeShape slice_shape(const Datatype& item, const ArraySlice& slice) {
   const auto bytes = [&](MPI_Aint items) { return checked_product(items, item.extent()); };
   const MPI_Aint slack = slice.size - slice.start - slice.length;
-  const MPI_Aint whole_blocks = slack < 0 ? 0 : slack / slice.period + 1;
+  const MPI_Aint whole_blocks = slack < 0 || slice.size == 0 ? 0 : slack / slice.period + 1;
   const MPI_Aint cut_block = slice.start + whole_blocks * slice.period;
   TypeBuilder builder;
   builder.add(item, slice.length, bytes(slice.start), whole_blocks, bytes(slice.period));

@@ -63,6 +63,7 @@ constexpr ClassDescription kClasses[] = {
     {MPI_ERR_UNSUPPORTED_DATAREP, "MPI_ERR_UNSUPPORTED_DATAREP", "unsupported data representation"},
     {MPI_ERR_CONVERSION, "MPI_ERR_CONVERSION", "the data cannot be converted"},
     {MPI_ERR_IO, "MPI_ERR_IO", "an input or output error"},
+    {MPI_ERR_LASTCODE, "MPI_ERR_LASTCODE", "the last predefined error code"},
 };
 
 ClassDescription describe(int error_class) {
@@ -120,6 +121,7 @@ int make_error_code(int error_class, std::string_view text) {
 }
 
 std::optional<int> class_of(int code) {
+  if (code == MPI_ERR_LASTCODE) return code;
   if (code > MPI_ERR_LASTCODE) {
     const std::lock_guard lock(registry().mutex);
     const Registry::Added* added = registry().find_added(code);

@@ -4,12 +4,20 @@
 
 #include <cstdio>
 #include <cstdlib>
+#include <exception>
+#include <map>
+#include <mutex>
+#include <thread>
 
 #include "mpi/objects/error/error_codes.h"
 #include "mpi/objects/process.h"
 
 namespace sluice::mpi {
 namespace {
+
+// By thread. The first use of a thread_local would abort if the heap were full.
+constinit std::mutex thrown_mutex;
+constinit std::map<std::thread::id, std::exception_ptr>* last_thrown = nullptr;
 
 // Exit handlers are skipped: they might call MPI, and come back here.
 [[noreturn]] void end_process(int code) {
@@ -59,7 +67,26 @@ ErrorHandler& ErrorHandler::for_file(MPI_Errhandler handle) {
   return handler;
 }
 
+bool ErrorHandler::threw_current_exception() {
+  const std::lock_guard lock(thrown_mutex);
+  if (!last_thrown) return false;
+  const auto found = last_thrown->find(std::this_thread::get_id());
+  return found != last_thrown->end() && found->second == std::current_exception();
+}
+
 int ErrorHandler::invoke_on(void* object, int code) const {
+  try {
+    return call_function(object, code);
+  } catch (const std::exception&) {
+    std::exception_ptr other = std::current_exception();  // the old one dies outside the lock
+    const std::lock_guard lock(thrown_mutex);
+    if (!last_thrown) last_thrown = new std::map<std::thread::id, std::exception_ptr>;
+    std::swap((*last_thrown)[std::this_thread::get_id()], other);
+    throw;
+  }
+}
+
+int ErrorHandler::call_function(void* object, int code) const {
   int shown_code = code;
   if (cxx_caller) {
     cxx_caller(is_for_files_ ? 1 : 0, static_cast<int*>(object), &shown_code, function_);

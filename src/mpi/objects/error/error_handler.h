@@ -22,6 +22,10 @@ class ErrorHandler : public Object<ErrorHandler, MPI_ERRHANDLER_NULL> {
   int invoke(MPI_Comm comm, int code) const { return invoke_on(&comm, code); }
   int invoke_for_file(MPI_File file, int code) const { return invoke_on(&file, code); }
 
+  // Whether a program's handler threw the exception that is being handled. It is then on its way to
+  // the program, and no error of the call that it passes through.
+  static bool threw_current_exception();
+
   // Set if the function was given to the C++ bindings. The kind is 0 for a communicator, and 1 for
   // a file.
   using CxxCaller = void(int kind, int* handle, int* code, MPI_Comm_errhandler_function* function);
@@ -29,6 +33,7 @@ class ErrorHandler : public Object<ErrorHandler, MPI_ERRHANDLER_NULL> {
 
  private:
   int invoke_on(void* object, int code) const;
+  int call_function(void* object, int code) const;
 
   MPI_Comm_errhandler_function* function_;  // null if predefined
   bool is_for_files_ = false;  // then the function's first parameter is really an MPI_File*
