@@ -422,7 +422,7 @@ The reviewer wrote neither the links nor these changes, and read every change to
 | FO1 | In `languages.fortran.Sections`, `nonblocking_under_mpif_h` was an expected failure that asked for the data, and now [demands an error](bugs/fortran-packed-copies.md) that names the call. `blocking_call_with_a_pointer_to_a_component` must now pass, and `mpi_module` no longer leaves out blocking calls on views. Both old expected failures remain for binaries built against MPICH | Not yet reviewed. |
 | LI1 | `ColdStart.TheLimitBeginsAfreshWhenEachMachineLearnsThatTheJobRuns` held the start back by one rank's `MPI_Init`, and demanded that a cut of 29 s be survived meanwhile. That was [the bug lost-before-init](bugs/lost-before-init.md). It now holds the start back by one link, with the same cuts, times and assertions | As strict. It fails if the limit does not begin afresh when the start ends, which was tried. |
 | LI2 | `ColdStartRace.NoRankRunsWhileAMachineThatIsCutOffWouldStillBePatient` cut a machine off around the ranks' `MPI_Init`. Since [lost-before-init](bugs/lost-before-init.md) the patience is over by then, so there was no race left. The cut now falls around the last link. The test fails if ranks run one stage early | Not yet reviewed. |
-| SE2 | The tests of two open bugs, in `test_unruly.py` and `test_libfabric.py`, were expected to fail and must now pass. That of a socket that replaces ours uses TCP in place of a local socket, and also tries datagrams. That of idle callers runs on both providers, after a first exchange. Each bug has a new test for what is still open | Not yet reviewed. |
+| SE2 | The tests of two open bugs, in `test_unruly.py` and `test_libfabric.py`, were expected to fail and must now pass. That of a socket that replaces ours uses TCP in place of a local socket, and also tries datagrams. That of idle callers runs on both providers, after a first exchange, and waits 140 s for each job in place of 60 s, since TSan needs 17 s. Each bug has a new test for what is still open | Not yet reviewed. |
 | LI2 | The planted bug `accepted_behind_rejected` follows a renamed function, and the endpoint's fuzzer changes a header's stamp together with its amount | Not yet reviewed. |
 | PP1 | `cancel_long_send_too_late` is no longer expected to fail, and has more sizes, synchronous sends, a full pool and two machines. It has the usual 60 s, where 3 s kept the expected hang short. A new test, which is expected to fail, has a message beyond the send limit | Not yet reviewed. |
 | PP2 | `requests.cpp` also replaces the `operator new` that does not throw. Without that, `Requests.disconnect` failed under ASan, which saw its own block given to `free`. No assertion changed | Not yet reviewed. |

@@ -190,7 +190,7 @@ class Strangers(LibfabricTest):
                 processes.wait_until((self.scratch / "ports").exists, 60, "the ports")
                 stranger((self.scratch / "ports").read_text().split())
                 (self.scratch / "done").touch()
-                self.assertEqual(job.wait(60), 0)
+                self.assertEqual(job.wait(140), 0)  # under TSan the rounds take about 17 s
             finally:
                 job.send_signal(signal.SIGINT)
 
