@@ -416,8 +416,8 @@ The reviewer wrote neither the links nor these changes, and read every change to
 | IO1 | `test_file_locks.py` no longer takes a lock from byte 2^62 on for the lock that it wants the victim frozen with. A waiter now holds such a lock to claim its turn ([atomic-write-starves](bugs/atomic-write-starves.md)), so the test could have frozen a waiter and not the holder | **As strict.** Only locks that start at 2^62 are left out, and none of those guards data. The victim must still hold the real lock, both at the freeze and after the survivors have ended, and no limit or assertion changed. |
 | SE1 | `without_ticks.cpp` drops the wake-ups of agents at `ioctl`, and no longer at `eventfd_write`, since the agent's bell is now [a timerfd](bugs/descriptor-replaced-between-check-and-use.md). What the tests assert is the same. | As strict. The hook reports success, so the bell's other way to ring is never tried, and `LostWakeups.of_an_agent`, which passes only if a wake-up is really lost, still passes. |
 | H2 | The rigs for `srun` and Open MPI's `mpirun` give each job a host file of its own, and under `mpirun` a folder of its own, so that a test can start several at once. No assertion changed | As strict. Only the paths of the host file, the login script and `TMPDIR` differ. |
-| H3 | `test_the_recipe_for_other_launchers_overrides_an_rpath` starts its job through a function that two new tests share. Its command and assertions are the same | Not yet reviewed. |
-| H4 | `LastThread` in `test_stages.py` is skipped under ThreadSanitizer, where it could never pass: the sanitizer has a thread of its own in each rank, so the program's last thread is not the last. It runs unchanged in the other two builds | Not yet reviewed. |
+| H3 | `test_the_recipe_for_other_launchers_overrides_an_rpath` starts its job through a function that two new tests share. Its command and assertions are the same | **As strict.** The script, the hosts, the program and both assertions are unchanged. |
+| H4 | `LastThread` in `test_stages.py` is skipped under ThreadSanitizer, where it could never pass: the sanitizer has a thread of its own in each rank, so the program's last thread is not the last. It runs unchanged in the other two builds | **As strict.** The `tsan` preset never selects `launch.stages`, so CI runs what it ran before. That the test cannot pass there was not checked. |
 | H2 | The rigs for `srun` and Open MPI's `mpirun` give each job a host file of its own, and under `mpirun` a folder of its own, so that a test can start several at once. No assertion changed | Not yet reviewed. |
 | FO1 | In `languages.fortran.Sections`, `nonblocking_under_mpif_h` was an expected failure that asked for the data, and now [demands an error](bugs/fortran-packed-copies.md) that names the call. `blocking_call_with_a_pointer_to_a_component` must now pass, and `mpi_module` no longer leaves out blocking calls on views. Both old expected failures remain for binaries built against MPICH | Not yet reviewed. |
 | LI1 | `ColdStart.TheLimitBeginsAfreshWhenEachMachineLearnsThatTheJobRuns` held the start back by one rank's `MPI_Init`, and demanded that a cut of 29 s be survived meanwhile. That was [the bug lost-before-init](bugs/lost-before-init.md). It now holds the start back by one link, with the same cuts, times and assertions | As strict. It fails if the limit does not begin afresh when the start ends, which was tried. |
@@ -433,3 +433,8 @@ The reviewer wrote neither the links nor these changes, and read every change to
 | OP1 | `files.names.ranks_that_get_different_files_fail` makes the kernel say that the files are on NFS, since [the prefix no longer does](bugs/nfs-prefix-refuses-healthy-open.md). Its assertions are the same | Not yet reviewed. |
 | OP2 | `files.pointers.a_removed_count_is_noticed` runs without extended attributes, since with them [the overlap is prevented](bugs/removed-count-overwrites-records.md), which a new test checks. Its assertions are the same | Not yet reviewed. |
 | OP3 | Two cases of `collective_leftovers.c` have `MPI_Comm_split` refused for a null result, since [a negative colour is now accepted](bugs/mpich-programs-refused.md). Their assertions are the same | Not yet reviewed. |
+| FO1 | In `languages.fortran.Sections`, `nonblocking_under_mpif_h` was an expected failure that asked for the data, and now [demands an error](bugs/fortran-packed-copies.md) that names the call. `blocking_call_with_a_pointer_to_a_component` must now pass, and `mpi_module` no longer leaves out blocking calls on views. Both old expected failures remain for binaries built against MPICH | **Stricter, but for one gap, now closed.** Two tests that could not fail now can, and `mpi_module` has more cases. But no test was left for what our own `mpif.h` still loses, a receive into `points%x`. It has an expected failure again. |
+| LI1 | `ColdStart.TheLimitBeginsAfreshWhenEachMachineLearnsThatTheJobRuns` held the start back by one rank's `MPI_Init`, and demanded that a cut of 29 s be survived meanwhile. That was [the bug lost-before-init](bugs/lost-before-init.md). It now holds the start back by one link, with the same cuts, times and assertions | Not yet reviewed. |
+| LI2 | The planted bug `accepted_behind_rejected` follows a renamed function, and the endpoint's fuzzer changes a header's stamp together with its amount | Not yet reviewed. |
+| PP1 | `cancel_long_send_too_late` is no longer expected to fail, and has more sizes, synchronous sends, a full pool and two machines. It has the usual 60 s, where 3 s kept the expected hang short. A new test, which is expected to fail, has a message beyond the send limit | Not yet reviewed. |
+| FO2 | `discarded_copies.f90` also demands that requests which [never touch their copy](bugs/fortran-unused-copy-ends-job.md) work. `refusals.F90` is compiled with `-fno-sanitize=null`, which matters only if it is built with UBSan by hand: the compiler's own code for its unallocated argument was reported as a load. It also frees its arrays. No assertion was removed | Not yet reviewed. |

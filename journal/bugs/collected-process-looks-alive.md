@@ -12,3 +12,5 @@
 **Test.** `AProcessStaysEndedWhileItsParentCollectsIt` in `tests/unit/os/process_state_test.cpp`.
 
 **Cost.** None.
+
+**Review.** The reproduction and `launch.hydra_arrival` passed on a busy host. The rest was only read: a status that cannot be read means an end only if `kill` finds no such process.

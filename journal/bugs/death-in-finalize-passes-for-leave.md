@@ -12,3 +12,6 @@ had heard, and the job exited with 0 and no line, since a wrapper hid the signal
 **Test.** `test_rank_is_killed_in_finalize_after_all_have_called_it` in `tests/launch/hosted.py`, under all four launchers.
 
 **Cost.** None. A rank that dies after the agent has seen its leave is still only its wrapper's to report.
+
+**Review.** The reproduction passes, and so does the test under all four launchers. In reading, no way was found for a healthy rank to close both directions: it waits
+for the farewell without a limit, on a thread whose descriptors the program cannot close.

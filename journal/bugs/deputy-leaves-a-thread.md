@@ -11,3 +11,5 @@
 **Test.** `test_no_rank_leaves_finalize_before_the_report_is_written` in `tests/launch/hosted.py`, under ThreadSanitizer.
 
 **Cost.** None.
+
+**Review.** Only read. The test passes in the release build, and was not run under ThreadSanitizer.

@@ -12,7 +12,8 @@ that gfortran's library makes. But the compiler copies a component in line, and 
 in line too. For the pointer, we would have to replace a function of gfortran's library in binaries of any version of the compiler, and
 trust a field of the descriptor that the library itself never reads. That could break calls that have nothing to do with MPI, and has not been tried.
 
-**Test.** `nonblocking_under_mpichs_mpif_h`, `nonblocking_under_mpichs_mpi_module` and `pointer_to_a_component_under_mpichs_mpi_module` in
+**Test.** `nonblocking_receive_into_a_component_under_mpif_h`, `nonblocking_under_mpichs_mpif_h`,
+`nonblocking_under_mpichs_mpi_module` and `pointer_to_a_component_under_mpichs_mpi_module` in
 `languages.fortran.Sections`, which are expected to fail.
 
 **Cost.** None.

@@ -8,7 +8,7 @@ legal blocking call, under `mpif.h` or `use mpi`, got wrong elements from a poin
 **Cause.** For a call without an interface, gfortran passes a contiguous copy, and frees it on return. gfortran 12's library fills the copy
 as if the components lay side by side.
 
-**Fix.** `mpifort` has the compiler make such copies through its library, and has the linker send those calls through `src/fortran/packing.cpp`.
+**Fix.** `mpifort` has the compiler make such copies through its library, and links the program so that those calls go through `src/fortran/packing.cpp`.
 That packs a pointer to a component itself. It also notes which request was given a copy. If the request is still pending when the copy is
 about to be freed, the job ends with an error that names the call. A persistent request fails at its next start.
 [Some copies stay unseen](fortran-implicit-interface-loses-section.md).
@@ -22,3 +22,8 @@ time still works, so the error may come only in some runs. `libmpichfort` now ne
 
 **What failed on the way.** Interfaces with descriptors would mend both faults. But in `mpif.h`, or for the blocking calls, they would stop
 profiling wrappers such as `subroutine mpi_send` from compiling.
+
+**Review.** A tester ran the 61 programs of gfortran's own test suite that call its packing, at `-O0` and `-O2`, and about 140 small programs that pass
+pointers, associate names, polymorphic arrays and strings. Each was built with `gfortran` and with our `mpifort`. The results differed only where ours
+was right, and for [strings of deferred length](fortran-library-packing-of-deferred-strings.md). The fix had also
+[broken the link of tools without MPI](fortran-link-flags-break-serial-tools.md), and [ended jobs for a copy that no request touched](fortran-unused-copy-ends-job.md).

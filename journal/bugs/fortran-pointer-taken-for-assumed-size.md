@@ -12,3 +12,6 @@ neighbours. A dummy argument of assumed rank did the same.
 **Test.** `languages.fortran.Sections.a_pointer_whose_indices_end_at_minus_one`.
 
 **Cost.** None.
+
+**Review.** The reproduction passes. Arrays of assumed size with negative lower bounds, of one and two dimensions and of strings, are still
+received into rightly.

@@ -12,3 +12,6 @@ succeeded, with the data of the first.
 **Test.** `languages.fortran.Sections.a_refused_collective_leaves_no_data_for_the_next`.
 
 **Cost.** None.
+
+**Review.** The reproduction passes. `MPI_Ibcast`, `MPI_Bcast_init`, `MPI_Iallreduce` and `MPI_Bcast` with a large count were refused on one rank of three and on
+all, and then repeated. Two were followed by another call instead. Every answer was right. Collective calls on files were not tried.

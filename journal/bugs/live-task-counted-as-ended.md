@@ -13,3 +13,5 @@ hides looked dead too. Under PMIx the launcher is the first ancestor that lacks 
 **Test.** `test_no_living_task_is_taken_for_ended` in `tests/launch/hosted.py`, under all four launchers.
 
 **Cost.** Below such a wrapper, a task that ends before it has loaded the library is noticed only at `SLUICE_JOIN_TIMEOUT`.
+
+**Review.** The reproduction passes, and so does the test under `mpiexec.hydra` and `srun`. The change was read, and no variant was tried.

@@ -14,3 +14,5 @@ called `libmpifort.so.12`, and Sluice had nothing of that name.
 editing a Debian binary. No program that was built against another distribution's MPICH was tried.
 
 **Cost.** A program that needs a symbol which Debian's MPICH 4.0 lacks, as one from another Fortran compiler may, now fails with the loader's error.
+
+**Review.** The reproduction and the test pass. The reviewer had no binary of another distribution's MPICH either.

@@ -12,3 +12,5 @@ job printed "exited with code 5 while the job was starting", and under `srun --m
 **Test.** `test_a_program_that_has_become_another_may_return_any_code` in `tests/launch/hosted.py`, under all four launchers.
 
 **Cost.** None. A sentinel that gets no turn between the `execv` and the job's end can still make the mistake.
+
+**Review.** The reproduction and the test pass. The rest was only read: a process whose executable `/proc` does not show is judged as before the fix.

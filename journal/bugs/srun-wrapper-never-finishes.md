@@ -13,3 +13,7 @@ after 21 s. Before that fix it saved, and exited with 7 at once.
 
 **Cost.** The wrapper's own system calls are slower after a failure, but not its children's. Where tracing is forbidden, as by Yama's
 `ptrace_scope` of 1, or if the wrapper has several threads, it is stopped as before.
+
+**Review.** The reproduction passes. Ten wrappers in `sh`, `bash`, Python and Perl ran under `srun`, on one and two nodes with PMI-2 and on two with PMIx. They used an exit
+trap, `exec`, `timeout`, `exit 256`, an alarm, and signals that stop or kill the wrapper itself. Each ran its last command, and each job failed with one
+line. A healthy job was left alone. Not tried: a user other than root, or a system that forbids tracing.

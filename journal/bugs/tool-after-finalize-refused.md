@@ -11,3 +11,5 @@
 **Test.** `test_so_does_one_that_it_starts_after_finalize` in `tests/launch/test_other_mpi.py`.
 
 **Cost.** One page of address space in each rank.
+
+**Review.** The reproduction and the test pass. The rest was only read: a rank that becomes the tool by `exec` loses the mark, and is still refused.

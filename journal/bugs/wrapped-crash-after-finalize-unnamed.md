@@ -12,3 +12,5 @@ the agent did not ask how the program itself had ended once the job had finalize
 **Test.** `test_killed` and `test_a_wrapper_may_forgive_a_crash_after_finalize` in `tests/launch/test_stages.py`.
 
 **Cost.** None. Before Linux 6.15 the agent cannot learn the signal, and the job exits with the wrapper's code and no line.
+
+**Review.** The reproduction and the tests pass. The change was read, and no variant was tried.

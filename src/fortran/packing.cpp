@@ -63,30 +63,32 @@ int watch_packed_buffers(const char* name, int code, const MPI_Request* request,
 extern "C" {
 
 [[noreturn]] void _gfortran_os_error(const char* message);
-void* _gfortran_internal_pack(const Descriptor* array);
-void _gfortran_internal_unpack(const Descriptor* array, const void* copy);
+void* gfortrans_pack(const Descriptor* array);
+void gfortrans_unpack(const Descriptor* array, const void* copy);
+asm(".symver gfortrans_pack, _gfortran_internal_pack@GFORTRAN_8");
+asm(".symver gfortrans_unpack, _gfortran_internal_unpack@GFORTRAN_8");
 
 // Returns the array itself if it is contiguous, and otherwise a copy that the caller frees.
-void* __wrap__gfortran_internal_pack(const Descriptor* array) {
+void* _gfortran_internal_pack(const Descriptor* array) {
   void* copy = nullptr;
   if (const auto view = as_view_of_components(*array)) {
     copy = std::malloc(view->bytes());
     if (!copy) _gfortran_os_error("no memory for a copy of an array section");
     gather(*view, static_cast<std::byte*>(copy));
   } else {
-    copy = _gfortran_internal_pack(array);
+    copy = gfortrans_pack(array);
   }
   if (copy != array->base) packed_copies.add(copy);
   return copy;
 }
 
-void __wrap__gfortran_internal_unpack(const Descriptor* array, const void* copy) {
+void _gfortran_internal_unpack(const Descriptor* array, const void* copy) {
   if (PackedCopy* entry = packed_copies.find(copy)) {
     if (entry->given_to) mpi::MPII_Request_lose_buffer(entry->request, entry->given_to);
     *entry = {};
   }
   const auto view = as_view_of_components(*array);
-  if (!view) return _gfortran_internal_unpack(array, copy);
+  if (!view) return gfortrans_unpack(array, copy);
   for_each_run(*view, [&](std::byte* run, std::uint64_t offset) {
     std::memcpy(run, static_cast<const std::byte*>(copy) + offset, view->run_bytes);
   });

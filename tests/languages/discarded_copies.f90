@@ -16,6 +16,16 @@ program discarded_copies
   if (index(text, 'MPI_Recv_init') == 0) error stop text
   call MPI_Request_free(request, error)
 
+  ! These requests never touch the copy.
+  call MPI_Irecv(cube(2, :, :), 0, MPI_INTEGER, 0, 0, MPI_COMM_SELF, request, error)
+  call MPI_Send(face, 0, MPI_INTEGER, 0, 0, MPI_COMM_SELF, error)
+  call MPI_Wait(request, MPI_STATUS_IGNORE, error)
+  call MPI_Recv_init(cube(2, :, :), 16, MPI_INTEGER, MPI_PROC_NULL, 0, MPI_COMM_SELF, request, error)
+  call MPI_Start(request, error)
+  if (error /= MPI_SUCCESS) error stop 'a receive from nobody was refused'
+  call MPI_Wait(request, MPI_STATUS_IGNORE, error)
+  call MPI_Request_free(request, error)
+
   ! These requests are done with the copy in time.
   call MPI_Irecv(cube(2, :, :), 16, MPI_INTEGER, MPI_PROC_NULL, 0, MPI_COMM_SELF, request, error)
   call MPI_Wait(request, MPI_STATUS_IGNORE, error)

@@ -54,9 +54,10 @@ class Sections(FortranTest):
         self.assertEqual(with_buffers - called, set())
 
     def test_temporaries_and_overruns_are_refused(self):
+        # The program passes an unallocated array on purpose, which UBSan would take for a load.
         for compiler, *options in (OURS,), (OURS, "-DUSE_MPI"), (MPICHS,):
             with self.subTest(compiler=compiler, options=options):
-                self.assert_passes(self.build(compiler, "refusals.F90", *options))
+                self.assert_passes(self.build(compiler, "refusals.F90", "-fno-sanitize=null", *options))
 
     def test_a_refused_collective_leaves_no_data_for_the_next(self):
         self.assert_passes(self.build(OURS, "refused_collective.f90"), ranks=2)
@@ -91,6 +92,14 @@ class Sections(FortranTest):
     @open_bug("fortran-compiler-hides-the-fault")
     def test_nonblocking_send_of_an_allocatable_result(self):
         self.assert_passes(self.build(OURS, "odd_arguments.f90"), "allocated_row")
+
+    @open_bug("fortran-library-packing-of-deferred-strings")
+    def test_a_strided_section_of_strings_of_deferred_length(self):
+        self.assert_passes(self.build(OURS, "deferred_strings.f90"))
+
+    @open_bug("fortran-implicit-interface-loses-section")
+    def test_nonblocking_receive_into_a_component_under_mpif_h(self):
+        self.assert_passes(self.build(OURS, "receive_into_component.f90"))
 
     @open_bug("fortran-implicit-interface-loses-section")
     def test_nonblocking_under_mpichs_mpif_h(self):

@@ -59,6 +59,15 @@ class Fortran(LanguageTest):
                                          cwd=self.scratch, stderr=subprocess.STDOUT, text=True)
         self.assertRegex(output, f"TRUE TRUE .*{BUILD}/lib/libmpich.so")
 
+    def test_cmakes_link_flags_suit_a_tool_without_mpi(self):
+        (self.scratch / "tool.f90").write_text(
+            "integer a(2, 2); call clear(a(1, :)); end\nsubroutine clear(a); integer a(2); a = 0; end\n")
+        (self.scratch / "CMakeLists.txt").write_text(
+            "cmake_minimum_required(VERSION 3.22)\nproject(User Fortran)\nfind_package(MPI REQUIRED)\n"
+            'set(CMAKE_EXE_LINKER_FLAGS "${MPI_Fortran_LINK_FLAGS}")\nadd_executable(tool tool.f90)\n')
+        for arguments in ["-S.", "-Bb", f"-DMPI_Fortran_COMPILER={MPIFORT}"], ["--build", "b"]:
+            subprocess.run(["cmake", *arguments], cwd=self.scratch, check=True)
+
 
 class CxxBindings(LanguageTest):
     def test_built_against_mpich(self):

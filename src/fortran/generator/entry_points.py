@@ -1,5 +1,7 @@
 """The C++ functions that Fortran calls. arguments.h and arrays.h have what they are made of."""
 
+import itertools
+
 from table import BUFFERS, STRINGS, WIDE_INTEGERS, functions
 
 RESULTS = {"": "void", "nothing": "void", "int": "int", "address": "MPI_Aint", "real": "double"}
@@ -57,6 +59,17 @@ def extension_name(function):
     return f"MPIX_{function.name.split('_', 1)[1]}"
 
 
+def if_touched(function, buffer):
+    """The expression for a buffer's address, or null if the call's count or peers leave it alone."""
+    if buffer.kind != "message":
+        return buffer.name
+    count, _, *rest = function.arguments[function.arguments.index(buffer) + 1:]
+    its_own = itertools.takewhile(lambda argument: argument.kind not in BUFFERS, rest)
+    peers = [f"*{argument.name} != MPI_PROC_NULL" for argument in its_own
+             if argument.name in ("dest", "source")]
+    return f"*{count.name} != 0 && ({' || '.join(peers) or 'true'}) ? {buffer.name} : nullptr"
+
+
 def plain_body(function):
     by_hand = "by_hand" in function.marks
     arguments = ", ".join(for_c(argument, by_hand) for argument in function.arguments)
@@ -67,7 +80,7 @@ def plain_body(function):
     else:
         call = f"{function.name}{'_c' if function.is_large else ''}({arguments})"
     if function.keeps_buffers:
-        buffers = ", ".join(buffer.name for buffer in function.buffers)
+        buffers = ", ".join(if_touched(function, buffer) for buffer in function.buffers)
         call = f'watch_packed_buffers("{function.name}", {call}, request, {{{buffers}}})'
     return finish(function, call)
 
