@@ -424,8 +424,8 @@ The reviewer wrote neither the links nor these changes, and read every change to
 | LI2 | `ColdStartRace.NoRankRunsWhileAMachineThatIsCutOffWouldStillBePatient` cut a machine off around the ranks' `MPI_Init`. Since [lost-before-init](bugs/lost-before-init.md) the patience is over by then, so there was no race left. The cut now falls around the last link. The test fails if ranks run one stage early | Not yet reviewed. |
 | SE2 | The tests of two open bugs, in `test_unruly.py` and `test_libfabric.py`, were expected to fail and must now pass. That of a socket that replaces ours uses TCP in place of a local socket, and also tries datagrams. That of idle callers runs on both providers, after a first exchange, and waits 140 s for each job in place of 60 s, since TSan needs 17 s. Each bug has a new test for what is still open | Not yet reviewed. |
 | LI2 | The planted bug `accepted_behind_rejected` follows a renamed function, and the endpoint's fuzzer changes a header's stamp together with its amount | Not yet reviewed. |
-| PP1 | `cancel_long_send_too_late` is no longer expected to fail, and has more sizes, synchronous sends, a full pool and two machines. It has the usual 60 s, where 3 s kept the expected hang short. A new test, which is expected to fail, has a message beyond the send limit | Not yet reviewed. |
-| PP2 | `requests.cpp` also replaces the `operator new` that does not throw. Without that, `Requests.disconnect` failed under ASan, which saw its own block given to `free`. No assertion changed | Not yet reviewed. |
+| PP1 | `cancel_long_send_too_late` is no longer expected to fail, and has more sizes, synchronous sends, a full pool and two machines. It has the usual 60 s, where 3 s kept the expected hang short. A new test, which is expected to fail, has a message beyond the send limit | Stricter. The old case is among the new ones with the same assertions, and must now pass. The bug is a wait that never ends, so 60 s shows it as well as 3 s did. |
+| PP2 | `requests.cpp` also replaces the `operator new` that does not throw. Without that, `Requests.disconnect` failed under ASan, which saw its own block given to `free`. No assertion changed | As strict. The new operator goes through the one that counts and fails allocations, as the standard library's did. The file's tests pass under ASan. |
 | LA1 | `test_closed_standard_streams` demanded 0 from a job whose output went to a closed descriptor, which [was a bug](bugs/closed-output-exits-0.md). It now demands 1 for that. It still demands success with all three streams closed, from ranks that print elsewhere, and now also the right output with the other two closed | Not yet reviewed. |
 | LA2 | `test_a_user_signal_does_not_end_a_machine_that_waits_to_join` ran a program without a handler, which [now gets the signal](bugs/sigusr1-in-join-dropped.md) after 2 s. Under the name `test_a_user_signal_to_a_machine_that_waits_to_join_is_kept_for_the_program` it runs one with a handler, and demands its checkpoint as well as success | Not yet reviewed. |
 | LI2 | The planted bug `accepted_behind_rejected` follows a renamed function, and the endpoint's fuzzer changes a header's stamp together with its amount | **As strict.** The planted bug differs only in that name, and is still caught. The fuzzer can still reach all 64 bits of the word, though a small step now clears the stamp, which is 0 in its own sends. |

@@ -21,3 +21,6 @@ library every rank of such a job loads OpenSSL, which takes 1.5 ms and 0.4 MB.
 
 **What failed on the way.** We did not have every rank load OpenSSL in `MPI_Init`. A Python that brings its own copy
 under the same name would then get the system's.
+
+**Review.** A tester reran the reproduction, which passes, and the test under both sanitizers, and read the change. No
+other variant was tried.

@@ -14,3 +14,6 @@ as the endpoint does.
 **Test.** `e2e.requests.Requests.a_wait_is_not_unwound_for_lack_of_memory`.
 
 **Cost.** None.
+
+**Review.** A tester reran the reproduction, which passes, and the test under both sanitizers, and read the callers of
+the engine's waits. None is unwound any more.

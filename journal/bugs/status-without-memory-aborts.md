@@ -12,4 +12,7 @@ within 0.3 s.
 
 **Test.** `e2e.requests.Requests.wait_without_memory`.
 
-**Cost.** 16 KiB of stack while the status is made.
+**Cost.** At first 16 KiB of stack while the status was made, and now none.
+
+**Review.** The first reproduction passes. But the 16 KiB [overflowed small stacks](status-overflows-small-stack.md),
+and the watchdog [still allocated](watchdog-needs-memory-for-its-agent.md) when its agent was late or dead.

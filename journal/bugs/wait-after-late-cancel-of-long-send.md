@@ -21,3 +21,10 @@ limit.
 
 **Cost.** A third value in `kCancelAck`, and 64 bytes for each claimed message whose data is with its sender. A message
 whose cancel came too late travels in chunks, and its copy takes room from other sends until it is received.
+
+**Review.** A tester ran 72 jobs of a program that checks every byte, with 59,000 cancels of claimed standard,
+synchronous and buffered sends of up to 2.5 MB. It had gaps, truncated receives, full pools and three send limits, over
+shared memory, chunks, TCP and two of libfabric's providers, with cuts, resets and pauses. Nothing was lost, repeated or
+altered. The tests passed under both sanitizers, 20,000 seeds of the simulator passed, 16 planted bugs were still
+caught, and the fuzzers of the endpoint and the paths found nothing in 1.7 and 0.2 million inputs. But a buffered send
+was [copied again](buffered-late-cancel-takes-send-limit.md).

@@ -1,12 +1,15 @@
 #include "os/process_state.h"
 
+#include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/ioctl.h>
 #include <sys/syscall.h>
 
+#include <array>
 #include <csignal>
 #include <fstream>
 #include <sstream>
+#include <utility>
 
 namespace sluice::os {
 namespace {
@@ -42,34 +45,54 @@ std::optional<int> status_from_proc(pid_t process) {
   return stat_from_field(process, kStatusField) >> status ? std::optional(status) : std::nullopt;
 }
 
+// Calls visit() with the start of each line, which is followed by a zero. False if there was none.
+bool for_each_status_line(pid_t process, const auto& visit) {
+  std::array<char, 32> path{};
+  fmt::format_to_n(path.data(), path.size() - 1, "/proc/{}/status", process);
+  const FileDescriptor file(open(path.data(), O_RDONLY | O_CLOEXEC));
+  std::array<char, 1024> bytes;
+  std::array<char, 320> line;  // enough for an id in each of 32 nested namespaces
+  std::size_t length = 0;
+  bool has_lines = false;
+  for (ssize_t count = 0; file && (count = read(file.get(), bytes.data(), bytes.size())) > 0;) {
+    for (const char each : std::string_view(bytes.data(), count)) {
+      if (each == '\n') {
+        line[length] = '\0';
+        visit(std::string_view(line.data(), std::exchange(length, 0)));
+        has_lines = true;
+      } else if (length < line.size() - 1) {
+        line[length++] = each;
+      }
+    }
+  }
+  return has_lines;
+}
+
 }  // namespace
 
 ProcessState state_of(pid_t process) {
   using Life = ProcessState::Life;
-  std::ifstream status(fmt::format("/proc/{}/status", process));
-  // It may have been collected, even since the opening. But we may just be out of descriptors, or
-  // /proc may hide the process.
-  if (status.peek() == std::ifstream::traits_type::eof()) {
-    return {kill(process, 0) != 0 && errno == ESRCH ? Life::kEnded : Life::kAlive};
-  }
   ProcessState state{Life::kAlive};
   bool is_zombie = false;
-  for (std::string line; std::getline(status, line);) {
+  const bool could_be_read = for_each_status_line(process, [&](std::string_view line) {
     if (line.starts_with("State:\tZ")) is_zombie = true;
     // Its parent is collecting it at this moment.
     if (line.starts_with("State:\tX") || line == "Threads:\t0") state.life = Life::kEnded;
-    if (line.starts_with("PPid:")) state.parent = std::atoi(line.c_str() + line.find('\t'));
-    if (line.starts_with("NSpid:")) state.own_id = std::atoi(line.c_str() + line.rfind('\t'));
+    if (line.starts_with("PPid:")) state.parent = std::atoi(line.data() + line.find('\t'));
+    if (line.starts_with("NSpid:")) state.own_id = std::atoi(line.data() + line.rfind('\t'));
     if (line.starts_with("SigCgt:") || line.starts_with("SigBlk:")) {
-      const std::uint64_t signals = std::strtoull(line.c_str() + line.find('\t'), nullptr, 16);
+      const std::uint64_t signals = std::strtoull(line.data() + line.find('\t'), nullptr, 16);
       state.expects_sigterm |= (signals >> (SIGTERM - 1) & 1) != 0;
       if (line.starts_with("SigCgt:")) state.caught_signals = signals;
     }
     if (line == "CoreDumping:\t1") state.life = Life::kDumpingCore;
     // A first thread that has exited is a zombie too, while the others run on.
     if (line == "Threads:\t1" && is_zombie) state.life = Life::kEnded;
-  }
-  return state;
+  });
+  if (could_be_read) return state;
+  // It may have been collected, even since the opening. But we may just be out of descriptors, or
+  // /proc may hide the process.
+  return {kill(process, 0) != 0 && errno == ESRCH ? Life::kEnded : Life::kAlive};
 }
 
 std::string name_of(pid_t process) {

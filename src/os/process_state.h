@@ -22,6 +22,7 @@ struct ProcessState {
 
   bool catches(int signal) const { return (caught_signals >> (signal - 1) & 1) != 0; }
 };
+// It needs no heap, since a rank's watchdog asks it.
 ProcessState state_of(pid_t process);
 
 inline bool is_dumping_core(pid_t process) {

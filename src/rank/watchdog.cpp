@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 #include <poll.h>
+#include <sys/uio.h>
 
 #include "os/clock.h"
 #include "os/fatal_line.h"
@@ -36,6 +37,20 @@ bool is_ancestor(pid_t process) {
   return process != 0 && ancestor == process;
 }
 
+std::string cause_of_loss(const Attachment& attachment, const std::string& how) {
+  return fmt::format("the agent of machine {} {}; seen by rank {}", attachment.facts().node, how,
+                     attachment.world_rank());
+}
+
+// Even dprintf takes a lock, which a thread that is blocked in fflush(NULL) holds.
+void print_line(std::string_view start, std::string_view rest) {
+  const auto part = [](std::string_view text) {
+    return iovec{const_cast<char*>(text.data()), text.size()};
+  };
+  const std::array parts{part(start), part(rest), part("\n")};
+  std::ignore = writev(STDERR_FILENO, parts.data(), parts.size());
+}
+
 }  // namespace
 
 Watchdog::Watchdog(const Attachment& attachment, Engine& engine)
@@ -43,6 +58,9 @@ Watchdog::Watchdog(const Attachment& attachment, Engine& engine)
       engine_(engine),
       agent_is_parent_(getppid() == attachment.facts().agent_pid),
       agent_is_ancestor_(is_ancestor(attachment.facts().agent_pid)),
+      cause_of_death_(cause_of_loss(attachment, "has died")),
+      cause_of_silence_(cause_of_loss(attachment, "has been silent for more than " +
+                                                      attachment.facts().job.silence_limit.text())),
       agent_seen_at_(attachment.agent().heartbeat.load()),
       thread_(start_library_thread("sluice-watchdog", {}, attachment.facts().bound_to,
                                    [this] { run(); })) {
@@ -128,11 +146,7 @@ void Watchdog::watch_agent(Time now) {
   if (loss == Loss::kNone) return;
   if (const std::optional<AgentLine>& line = attachment_.agent_line()) line->kill_agent();
 
-  const std::string how = loss == Loss::kDied
-                              ? "has died"
-                              : "has been silent for more than " + facts.job.silence_limit.text();
-  const std::string cause = fmt::format("the agent of machine {} {}; seen by rank {}", facts.node,
-                                        how, attachment_.world_rank());
+  const std::string& cause = loss == Loss::kDied ? cause_of_death_ : cause_of_silence_;
   // A failure may end this process at once, so the line comes first. If another rank is printing
   // it, that one gets a tick in which to finish.
   const bool is_first_sight = give_up_at_ == kNever;
@@ -178,10 +192,12 @@ bool Watchdog::has_agent_died(Time now) const {
 
 bool Watchdog::announce(const std::string& cause) const {
   if (!can_print_at_once() || !attachment_.machine().claim_announcement()) return false;
-  const std::string earlier = attachment_.segment().failure_cause();
-  const std::string line = "sluice: " + os::fatal_line(earlier.empty() ? cause : earlier) + "\n";
-  // Even dprintf takes a lock, which a thread that is blocked in fflush(NULL) holds.
-  std::ignore = write(STDERR_FILENO, line.data(), line.size());
+  try {
+    const std::string earlier = attachment_.segment().failure_cause();
+    print_line("sluice: ", os::fatal_line(earlier.empty() ? cause : earlier));
+  } catch (const std::bad_alloc&) {
+    print_line("sluice: job-fatal error: ", cause);
+  }
   return true;
 }
 

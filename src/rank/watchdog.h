@@ -7,9 +7,9 @@
 // s it looks whether the program has any thread left.
 //
 // A silent rank is taken for a stopped one, so this thread waits for nothing that the program
-// controls. It never touches a message buffer, runs the program's code, uses stdio or waits for the
-// engine's mutex. It also has a descriptor table of its own, so its ways to the agent stay open if
-// the program closes every descriptor.
+// controls. It never touches a message buffer, runs the program's code, uses stdio, depends on the
+// heap or waits for the engine's mutex. It also has a descriptor table of its own, so its ways to
+// the agent stay open if the program closes every descriptor.
 //
 // The constructor starts the thread and the destructor joins it, so the Engine must outlive this.
 #pragma once
@@ -46,6 +46,8 @@ class Watchdog {
   Engine& engine_;
   bool agent_is_parent_;
   bool agent_is_ancestor_;  // so its process id means the same to us
+  const std::string cause_of_death_;
+  const std::string cause_of_silence_;
   std::array<os::KeptDescriptor, 2> output_pipes_ = os::hold_output_pipes();
   unsigned ticks_ = 0;
   Time last_look_{};

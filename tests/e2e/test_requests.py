@@ -1,8 +1,9 @@
 """Between the MPI calls and the protocol, where the simulator does not reach, no message is lost."""
 
 import os
+import subprocess
 
-from job_test import KIB, MIB, JobTest
+from job_test import BUILD, KIB, MIB, JobTest, sluice_run
 from open_bug import open_bug
 
 
@@ -35,6 +36,9 @@ class Requests(JobTest):
         self.run_case("cancel-send-beyond-the-limit-too-late", nodes=(1,), seconds=3,
                       send_limit=MIB)
 
+    def test_cancel_too_late_beside_a_buffered_send(self):
+        self.run_case("cancel-too-late-beside-a-buffered-send", send_limit=MIB)
+
     def test_poll_by_cancelling(self):
         self.run_case("poll-by-cancelling", nodes=(1,))
 
@@ -54,6 +58,22 @@ class Requests(JobTest):
 
     def test_wait_without_memory(self):
         self.run_case("wait-without-memory", nodes=(1,))
+
+    def run_below_a_wrapper(self, case):
+        script = 'AGENT=$PPID "$0" "$1" 0; code=$?; kill -CONT $PPID; exit $code'
+        command = sluice_run("/bin/sh", "-c", script, BUILD / "tests" / "e2e_requests", case,
+                             ranks=1, grace=1)
+        return subprocess.run(command, cwd=self.scratch, stdin=subprocess.DEVNULL,
+                              capture_output=True, text=True, timeout=60)
+
+    def test_a_rank_without_memory_survives_a_pause_of_its_agent(self):
+        job = self.run_below_a_wrapper("pause-agent-without-memory")
+        self.assertEqual(job.returncode, 0, job.stderr)
+
+    def test_a_rank_without_memory_tells_of_its_agents_death(self):
+        job = self.run_below_a_wrapper("kill-agent-without-memory")
+        self.assertIn("job-fatal error: the agent of machine 0 has died", job.stderr)
+        self.assertNotIn("bad_alloc", job.stderr)
 
     def test_a_wait_is_not_unwound_for_lack_of_memory(self):
         """The job succeeds on a host with too few cores for shortcuts."""

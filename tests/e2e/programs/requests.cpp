@@ -258,6 +258,36 @@ void CancelLongSendTooLate() {
 
 void CancelSendBeyondTheLimitTooLate() { CancelTooLate("huge", MPI_Isend, 3'000'001, false); }
 
+// The send limit has room for one of the two messages.
+void CancelTooLateBesideABufferedSend() {
+  constexpr int kBytes = 700'000;
+  const Attached attached(2 * kBytes);
+  Stream wanted(kWantedTag);
+  if (Rank() == 1) {
+    for (const auto start : {MPI_Ibsend, MPI_Isend}) {
+      const Bytes bytes = wanted.Next(0, kBytes);
+      MPI_Request request = MPI_REQUEST_NULL;
+      start(bytes.data(), kBytes, MPI_BYTE, 0, kWantedTag, kWorld, &request);
+      AwaitSignal(0, kMarkerTag);
+      MPI_Cancel(&request);
+      MPI_Wait(&request, MPI_STATUS_IGNORE);
+    }
+    return Signal(0, kMarkerTag);
+  }
+  std::array<MPI_Message, 2> messages{};
+  for (MPI_Message& message : messages) {
+    MPI_Mprobe(1, kWantedTag, kWorld, &message, MPI_STATUS_IGNORE);
+    Signal(1, kMarkerTag);
+  }
+  AwaitSignal(1, kMarkerTag);
+  for (MPI_Message& message : messages) {
+    Bytes bytes(kBytes);
+    MPI_Status status;
+    MPI_Mrecv(bytes.data(), kBytes, MPI_BYTE, &message, &status);
+    wanted.Check(bytes, status);
+  }
+}
+
 // On one machine, a message is in its receiver's inbox when its send has returned.
 void PollByCancelling() {
   for (int round = 0; round < 20; ++round) {
@@ -458,6 +488,16 @@ void WaitWithoutMemory() {
   no_thread_has_memory = false;
 }
 
+// A wrapper has put the agent's process id in the environment.
+void SignalAgentWithoutMemory(int signal, double seconds) {
+  const pid_t agent = std::atoi(std::getenv("AGENT"));
+  no_thread_has_memory = true;
+  kill(agent, signal);
+  Sleep(seconds);
+  if (signal == SIGSTOP) kill(agent, SIGCONT);
+  no_thread_has_memory = false;
+}
+
 // Rank 0 offers a shortcut while rank 1 is waiting, and has no memory for that. By then the wait
 // has a request on its stack, so the job may end, but the call must not return an error.
 void NewShortcutWithoutMemory() {
@@ -551,11 +591,14 @@ int main(int argc, char** argv) {
       {"cancel-too-late-and-wait", CancelTooLateAndWait},
       {"cancel-long-send-too-late", CancelLongSendTooLate},
       {"cancel-send-beyond-the-limit-too-late", CancelSendBeyondTheLimitTooLate},
+      {"cancel-too-late-beside-a-buffered-send", CancelTooLateBesideABufferedSend},
       {"poll-by-cancelling", PollByCancelling},
       {"poll-by-cancelling-past-a-full-pool", PollByCancellingPastAFullPool},
       {"disconnect", Disconnect},
       {"calls-without-memory", CallsWithoutMemory},
       {"wait-without-memory", WaitWithoutMemory},
+      {"pause-agent-without-memory", [] { SignalAgentWithoutMemory(SIGSTOP, 1.5); }},
+      {"kill-agent-without-memory", [] { SignalAgentWithoutMemory(SIGKILL, 30); }},
       {"new-shortcut-without-memory", NewShortcutWithoutMemory},
       {"buffered-sends-that-fit", BufferedSendsThatFit},
       {"buffered-send-after-its-receipt", BufferedSendAfterItsReceipt},

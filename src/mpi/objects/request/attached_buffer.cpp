@@ -69,6 +69,7 @@ std::shared_ptr<SendRequest> AttachedBuffer::send(Call& call, const SendRequest&
     parcel->eager_size = 0;
     original.data.read(0, {begin, bytes});
     send->data = {begin, bytes};
+    send->is_buffered = true;
   }
   call.endpoint().start(*send);
   return send;

@@ -113,6 +113,7 @@ struct SendRequest {
   // area is full the copy goes there, and the room is in use until that message is finished again.
   OutgoingMessage* room_for_copy = nullptr;
   Stamp stamp = 0;
+  bool is_buffered = false;  // of a long send: `data` is a copy already, so no wait needs another
 
   bool done = false;
   bool cancelled = false;

@@ -1,7 +1,6 @@
 #include "protocol/rank/channel/sending/kept_messages.h"
 
 #include <algorithm>
-#include <array>
 
 #include "base/mark.h"
 
@@ -10,7 +9,10 @@ namespace sluice {
 static_assert(sizeof(OutgoingMessage) <= SlotArena::kHeadBytes);
 
 KeptMessages::KeptMessages(const EndpointConfig& config, Channels& channels)
-    : channels_(channels), arena_(config.send_area), last_id_(config.counter_origin) {}
+    : channels_(channels),
+      arena_(config.send_area),
+      last_id_(config.counter_origin),
+      is_counted_(config.ranks) {}
 
 bool KeptMessages::copy_fits(const SendRequest& send) const {
   // A nonblocking send is copied only to spare it a round trip, so it takes no more than a little.
@@ -156,19 +158,14 @@ void KeptMessages::describe(EndpointStatus& status, bool with_peers) const {
                     newest->rendezvous ? SendObstacle::kUnmatched : SendObstacle::kPoolFull);
   }
   if (status.obstacle > SendObstacle::kUnmatched) return;
-  constexpr std::size_t kMostLookedAt = 4096;
-  std::array<RankId, kMostLookedAt> peers;  // a rank that only waits must not need the heap
-  std::size_t count = 0;
+  constexpr int kMostLookedAt = 4096;
+  std::fill(is_counted_.begin(), is_counted_.end(), false);
   auto named = by_id_.begin();
-  for (std::size_t looked = 0; named != by_id_.end() && looked < kMostLookedAt; ++named, ++looked) {
+  for (int looked = 0; named != by_id_.end() && looked < kMostLookedAt; ++named, ++looked) {
     const auto [channel, message] = named->second;
-    if (message->request && message->place != OutgoingMessage::Place::kUnsent) {
-      peers[count++] = channel->peer;
-    }
-  }
-  std::sort(peers.begin(), peers.begin() + count);
-  for (std::size_t i = 0; i < count; ++i) {
-    if (i == 0 || peers[i] != peers[i - 1]) status.add_send(peers[i], SendObstacle::kUnmatched);
+    if (!message->request || message->place == OutgoingMessage::Place::kUnsent) continue;
+    if (!is_counted_[channel->peer]) status.add_send(channel->peer, SendObstacle::kUnmatched);
+    is_counted_[channel->peer] = true;
   }
 }
 

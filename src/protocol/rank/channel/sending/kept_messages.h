@@ -2,6 +2,7 @@
 #pragma once
 
 #include <unordered_map>
+#include <vector>
 
 #include "protocol/common/endpoint_status.h"
 #include "protocol/rank/bulk/bulk_path.h"
@@ -71,6 +72,8 @@ class KeptMessages {
   ById::node_type reserved_id_;
   std::uint32_t last_id_;
   std::uint64_t copies_made_ = 0;
+  // By rank, for describe(), which may run with the heap full or on a small stack.
+  mutable std::vector<bool> is_counted_;
 };
 
 }  // namespace sluice

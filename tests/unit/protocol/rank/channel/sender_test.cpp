@@ -1,4 +1,6 @@
 // Each packet that a channel's sender handles: expected, stale, duplicate and too early.
+#include <pthread.h>
+
 #include "scripted_endpoint.h"
 
 namespace sluice::testing {
@@ -229,6 +231,28 @@ TEST_F(Sending, ALateCancelLeavesAnEagerSendPendingOnlyForItsChunk) {
   EXPECT_FALSE(request.done || request.cancel_came_too_late);
   EXPECT_EQ(pump(), Kinds{kChunk});
   EXPECT_TRUE(request.done && !request.cancelled);
+}
+
+// Any thread of the program may be the one that makes the status. A wide guard keeps a large frame
+// from reaching past it.
+TEST_F(Sending, TheStatusFitsOnTheSmallestStack) {
+  send(0, SendMode::kSynchronous);
+  send(1, SendMode::kSynchronous);
+  pthread_attr_t attributes;
+  pthread_attr_init(&attributes);
+  pthread_attr_setguardsize(&attributes, kMiB);
+  ASSERT_EQ(pthread_attr_setstacksize(&attributes, PTHREAD_STACK_MIN), 0);
+  const auto describe = [](void* described) -> void* {
+    return static_cast<Endpoint*>(described)->status(true).sends.count == 1 ? described : nullptr;
+  };
+  for (int look = 0; look < 2; ++look) {
+    pthread_t thread{};
+    void* counted_one_peer = nullptr;
+    ASSERT_EQ(pthread_create(&thread, &attributes, describe, &endpoint), 0);
+    pthread_join(thread, &counted_one_peer);
+    EXPECT_TRUE(counted_one_peer);
+  }
+  pthread_attr_destroy(&attributes);
 }
 
 TEST_F(Sending, CancelAckWithAnUnknownOutcomeIsRefused) {
