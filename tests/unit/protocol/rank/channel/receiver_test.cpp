@@ -144,6 +144,17 @@ TEST_F(Receiving, OfferThatAGrantOvertookIsIgnored) {
 TEST_F(Receiving, OfferForACancelledReceiveWaitsForTheNext) {
   endpoint.cancel(overflow_and_query());
   EXPECT_EQ(feed(offer(7)), Kinds{});
+  const ReceiveRequest& next = post(7);
+  ASSERT_EQ(pump(), Kinds{kTake});
+  EXPECT_TRUE(sent[0].has(kWithData));
+  EXPECT_TRUE(next.done);
+}
+
+TEST_F(Receiving, EnvelopeForACancelledReceiveWaitsForTheNext) {
+  endpoint.cancel(overflow_and_query());
+  PacketHeader envelope = offer(7);
+  envelope.flags = kRendezvous;
+  EXPECT_EQ(feed(envelope), Kinds{});
   post(7);
   EXPECT_EQ(pump(), (Kinds{kTake, kClearToSend}));
 }
