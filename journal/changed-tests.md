@@ -436,6 +436,5 @@ The reviewer wrote neither the links nor these changes, and read every change to
 | FO1 | In `languages.fortran.Sections`, `nonblocking_under_mpif_h` was an expected failure that asked for the data, and now [demands an error](bugs/fortran-packed-copies.md) that names the call. `blocking_call_with_a_pointer_to_a_component` must now pass, and `mpi_module` no longer leaves out blocking calls on views. Both old expected failures remain for binaries built against MPICH | **Stricter, but for one gap, now closed.** Two tests that could not fail now can, and `mpi_module` has more cases. But no test was left for what our own `mpif.h` still loses, a receive into `points%x`. It has an expected failure again. |
 | LI1 | `ColdStart.TheLimitBeginsAfreshWhenEachMachineLearnsThatTheJobRuns` held the start back by one rank's `MPI_Init`, and demanded that a cut of 29 s be survived meanwhile. That was [the bug lost-before-init](bugs/lost-before-init.md). It now holds the start back by one link, with the same cuts, times and assertions | Not yet reviewed. |
 | LI2 | The planted bug `accepted_behind_rejected` follows a renamed function, and the endpoint's fuzzer changes a header's stamp together with its amount | Not yet reviewed. |
-| PP1 | `cancel_long_send_too_late` is no longer expected to fail, and has more sizes, synchronous sends, a full pool and two machines. It has the usual 60 s, where 3 s kept the expected hang short. A new test, which is expected to fail, has a message beyond the send limit | Not yet reviewed. |
 | FO2 | `discarded_copies.f90` also demands that requests which [never touch their copy](bugs/fortran-unused-copy-ends-job.md) work. `refusals.F90` is compiled with `-fno-sanitize=null`, which matters only if it is built with UBSan by hand: the compiler's own code for its unallocated argument was reported as a load. It also frees its arrays. No assertion was removed | Not yet reviewed. |
 | PP3 | `Receiving.OfferForACancelledReceiveWaitsForTheNext` expected the next receive to pull the offer's data again. That data is now kept for slow senders, so the test demands a take that says so, and a finished receive. The old assertions remain in a twin whose offer has no data | Not yet reviewed. |
