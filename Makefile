@@ -4,7 +4,7 @@
 tests = test-release test-asan test-tsan
 compilations = compile-release compile-asan compile-tsan
 .PHONY: all packages demo check-demo deb clean test $(tests) $(compilations) lint sim fuzz soak audit test-1000-nodes \
-        test-open-bugs test-100-ms test-rdma audit-guests bench
+        test-verdict test-100-ms test-rdma audit-guests bench
 
 all: packages
 	@cmake --preset release > /dev/null
@@ -74,11 +74,11 @@ soak: all
 test-1000-nodes: all
 	cd tests/e2e && $(unittest) test_timesteps.Scale.test_1000_nodes
 
-# These two are expected to fail, and do so only with TEST_OPEN_BUGS=fail.
-test-open-bugs: all
+test-verdict: all
 	@tools/install-packages test
 	cd tests/fault && $(unittest) -v test_verdict
 
+# This is expected to fail, and does so only with TEST_OPEN_BUGS=fail.
 test-100-ms: all
 	cd tests/e2e && $(unittest) -v recovery_time
 

@@ -6,6 +6,9 @@ large halos. Most such jobs end with "took no data" or "was silent".
 **Cause.** Going by [the links' rules](../../docs/links.md#slow-or-dead), a starved connection is excused only for 20 s after a
 frame was seen to crawl in, and no other traffic counts as a sign of congestion.
 
-**Still open.** Probes of full size would tell a slow path from one that passes no data. No fix has been tried.
+**Fix.** Answers that keep coming late are a sign of congestion too, the machine then [asks less](probes-crowd-out-data.md), and a silence has
+until [the deadline](short-faults-add-up.md).
 
-**Test.** `test_cables_of_64_kbit` in `tests/fault/test_verdict.py`, which `make test-open-bugs` runs.
+**Test.** `test_cables_of_64_kbit` in `tests/fault/test_verdict.py`, which `make test-verdict` runs.
+
+**Cost.** [A dead path behind such a queue](dead-path-behind-a-deep-queue.md) is found late.

@@ -6,7 +6,11 @@ packet for good. The error comes after 317 s.
 **Cause.** `Health::too_stalled_at` lets a crawl on any link of either machine excuse a stall, for up to five minutes. No
 question tests whether this path passes a long packet.
 
-**Still open.** Probes of full size would replace that excuse, since congestion lets some of them through and such a path none.
-No fix has been tried.
+**Fix.** A link that has stood still for 10.9 s during congestion probes its path with dials whose hello follows a packet of full size. It is lost
+once they have failed for another 10.9 s, while the peer answered short questions. The probes use TCP, so they also find a path that passes only UDP,
+and work where UDP is blocked. [Behind a deep queue](dead-path-behind-a-deep-queue.md) none are made.
 
-**Test.** `test_a_path_passes_no_data_while_another_is_congested` in `tests/fault/test_verdict.py`.
+**Test.** `test_a_path_passes_no_data_while_another_is_congested` in `tests/fault/test_verdict.py`, and
+`CongestionDoesNotHideAPathThatDropsLongPackets`.
+
+**Cost.** A starved link sends a probe or a few every 11 s, and needs up to six more descriptors for them. A hello may follow padding.

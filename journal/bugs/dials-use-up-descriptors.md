@@ -9,7 +9,7 @@ make a fresh dial nor take a peer's call.
 **Fix.** Once unfinished handshakes have a quarter of the descriptors, a link's new dial replaces its unanswered ones, and it
 makes no trial dials. Each link can still have one.
 
-**Test.** `LongOutageWithFewDescriptors` in `tests/fault/test_verdict.py`, which `make test-open-bugs` runs, and
+**Test.** `LongOutageWithFewDescriptors` in `tests/fault/test_verdict.py`, which `make test-verdict` runs, and
 `LinkDialer.LeavesDescriptorsForCalls` among the unit tests.
 
 **Cost.** An agent that is so short of descriptors gives up a dial after 250 ms, or after two known round trips, and needs a longer

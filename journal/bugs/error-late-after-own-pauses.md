@@ -6,7 +6,10 @@ job, and its parent in the tree pauses three times. In both cases some ranks hav
 **Cause.** A machine leaves its own pauses out of a peer's silence, with no bound on the real time that passes. In a quiet job
 only its neighbours in the tree watch a machine.
 
-**Still open.** It needs [one deadline for the verdict](short-faults-add-up.md). No fix has been tried.
+**Fix.** Pauses no longer put off [the deadline](short-faults-add-up.md); a machine that wakes past it gets 250 ms to read. Dials that are refused for 10.9 s are
+fatal whatever the machine did in between. A failed machine waits 10.9 s for its neighbours in the tree, so that one in a short fault is told.
 
 **Test.** `test_a_machine_that_refuses_tcp_pauses_once` and `test_the_only_witness_of_a_death_pauses_three_times` in
-`tests/fault/test_verdict.py`.
+`tests/fault/test_verdict.py`, and `AShortCutOfASurvivorDelaysTheNewsNoFurtherThanThirtySeconds`.
+
+**Cost.** A failed job can take 7 s longer to leave a machine. A witness that is stopped when the deadline comes still acts only when it wakes.

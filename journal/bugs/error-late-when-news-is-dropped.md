@@ -6,6 +6,11 @@ after 31 to 32 s.
 **Cause.** Only the sending end judges a path that passes no data. Its news is too long to pass, and it goes on answering pings
 for 4 s. The others then need 10.9 s of silence.
 
-**Still open.** The verdict should also travel as a flag in pongs and greetings. No fix has been tried.
+**Fix.** Pongs and greetings say that the job has failed. The peer waits 3 s for the reason, and then fails without it.
 
-**Test.** `test_the_path_that_passes_no_data_drops_the_news_too` in `tests/fault/test_verdict.py`.
+**Test.** `test_the_path_that_passes_no_data_drops_the_news_too` in `tests/fault/test_verdict.py`, and `ItReachesAPeerEvenIfItsReasonCannot`.
+
+**Cost.** Two bits in every receipt.
+
+**What failed on the way.** Under congestion 3 s is too short for the name of a dead rank to arrive, so there the peer waits 10.9 s, unless a second
+flag says that this very link has been given up.

@@ -6,7 +6,8 @@ up, which usually lasts under a second, a machine that loses power is noticed on
 **Cause.** The links forgive all silence until then, because [a cold network](../../docs/links.md#while-a-job-starts) can take
 that long to open its paths.
 
-**Still open.** A machine that nobody has reached yet looks just like such a network. One with which some link has been up
-does not, but that link alone cannot know whether the network is still opening other paths at its expense. No fix has been tried.
+**Still open.** A machine that nobody has reached yet looks just like such a network. So does one with which some link has been up,
+because [a swamped tunnel delays those links too](../cold-start.md). `SilenceIsOnlyDelayUntilTheJobRuns` demands that a start survive 25 s of
+silence on such links, so [the deadline of 20 s](short-faults-add-up.md) cannot apply to them. The two cases exclude each other, and the healthy start was kept.
 
 **Test.** `test_a_machine_loses_power_before_all_links_are_up` in `tests/fault/test_verdict.py`.

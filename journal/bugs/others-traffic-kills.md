@@ -6,8 +6,9 @@ queue grows to 3 s. The job ends with "took no data" or "was silent".
 **Cause.** A frame of one packet never crawls, so `Health::on_bytes` sees no congestion. The round trip is taken to be 2.5 s at
 most, so each connection is replaced before it can have carried anything, and the path is blamed.
 
-**Still open.** In a rough trial, an answer that took over 0.5 s counted as a sign of congestion, and 0 of 6 jobs died in place
-of 9 of 11. That change has not been held against the simulator or the other fault tests.
+**Fix.** Answers that take over 0.5 s, for at least half a second, show a deep queue and count as congestion. A connection is then given three
+measured round trips. One late answer is not enough, since a pause gives one too, and a cut of 11.5 s just after a pause would be excused.
 
-**Test.** `test_short_messages_beside_a_flood_of_other_traffic` in `tests/fault/test_verdict.py`, which `make test-open-bugs`
-runs.
+**Test.** `test_short_messages_beside_a_flood_of_other_traffic` in `tests/fault/test_verdict.py`, which `make test-verdict` runs.
+
+**Cost.** [A dead path behind such a queue](dead-path-behind-a-deep-queue.md) is found late, even if no frame crawls.

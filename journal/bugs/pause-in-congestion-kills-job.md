@@ -6,6 +6,8 @@ silent". The simulator's ordinary runs never draw that pair.
 **Cause.** Under congestion pings are lost and frames are no evidence, so the silence begins before the pause and ends after it.
 `Health::too_silent_at` has only 1.4 s to spare for that.
 
-**Still open.** It needs [one deadline for the verdict](short-faults-add-up.md). No fix has been tried.
+**Fix.** Contact may return until [the deadline](short-faults-add-up.md). The simulator now draws every kind of short outage during congestion.
 
-**Test.** `Simulated` in `tests/fault/test_verdict.py`, which runs `simulator --pause-in-congestion`.
+**Test.** `Simulated` in `tests/fault/test_verdict.py`, which runs `simulator --only-congestion`.
+
+**Cost.** That of the deadline.

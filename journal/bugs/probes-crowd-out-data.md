@@ -6,9 +6,9 @@ queue of 200 KB. The job ends within 30 s. In one such run the cable carried 0.5
 **Cause.** No question backs off. A machine sends up to 200 pings a second however late the answers are, each of which is a dial
 where UDP is blocked, and each link adds four dials a second. So no frame is seen to crawl, and congestion is not recognised.
 
-**Still open.** In a rough trial, far fewer pings and dials let 4 of 4 jobs finish, together with the changes in
-[others-traffic-kills](others-traffic-kills.md) and [deep-queue-kills](deep-queue-kills.md). But that lost the ability to heal a
-link in a gap of 50 ms between two cuts. It needs a budget for each machine that shrinks only when answers come late.
+**Fix.** While any link's answers come late, the machine pings a tenth as often and dials every 2.5 to 5 s. If datagrams pass, it does not dial
+just to ask. On a network that answers promptly nothing is held back, so a short gap between two cuts is still found.
 
-**Test.** `test_pings_must_leave_room_for_data` and `test_dials_must_leave_room_for_data` in `tests/fault/test_verdict.py`,
-which `make test-open-bugs` runs.
+**Test.** `test_pings_must_leave_room_for_data` and `test_dials_must_leave_room_for_data` in `tests/fault/test_verdict.py`, which `make test-verdict` runs.
+
+**Cost.** Behind a deep queue, a link takes up to 1.5 s longer to find that a cut has ended, or 5 s without UDP.

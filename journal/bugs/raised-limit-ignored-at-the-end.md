@@ -6,8 +6,9 @@ With `off` that machine hangs. With `off`, a machine that is cut off for 6 s whi
 **Cause.** Whatever the limit is, a machine leaves 10.9 s after the job's end, or 4 s after its failure. The one that was cut
 off takes no notice when its dials are then refused.
 
-**Still open.** Those two waits should grow with the limit, or refused dials should tell that the peer has left. No fix has been
-tried.
+**Fix.** After a job that went well, a machine waits for its children until [the deadline](short-faults-add-up.md), which grows with the limit. After a failure
+it waits 10.9 s. A machine that comes back later finds its dials refused, and fails within the limit, or within 20 s if that is `off`.
 
-**Test.** `RaisedLimit` in `tests/fault/test_verdict.py`. Only `make test-open-bugs` runs the case that waits a minute for a
-hang.
+**Test.** `RaisedLimit` in `tests/fault/test_verdict.py`.
+
+**Cost.** With `off`, a firewall that rejects all packets for 20 s ends the job.

@@ -8,10 +8,16 @@ yet the job ends with "was silent".
 leaves 1.4 s for queues, handshakes and a second fault. Each excuse that has been added puts the verdict off by a rule of its
 own, so other errors come late. Most of the open bugs in the verdict have this root.
 
-**Still open.** The links' rules have not been changed. The proposal is one rule in place of the excuses: suspect at 10.9 s, and
-decide at about 22 s by a deadline that nothing extends. If contact returns in between, each end would tell its own pauses and
-its spells of hearing nobody, and the job would fail only if one of them was over the limit. A lost machine would then be
-reported after 22 s and not 11. This has not been tried. A chain of short faults with no contact at all until the deadline looks
-like a death, so no rule can survive that.
+**Fix.** A silence is fatal at one deadline of 20 s in real time. One that is over 10.9 s but ends sooner is
+[judged in hindsight](../../docs/links.md#slow-or-dead): each end leaves out its own pauses and its own short spells of reaching no
+neighbour, so neither needs the other's testimony. The deadline is not 22 s, as first proposed, because a survivor's pause of 9.5 s must fit
+behind it. A chain of faults with no contact at all until the deadline looks like a death, so no rule can survive that.
 
-**Test.** `ShortFaults` in `tests/fault/test_verdict.py`.
+**Test.** `ShortFaults` in `tests/fault/test_verdict.py`, `LinkVerdict` among the unit tests, and the simulator's "two outages".
+
+**Cost.** A machine that stays silent is reported after 20 to 23 s, and not 11. A cut of 11.5 s is survived if the machine that judges it
+had a fault of its own meanwhile. A link in doubt pings twice as often.
+
+**What failed on the way.** The simulator found these in the first version. A leaf waited at the job's end for the verdict of a parent that had
+left. A parent left after 10.9 s, while two short cuts still kept the last record from its child. The start of a frame that said "I hear nothing"
+put the question off, and so hid a one-way cut of 11.5 s. And without UDP, lost handshakes drew a cut of 9.5 s out to 10.9 s.

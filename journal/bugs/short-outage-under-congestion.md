@@ -6,7 +6,10 @@ About half of such jobs end with "was silent".
 **Cause.** Little over a second is left after the outage, and ARP or a new handshake can take longer through the queues. While
 TCP is refused, the pings that get through do not keep the link alive.
 
-**Still open.** It needs [one deadline for the verdict](short-faults-add-up.md). No fix has been tried.
+**Fix.** Contact may return until [the deadline](short-faults-add-up.md), and behind a deep queue it is not judged in hindsight. A pong now shows life
+even while the link has no connection.
 
 **Test.** `test_a_machine_refuses_tcp_for_a_while` and `test_a_machine_is_unplugged_for_a_while` in
-`tests/fault/test_verdict.py`, which `make test-open-bugs` runs.
+`tests/fault/test_verdict.py`, which `make test-verdict` runs.
+
+**Cost.** Behind a deep queue, a cut of up to 20 s may be survived.

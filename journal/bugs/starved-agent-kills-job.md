@@ -6,9 +6,8 @@ rank cannot see in `/proc`, because that rank has a PID namespace of its own.
 
 **Cause.** Only a process's own kernel knows that it is runnable, and a starved agent cannot say so.
 
-**Still open.** While it lasts, another machine cannot tell this from a stop. A later verdict that the agent's own word could
-overturn, as [short-faults-add-up](short-faults-add-up.md) describes, would double the time that is survived. That has not been
-tried.
+**Still open.** While it lasts, another machine cannot tell this from a stop. If the agent's own word could
+overturn [a verdict in hindsight](short-faults-add-up.md), up to 20 s would be survived. That has not been tried.
 
 **Test.** `test_nor_is_an_agent_by_other_machines` in `tests/launch/test_starved.py`.
 

@@ -6,7 +6,12 @@ good. The survivors have their error after 43 to 48 s.
 **Cause.** Its kernel goes on sending the backlog. Short frames never crawl, so no congestion is seen, and `Link::on_bytes` then
 takes each old frame for a sign of life although it says that it may have queued.
 
-**Still open.** In a rough trial such a frame never counted, and the error came after 12 s. That change has not been held
-against the simulator or the other fault tests.
+**Fix.** [The deadline](short-faults-add-up.md) counts from no later than 3 s after the last proof of life. In the tree, a frame that may have queued is proof only
+if it echoes a bit that the receiver has flipped, and then for the time of that flip.
 
-**Test.** `test_a_machine_stops_with_short_messages_queued` in `tests/fault/test_verdict.py`.
+**Test.** `test_a_machine_stops_with_short_messages_queued` in `tests/fault/test_verdict.py`, and `ABusyLinkNeedsNoQuestionToKnowThatItsPeerLives`.
+
+**Cost.** Two flags in every frame. The error comes after up to 23 s.
+
+**What failed on the way.** At first only a ping gave proof on a busy link. Without UDP that meant a dial every 3 s, and the end of a healthy job
+if new connections could not be made for a while. The echo replaced it.

@@ -1,6 +1,7 @@
 #include "agent/network.h"
 
 #include <fcntl.h>
+#include <netinet/tcp.h>
 #include <sodium.h>
 #include <sys/epoll.h>
 #include <sys/eventfd.h>
@@ -242,6 +243,14 @@ void Network::send_datagram(NodeId peer, ConstBytes datagram) {
 void Network::close(ConnectionId connection) {
   if (const Parts::Socket* socket = parts_->find(connection)) discard_backlog(socket->fd.get());
   parts_->remove(connection);
+}
+
+std::size_t Network::packet_bytes(ConnectionId connection) const {
+  const Parts::Socket* socket = parts_->find(connection);
+  int bytes = 0;
+  socklen_t length = sizeof bytes;
+  if (socket) getsockopt(socket->fd.get(), IPPROTO_TCP, TCP_MAXSEG, &bytes, &length);
+  return bytes > 0 ? bytes : Wire::packet_bytes(connection);
 }
 
 std::size_t Network::descriptor_limit() const { return sysconf(_SC_OPEN_MAX); }

@@ -34,6 +34,7 @@ class Network : public Wire {
   void send_datagram(NodeId peer, ConstBytes datagram) override;
   void close(ConnectionId connection) override;
   void fill_random(Bytes out) override;
+  std::size_t packet_bytes(ConnectionId connection) const override;
   std::size_t descriptor_limit() const override;
 
  private:

@@ -46,11 +46,11 @@ sluice_job_tests(file_locks OnlyDelay 1)
 sluice_job_tests(file_locks Fatal 1)
 sluice_job_tests(strangers OnTheNetwork 2)
 sluice_job_tests(strangers OnThisMachine 1)
-if(NOT SLUICE_SANITIZE)  # open bugs, of which a sanitizer would show nothing more
+if(NOT SLUICE_SANITIZE)  # they only wait, and the simulator runs the same code under sanitizers
   sluice_job_tests(verdict Simulated 1)
   sluice_job_tests(verdict ShortFaults 1)
   sluice_job_tests(verdict ToldLate 1)
-  sluice_job_tests(verdict RaisedLimit 1 a_cut_as_the_job_ends_with_no_limit)
+  sluice_job_tests(verdict RaisedLimit 1)
 endif()
 if(NOT SLUICE_SANITIZE)  # a sanitizer must be the first library loaded
   sluice_job_tests(clock WallClock 1)

@@ -1,7 +1,7 @@
-"""The links' verdict (P6), which has open bugs: healthy jobs that are ended, and failures that are told late.
+"""The links' verdict (P6): healthy jobs that must not be ended, and failures that must not be told late.
 
-The classes whose names begin with Long take minutes, or many processes. Only `make test-open-bugs`
-runs them. Each test sets everything up itself, so that no trouble with that can fail `make test`.
+The classes whose names begin with Long take minutes, or many processes. Only `make test-verdict`
+runs them.
 """
 
 import subprocess
@@ -28,9 +28,8 @@ def tries(count):
 
 
 class Simulated(JobTest):
-    @open_bug("pause-in-congestion-kills-job")
-    def test_a_pause_during_congestion(self):
-        run = subprocess.run([BUILD / "tests" / "simulator", "--pause-in-congestion", "--seeds", "400",
+    def test_faults_during_congestion(self):
+        run = subprocess.run([BUILD / "tests" / "simulator", "--only-congestion", "--seeds", "400",
                               "--jobs", "1", "--failures", "1"],
                              capture_output=True, text=True, timeout=200)
         self.assertEqual(run.returncode, 0, run.stdout + run.stderr)
@@ -49,14 +48,12 @@ class ShortFaults(TrafficTest):
         self.assert_runs_on(job, 8)
         self.assert_ends_well(job)
 
-    @open_bug("short-faults-add-up")
     def test_two_cuts_overlap(self):
         job = self.start_ring()
         follow((0, lambda: self.network.cut([0], 6)), (5.5, lambda: self.network.cut_beside(2, 6)))
         self.assert_runs_on(job, 8.5)
         self.assert_only_delay(job)
 
-    @open_bug("short-faults-add-up")
     def test_a_pause_and_a_cut_overlap(self):
         job = self.start_ring()
         root = job.machine_pids(0)
@@ -65,7 +62,6 @@ class ShortFaults(TrafficTest):
         self.assert_runs_on(job, 4.5)
         self.assert_only_delay(job)
 
-    @open_bug("short-faults-add-up")
     def test_two_machines_pause_in_turn_around_a_reset(self):
         job = self.start_ring()
         root, other = job.machine_pids(0), job.machine_pids(2)
@@ -96,7 +92,6 @@ class ToldLate(TrafficTest):
         processes.wait_until(lambda: all("job-fatal" in job.log(machine) for machine in (0, 1, 3)),
                              ERROR_DEADLINE_S, "the survivors' error", every=0.2)
 
-    @open_bug("stopped-machine-backlog")
     def test_a_machine_stops_with_short_messages_queued(self):
         network, each = Network(2), 8
         streams = [number for rank in range(each) for number in (each + rank, rank, 500, 8000)]
@@ -106,7 +101,6 @@ class ToldLate(TrafficTest):
         self.assert_runs_on(job, 4)
         self.assert_told_in_time(job, strike(job.machine_pids(1), SIGSTOP), [0])
 
-    @open_bug("dead-path-beside-congestion")
     def test_a_path_passes_no_data_while_another_is_congested(self):
         network = Network(3, far_rack=[1])
         job = self.start(network, "streams", 2, 0, 60_000, 100_000, 4, 1, 4000, 100_000, ranks_each=2)
@@ -117,7 +111,6 @@ class ToldLate(TrafficTest):
         network.drop_longer_than(600, source=2, target=0)
         self.assert_told_in_time(job, at, network.machines)
 
-    @open_bug("error-late-when-news-is-dropped")
     def test_the_path_that_passes_no_data_drops_the_news_too(self):
         network = Network(4)
         job = self.start(network, "alltoall", 8000, 10**9, ranks_each=2)
@@ -127,7 +120,6 @@ class ToldLate(TrafficTest):
         network.drop_longer_than(200, source=2)
         self.assert_told_in_time(job, at, network.machines)
 
-    @open_bug("error-late-after-own-pauses")
     def test_a_machine_that_refuses_tcp_pauses_once(self):
         network = Network(4)
         job = self.start(network, "ring", ranks_each=2)
@@ -137,7 +129,6 @@ class ToldLate(TrafficTest):
                (11, lambda: stop_for([job.agent_pid(2)], ONLY_DELAY_S)))
         self.assert_told_in_time(job, at, network.machines)
 
-    @open_bug("error-late-after-own-pauses")
     def test_the_only_witness_of_a_death_pauses_three_times(self):
         job = self.start(Network(4), "streams", ranks_each=2)
         job.flag("go")
@@ -158,15 +149,12 @@ class RaisedLimit(TrafficTest):
         network.reset_connections(2)  # or the kernel of a machine that has left may yet deliver
         return job
 
-    @open_bug("raised-limit-ignored-at-the-end")
     def test_a_cut_within_the_limit_as_the_job_ends(self):
         self.assert_ends_well(self.start_and_cut("linger", "finalized", "30s", 15), 60)
 
-    @open_bug("raised-limit-ignored-at-the-end")
     def test_a_cut_as_the_job_ends_with_no_limit(self):
         self.assert_ends_well(self.start_and_cut("linger", "finalized", "off", 15), 60)
 
-    @open_bug("raised-limit-ignored-at-the-end")
     def test_a_rank_dies_during_a_cut_with_no_limit(self):
         job = self.start_and_cut("ring", "running", "off", 6)
         [(rank, _)] = job.said(1, "running")
@@ -193,15 +181,12 @@ class LongCongestion(TrafficTest):
         network.throttle(mbit, 200_000)
         self.endure(network, job, 40)
 
-    @open_bug("probes-crowd-out-data")
     def test_pings_must_leave_room_for_data(self):
         self.alltoall_of_32(1, has_datagrams=True)
 
-    @open_bug("probes-crowd-out-data")
     def test_dials_must_leave_room_for_data(self):
         self.alltoall_of_32(2, has_datagrams=False)
 
-    @open_bug("deep-queue-kills")
     def test_a_queue_of_six_seconds_each_way(self):
         for _ in tries(3):
             network = self.two_racks(16)
@@ -209,7 +194,6 @@ class LongCongestion(TrafficTest):
             network.throttle(2, 1_500_000)
             self.endure(network, job, 60)
 
-    @open_bug("others-traffic-kills")
     def test_short_messages_beside_a_flood_of_other_traffic(self):
         mbit, seconds = 5, 85
         for _ in tries(3):
@@ -221,6 +205,20 @@ class LongCongestion(TrafficTest):
                                   address(target), str(1.1 * mbit), str(seconds)])
             time.sleep(1)
             self.endure(network, job, seconds)
+
+    @open_bug("dead-path-behind-a-deep-queue")
+    def test_a_path_behind_a_deep_queue_passes_no_data(self):
+        network = Network(4, far_rack=[1, 3])
+        job = self.start(network, "alltoall", 8000, 10**9, machines=2, grace=1)
+        network.throttle(5, 600_000)
+        for source, target in (2, 3), (3, 2):
+            subprocess.Popen([*network.on(source), sys.executable, "-B", "flood.py",
+                              address(target), "6", "60"])
+        job.flag("go")
+        self.assert_runs_on(job, 10)
+        at = time.time()
+        network.drop_longer_than(600, source=1)
+        self.assert_told_in_time(job, at, [0, 1])
 
 
 class LongOutageWithFewDescriptors(TrafficTest):
@@ -251,14 +249,11 @@ class LongCongestionUnderOverflow(FaultTest):
             self.assertNotRegex(job.logs(), "job-fatal")
             self.assert_only_delay(job)
 
-    @open_bug("congestion-kills-healthy-job")
     def test_cables_of_64_kbit(self):
         self.endure(64, 1, 40)
 
-    @open_bug("short-outage-under-congestion")
     def test_a_machine_refuses_tcp_for_a_while(self):
         self.endure(1000, 1, 25, lambda network: network.refuse_tcp(0, ONLY_DELAY_S))
 
-    @open_bug("short-outage-under-congestion")
     def test_a_machine_is_unplugged_for_a_while(self):
         self.endure(1000, 0.5, 25, lambda network: network.unplug(0, ONLY_DELAY_S))

@@ -46,8 +46,7 @@ int main(int argc, char** argv) {
   app.add_option("--failures", campaign.most_failures, "Stop after so many")->capture_default_str();
   app.add_flag("--marks", wants_marks, "List the rare branches, and fail if one was not reached");
   app.add_option("--trace", traced_seed, "Replay this seed alone, and print all that happens");
-  app.add_flag("--pause-in-congestion", wants_pause_in_congestion,
-               "Draw only jobs in which a machine pauses for 9.5 s during congestion");
+  app.add_flag("--only-congestion", wants_only_congestion, "Draw only jobs with congestion");
   CLI11_PARSE(app, argc, argv);
   if (traced_seed) return trace(*traced_seed);
 

@@ -148,14 +148,19 @@ void choose_short_outage(Scenario& scenario, Random& random) {
   scenario.faults.push_back(fatal);
 }
 
-// Silences add up, so a long outage that must be only delay has nothing beside it that silences
-// a link.
+// A link cannot tell a stall of its own path from the outage that it meets. So a long outage that
+// must be only delay has nothing of that kind beside it.
 void choose_faults(Scenario& scenario, Random& random) {
   const int weather = random.below(100);
   if (weather < 3) {
     const Duration length = random.percent(30) ? kLongestDelay : random.up_to(kLongestDelay);
     scenario.faults.push_back(choose_fault(Kind::kShortBlackHole, length, random));
     scenario.long_compute = length + 3s;  // so that the job lives to see the cut
+  }
+  if (weather >= 3 && weather < 7) {
+    const Duration length = random.percent(50) ? kLongestDelay : 5s + random.up_to(4500ms);
+    scenario.faults.push_back(choose_fault(Kind::kTwoOutages, length, random));
+    scenario.long_compute = random.percent(50) ? 2 * length : 0s;
   }
   if (weather < 35) return;
   bool may_silence = true;
@@ -184,6 +189,12 @@ void choose_faults(Scenario& scenario, Random& random) {
                           : random.one_of({Kind::kReset, Kind::kReset, Kind::kStrangers});
     const Duration length = random.percent(20) ? kForever : random.spread(100us, 2s);
     scenario.faults.push_back(choose_fault(kind, length, random));
+  }
+  // Stalls can silence all links of a machine, and a cut that heals then looks like two short ones.
+  const Fault first = scenario.faults.front();
+  if (first.is_fatal() && first.kind <= Kind::kOneWayCut &&
+      first.length < SilenceLimit{}.deadline()) {
+    std::erase_if(scenario.faults, [](const Fault& fault) { return fault.kind == Kind::kStall; });
   }
 }
 
@@ -260,19 +271,20 @@ void choose_racks(Scenario::Racks& racks, NodeId nodes, Random& random) {
   racks.flood_bytes = random.spread(256 * kKiB, 2 * kMiB);
 }
 
-// Silences add up, so nothing else silences a link here, unless it is fatal anyway.
 std::vector<Fault> choose_faults_in_congestion(Random& random) {
   const Duration length = random.between(15, 60) * 1s;
   const bool strikes_start = random.percent(15);
   std::vector<Fault> faults{{.kind = Kind::kCongestion,
                              .milestone = strikes_start ? Milestone::kDial : Milestone::kPacket,
                              .length = length}};
-  const auto add = [&](Kind kind) {
-    faults.push_back({.kind = kind, .lag = random.up_to(length / 2), .length = kForever});
+  const auto add = [&](Kind kind, Duration lasts = kForever) {
+    faults.push_back({.kind = kind, .lag = random.up_to(length / 2), .length = lasts});
   };
   if (random.percent(30)) {
-    add(random.one_of(
-        {Kind::kRankCrash, Kind::kAgentCrash, Kind::kPowerLoss, Kind::kCut, Kind::kOneWayCut}));
+    add(random.one_of({Kind::kRankCrash, Kind::kAgentCrash, Kind::kPowerLoss, Kind::kCut,
+                       Kind::kOneWayCut, Kind::kMachinePause, Kind::kBlackHole}));
+  } else if (random.percent(50)) {
+    add(choose_outage(random), random.percent(70) ? kLongestDelay : random.up_to(kLongestDelay));
   }
   if (!random.percent(25)) return faults;
   for (std::uint64_t count = random.spread(1, 6); count > 0; --count) add(Kind::kReset);
@@ -323,7 +335,7 @@ std::string describe(const Scenario::Racks& racks) {
 
 Scenario choose_scenario(Random& random) {
   Random for_racks(Random(random).next() + 2);
-  const bool has_racks = for_racks.percent(2);
+  const bool has_racks = for_racks.percent(2) || wants_only_congestion;
   Scenario scenario;
   scenario.job.shape = has_racks ? choose_shape_for_racks(random) : choose_shape(random);
   scenario.job.tree_radix = random.one_of({2, 2, 3, 4, 32});
@@ -354,23 +366,12 @@ Scenario choose_scenario(Random& random) {
   return scenario;
 }
 
-Scenario choose_pause_in_congestion(Random& random) {
-  Scenario scenario;
-  do {
-    scenario = choose_scenario(random);
-  } while (!scenario.racks.exist() || scenario.faults.size() != 1);
-  const Duration lag = random.up_to(scenario.faults.front().length / 2);
-  scenario.faults.push_back(
-      {.kind = Fault::Kind::kMachinePause, .lag = lag, .length = std::chrono::milliseconds(9500)});
-  return scenario;
-}
-
 std::string describe(const Fault& fault) {
   constexpr std::array kKinds = {
-      "congestion",       "reset",       "corruption",  "stall",           "strangers",
-      "short black hole", "cut",         "one-way cut", "cut of one pair", "job pause",
-      "machine pause",    "agent pause", "rank pause",  "rank crash",      "early exit",
-      "agent crash",      "power loss",  "black hole"};
+      "congestion",       "reset",         "corruption",  "stall",       "strangers",
+      "short black hole", "two outages",   "cut",         "one-way cut", "cut of one pair",
+      "job pause",        "machine pause", "agent pause", "rank pause",  "rank crash",
+      "early exit",       "agent crash",   "power loss",  "black hole"};
   constexpr std::array kMilestones = {"dial",   "packet",     "alert", "stop",
                                       "resume", "finalizing", "exit"};
   return fmt::format("{} for {:.1f} ms at {} {}", kKinds[static_cast<int>(fault.kind)],

@@ -36,6 +36,7 @@ struct Fault {
     kStall,
     kStrangers,
     kShortBlackHole,  // as below, but it heals, and a cut of the same pair follows
+    kTwoOutages,      // one machine is cut off or paused, and meanwhile another is cut off
     // Outages: their length decides.
     kCut,
     kOneWayCut,
@@ -136,10 +137,8 @@ struct Scenario {
 };
 
 Scenario choose_scenario(Random& random);
-// Set by --pause-in-congestion, which shows the open bug pause-in-congestion-kills-job. Every job
-// then has congestion and one pause of a machine, which choose_scenario() never draws together.
-inline bool wants_pause_in_congestion = false;
-Scenario choose_pause_in_congestion(Random& random);
+// Set by --only-congestion, since otherwise only one job in fifty has any.
+inline bool wants_only_congestion = false;
 std::string describe(const Scenario& scenario);
 std::string describe(const Fault& fault);
 

@@ -23,6 +23,9 @@ struct SilenceLimit {
   // A pause looks up to one heartbeat longer than it was, and a healed link needs a moment to be
   // dialled again. This leaves room for both.
   constexpr Duration with_slack() const { return chosen + std::chrono::milliseconds(900); }
+  // A silence that has not ended is fatal after this long. Two faults of 9.5 s fit into it, and if
+  // a third keeps the news back, that still arrives within 30 s.
+  constexpr Duration deadline() const { return chosen + std::chrono::seconds(10); }
   bool operator==(const SilenceLimit&) const = default;
 
   Duration chosen = std::chrono::seconds(10);

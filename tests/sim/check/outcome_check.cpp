@@ -105,6 +105,14 @@ void OutcomeCheck::on_fatal_cut(const std::vector<bool>& side, bool both_ways) {
   }
 }
 
+// The job may not use that path at once, and its short packets go on crossing it for as long as the
+// congestion keeps the job slow. So P6's 30 s count from the congestion's latest end.
+void OutcomeCheck::on_black_hole_in_congestion() {
+  on_fatal(false);
+  for (Instant& due : rank_due_) due += world_.scenario.faults.front().length;
+  for (Instant& due : agent_due_) due += world_.scenario.faults.front().length;
+}
+
 void OutcomeCheck::on_job_lost(Duration length) {
   on_fatal(is_under_way());
   for (Instant& due : rank_due_) due += length;

@@ -26,6 +26,7 @@ class OutcomeCheck {
   void on_fatal_cut(const std::vector<bool>& side, bool both_ways);
   // The job may do without a link, and then need not fail.
   void on_fatal_if_noticed() { on_fatal(false); }
+  void on_black_hole_in_congestion();
   void on_job_lost(Duration length);
   void on_machine_lost(NodeId node, Duration length);
   void on_rank_lost(RankId rank, Duration length);

@@ -42,6 +42,8 @@ void Faults::strike(const Fault& fault, NodeId node, int repeats) {
     case Kind::kBlackHole:
       strike_network(fault, node);
       break;
+    case Kind::kTwoOutages:
+      return strike_two_machines(fault, node);
     case Kind::kJobPause:
       strike_job(fault);
       break;
@@ -92,7 +94,8 @@ void Faults::strike_network(const Fault& fault, NodeId node) {
   const NodeId peer = (node + random_.between(1, nodes - 1)) % nodes;
   if (fault.kind == Kind::kBlackHole) {
     world_.network.drop_large_packets(node, peer, kForever);
-    return world_.outcome.on_fatal_if_noticed();
+    return world_.scenario.racks.exist() ? world_.outcome.on_black_hole_in_congestion()
+                                         : world_.outcome.on_fatal_if_noticed();
   }
   if (fault.kind == Kind::kShortBlackHole) {
     world_.network.drop_large_packets(node, peer, fault.length);
@@ -118,6 +121,29 @@ void Faults::strike_network(const Fault& fault, NodeId node) {
   world_.network.cut(side, both_ways, fault.length);
   fault.is_fatal() ? world_.outcome.on_fatal_cut(side, both_ways)
                    : world_.outcome.on_delay(fault.length);
+}
+
+// Each is out of reach for no longer than must be only delay, but their link is for longer.
+void Faults::strike_two_machines(const Fault& fault, NodeId node) {
+  const NodeId nodes = world_.scenario.job.shape.nodes;
+  if (nodes == 1) return;
+  const auto pause = [this, &fault](NodeId victim) {
+    strike_machine({.kind = Kind::kMachinePause, .length = fault.length}, victim);
+  };
+  const auto cut_off = [this, &fault, nodes](NodeId victim) {
+    std::vector<bool> side(nodes);
+    side[victim] = true;
+    world_.network.cut(side, true, fault.length);
+    world_.outcome.on_delay(fault.length);
+  };
+  // With only two machines, two cuts would be one.
+  const int paused = random_.below(nodes == 2 ? 2 : 4);
+  paused == 0 ? pause(node) : cut_off(node);
+  const NodeId other = (node + random_.between(1, nodes - 1)) % nodes;
+  world_.timeline.after(random_.up_to(fault.length), [=] {
+    SLUICE_MARK("sim: outages of two machines overlapped");
+    paused == 1 ? pause(other) : cut_off(other);
+  });
 }
 
 // As when the one host of a job is suspended.

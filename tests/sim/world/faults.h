@@ -19,6 +19,7 @@ class Faults {
   void repeat(const Fault& fault, NodeId node, int repeats);
   void strike_connection(const Fault& fault);
   void strike_network(const Fault& fault, NodeId node);
+  void strike_two_machines(const Fault& fault, NodeId node);
   void strike_job(const Fault& fault);
   void strike_machine(const Fault& fault, NodeId node);
   void strike_rank(const Fault& fault, RankId rank);

@@ -25,8 +25,7 @@ World::World(std::uint64_t world_seed, bool tracing)
     : seed(world_seed),
       random(seed),
       timeline(tracing),
-      scenario(wants_pause_in_congestion ? choose_pause_in_congestion(random)
-                                         : choose_scenario(random)),
+      scenario(choose_scenario(random)),
       plan(choose_plan(scenario, random)),
       ledger(plan, scenario.job.shape.ranks),
       paths(*this),

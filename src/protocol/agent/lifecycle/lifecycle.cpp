@@ -8,8 +8,9 @@
 namespace sluice {
 namespace {
 
-// Time for a handshake on a congested path. A neighbour that misses the failure all the same
-// declares one itself when this machine falls silent.
+// Time for a handshake on a congested path. A neighbour in the tree may be in a short fault, and is
+// waited for until that must be over. One that misses the failure all the same declares one itself
+// when this machine falls silent.
 constexpr Duration kFailureLinger = std::chrono::seconds(4);
 
 }  // namespace
@@ -43,10 +44,13 @@ void Lifecycle::on_link_lost(NodeId peer, std::string_view what_happened, bool r
                              Time now) {
   // Once all ranks have finalized, machines leave, and only the tree still has work to do. But
   // none leaves while a recovery is unfinished, and that may be waiting for any link.
-  const bool in_tree = peer == tree_.parent() || std::ranges::count(tree_.children(), peer) > 0;
-  if (stages_.current() <= Stage::kFinalize || in_tree || recovery_needs_it) {
+  if (stages_.current() <= Stage::kFinalize || is_in_tree(peer) || recovery_needs_it) {
     fail(fmt::format("{} {}", name_of(peer), what_happened), 1, now);
   }
+}
+
+bool Lifecycle::is_in_tree(NodeId peer) const {
+  return peer == tree_.parent() || std::ranges::count(tree_.children(), peer) > 0;
 }
 
 void Lifecycle::on_rank_exited(RankId rank, std::int32_t exit_code, std::string_view how, Time now,
@@ -60,6 +64,13 @@ void Lifecycle::on_rank_exited(RankId rank, std::int32_t exit_code, std::string_
 
 void Lifecycle::on_record(NodeId from, RecordKind kind, ConstBytes body, Time now) {
   if (kind == RecordKind::kTermination) return begin_termination(from);
+  if (kind == RecordKind::kStagePassed && stages_.current() == Stage::kFinalize &&
+      (links_.is_judging() || held_pass_)) {
+    tree_.require_parent(from);
+    require_of_peer(!held_pass_, "stage passed twice");
+    held_pass_.emplace(body.begin(), body.end());
+    return;
+  }
   if (kind != RecordKind::kJobFailure) {
     if (const auto job = stages_.on_record(from, kind, body)) on_stage_passed(*job, now);
     return;
@@ -70,6 +81,7 @@ void Lifecycle::on_record(NodeId from, RecordKind kind, ConstBytes body, Time no
   const JobFailure failure{heard.declared_by,
                            heard.exit_code,
                            {reinterpret_cast<const char*>(body.data()), body.size()}};
+  know_of_failure_.insert(from);
   if (from == 1) deputys_failure_ = failure;
   adopt(failure, now);
 }
@@ -107,7 +119,7 @@ void Lifecycle::adopt(JobFailure failure, Time now) {
     if (links_.is_ready(peer)) send_failure(peer);
   }
   links_.begin_closing();
-  leave_by_ = now + kFailureLinger;
+  leave_by_ = now + kDefaultSilenceLimit;
 }
 
 void Lifecycle::send_failure(NodeId peer) {
@@ -144,6 +156,11 @@ void Lifecycle::watch_ranks(Time now) {
 
 void Lifecycle::advance(bool recovery_is_idle, Time now) {
   if (now >= next_watch_) watch_ranks(now);
+  // A job must not end well in the moment between a fatal cut and its verdict.
+  if (links_.is_judging()) return;
+  if (const auto pass = std::exchange(held_pass_, std::nullopt); pass && !has_ended()) {
+    on_record(tree_.parent(), RecordKind::kStagePassed, *pass, now);
+  }
   while (!failure_ && links_awaited_.empty() && stages_.awaits_only_this_machine() &&
          roster_.has_reached(stages_.current()) &&
          (stages_.current() != Stage::kExit || recovery_is_idle)) {
@@ -156,7 +173,7 @@ void Lifecycle::advance(bool recovery_is_idle, Time now) {
 }
 
 void Lifecycle::consider_leaving(Time now) {
-  if (has_ended()) has_left_ |= now >= leave_by_ || last_word_is_delivered();
+  if (has_ended()) has_left_ |= now >= leave_by_ || last_word_is_delivered(now);
 }
 
 void Lifecycle::on_stage_passed(const StageSummary& job, Time now) {
@@ -172,12 +189,22 @@ void Lifecycle::on_stage_passed(const StageSummary& job, Time now) {
   if (job.stage == Stage::kFinalize) return ranks_.on_job_finalized();
   exit_code_ = job.exit_code;
   links_.begin_closing();
-  leave_by_ = now + kDefaultSilenceLimit;
+  leave_by_ = now + config_.job.silence_limit.deadline();
 }
 
-bool Lifecycle::last_word_is_delivered() const {
-  const auto is_delivered = [&](NodeId peer) { return links_.is_delivered(peer); };
-  if (failure_) return links_awaited_.empty() && std::ranges::all_of(links_up_, is_delivered);
+bool Lifecycle::last_word_is_delivered(Time now) const {
+  if (failure_) {
+    const bool has_lingered = now >= leave_by_ - kDefaultSilenceLimit + kFailureLinger;
+    const auto is_done_with = [&](NodeId peer) {
+      if (links_.is_delivered(peer)) return true;
+      return has_lingered &&
+             (!is_in_tree(peer) || links_.is_lost(peer) || know_of_failure_.contains(peer));
+    };
+    return (has_lingered || links_awaited_.empty()) && std::ranges::all_of(links_up_, is_done_with);
+  }
+  const auto is_delivered = [&](NodeId peer) {
+    return links_.is_delivered(peer) || links_.has_left(peer);
+  };
   // The parent stays until it has this machine's acknowledgement.
   return std::ranges::all_of(tree_.children(), is_delivered) &&
          (tree_.is_root() || links_.is_written(tree_.parent()));

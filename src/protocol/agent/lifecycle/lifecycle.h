@@ -77,7 +77,8 @@ class Lifecycle {
   void on_stage_passed(const StageSummary& job, Time now);
   void adopt(JobFailure failure, Time now);
   void send_failure(NodeId peer);
-  bool last_word_is_delivered() const;
+  bool is_in_tree(NodeId peer) const;
+  bool last_word_is_delivered(Time now) const;
 
   const LifecycleConfig config_;
   const Tree& tree_;
@@ -87,6 +88,8 @@ class Lifecycle {
   Stages stages_;
   std::set<NodeId> links_awaited_;
   std::set<NodeId> links_up_;
+  std::set<NodeId> know_of_failure_;
+  std::optional<std::vector<std::byte>> held_pass_;  // a record, while a link is being judged
   Time started_at_;
   Time last_awake_;
   Time next_watch_;

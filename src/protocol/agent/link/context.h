@@ -3,6 +3,7 @@
 
 #include "protocol/agent/link/connecting/connection_table.h"
 #include "protocol/agent/link/health/congestion.h"
+#include "protocol/agent/link/health/isolation.h"
 #include "protocol/agent/link/link_set.h"
 
 namespace sluice::link {
@@ -14,6 +15,8 @@ struct Context {
   }
 
   Duration silence_limit() const { return config.silence_limit.with_slack(); }
+  // So no firewall drops them all.
+  bool has_had_a_datagram() const { return last_datagram != Time::min(); }
 
   const LinkConfig config;
   Wire& wire;
@@ -22,15 +25,18 @@ struct Context {
   BufferPool buffers{};
   ConnectionTable connections{wire};
   Congestion congestion{};
-  bool has_had_a_datagram = false;  // so no firewall drops them all
+  Isolation isolation{config};
+  Time last_datagram = Time::min();
   LinkCounters counters{};
   LinkGuests* guests = nullptr;
   std::uint64_t links_awake = 0;
   std::int64_t links_pinging = 0;
+  std::int64_t links_judging = 0;
 
   bool is_starting = false;
   Time patient_until{};  // no link is lost for being slow before then, for the sake of the start
   bool closing = false;
+  bool has_failed = false;  // the job has
 };
 
 }  // namespace sluice::link

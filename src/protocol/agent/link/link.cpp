@@ -16,7 +16,8 @@ Link::Link(Context& context, NodeId peer)
       stream_(context, peer),
       health_(context),
       pinger_(context, health_, peer),
-      dialer_(context.connections, context.config.self, peer) {}
+      dialer_(context.connections, context.config.self, peer),
+      prober_(context.connections, peer) {}
 
 // The states.
 
@@ -57,19 +58,23 @@ void Link::check_invariants() const {
 void Link::advance(Time now) {
   if (state_ == kClosed) return;
   health_.await(awaits(), stream_.watch(), now);
+  if (now >= probe_due()) {
+    health_.on_probe(now);
+    prober_.probe(now).link = this;
+  }
   judge(now);
   // A peer that asks may only have been kept waiting by us. Our frame then saves its connection.
-  // But a machine whose job has failed does not keep its peer waiting for it.
-  const bool answers_ping = pinger_.take_debt() && last_words_.empty();
+  const bool answers_ping = pinger_.take_debt();
   if (std::exchange(was_called_, false) || answers_ping) stream_.hurry_acknowledgement();
   stream_.flush(now);
   // At the end of the turn, so that the receipt covers all that the turn has read.
-  if (answers_ping) pinger_.pong(stream_.receipt(now));
+  if (answers_ping) pinger_.pong(receipt(now));
 
   enter(next_state(now), now);
   pinger_.set_active(ping_due() != kNever);
   if (now >= ping_due()) ask(now);
   if (now >= dial_due()) dialer_.dial(health_.handshake_time(now), now).link = this;
+  if (!health_.is_probing() || health_.is_idle() || is_lost_) prober_.stop();
   check_invariants();
 }
 
@@ -77,14 +82,15 @@ Time Link::deadline() const {
   if (state_ == kClosed) return kNever;
   const Time doubt = state_ == kConnected && !is_lost_ ? health_.doubt_from() : kNever;
   const Time last_words = state_ == kConnected || state_ == kInDoubt ? last_words_due() : kNever;
-  return std::min(
-      {doubt, last_words, rest_due(), ping_due(), dial_due(), loss_due(), stream_.deadline()});
+  return std::min({doubt, last_words, rest_due(), ping_due(), dial_due(), probe_due(), loss_due(),
+                   stream_.deadline()});
 }
 
 Awaits Link::awaits() const {
   if (!is_up()) return Awaits::kHeartbeats;
   if (!stream_.is_delivered()) return Awaits::kReceipts;
-  return stream_.watch() == LinkWatch::kAlways ? Awaits::kHeartbeats : Awaits::kKeepAlives;
+  const bool is_watched = stream_.watch() == LinkWatch::kAlways || health_.is_judging();
+  return is_watched ? Awaits::kHeartbeats : Awaits::kKeepAlives;
 }
 
 // Opening and resting.
@@ -134,8 +140,9 @@ Time Link::ping_due() const {
 
 // Where datagrams are dropped, dials must catch a short gap between two cuts.
 void Link::ask(Time now) {
-  const bool needs_dials = !context_.has_had_a_datagram && pinger_.has_asked_long() &&
-                           !context_.congestion.is_present(now);
+  const bool needs_dials = !context_.has_had_a_datagram() && pinger_.has_asked_long() &&
+                           !context_.congestion.is_present(now) &&
+                           !context_.congestion.calls_for_thrift(now);
   Connection* const trial = needs_dials ? dialer_.dial_in_between(now) : nullptr;
   if (!trial) return pinger_.ping(now);
   trial->link = this;
@@ -144,15 +151,35 @@ void Link::ask(Time now) {
 
 void Link::on_datagram(const Ping& datagram, Time now) {
   if (!pinger_.on_datagram(datagram, now)) return;
-  dialer_.hurry();
-  // A pong vouches for a connection that is slow, never for one that cannot be made.
-  if (stream_.connection()) on_answer(datagram.receipt, now - datagram.sent, now);
+  if (now - datagram.sent <= kMoment) dialer_.hurry();
+  on_answer(datagram.receipt, {.asked = datagram.sent, .is_pong = true}, now);
 }
 
-void Link::on_answer(Receipt receipt, Duration round_trip, Time now) {
+void Link::look_back(Time now) {
+  if (is_up() && !is_lost_) health_.look_back(now);
+}
+
+// The verdict travels in it too, since it may be all that the path still passes.
+Receipt Link::receipt(Time now) const {
+  Receipt receipt = stream_.receipt(now);
+  receipt.job_has_failed = context_.has_failed;
+  receipt.link_is_lost = is_lost_;
+  return receipt;
+}
+
+// Returns whether it shows movement.
+bool Link::on_receipt(Receipt receipt, Time now) {
+  if (receipt.sees_congestion) context_.congestion.on_peers_report(now);
+  if (receipt.job_has_failed || receipt.link_is_lost)
+    health_.on_peer_failed(receipt.link_is_lost, now);
+  return stream_.connection() && stream_.on_receipt(receipt, now);
+}
+
+void Link::on_answer(Receipt receipt, Answer answer, Time now) {
   SLUICE_MARK("link: a peer in doubt answered");
-  health_.on_answer(round_trip, now);
-  if (stream_.on_receipt(receipt, now)) health_.on_moved(now);
+  look_back(now);
+  health_.on_answer(answer, now);
+  if (on_receipt(receipt, now)) health_.on_moved(now);
   health_.await(awaits(), stream_.watch(), now);
 }
 
@@ -164,7 +191,9 @@ Time Link::connection_wanted_from() const {
   if (is_lost_) return last_words_due();
   if (state_ == kInDoubt) {  // only to ask, in case datagrams are dropped
     const Duration pinging = kPingsBeforeDialling * pinger_.interval();
-    return health_.doubt_from() + std::clamp(pinging, kMoment, kCongestedMoment);
+    const Time asked_from = std::max(health_.doubt_from(), pinger_.last_pong());
+    const Time usual = asked_from + std::clamp(pinging, kMoment, kCongestedMoment);
+    return pinger_.is_late_but_answered() ? std::max(usual, health_.suspect_from()) : usual;
   }
   // An idle link may have been closed by a peer that rests, or has finished.
   return state_ == kDisconnected && health_.is_idle() ? health_.doubt_from() : Time::min();
@@ -187,6 +216,17 @@ Time Link::last_words_due() const {
   return last_words_said_ + kMoment;
 }
 
+void Link::on_reached(const Connection& dial, Time now) {
+  first_contact_.on_path_found();
+  look_back(now);
+  if (is_up()) health_.on_reached(dial.dialed, now);
+}
+
+void Link::on_refused(const Connection& dial, Time now) {
+  first_contact_.on_refused(now);
+  if (is_up() && (!stream_.connection() || context_.closing)) health_.on_refused(dial.dialed, now);
+}
+
 bool Link::recognises(const Greeting& from_peer) const {
   return pinger_.peers_incarnation().value_or(from_peer.incarnation) == from_peer.incarnation;
 }
@@ -196,8 +236,9 @@ bool Link::recognises(const Greeting& from_peer) const {
 bool Link::on_hello(const Greeting& hello, Time now) {
   if (!dialer_.on_hello(hello, !is_up(), now)) return false;
   first_contact_.on_path_found();
+  look_back(now);
+  if (is_up()) health_.on_hello(on_receipt(hello.receipt, now), now);
   if (stream_.connection()) {
-    health_.on_hello(stream_.on_receipt(hello.receipt, now), now);
     was_called_ = true;
     stream_.hurry_acknowledgement();
     stream_.flush(now);
@@ -207,7 +248,8 @@ bool Link::on_hello(const Greeting& hello, Time now) {
 
 bool Link::on_welcome(const Connection& connection, Time now) {
   if (!stream_.connection()) return true;
-  on_answer(connection.transcript.welcome.receipt, now - connection.said_hello, now);
+  on_answer(connection.transcript.welcome.receipt,
+            {.asked = connection.said_hello, .is_pong = false}, now);
   return next_state(now) == kStuck;
 }
 
@@ -216,6 +258,7 @@ bool Link::prefers(const Connection& connection) const {
 }
 
 void Link::adopt(Connection& connection, const Greeting& from_peer, Time now) {
+  look_back(now);
   if (stream_.connection()) {
     SLUICE_MARK("link: connection replaced");
     drop_connection(now);
@@ -227,6 +270,7 @@ void Link::adopt(Connection& connection, const Greeting& from_peer, Time now) {
   const bool comes_up = !is_up() || state_ == kResting;
   if (state_ == kResting) SLUICE_MARK("link: woke from its rest");
   if (!comes_up && !dials_crossed) ++context_.counters.reconnects;
+  on_receipt(from_peer.receipt, now);
   if (!is_up()) stream_.expect_first(from_peer.counter_origin);
 
   pinger_.meet(from_peer.incarnation);
@@ -235,27 +279,29 @@ void Link::adopt(Connection& connection, const Greeting& from_peer, Time now) {
   last_used_ = now;
   stream_.attach(connection, last_words_, now);
   last_words_said_ = now;
-  health_.on_heard(now);
+  health_.on_handshake(now);
   health_.on_new_connection(now);
   enter(kConnected, now);
-  if (comes_up && !context_.has_had_a_datagram) pinger_.ping(now);  // to learn that they pass
+  if (comes_up && !context_.has_had_a_datagram()) pinger_.ping(now);  // to learn that they pass
   if (comes_up) context_.listener.on_link_up(peer_);
 }
 
 // The connection.
 
 void Link::on_bytes(ConstBytes bytes, Time now) {
+  look_back(now);
   const bool awaits_receipts = awaits() == Awaits::kReceipts;
   const Stream::News news = stream_.on_bytes(bytes, now);
   // The kernel of a stopped machine goes on sending its backlog, for minutes if it is congested.
   const bool are_evidence = news.had_fresh_frame || (news.had_frame && !health_.is_congested());
   if (are_evidence && (news.peer_is_alive || news.ours_have_moved)) {
-    health_.on_frame(now);
+    health_.on_frame(news.had_fresh_frame, now);
     first_contact_.on_heard();
   }
+  health_.on_proof_of_life(news.peer_lived_at);
   if (news.ours_have_moved || !awaits_receipts) health_.on_moved(now);
   if (news.lets_ours_go) health_.on_new_connection(now);
-  health_.on_bytes(news.had_frame, are_evidence, now);
+  health_.on_bytes(news.had_frame, !are_evidence && news.may_be_alive, now);
   if (news.had_records) last_used_ = now;
   if (news.had_records || news.is_corrupt) health_.set_spoilt(news.is_corrupt);
 
@@ -276,6 +322,7 @@ void Link::drop_connection(Time now) {
 }
 
 void Link::on_gone(Connection& connection, Time now) {
+  if (connection.is_probe) return prober_.forget(connection);
   if (&connection != stream_.connection()) return dialer_.forget(connection);
   stream_.detach();
   dialer_.give_way(now);
@@ -287,7 +334,9 @@ Time Link::loss_due() const {
   if (is_lost_) return kNever;
   const Time refused = first_contact_.refused_too_long_at(context_);
   if (!is_up()) return std::min(refused, first_contact_.unreached_too_long_at(context_));
-  return std::min({refused, health_.too_silent_at(), health_.too_stalled_at()});
+  if (health_.fatal_silence() || health_.fatal_refusals()) return Time::min();
+  return std::min(
+      {refused, health_.too_silent_at(), health_.too_stalled_at(), health_.given_up_by_peer_at()});
 }
 
 void Link::judge(Time now) {
@@ -298,17 +347,25 @@ void Link::judge(Time now) {
   if (now >= first_contact_.refused_too_long_at(context_)) {
     SLUICE_MARK("link: lost to refusals at the start");
     lose_after("refused connections", now - first_contact_.refused_since());
-  } else if (is_up() && now >= health_.too_stalled_at()) {
+  } else if (const auto silence = health_.fatal_silence()) {
+    SLUICE_MARK("link: lost in hindsight");
+    lose_after("was silent", *silence);
+  } else if (const auto refusals = health_.fatal_refusals()) {
+    SLUICE_MARK("link: lost to refusals");
+    lose_after("was silent, and refused connections", *refusals);
+  } else if (now >= health_.given_up_by_peer_at()) {
+    lose("has given up, but its reason did not get through", now);
+  } else if (is_up() && now >= health_.too_stalled_at() && now < health_.too_silent_at()) {
     SLUICE_MARK("link: lost to a path that carries no data");
     lose_after("took no data", health_.stall().length(now));
   } else {
     SLUICE_MARK("link: lost to silence");
-    lose_after(is_up() ? "was silent" : "could not be reached", health_.silence().length(now));
+    lose_after(is_up() ? "was silent" : "could not be reached", health_.time_unheard(now));
   }
 }
 
 void Link::on_own_pause(Duration length, Time now) {
-  health_.on_own_pause(length);
+  health_.on_own_pause(length, now);
   // The peer has given us up, unless it was stopped as well. The outcome must not depend on that.
   if (stream_.watch() == LinkWatch::kAlways && is_up() && length >= context_.silence_limit()) {
     SLUICE_MARK("link: lost to our own pause");
@@ -319,7 +376,9 @@ void Link::on_own_pause(Duration length, Time now) {
 }
 
 void Link::lose(std::string_view what_happened, Time now) {
-  if (!std::exchange(is_lost_, true)) context_.listener.on_link_lost(peer_, what_happened, now);
+  if (std::exchange(is_lost_, true)) return;
+  health_.on_lost();
+  context_.listener.on_link_lost(peer_, what_happened, now);
 }
 
 }  // namespace sluice::link

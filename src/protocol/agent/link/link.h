@@ -9,6 +9,7 @@
 
 #include "protocol/agent/link/connecting/dialer.h"
 #include "protocol/agent/link/connecting/first_contact.h"
+#include "protocol/agent/link/connecting/prober.h"
 #include "protocol/agent/link/framing/stream.h"
 #include "protocol/agent/link/health/pinger.h"
 
@@ -46,8 +47,11 @@ class Link {
   void set_last_words(ConstBytes record, Time now);
   NodeId peer() const { return peer_; }
   State state() const { return state_; }
+  bool is_lost() const { return is_lost_; }
+  bool has_left() const { return health_.fatal_refusals().has_value(); }
   bool is_up() const { return pinger_.peers_incarnation().has_value(); }
   const Stream& stream() const { return stream_; }
+  Receipt receipt(Time now) const;
 
   FirstContact& first_contact() { return first_contact_; }
   const FirstContact& first_contact() const { return first_contact_; }
@@ -55,6 +59,9 @@ class Link {
   std::optional<Duration> time_awaited(Time now) const;
 
   // From handshakes.
+  void on_reached(const Connection& dial, Time now);
+  void on_refused(const Connection& dial, Time now);
+  void on_probe_passed(Time now) { health_.on_probe_passed(now); }
   bool recognises(const Greeting& from_peer) const;
   bool on_hello(const Greeting& hello, Time now);
   // Returns whether the link wants that connection. If not, the welcome has served as a pong.
@@ -78,7 +85,9 @@ class Link {
   void check_invariants() const;
 
   Awaits awaits() const;
-  void on_answer(Receipt receipt, Duration round_trip, Time now);
+  void look_back(Time now);
+  bool on_receipt(Receipt receipt, Time now);
+  void on_answer(Receipt receipt, Answer answer, Time now);
   void ask(Time now);
   void drop_connection(Time now);
   bool needs_connection() const;
@@ -90,6 +99,7 @@ class Link {
   Time ping_due() const;
   Time connection_wanted_from() const;
   Time dial_due() const;
+  Time probe_due() const { return is_lost_ ? kNever : health_.probe_due(); }
   Time rest_due() const;
   Time last_words_due() const;
   Time loss_due() const;
@@ -106,6 +116,7 @@ class Link {
   Health health_;
   Pinger pinger_;
   Dialer dialer_;
+  Prober prober_;
   FirstContact first_contact_;
   std::uint64_t precedence_ = 0;       // of the last connection adopted
   bool was_called_ = false;            // in this turn

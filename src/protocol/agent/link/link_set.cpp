@@ -38,6 +38,7 @@ struct LinkSet::Parts {
       return;
     SLUICE_MARK("link: woke from a pause");
     context.connections.on_own_pause(gap);
+    context.isolation.on_own_pause(gap);
     links.touch_all([&](link::Link& link) { link.on_own_pause(gap, now); });
   }
 
@@ -114,6 +115,18 @@ bool LinkSet::is_up(NodeId peer) const {
   return link && link->is_up();
 }
 
+bool LinkSet::is_lost(NodeId peer) const {
+  const link::Link* link = parts_->links.find(peer);
+  return link && link->is_lost();
+}
+
+bool LinkSet::has_left(NodeId peer) const {
+  const link::Link* link = parts_->links.find(peer);
+  return link && link->has_left();
+}
+
+bool LinkSet::is_judging() const { return parts_->context.links_judging > 0; }
+
 Bytes LinkSet::append(NodeId peer, std::size_t record_bytes) {
   link::Link& link = parts_->links.touch(peer);
   SLUICE_CHECK(link.state() != link::Link::State::kClosed && record_bytes > 0 &&
@@ -136,6 +149,7 @@ void LinkSet::begin_closing() {
 }
 
 void LinkSet::append_last_words(NodeId peer, ConstBytes record) {
+  parts_->context.has_failed = true;
   std::ranges::copy(record, append(peer, record.size()).begin());
   parts_->links.touch(peer).set_last_words(record, parts_->last_seen);
 }
@@ -186,7 +200,7 @@ void LinkSet::on_closed(ConnectionId id, Time now) {
 
 void LinkSet::on_refused(ConnectionId id, Time now) {
   const Connection* connection = parts_->on_event(id, now);
-  if (connection && connection->link) connection->link->first_contact().on_refused(now);
+  if (connection && connection->link) connection->link->on_refused(*connection, now);
   on_closed(id, now);
 }
 

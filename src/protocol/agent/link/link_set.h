@@ -67,6 +67,12 @@ class LinkSet {
   // From above. A link that the peer opened needs no open() here. Calling it again is harmless.
   void open(NodeId peer, LinkWatch watch);
   bool is_up(NodeId peer) const;
+  // Whether the listener has been told so.
+  bool is_lost(NodeId peer) const;
+  // Whether it has refused connections for longer than a firewall's fault may last.
+  bool has_left(NodeId peer) const;
+  // A long silence has just ended, and may yet be found fatal. That takes about a round trip.
+  bool is_judging() const;
   // Opens a link that may be released later. Unless open() has been called for it too, a released
   // link rests once it has been idle for a moment: it closes its connection. A record that is
   // appended to it at either end still arrives, after a new handshake.

@@ -13,8 +13,9 @@ using namespace std::chrono_literals;
 inline constexpr Duration kAcknowledgeAfter = 200ms;
 // Some networks forget a path that is not used for half a minute, and are slow to find it again.
 inline constexpr Duration kKeepAliveInterval = 12s;
-// Frames that are sent after hearing nothing for so long say so.
-inline constexpr Duration kDeafAfter = 2s;
+// Frames that are sent after hearing nothing for so long say so. The end that still hears must see
+// a one-way cut of 11.5 s as a silence of over 10.9 s.
+inline constexpr Duration kDeafAfter = 400ms;
 
 // Judging: see health/health.h.
 
@@ -23,24 +24,39 @@ inline constexpr Duration kMoment = 2 * kHeartbeatInterval;
 inline constexpr Duration kCongestedMoment = 2500ms;
 inline constexpr Duration kLongestWait = 2 * kCongestedMoment;
 inline constexpr Duration kMissedKeepAlive = kKeepAliveInterval + 3s;
+// The deadline for a silence counts from no later than this after the last proof of life.
+inline constexpr Duration kProofHolds = kCongestedMoment + kMoment;
+// For reading what has come during a pause, and for one round trip.
+inline constexpr Duration kTimeToCatchUp = 250ms;
+// From the end of a long silence, and from the first sign of a peer's failure.
+inline constexpr Duration kParentsVerdictTakes = 1500ms;
+inline constexpr Duration kLastWordsTake = 3s;
 // Under congestion, or once a stall has outlasted any short fault, a connection is left to TCP for
 // this much longer. Some kernels try shorter packets, but only after 3 to 5 s.
 inline constexpr Duration kLeftAlone = 6s;
-// A stall may exceed the silence limit by that much, and by its excuses. That leaves 5 of P6's 30 s
-// for the news to spread.
-inline constexpr Duration kMostExcusedStall = 8s;
-// A sign of congestion holds for the first of these, and no stall is a failure before the second.
+// A stall may exceed the silence limit by that much, and by its excuses. That leaves 3.6 of P6's 30
+// s for the news to spread.
+inline constexpr Duration kMostExcusedStall = 9500ms;
+// A sign of congestion holds for the first of these, and excuses a stall for the second.
 inline constexpr Duration kCongestionLasts = 1s;
 inline constexpr Duration kAfterCongestion = 20s;
-// But congestion that never ends must not hide a dead path for ever.
+// That excuse ends once so many probes have failed in a row, over more than the silence limit.
+// Behind a deep queue none are made, and even there a dead path must not be hidden for ever.
+inline constexpr Duration kSlowestProbedRoundTrip = 1s;
+inline constexpr int kProbesThatShowADeadPath = 18;
 inline constexpr Duration kLongestStarvation = 5min;
 
 // Asking: see health/pinger.h.
 
 // Pings follow each other closely, to catch a short gap between two cuts. But they slow down with
 // the round trip, and with the number of the machine's links that are in doubt.
-inline constexpr Duration kShortestPingInterval = 20ms;
+inline constexpr Duration kShortestPingInterval = 10ms;
+inline constexpr Duration kCongestedPingInterval = 50ms;
 inline constexpr Duration kPingIntervalForEachLink = 5ms;
+// While answers come late the machine pings a tenth as often, within these bounds for each link.
+inline constexpr int kThrift = 10;
+inline constexpr Duration kShortestThriftyInterval = 250ms;
+inline constexpr Duration kLongestThriftyInterval = 1500ms;
 inline constexpr Duration kRoundTripLifetime = 10s;
 // A firewall may drop all datagrams, so after this many the link also asks by dialling.
 inline constexpr int kPingsBeforeDialling = 8;

@@ -23,6 +23,8 @@ class Wire {
   // Frames that are not across yet may be dropped.
   virtual void close(ConnectionId connection) = 0;
   virtual void fill_random(Bytes out) = 0;
+  // How much the longest packet of this connection carries.
+  virtual std::size_t packet_bytes(ConnectionId /*connection*/) const { return 1448; }
   // For all that the process has open.
   virtual std::size_t descriptor_limit() const { return SIZE_MAX; }
 };
@@ -51,7 +53,7 @@ class LinkListener {
   // The first time that the link is authenticated, and again after each rest.
   virtual void on_link_up(NodeId peer) = 0;
   // The peer has been silent, or has taken no data, past the limit. Reported once. The text follows
-  // the peer's name, as in "was silent for 10.9 s".
+  // the peer's name, as in "was silent for 20.0 s".
   virtual void on_link_lost(NodeId peer, std::string_view what_happened, Time now) = 0;
 };
 

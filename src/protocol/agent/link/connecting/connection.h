@@ -52,7 +52,10 @@ struct Connection {
   Stage stage = Stage::kDialing;
   Link* link = nullptr;   // null before the hello, and in a dial that is no longer wanted
   bool in_lobby = false;  // it may be anybody's
+  bool is_probe = false;  // see prober.h
+  std::size_t padding_read = 0;
   Time expires = kNever;
+  Time dialed = kNever;
   Time said_hello = kNever;
   ListHook<Connection> unfinished;
 

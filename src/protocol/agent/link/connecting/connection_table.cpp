@@ -4,6 +4,7 @@ namespace sluice::link {
 
 Connection& ConnectionTable::dial(NodeId peer, Time now) {
   Connection& connection = add(wire_.dial(peer), Connection::Stage::kDialing);
+  connection.dialed = now;
   enqueue(connection, false, now);
   return connection;
 }

@@ -25,6 +25,10 @@ struct Greeting {
 };
 static_assert(sizeof(Greeting) == 96);
 
+// A probe's hello comes behind up to a jumbo frame of these, with which no hello begins.
+inline constexpr std::byte kPadding{0x9d};
+inline constexpr std::size_t kMostPaddingBytes = 9000;
+
 // Orders all connections of a link, in the same way at both ends. The highest one is used.
 inline std::uint64_t precedence_of(const Greeting& hello) {
   return hello.generation * 2 + (hello.from < hello.to ? 1 : 0);

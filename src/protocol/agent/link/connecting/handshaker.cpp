@@ -20,6 +20,14 @@ Message take(ShortQueue& queue) {
   return message;
 }
 
+void skip_padding(Connection& connection, ConstBytes& bytes) {
+  if (connection.stage != Stage::kAwaitingHello || connection.incoming.size() > 0) return;
+  while (!bytes.empty() && bytes[0] == kPadding && connection.padding_read < kMostPaddingBytes) {
+    bytes = bytes.subspan(1);
+    ++connection.padding_read;
+  }
+}
+
 }  // namespace
 
 void Handshaker::on_accepted(ConnectionId id, Time now) {
@@ -34,17 +42,27 @@ void Handshaker::on_connected(Connection& connection, Time now) {
   SLUICE_CHECK(connection.stage == Stage::kDialing);
   connection.stage = Stage::kAwaitingWelcome;
   connection.said_hello = now;
-  if (connection.link) connection.transcript.hello.receipt = connection.link->stream().receipt(now);
+  if (connection.link) connection.transcript.hello.receipt = connection.link->receipt(now);
   sign(connection.transcript, connection.transcript.hello, Purpose::kHello);
+  if (connection.is_probe) send_padding(connection);
   send(connection, bytes_of(connection.transcript.hello));
   if (connection.link) {
-    links_.touch(connection.link->peer()).first_contact().on_path_found();
+    links_.touch(connection.link->peer()).on_reached(connection, now);
   } else {
     context_.connections.close(connection);
   }
 }
 
+// A new connection takes it all. If not, the probe is only easier to pass.
+void Handshaker::send_padding(const Connection& probe) {
+  const std::size_t size = std::min(context_.wire.packet_bytes(probe.id), kMostPaddingBytes);
+  const std::vector<std::byte> padding(size, kPadding);
+  const ConstBytes piece = padding;
+  context_.wire.write(probe.id, {&piece, 1});
+}
+
 bool Handshaker::on_bytes(Connection& connection, ConstBytes& bytes, Time now) {
+  skip_padding(connection, bytes);
   while (connection.stage != Stage::kEstablished && !bytes.empty()) {
     const std::size_t size =
         connection.stage == Stage::kAwaitingProof ? sizeof(Key) : sizeof(Greeting);
@@ -102,7 +120,7 @@ Handshaker::Outcome Handshaker::on_hello(Connection& connection, Time now) {
   connection.stage = Stage::kAwaitingProof;
   transcript.welcome.to = hello.from;
   transcript.welcome.generation = hello.generation;
-  transcript.welcome.receipt = link.stream().receipt(now);
+  transcript.welcome.receipt = link.receipt(now);
   sign(transcript, transcript.welcome, Purpose::kWelcome);
   send(connection, bytes_of(transcript.welcome));
   return Outcome::kGoesOn;
@@ -115,6 +133,10 @@ Handshaker::Outcome Handshaker::on_welcome(Connection& connection, Time now) {
       transcript.welcome.from != transcript.hello.to ||
       !connection.link->recognises(transcript.welcome)) {
     return Outcome::kStranger;
+  }
+  if (connection.is_probe) {
+    links_.touch(connection.link->peer()).on_probe_passed(now);
+    return Outcome::kSuperseded;
   }
   connection.stage = Stage::kWelcomed;
   // The old connection may hold frames that this turn has yet to read, and closing it would lose

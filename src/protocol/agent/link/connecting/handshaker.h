@@ -34,6 +34,7 @@ class Handshaker {
   void prove(Connection& connection, Time now);
   void establish(Connection& connection, Time now);
   void sign(Transcript& transcript, Greeting& own, Purpose purpose);
+  void send_padding(const Connection& probe);
   void send(Connection& connection, ConstBytes message);
   void drop(Connection& connection, bool is_stranger, Time now);
 

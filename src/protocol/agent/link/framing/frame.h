@@ -18,6 +18,8 @@ inline constexpr std::uint32_t kResumes = 4;         // it omits what an earlier
 inline constexpr std::uint32_t kLastWords = 8;       // it has no number, and overtakes all others
 inline constexpr std::uint32_t kMoreFollows = 16;    // its sender has a backlog, and holds it back
 inline constexpr std::uint32_t kMayHaveQueued = 32;  // its sender had unacknowledged records
+inline constexpr std::uint32_t kChallenge = 64;  // its sender flips this once it has been echoed
+inline constexpr std::uint32_t kEcho = 128;      // the last challenge that its sender has seen
 
 struct FrameHeader {
   std::uint32_t record_bytes = 0;  // 0 in a frame that only acknowledges; those have no number
@@ -32,8 +34,10 @@ static_assert(sizeof(FrameHeader) == 32);
 // How much of a link's stream has reached the machine that says so.
 struct Receipt {
   std::uint32_t frames = 0;                // wraps around
-  std::uint32_t partly_received : 31 = 0;  // bytes of the next one's records
+  std::uint32_t partly_received : 29 = 0;  // bytes of the next one's records
   std::uint32_t sees_congestion : 1 = 0;
+  std::uint32_t job_has_failed : 1 = 0;
+  std::uint32_t link_is_lost : 1 = 0;
 };
 
 inline constexpr std::size_t kFrameOverhead = sizeof(FrameHeader) + kTagBytes;

@@ -56,6 +56,8 @@ Stream::News Stream::on_bytes(ConstBytes bytes, Time now) {
   if (news.is_corrupt) reader.bequeath();
   // On a slow path one frame takes many seconds, and its sender should see it move.
   if (partly_received() > 0) owe_acknowledgement(0, now);
+  const PartialFrame& begun = reader.partial_frame();
+  news.may_be_alive = news.peer_is_alive || (begun.buffer && !(begun.header.flags & kHearsNothing));
   return news;
 }
 
@@ -70,6 +72,11 @@ bool Stream::on_frame(const FrameHeader& header, ConstBytes records, News& news,
     resume(header.acknowledged == outgoing_.acknowledged() ? header.partly_received : 0, now);
   }
   more_follows_ = header.flags & kMoreFollows;
+  peers_challenge_ = header.flags & kChallenge;
+  if (challenge_sent_ != kNever && challenge_ == static_cast<bool>(header.flags & kEcho)) {
+    news.peer_lived_at = std::exchange(challenge_sent_, kNever);
+    challenge_ = !challenge_;
+  }
   if (header.flags & kWantsHeartbeats) watch_ = LinkWatch::kAlways;
   if (records.empty()) return true;
 
@@ -96,7 +103,7 @@ Receipt Stream::receipt(Time now) const {
 }
 
 bool Stream::on_receipt(Receipt receipt, Time now) {
-  if (receipt.sees_congestion) context_.congestion.on_peers_report(now);
+  last_arrival_ = now;
   const std::uint64_t known = outgoing_.acknowledged();
   const auto ahead =
       static_cast<std::int32_t>(receipt.frames - (known - context_.config.counter_origin));
@@ -200,6 +207,8 @@ void Stream::seal(Bytes frame, std::uint32_t flags, Time now) {
   header.flags = flags | (watch_ == LinkWatch::kAlways ? kWantsHeartbeats : 0) |
                  (hears_nothing(now) ? kHearsNothing : 0);
   if (!is_delivered()) header.flags |= kMayHaveQueued;
+  header.flags |= (challenge_ ? kChallenge : 0) | (peers_challenge_ ? kEcho : 0);
+  challenge_sent_ = std::min(challenge_sent_, now);
   store_header(frame.data(), header);
   connection_->session->sealer.seal(frame);
 

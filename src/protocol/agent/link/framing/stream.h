@@ -18,8 +18,10 @@ class Stream {
     bool ours_have_moved = false;
     bool lets_ours_go = false;  // the opening for which they were waiting
     bool had_frame = false;
-    bool had_fresh_frame = false;  // one that cannot have waited behind data
+    bool had_fresh_frame = false;      // one that cannot have waited behind data
+    Time peer_lived_at = Time::min();  // for it has echoed what we began to send then
     bool had_records = false;
+    bool may_be_alive = false;  // a frame, whole or begun, that does not say "I hear nothing"
     bool is_corrupt = false;
     bool breaks_protocol = false;
   };
@@ -76,6 +78,8 @@ class Stream {
   std::size_t furthest_ = 0;      // that the peer has got in the oldest unacknowledged frame
   std::size_t times_spoilt_ = 0;  // that frame
   Time last_beat_{};
+  bool challenge_ = true;
+  Time challenge_sent_ = kNever;
   bool must_speak_ = false;  // a frame is due at once, even an empty one
 
   std::uint64_t first_expected_ = 0;
@@ -83,6 +87,7 @@ class Stream {
   PartialFrame kept_;  // between two connections
   Time last_arrival_{};
   bool more_follows_ = false;  // as the peer's last frame said
+  bool peers_challenge_ = false;
   std::size_t unacknowledged_bytes_ = 0;
   Time acknowledgement_due_ = kNever;
 };

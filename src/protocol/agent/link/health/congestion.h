@@ -3,9 +3,11 @@
 // One link cannot tell. Where hundreds of connections share a queue, TCP starves some of them for
 // half a minute while short packets pass, just as if their path could carry no data. But others
 // crawl meanwhile, which they never do on such a path. So a machine notes when a frame crawls in on
-// any of its links, and says so to the peers that ask it.
+// any of its links, and says so to the peers that ask it. Answers that keep coming late are a sign
+// too, and show that the queue is deep.
 #pragma once
 
+#include "base/check.h"
 #include "protocol/agent/link/timers.h"
 
 namespace sluice::link {
@@ -14,15 +16,28 @@ class Congestion {
  public:
   void on_crawl(Time now) { last_crawl_ = last_sign_ = now; }
   void on_peers_report(Time now) { last_sign_ = now; }
+  void on_deep_queue(Time now) { last_deep_queue_ = last_sign_ = now; }
+  // A link's answers have begun to come late, or no longer do.
+  void on_link_late(Time now) {
+    if (links_late_++ == 0) late_since_ = now;
+  }
+  void on_link_prompt() { SLUICE_CHECK(--links_late_ >= 0); }
 
   // Only what it has seen itself, or two machines would keep a report alive for ever.
   bool is_to_be_reported(Time now) const { return now < last_crawl_ + kCongestionLasts; }
   bool is_present(Time now) const { return now < last_sign_ + kCongestionLasts; }
+  bool was_lately(Time now) const { return now < last_sign_ + kAfterCongestion; }
   Time last_sign() const { return last_sign_; }
+  Time last_deep_queue() const { return last_deep_queue_; }
+  // The machine's own questions may be what fills the queue, so all its links ask far less often.
+  bool calls_for_thrift(Time now) const { return links_late_ > 0 && now >= late_since_ + kMoment; }
 
  private:
   Time last_crawl_ = Time::min();
   Time last_sign_ = Time::min();
+  Time last_deep_queue_ = Time::min();
+  int links_late_ = 0;
+  Time late_since_{};
 };
 
 }  // namespace sluice::link

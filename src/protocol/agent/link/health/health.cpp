@@ -5,16 +5,25 @@
 namespace sluice::link {
 
 void Health::await(Awaits what, LinkWatch watch, Time now) {
-  if (is_idle() && what != Awaits::kKeepAlives) waiting_since_ = last_bytes_ = now;
+  if (is_idle() && what != Awaits::kKeepAlives) {
+    waiting_since_ = last_bytes_ = last_proof_ = now;
+    refused_since_ = kNever;
+    probes_ = 0;
+    hindsight_.on_silence_begins(now);
+  }
+  if (watch != watch_ && watch == LinkWatch::kAlways) context_.isolation.add_neighbour(now);
   awaits_ = what;
   watch_ = watch;
   silence_.expect(!is_idle(), now);
   stall_.expect(!is_idle(), now);
-  if (now >= doubt_from()) return;
+  if (is_idle() && round_trip_.is_late()) round_trip_.forget();
+  if (now >= waited_in_vain_from()) return;
   // Only a word from the peer ends that, since a question that was put off cannot be asked sooner.
   is_congested_ = context_.congestion.is_present(now) || (is_congested_ && !is_idle());
-  if (now - last_answer_ > kRoundTripLifetime) round_trip_ = {};
+  round_trip_.expire(now);
 }
+
+// The connection.
 
 void Health::on_new_connection(Time now) {
   waiting_since_ = last_bytes_ = now;
@@ -22,7 +31,7 @@ void Health::on_new_connection(Time now) {
   frame_began_ = kNever;
 }
 
-void Health::on_bytes(bool end_a_frame, bool are_evidence, Time now) {
+void Health::on_bytes(bool end_a_frame, bool may_hide_a_frame, Time now) {
   if (now - last_bytes_ > kLongestWait) frame_began_ = kNever;  // more likely a cut that has healed
   // A slow path that spoils every frame must not be its own excuse.
   if (frame_began_ <= now - kMoment && !is_spoilt_) {
@@ -30,55 +39,171 @@ void Health::on_bytes(bool end_a_frame, bool are_evidence, Time now) {
     context_.congestion.on_crawl(now);
   }
   last_bytes_ = now;
-  are_unproven_ = !are_evidence;
+  are_unproven_ = may_hide_a_frame;
   frame_began_ = end_a_frame ? kNever : std::min(frame_began_, now);
 }
 
 void Health::on_moved(Time now) {
   waiting_since_ = now;
+  probes_ = 0;
   if (stall_.is_counting()) stall_.restart(now);
 }
 
-void Health::on_own_pause(Duration length) {
+void Health::on_own_pause(Duration length, Time now) {
+  // A machine that pauses again and again still comes to a verdict.
+  if (now - length < std::min(too_silent_at(), too_stalled_at()) - kTimeToCatchUp) {
+    paused_at_ = now - length;
+    woke_at_ = now;
+  }
   silence_.excuse(length);
   stall_.excuse(length);
 }
 
+void Health::on_lost() {
+  hindsight_.close();
+  round_trip_.forget();
+}
+
+// Hearing the peer.
+
+void Health::look_back(Time now) {
+  if (is_idle() || now < context_.patient_until || context_.closing) return;
+  const Time limit = silence_.reaches(context_.silence_limit());
+  if (now >= limit) hindsight_.look_back(silence_.since(), now - limit - question_put_off(), now);
+}
+
 // A frame may have waited in the network since before its sender died. So it cannot end a silence
-// that only the job's start has forgiven; that takes an answer.
-void Health::on_frame(Time now) {
-  if (now < silence_.reaches(context_.silence_limit() + kLongestWait)) on_heard(now);
+// that only the job's start has forgiven. And the tree takes it for proof only if it waited neither
+// behind data nor in a cut: the kernel of a stopped machine goes on sending both.
+void Health::on_frame(bool is_fresh, Time now) {
+  if (is_idle() || now >= silence_.reaches(context_.config.silence_limit.deadline())) return;
+  const bool is_on_time = now < std::max(silence_.since() + kCongestedMoment, woke_at_ + kMoment);
+  if (is_fresh) on_proof_of_life(is_on_time ? now : silence_.since());
+  if (watch_ != LinkWatch::kAlways) last_proof_ = now;
+  on_heard(now);
 }
 
 // Where datagrams are dropped, one dial thus serves both ends. But hellos can be held back and
 // played later, so of several in a row only those count that tell something new.
 void Health::on_hello(bool shows_movement, Time now) {
-  if (shows_movement || !was_last_heard_by_hello_) on_heard(now);
+  if (shows_movement || !was_last_heard_by_hello_) {
+    const bool is_on_time = is_idle() || shows_movement || now < silence_.since() + kLongestWait;
+    on_proof_of_life(is_on_time ? now : silence_.since() + kLongestWait);
+    on_heard(now);
+  }
   if (shows_movement) on_moved(now);
   was_last_heard_by_hello_ = true;
 }
 
-void Health::on_answer(Duration round_trip, Time now) {
+void Health::on_answer(Answer answer, Time now) {
+  if (is_idle() && answer.is_pong) return;  // what it asked for has come meanwhile
   on_heard(now);
   last_answer_ = now;
-  round_trip_ = std::min(round_trip, kCongestedMoment);
+  on_proof_of_life(answer.asked);
+  time_answer(answer, now);
+  if (round_trip_.unsure_from() == kNever) hindsight_.decide(answer.is_pong, round_trip(), now);
+}
+
+// TCP may have had to repeat a packet, so pongs are the better measure where there are any. And a
+// network that is still opening its paths has no deep queue for being slow.
+void Health::time_answer(Answer answer, Time now) {
+  const Duration length = now - answer.asked;
+  const bool has_pongs = now < context_.last_datagram + kLongestWait;
+  if (length > kMoment && (context_.is_starting || (!answer.is_pong && has_pongs))) return;
+  round_trip_.measure(length, now);
+  if (length <= kSlowestProbedRoundTrip) last_quick_answer_ = now;
+}
+
+void Health::on_handshake(Time now) {
+  on_heard(now);
+  last_proof_ = now;
+  refused_since_ = kNever;
 }
 
 // A long silence is for the first rule to judge, so it is not held against the path as well.
 void Health::on_heard(Time now) {
   if (is_idle()) return;
+  if (watch_ == LinkWatch::kAlways) context_.isolation.on_contact(now);
   stall_.excuse(now - std::min(now, silence_.reaches(kCongestedMoment)));
   silence_.restart(now);
+  hindsight_.on_silence_begins(now);
   is_congested_ = context_.congestion.is_present(now);
   was_last_heard_by_hello_ = false;
 }
 
-Duration Health::handshake_time(Time now) const {
-  const Duration least = context_.congestion.is_present(now) ? 2 * kMoment : Duration{};
-  return std::clamp(2 * round_trip_, least, kCongestedMoment);
+// The peer may be paused, but this machine is not cut off.
+void Health::on_reached(Time dialed, Time now) {
+  refused_since_ = kNever;
+  if (watch_ == LinkWatch::kAlways) context_.isolation.on_contact(now);
+  if (now - dialed > kMoment) time_answer({.asked = dialed, .is_pong = false}, now);
 }
 
-Time Health::doubt_from() const {
+// Neither a queue nor a pause explains refusals, so they need no time beyond the limit.
+void Health::on_refused(Time dialed, Time now) {
+  if (is_idle()) return;
+  if (now - dialed <= kMoment) round_trip_.forget();
+  // At the job's end a peer that refuses has most likely left, and did so when it fell silent.
+  refused_since_ = std::min(refused_since_, context_.closing ? silence_.since() : now);
+  const Duration length = dialed - refused_since_;
+  // Nobody waits for ever, or long after the job's end, for a peer that has left.
+  const bool is_gone =
+      (context_.closing || context_.config.silence_limit.chosen == SilenceLimit::kOff) &&
+      std::min(length, silence_.length(now)) >= SilenceLimit{}.deadline();
+  if (is_gone || length - hindsight_.explained(now) >= context_.silence_limit()) {
+    fatal_refusals_ = length;
+  }
+}
+
+// Its last words say why, so they get some time to come. If it has given this link up, little of
+// P6's 30 s may be left.
+void Health::on_peer_failed(bool for_this_link, Time now) {
+  const bool may_be_slow = !for_this_link && context_.congestion.was_lately(now);
+  const Duration wait = may_be_slow ? kDefaultSilenceLimit : kLastWordsTake;
+  given_up_by_peer_at_ = std::min(given_up_by_peer_at_, now + wait);
+}
+
+// Probing.
+
+// Without congestion a stall needs no probes to be fatal, and behind a deep queue they would only
+// add to it.
+Time Health::probing_from() const {
+  if (is_idle() || round_trip() > kSlowestProbedRoundTrip) return kNever;
+  const Time from = std::max(stall_.since(), probe_passed_) + kDefaultSilenceLimit;
+  return context_.congestion.was_lately(from) ? from : kNever;
+}
+
+// Each probe follows a quick answer, so that no short fault is why it fails.
+Time Health::probe_due() const {
+  const Time due = std::max({probing_from(), last_probe_ + kMoment, last_quick_answer_});
+  return due < last_quick_answer_ + kCongestedMoment ? due : kNever;
+}
+
+void Health::on_probe(Time now) {
+  if (probes_++ == 0) first_probe_ = now;
+  last_probe_ = now;
+}
+
+void Health::on_probe_passed(Time now) {
+  SLUICE_MARK("link: a probe showed that a starved path carries data");
+  probe_passed_ = now;
+  probes_ = 0;
+}
+
+// Asking.
+
+Time Health::suspect_from() const {
+  return is_idle() ? kNever : silence_.since() + context_.silence_limit();
+}
+
+Duration Health::handshake_time(Time now) const {
+  if (context_.congestion.calls_for_thrift(now) && now < suspect_from() && !is_probing()) {
+    return std::clamp(2 * round_trip(), kCongestedMoment, kLongestWait);
+  }
+  const Duration least = context_.congestion.is_present(now) ? 2 * kMoment : Duration{};
+  return std::clamp(2 * round_trip(), least, kCongestedMoment);
+}
+
+Time Health::waited_in_vain_from() const {
   if (is_idle()) return waiting_since_ + kMissedKeepAlive;
   // The links of the tree decide between 9.5 and 11.5 s, so they ask promptly on any path.
   const Duration wait = watch_ == LinkWatch::kAlways ? kMoment : moment();
@@ -89,35 +214,60 @@ Time Health::doubt_from() const {
   return std::min(std::max(since, last_bytes_) + wait, since + kLongestWait);
 }
 
+Time Health::doubt_from() const {
+  if (is_idle()) return waited_in_vain_from();
+  const Duration proof_lasts = are_unproven_ || is_congested_ ? kLongestWait : kCongestedMoment;
+  return std::min({waited_in_vain_from(), last_proof_ + proof_lasts, round_trip_.unsure_from(),
+                   hindsight_.wants_answer_from(),
+                   std::max(probing_from(), last_answer_ + kMoment)});
+}
+
 // Both directions count, since the first answer after a cut tells of bytes that arrived just before
 // it. Those say nothing for the connection now.
 bool Health::is_stuck() const {
   const bool is_no_short_fault = last_answer_ >= stall_.reaches(kDefaultSilenceLimit);
-  const Duration patience =
-      2 * moment() + round_trip_ + (is_congested_ || is_no_short_fault ? kLeftAlone : Duration{});
+  const Duration patience = 2 * moment() + round_trip() * (round_trip_.shows_queue() ? 3 : 1) +
+                            (is_congested_ || is_no_short_fault ? kLeftAlone : Duration{});
   return last_answer_ >= std::min(waiting_since_, last_bytes_) + patience;
 }
 
+// The verdict.
+
 // A link that puts its question off gives the peer as long to answer as any other. A frame that is
 // still coming in counts until that answer can be back.
+Duration Health::question_put_off() const {
+  const Duration put_off = std::max(waited_in_vain_from() - kMoment - silence_.since(), Duration{});
+  if (!are_unproven_) return put_off;
+  return std::max(put_off, std::min(last_bytes_ - silence_.since(), kLongestWait + kMoment));
+}
+
+// What has come during a pause is read before a deadline that fell into it is acted on.
+Time Health::once_awake(Time deadline) const {
+  if (deadline > paused_at_) deadline = std::max(deadline, woke_at_ + kTimeToCatchUp);
+  return std::max(deadline, context_.patient_until);
+}
+
 Time Health::too_silent_at() const {
   if (is_idle()) return kNever;
-  Duration put_off = std::max(doubt_from() - kMoment - silence_.since(), Duration{});
-  if (are_unproven_) {
-    put_off = std::max(put_off, std::min(last_bytes_ - silence_.since(), kLongestWait + kMoment));
-  }
-  const Duration limit = context_.silence_limit() + put_off;
-  return std::max(context_.patient_until, silence_.reaches(limit));
+  const Time since = std::min(silence_.since() + question_put_off(), last_proof_ + kProofHolds);
+  return once_awake(since + context_.config.silence_limit.deadline());
 }
 
 Time Health::too_stalled_at() const {
   if (is_idle()) return kNever;
-  const Time usual = stall_.reaches(context_.silence_limit() + kLeftAlone);
+  const Duration length = context_.silence_limit() + kLeftAlone;
+  Time usual = stall_.reaches(length);
+  if (probes_ > kProbesThatShowADeadPath &&
+      last_probe_ - first_probe_ >= context_.silence_limit()) {
+    return once_awake(std::max(usual, last_probe_));
+  }
+  // If the peer has fallen silent well before then, it may be a short fault that is to blame.
+  if (silence_.since() + kLongestWait < usual) usual = stall_.since() + length + kMostExcusedStall;
   const Time limit = std::clamp(context_.congestion.last_sign() + kAfterCongestion, usual,
                                 usual + kLongestStarvation);
-  // If the peer has fallen silent well before then, its next word or the first rule decides.
-  if (silence_.since() + kLongestWait < limit) return kNever;
-  return std::max(context_.patient_until, limit);
+  // Congestion that has ended during a silence is for the first rule to judge.
+  if (limit > usual && silence_.since() + kLongestWait < limit) return kNever;
+  return once_awake(limit);
 }
 
 }  // namespace sluice::link

@@ -1,16 +1,22 @@
-// Tells a slow link from a dead one. It answers two questions, with one rule for each.
+// Tells a slow link from a dead one. It answers three questions, with one rule for each.
 //
-// Is the peer alive? It is, if it has been heard within the silence limit: by a whole frame, or by
-// its answer to a ping. The link pings whenever it has waited in vain for a moment, so the evidence
-// never queues behind data.
+// Is the peer alive? It is, if it has been heard by a whole frame, or by its answer to a question.
+// The link asks whenever it has waited in vain for a moment, so the evidence never queues behind
+// data. A silence is fatal at a deadline in real time, which leaves room for two short faults. One
+// that is over the limit but ends before then is judged in hindsight.h.
 //
 // Would a new connection do better? Only if the peer answers, and the connection has stood still
-// for two such moments, in either direction. If new connections stand still too, the path cannot
-// carry data. But while either machine sees data crawl, the network is congested: a moment is
-// longer, and standing still is no failure.
+// for two such moments, in either direction. On a congested network a moment is longer.
+//
+// Does the path carry data? Not if new connections stand still too. But congestion looks the same,
+// so while there are signs of it, only probes that fail show that: see connecting/prober.h.
 #pragma once
 
+#include <optional>
+
 #include "protocol/agent/link/context.h"
+#include "protocol/agent/link/health/hindsight.h"
+#include "protocol/agent/link/health/round_trip.h"
 #include "protocol/agent/link/health/silence.h"
 #include "protocol/agent/link/timers.h"
 
@@ -23,26 +29,52 @@ enum class Awaits : std::uint8_t {
   kReceipts,    // that more of its own bytes have arrived
 };
 
+// A pong or a welcome.
+struct Answer {
+  Time asked;
+  bool is_pong;
+};
+
 class Health {
  public:
-  explicit Health(Context& context) : context_(context) {}
+  explicit Health(Context& context)
+      : context_(context), hindsight_(context), round_trip_(context.congestion) {}
 
   void await(Awaits what, LinkWatch watch, Time now);
   void on_new_connection(Time now);
-  void on_bytes(bool end_a_frame, bool are_evidence, Time now);
+  // Bytes may hide a frame if they prove nothing themselves, but one that does may be behind them.
+  void on_bytes(bool end_a_frame, bool may_hide_a_frame, Time now);
   void on_moved(Time now);
   // Whether the last frame with records was corrupt.
   void set_spoilt(bool is_spoilt) { is_spoilt_ = is_spoilt; }
-  void on_own_pause(Duration length);
+  void on_own_pause(Duration length, Time now);
+  void on_lost();
+
+  // Comes before anything else is made of what has come from the peer's machine.
+  void look_back(Time now);
   // The ways in which a peer is heard.
-  void on_frame(Time now);
+  void on_frame(bool is_fresh, Time now);
   void on_hello(bool shows_movement, Time now);
-  void on_answer(Duration round_trip, Time now);
-  void on_heard(Time now);
+  void on_answer(Answer answer, Time now);
+  void on_handshake(Time now);
+  void on_proof_of_life(Time at) { last_proof_ = std::max(last_proof_, at); }
+  // What its kernel makes of a dial.
+  void on_reached(Time dialed, Time now);
+  void on_refused(Time dialed, Time now);
+  // An answer or a hello says that the job has failed, or that the peer has given this link up.
+  void on_peer_failed(bool for_this_link, Time now);
+
+  Time probe_due() const;
+  void on_probe(Time now);
+  void on_probe_passed(Time now);
+  bool is_probing() const { return probes_ > 0; }
 
   bool is_idle() const { return awaits_ == Awaits::kKeepAlives; }
   bool is_congested() const { return is_congested_; }
-  Duration round_trip() const { return round_trip_; }
+  bool is_judging() const { return hindsight_.is_open(); }
+  // When the silence passes the limit.
+  Time suspect_from() const;
+  Duration round_trip() const { return round_trip_.length(); }
   // A guess.
   Duration handshake_time(Time now) const;
   // From then on the link should ask its peer.
@@ -50,23 +82,42 @@ class Health {
   bool is_stuck() const;
 
   const Silence& silence() const { return silence_; }
+  Duration time_unheard(Time now) const { return now - std::min(silence_.since(), last_proof_); }
   const Silence& stall() const { return stall_; }
+  // When the link is lost for each reason, or kNever.
   Time too_silent_at() const;
   Time too_stalled_at() const;
+  Time given_up_by_peer_at() const { return given_up_by_peer_at_; }
+  // The length of a fault that has been found fatal.
+  std::optional<Duration> fatal_silence() const { return hindsight_.fatal_silence(); }
+  std::optional<Duration> fatal_refusals() const { return fatal_refusals_; }
 
  private:
   Duration moment() const { return is_congested_ ? kCongestedMoment : kMoment; }
+  void on_heard(Time now);
+  void time_answer(Answer answer, Time now);
+  Time waited_in_vain_from() const;
+  Duration question_put_off() const;
+  Time probing_from() const;
+  Time once_awake(Time deadline) const;
 
   Context& context_;
   Awaits awaits_ = Awaits::kKeepAlives;
   LinkWatch watch_ = LinkWatch::kWhileInUse;
   bool is_congested_ = false;
+  Time paused_at_ = kNever;  // this machine's last pause that may matter
+  Time woke_at_{};
 
   // The peer. An idle link does not count its silence.
-  Silence silence_{kDefaultSilenceLimit};
+  Silence silence_{SilenceLimit::kOff};
+  Time last_proof_{};  // it was certainly alive then, however long the evidence took to come
   Time last_answer_{};
-  Duration round_trip_{};  // of that answer, while it is recent
   bool was_last_heard_by_hello_ = false;
+  Hindsight hindsight_;
+  RoundTrip round_trip_;
+  Time refused_since_ = kNever;
+  std::optional<Duration> fatal_refusals_;
+  Time given_up_by_peer_at_ = kNever;
 
   // The connection. A stall goes on from one connection to the next.
   Silence stall_{kMostExcusedStall};
@@ -75,6 +126,13 @@ class Health {
   bool are_unproven_ = false;  // those bytes: they may be old, or anybody's
   bool is_spoilt_ = false;
   Time frame_began_ = kNever;  // the one that those bytes left unfinished
+
+  // The path.
+  Time last_quick_answer_ = Time::min();
+  Time probe_passed_ = Time::min();
+  int probes_ = 0;  // since then, in this stall
+  Time first_probe_{};
+  Time last_probe_ = Time::min();
 };
 
 }  // namespace sluice::link

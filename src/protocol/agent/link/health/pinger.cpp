@@ -11,11 +11,25 @@ bool Pinger::has_asked_long() const {
   return last_turn_ >= health_.doubt_from() + kCongestedMoment;
 }
 
+bool Pinger::is_late_but_answered() const {
+  return context_.congestion.calls_for_thrift(last_turn_) &&
+         last_turn_ < context_.last_datagram + kLongestWait;
+}
+
 // Two for each round trip at first, and then as many as the machine allows.
 Duration Pinger::interval() const {
   const Duration share = context_.links_pinging * kPingIntervalForEachLink;
   const Duration pace = has_asked_long() ? Duration{} : std::min(health_.round_trip() / 2, kMoment);
-  return std::max({kShortestPingInterval, share, pace});
+  // Just before the limit, every moment counts towards a verdict in hindsight.
+  const Time limit = health_.suspect_from();
+  const bool is_near_limit = last_turn_ < limit && last_turn_ >= limit - kCongestedMoment;
+  const bool is_gentle = context_.congestion.was_lately(last_turn_) && !is_near_limit;
+  const Duration usual =
+      std::max({is_gentle ? kCongestedPingInterval : kShortestPingInterval, share, pace});
+  if (!context_.congestion.calls_for_thrift(last_turn_)) return usual;
+  const Duration longest =
+      last_turn_ >= health_.suspect_from() ? kShortestThriftyInterval : kLongestThriftyInterval;
+  return std::max(usual, std::clamp(kThrift * share, kShortestThriftyInterval, longest));
 }
 
 void Pinger::ping(Time now) {
@@ -37,15 +51,15 @@ bool Pinger::on_datagram(const Ping& datagram, Time now) {
   if (!peers_incarnation_) return false;
   const Ping::Ends ends{context_.config.key, *peers_incarnation_, context_.incarnation};
   if (!datagram.is_signed_by(ends)) return false;
-  context_.has_had_a_datagram = true;
+  context_.last_datagram = now;
   if (datagram.kind == Ping::kPing) {
     owes_pong_ |= datagram.sent > peers_last_ping_;
     peers_last_ping_ = std::max(peers_last_ping_, datagram.sent);
     return false;
   }
-  // One pong voids all earlier pings, so nobody can save pongs up to hide a death.
-  const Time oldest = std::max(last_pong_, now - kRoundTripLifetime);
-  if (datagram.sent <= oldest || datagram.sent > now) return false;
+  // A pong proves no more than that the peer was alive at its ping, so saving it up gains nothing.
+  if (datagram.sent <= last_answered_ || datagram.sent > now) return false;
+  last_answered_ = datagram.sent;
   last_pong_ = now;
   return true;
 }

@@ -22,6 +22,9 @@ class Pinger {
   Duration interval() const;
   Time next_turn() const { return last_turn_ + interval(); }
   bool has_asked_long() const;
+  // Datagrams pass, behind a deep queue.
+  bool is_late_but_answered() const;
+  Time last_pong() const { return last_pong_; }
   void ping(Time now);
   void skip_turn(Time now) { last_turn_ = now; }
 
@@ -40,6 +43,7 @@ class Pinger {
   std::optional<std::uint64_t> peers_incarnation_;
   bool is_active_ = false;
   Time last_turn_{};
+  Time last_answered_{};  // the latest ping that has had a pong
   Time last_pong_{};
   Time peers_last_ping_ = Time::min();  // on its own clock
   bool owes_pong_ = false;

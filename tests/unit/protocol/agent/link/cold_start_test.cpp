@@ -109,7 +109,7 @@ TEST(ColdStartRace, NoRankRunsWhileAMachineThatIsCutOffWouldStillBePatient) {
     network.run(100ms);  // nearly what a path takes to open
     network.run(moment);
     network.hosts[19].cut_until = kNever;
-    network.run(12s);
+    network.run(21s);
     if (network.count_started() == 0) continue;
     EXPECT_EQ(network.count_failed(), 20u) << moment.count();
   }

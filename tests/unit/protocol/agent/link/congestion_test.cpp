@@ -176,9 +176,20 @@ TEST_P(SlowLink, APathThatSpoilsEveryLongFrameIsNoCongestion) {
   EXPECT_EQ(a->records.losses.size(), 1u);
 }
 
+TEST_P(SlowLink, CongestionDoesNotHideAPathThatDropsLongPackets) {
+  connect_slowly(LinkWatch::kWhileInUse);
+  window = 400;
+  a->drops_long_writes_until = now + 1h;
+  a->send(8000);
+  for (int record = 0; record < 30; ++record) b->send(kMaxRecordBytes);
+  run(29s);
+  EXPECT_EQ(a->records.losses.size(), 1u);
+}
+
 TEST_P(SlowLink, CongestionThatNeverEndsDoesNotHideADeadPathForEver) {
   connect_slowly(LinkWatch::kWhileInUse);
   window = 400;
+  a->spares_probes = true;
   a->drops_long_writes_until = now + 1h;
   a->send(8000);
   for (int record = 0; record < 30; ++record) b->send(kMaxRecordBytes);
@@ -209,6 +220,7 @@ TEST_P(SlowLink, ABacklogThatOutlivesItsSenderIsNoSignOfLife) {
 TEST_P(SlowLink, AStallIsNoFailureWhileDataCrawls) {
   connect_slowly(LinkWatch::kWhileInUse);
   window = 400;
+  a->spares_probes = true;
   a->drops_long_writes_until = now + 1h;
   a->send(8000);
   for (int record = 0; record < 4; ++record) b->send(kMaxRecordBytes);

@@ -1,5 +1,7 @@
 #include "fake_network.h"
 
+#include "protocol/agent/link/connecting/handshake.h"
+
 namespace sluice::testing {
 
 ConnectionId FakeNetwork::Host::dial(NodeId peer) {
@@ -9,7 +11,7 @@ ConnectionId FakeNetwork::Host::dial(NodeId peer) {
   if (is_cut || network.host(peer).is_cut) return id;
   const Time answered = network.now + 2 * network.delay;
   if (network.host(peer).refuses) {
-    network.post(id, {Event::Kind::kClosed, answered});
+    network.post(id, {Event::Kind::kRefused, answered});
     return id;
   }
   network.ends_.emplace(id ^ 1, End{peer});
@@ -116,6 +118,7 @@ void FakeNetwork::hold_back_if_long(End& from, Event& event) {
   const Host& sender = host(from.host);
   if (now < from.resends_until) return;  // it waits behind the one that was dropped
   if (event.bytes.size() <= 300 || from.written <= sender.spares_first_bytes) return;
+  if (sender.spares_probes && event.bytes[0] == link::kPadding) return;
   Duration wait = std::chrono::milliseconds(200);
   for (; event.at < sender.drops_long_writes_until; wait *= 2) {
     from.resends_until = event.at += wait;
@@ -143,6 +146,9 @@ void FakeNetwork::deliver(ConnectionId id, const Event& event) {
     case Event::Kind::kClosed:
       ends_.erase(id);
       return links.on_closed(id, now);
+    case Event::Kind::kRefused:
+      ends_.erase(id);
+      return links.on_refused(id, now);
     case Event::Kind::kBytes:
       if (event.is_resent && host(1 - ends_.at(id).host).is_cut) {
         if (is_open(id ^ 1)) ends_.at(id ^ 1).is_backing_off = true;

@@ -40,6 +40,7 @@ class FakeNetwork {
     // connection. They are sent again as TCP would, after 200 ms and then ever later.
     Time drops_long_writes_until{};
     std::size_t spares_first_bytes = 0;
+    bool spares_probes = false;  // so TCP starves its connections, on a path that carries data
     std::size_t dials = 0;
     std::size_t writes = 0;
     std::size_t datagrams = 0;
@@ -73,7 +74,7 @@ class FakeNetwork {
 
  private:
   struct Event {
-    enum class Kind { kAccepted, kConnected, kBytes, kWritable, kClosed } kind;
+    enum class Kind { kAccepted, kConnected, kBytes, kWritable, kRefused, kClosed } kind;
     Time at;
     Blob bytes{};
     std::size_t window_used = 0;

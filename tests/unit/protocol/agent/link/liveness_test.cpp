@@ -87,9 +87,9 @@ TEST_P(LinkFault, FortyMillisecondsBetweenTwoAreEnough) {
 TEST_P(LinkFault, ElevenAndAHalfSecondsAreFatalAndReportedOnce) {
   at_every_phase(LinkWatch::kAlways, [&](FakeNetwork& network) {
     suffer(network, GetParam(), 11500ms, 30s);
-    // An end that could hear all along learns of it from the other's report of the failure.
-    EXPECT_EQ(network.a->records.losses.size(), GetParam() == Fault::kCutA ? 0u : 1u);
-    EXPECT_EQ(network.b->records.losses.size(), GetParam() == Fault::kCutB ? 0u : 1u);
+    // A machine that has been paused says so itself, and its peer learns it from that report.
+    EXPECT_EQ(network.a->records.losses.size(), GetParam() == Fault::kPauseB ? 0u : 1u);
+    EXPECT_EQ(network.b->records.losses.size(), GetParam() == Fault::kPauseA ? 0u : 1u);
   });
 }
 
@@ -211,8 +211,8 @@ TEST(LinkLiveness, SilenceOnALinkNotInUseCountsFromItsNextRecord) {
     network.a->send(8);
     network.run(9500ms);
     EXPECT_FALSE(network.lost_anything());
-    network.run(2s);
-    EXPECT_EQ(network.a->records.losses, std::vector<std::string>{"was silent for 10.9 s"});
+    network.run(11s);
+    EXPECT_EQ(network.a->records.losses, std::vector<std::string>{"was silent for 20.0 s"});
   });
 }
 

@@ -118,7 +118,7 @@ TEST_F(LinkStrangers, TrickledBytesCannotPutOffTheFailureForLong) {
       network.b->links.on_bytes(connection, Blob(kKiB), network.now);
       network.run(500ms);
     }
-    EXPECT_LE(in_seconds(network.now - cut_at), 16.5);
+    EXPECT_LE(in_seconds(network.now - cut_at), 23.5);
   }
 }
 
@@ -160,7 +160,7 @@ TEST_F(LinkStrangers, SavedAlteredAndReflectedDatagramsCannotHideADeath) {
   ASSERT_FALSE(lost_anything());
 
   a->is_paused = a->is_cut = true;
-  for (int round = 0; round < 115; ++round) {
+  for (int round = 0; round < 205; ++round) {
     for (Blob datagram : saved) {
       if (round % 2) datagram[random() % datagram.size()] ^= std::byte(1 << random() % 8);
       b->links.on_datagram(datagram, now);
@@ -203,6 +203,7 @@ TEST_F(LinkStrangers, APingIsAnsweredOnceAndOnlyIfEveryByteIsRight) {
   run(700ms);
   b->is_paused = false;
   run(1s);
+  tamper_with_datagram = [](NodeId, Blob& bytes) { bytes.clear(); };
   const std::size_t datagrams = b->datagrams;
   const auto answers_after = [&](const Blob& datagram) {
     b->links.on_datagram(datagram, now);
@@ -226,7 +227,7 @@ TEST_F(LinkStrangers, ARestartedMachineOrAnotherJobCannotTakeAPeersPlace) {
     a->links.open(1, LinkWatch::kAlways);
     a->send(100);
     const std::uint64_t dropped = b->links.counters().strangers_dropped;
-    run(6s);
+    run(11s);
     EXPECT_FALSE(a->links.is_up(1));
     EXPECT_GT(b->links.counters().strangers_dropped, dropped);
   }

@@ -1,0 +1,13 @@
+# A path that passes no data is found late behind a deep queue
+
+**How it showed.** This is what remains of [dead-path-beside-congestion](dead-path-beside-congestion.md). If the path that drops long
+packets itself has a round trip of over 1 s, the error comes 20 s after the queue has gone, or after five minutes. Where UDP is blocked, or
+a narrow link loses most of the questions too, the probes are slower, and it can take somewhat over 30 s with a shorter round trip.
+
+**Cause.** Late answers are a sign of congestion, which excuses a stall, and the link does not probe behind such a queue.
+
+**Still open.** A probe takes two round trips, and a full queue that counts bytes drops long packets while it passes short ones. So the few
+probes that fit into 30 s can all fail on a sound path, and more would add to the queue. The healthy job was given the benefit of the doubt.
+Probes in such a queue have not been tried.
+
+**Test.** `test_a_path_behind_a_deep_queue_passes_no_data` in `tests/fault/test_verdict.py`, which `make test-verdict` runs.

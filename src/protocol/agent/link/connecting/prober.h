@@ -1,0 +1,46 @@
+// Finds out whether a path carries data at all, when congestion may be why its link stands still.
+//
+// A probe is a dial whose hello comes behind a packet of full size, and which is hung up once it is
+// welcomed. Congestion lets some probes through. A path that drops long packets, or all of TCP,
+// lets none.
+#pragma once
+
+#include <vector>
+
+#include "protocol/agent/link/connecting/connection_table.h"
+
+namespace sluice::link {
+
+class Prober {
+ public:
+  Prober(ConnectionTable& connections, NodeId peer) : connections_(connections), peer_(peer) {}
+
+  Connection& probe(Time now) {
+    // The last few stay, so that TCP can repeat their packets.
+    while (probes_.size() >= (connections_.is_crowded() ? 2 : kMostAtOnce)) give_up_oldest();
+    Connection& probe = connections_.dial(peer_, now);
+    probe.is_probe = true;
+    probe.transcript.hello.to = peer_;  // and its generation is 0, so it replaces nothing
+    probes_.push_back(&probe);
+    return probe;
+  }
+  void stop() {
+    while (!probes_.empty()) give_up_oldest();
+  }
+  void forget(Connection& probe) { std::erase(probes_, &probe); }
+
+ private:
+  static constexpr std::size_t kMostAtOnce = 6;
+
+  void give_up_oldest() {
+    Connection& oldest = *probes_.front();
+    forget(oldest);
+    connections_.close(oldest);
+  }
+
+  ConnectionTable& connections_;
+  NodeId peer_;
+  std::vector<Connection*> probes_;  // oldest first
+};
+
+}  // namespace sluice::link

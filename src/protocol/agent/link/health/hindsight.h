@@ -1,0 +1,47 @@
+// Judges a silence that was over the limit, but ended before the deadline. It is fatal only if it
+// was a single fault: not one at each end, and not a short one that a queue drew out. Where the
+// evidence cannot tell, the job goes on.
+#pragma once
+
+#include <optional>
+
+#include "protocol/agent/link/context.h"
+
+namespace sluice::link {
+
+class Hindsight {
+ public:
+  explicit Hindsight(Context& context) : context_(context) {}
+
+  void on_silence_begins(Time now) { isolation_then_ = context_.isolation.totals(now); }
+  // The part of the present silence that a fault of this machine's own, or of its parent's,
+  // explains.
+  Duration explained(Time now) const;
+
+  // Something has come from the peer. `overdue` is by how much the silence exceeds the limit.
+  void look_back(Time silent_since, Duration overdue, Time now);
+  // An answer has come that was prompt, or that showed a deep queue.
+  void decide(bool by_datagram, Duration round_trip, Time now);
+
+  // From then on the link should ask, so that the case can be decided; or kNever.
+  Time wants_answer_from() const { return case_ ? case_->decided_from : kNever; }
+  bool is_open() const { return case_.has_value(); }
+  void close();
+  // The length of a silence that has been found fatal.
+  std::optional<Duration> fatal_silence() const { return fatal_silence_; }
+
+ private:
+  struct Case {
+    Time silent_since;
+    Duration length;
+    Duration excess;  // unexplained; if negative, the link only waits for its parent's verdict
+    Time decided_from;
+  };
+
+  Context& context_;
+  Isolation::Totals isolation_then_;
+  std::optional<Case> case_;
+  std::optional<Duration> fatal_silence_;
+};
+
+}  // namespace sluice::link

@@ -1,0 +1,101 @@
+// The deadline for a silence, and what is made of one that ends before it.
+#include <gtest/gtest.h>
+
+#include "cold_network.h"
+#include "fake_network.h"
+
+namespace sluice::testing {
+namespace {
+
+using namespace std::chrono_literals;
+
+// Machine 0 is the root, 1 its child, and 17 a leaf below 1.
+constexpr std::pair<NodeId, NodeId> kNeighbours[] = {{0, 1}, {1, 0}, {1, 17}, {17, 1}};
+
+struct RunningJob : ColdNetwork {
+  RunningJob() : ColdNetwork(20) {
+    call_init_everywhere();
+    run(25s);
+    SLUICE_CHECK(count_started() == hosts.size());
+  }
+};
+
+TEST(LinkVerdict, ShortCutsOfTwoNeighboursDoNotAddUp) {
+  for (const auto& [first, second] : kNeighbours) {
+    for (const Duration lag : {2s, 5s, 9s}) {
+      RunningJob job;
+      job.hosts[first].cut_until = job.now + 9500ms;
+      job.run(lag);
+      job.hosts[second].cut_until = job.now + 9500ms;
+      job.run(40s);
+      EXPECT_EQ(job.count_failed(), 0u) << first << ", " << second << ", " << in_seconds(lag);
+    }
+  }
+}
+
+TEST(LinkVerdict, OneCutThatIsAsLongIsFatalOnceItHeals) {
+  for (const NodeId machine : {0, 1, 17}) {
+    RunningJob job;
+    job.hosts[machine].cut_until = job.now + 11500ms;
+    job.run(13s);
+    EXPECT_EQ(job.count_failed(), job.hosts.size()) << machine;
+  }
+}
+
+TEST(LinkVerdict, AShortCutOfASurvivorDelaysTheNewsNoFurtherThanThirtySeconds) {
+  for (const NodeId survivor : {0, 1, 18}) {
+    for (const Duration lag : {5000ms, 15'000ms, 19'500ms}) {
+      RunningJob job;
+      job.hosts[17].cut_until = kNever;
+      job.run(lag);
+      job.hosts[survivor].cut_until = job.now + 9500ms;
+      job.run(30s - lag);
+      EXPECT_EQ(job.count_failed(), job.hosts.size()) << survivor << ", " << in_seconds(lag);
+    }
+  }
+}
+
+TEST(LinkVerdict, ABusyLinkNeedsNoQuestionToKnowThatItsPeerLives) {
+  FakeNetwork network;
+  network.passes_datagrams = false;
+  network.open_both(LinkWatch::kAlways);
+  network.run(1s);
+  network.a->refuses = network.b->refuses = true;
+  const std::size_t dials = network.a->dials + network.b->dials;
+  for (int turn = 0; turn < 1000; ++turn) {
+    network.a->send(100);
+    network.run(50ms);
+  }
+  EXPECT_FALSE(network.lost_anything());
+  EXPECT_EQ(network.a->dials + network.b->dials, dials);
+}
+
+TEST(LinkVerdict, ARoundTripOfTwelveSecondsIsOnlyDelayAndCostsFewQuestions) {
+  FakeNetwork network;
+  network.open_both(LinkWatch::kAlways);
+  network.run(1s);
+  for (network.delay = 500ms; network.delay < 6s; network.delay += 500ms) network.run(1s);
+  const std::size_t datagrams = network.a->datagrams;
+  for (int second = 0; second < 100; ++second) {
+    network.a->send(100);
+    network.run(1s);
+  }
+  EXPECT_FALSE(network.lost_anything());
+  EXPECT_LE(network.a->datagrams - datagrams, 100u * 10);
+}
+
+TEST(LinkVerdict, ItReachesAPeerEvenIfItsReasonCannot) {
+  for (const bool passes_datagrams : {false, true}) {
+    FakeNetwork network;
+    network.passes_datagrams = passes_datagrams;
+    network.open_both(LinkWatch::kAlways);
+    network.run(1s);
+    network.a->drops_long_writes_until = network.now + 1h;
+    network.a->links.append_last_words(1, Blob(400));
+    network.run(5s);
+    EXPECT_EQ(network.b->records.losses.size(), 1u) << passes_datagrams;
+  }
+}
+
+}  // namespace
+}  // namespace sluice::testing
