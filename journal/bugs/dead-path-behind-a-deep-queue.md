@@ -1,8 +1,8 @@
 # A path that passes no data is found late behind a deep queue
 
 **How it showed.** This is what remains of [dead-path-beside-congestion](dead-path-beside-congestion.md). If the path that drops long
-packets itself has a round trip of over 1 s, the error comes 20 s after the queue has gone, or after five minutes. Where UDP is blocked, or
-a narrow link loses most of the questions too, the probes are slower, and it can take somewhat over 30 s with a shorter round trip.
+packets itself has a round trip of over 1 s, the error comes 20 s after the queue has gone, or after five minutes. The same holds while that path loses
+about half of its short packets, and lesser loss puts the error off by less.
 
 **Cause.** Late answers are a sign of congestion, which excuses a stall, and the link does not probe behind such a queue.
 

@@ -14,3 +14,6 @@ and work where UDP is blocked. [Behind a deep queue](dead-path-behind-a-deep-que
 `CongestionDoesNotHideAPathThatDropsLongPackets`.
 
 **Cost.** A starved link sends a probe or a few every 11 s, and needs up to six more descriptors for them. A hello may follow padding.
+
+**What failed on the way.** In one of 30,000 congested seeds, all 22 probes were lost on a sound path that dropped about a third of its packets. Each
+lost question now takes three probes off the count.

@@ -11,3 +11,6 @@ silent". The simulator's ordinary runs never draw that pair.
 **Test.** `Simulated` in `tests/fault/test_verdict.py`, which runs `simulator --only-congestion`.
 
 **Cost.** That of the deadline.
+
+**What failed on the way.** Three of 30,000 congested seeds still failed, in hindsight. A crawling frame had put the link's question off for
+seconds, and the next bytes made the link forget that it had. It now keeps the longest such delay of each silence.

@@ -44,6 +44,7 @@ inline constexpr Duration kAfterCongestion = 20s;
 // Behind a deep queue none are made, and even there a dead path must not be hidden for ever.
 inline constexpr Duration kSlowestProbedRoundTrip = 1s;
 inline constexpr int kProbesThatShowADeadPath = 18;
+inline constexpr int kProbesThatALossExplains = 3;
 inline constexpr Duration kLongestStarvation = 5min;
 
 // Asking: see health/pinger.h.

@@ -8,6 +8,7 @@ void Health::await(Awaits what, LinkWatch watch, Time now) {
   if (is_idle() && what != Awaits::kKeepAlives) {
     waiting_since_ = last_bytes_ = last_proof_ = now;
     refused_since_ = kNever;
+    put_off_ = {};
     probes_ = 0;
     hindsight_.on_silence_begins(now);
   }
@@ -26,12 +27,14 @@ void Health::await(Awaits what, LinkWatch watch, Time now) {
 // The connection.
 
 void Health::on_new_connection(Time now) {
+  note_question_put_off(now);
   waiting_since_ = last_bytes_ = now;
   are_unproven_ = false;
   frame_began_ = kNever;
 }
 
 void Health::on_bytes(bool end_a_frame, bool may_hide_a_frame, Time now) {
+  note_question_put_off(now);
   if (now - last_bytes_ > kLongestWait) frame_began_ = kNever;  // more likely a cut that has healed
   // A slow path that spoils every frame must not be its own excuse.
   if (frame_began_ <= now - kMoment && !is_spoilt_) {
@@ -97,6 +100,9 @@ void Health::on_hello(bool shows_movement, Time now) {
 
 void Health::on_answer(Answer answer, Time now) {
   if (is_idle() && answer.is_pong) return;  // what it asked for has come meanwhile
+  if (answer.is_pong && answer.asked >= last_answer_ + kMoment + kCongestedPingInterval) {
+    on_sign_of_loss();  // the first ping went unanswered
+  }
   on_heard(now);
   last_answer_ = now;
   on_proof_of_life(answer.asked);
@@ -110,6 +116,7 @@ void Health::time_answer(Answer answer, Time now) {
   const Duration length = now - answer.asked;
   const bool has_pongs = now < context_.last_datagram + kLongestWait;
   if (length > kMoment && (context_.is_starting || (!answer.is_pong && has_pongs))) return;
+  if (length > kMoment && !answer.is_pong) on_sign_of_loss();
   round_trip_.measure(length, now);
   if (length <= kSlowestProbedRoundTrip) last_quick_answer_ = now;
 }
@@ -126,6 +133,7 @@ void Health::on_heard(Time now) {
   if (watch_ == LinkWatch::kAlways) context_.isolation.on_contact(now);
   stall_.excuse(now - std::min(now, silence_.reaches(kCongestedMoment)));
   silence_.restart(now);
+  put_off_ = {};
   hindsight_.on_silence_begins(now);
   is_congested_ = context_.congestion.is_present(now);
   was_last_heard_by_hello_ = false;
@@ -149,9 +157,8 @@ void Health::on_refused(Time dialed, Time now) {
   const bool is_gone =
       (context_.closing || context_.config.silence_limit.chosen == SilenceLimit::kOff) &&
       std::min(length, silence_.length(now)) >= SilenceLimit{}.deadline();
-  if (is_gone || length - hindsight_.explained(now) >= context_.silence_limit()) {
-    fatal_refusals_ = length;
-  }
+  const Duration explained = context_.closing ? Duration{} : hindsight_.explained(now);
+  if (is_gone || length - explained >= context_.silence_limit()) fatal_refusals_ = length;
 }
 
 // Its last words say why, so they get some time to come. If it has given this link up, little of
@@ -181,6 +188,11 @@ Time Health::probe_due() const {
 void Health::on_probe(Time now) {
   if (probes_++ == 0) first_probe_ = now;
   last_probe_ = now;
+}
+
+// Where even short packets are lost, it takes many more probes to show that none can pass.
+void Health::on_sign_of_loss() {
+  if (is_probing()) probes_ = std::max(1, probes_ - kProbesThatALossExplains);
 }
 
 void Health::on_probe_passed(Time now) {
@@ -236,9 +248,14 @@ bool Health::is_stuck() const {
 // A link that puts its question off gives the peer as long to answer as any other. A frame that is
 // still coming in counts until that answer can be back.
 Duration Health::question_put_off() const {
-  const Duration put_off = std::max(waited_in_vain_from() - kMoment - silence_.since(), Duration{});
+  const Duration put_off = std::max(waited_in_vain_from() - kMoment - silence_.since(), put_off_);
   if (!are_unproven_) return put_off;
   return std::max(put_off, std::min(last_bytes_ - silence_.since(), kLongestWait + kMoment));
+}
+
+void Health::note_question_put_off(Time now) {
+  if (is_idle()) return;
+  put_off_ = std::max(put_off_, std::min(now, waited_in_vain_from()) - kMoment - silence_.since());
 }
 
 // What has come during a pause is read before a deadline that fell into it is acted on.

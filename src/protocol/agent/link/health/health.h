@@ -98,6 +98,8 @@ class Health {
   void time_answer(Answer answer, Time now);
   Time waited_in_vain_from() const;
   Duration question_put_off() const;
+  void note_question_put_off(Time now);
+  void on_sign_of_loss();
   Time probing_from() const;
   Time once_awake(Time deadline) const;
 
@@ -112,6 +114,7 @@ class Health {
   Silence silence_{SilenceLimit::kOff};
   Time last_proof_{};  // it was certainly alive then, however long the evidence took to come
   Time last_answer_{};
+  Duration put_off_ = {};  // its question, in this silence, by bytes that came before the last
   bool was_last_heard_by_hello_ = false;
   Hindsight hindsight_;
   RoundTrip round_trip_;
@@ -130,7 +133,7 @@ class Health {
   // The path.
   Time last_quick_answer_ = Time::min();
   Time probe_passed_ = Time::min();
-  int probes_ = 0;  // since then, in this stall
+  int probes_ = 0;  // since then and in this stall, less those that mere loss may explain
   Time first_probe_{};
   Time last_probe_ = Time::min();
 };

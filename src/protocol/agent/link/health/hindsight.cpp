@@ -17,7 +17,8 @@ void Hindsight::look_back(Time silent_since, Duration overdue, Time now) {
   const bool is_ours = excess >= Duration{};
   if (!is_ours) SLUICE_MARK("link: a long silence may have been two faults");
   if (!is_ours && !context_.isolation.is_for_parent_to_judge()) return;
-  case_ = {silent_since, now - silent_since, excess, is_ours ? now : now + kParentsVerdictTakes};
+  case_ = {silent_since, now - silent_since, excess, is_ours ? now : now + kParentsVerdictTakes,
+           context_.congestion.last_sign()};
   ++context_.links_judging;
 }
 
@@ -25,8 +26,8 @@ void Hindsight::look_back(Time silent_since, Duration overdue, Time now) {
 // they take several round trips to find that it has ended.
 void Hindsight::decide(bool by_datagram, Duration round_trip, Time now) {
   if (now < wants_answer_from()) return;
-  const Congestion& congestion = context_.congestion;
-  const Time last_sign = by_datagram ? congestion.last_deep_queue() : congestion.last_sign();
+  const Time last_sign = std::max(context_.congestion.last_deep_queue(),
+                                  by_datagram ? Time::min() : case_->last_sign_of_congestion);
   if (last_sign + kRoundTripLifetime >= case_->silent_since) {
     if (!by_datagram && now < case_->decided_from + kMoment) return;  // a pong may yet come
     SLUICE_MARK("link: congestion may have drawn a silence out");

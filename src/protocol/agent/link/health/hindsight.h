@@ -36,6 +36,8 @@ class Hindsight {
     Duration length;
     Duration excess;  // unexplained; if negative, the link only waits for its parent's verdict
     Time decided_from;
+    Time last_sign_of_congestion;  // before it ended, since a frame that was cut in two looks like
+                                   // one
   };
 
   Context& context_;
