@@ -439,7 +439,7 @@ The reviewer wrote neither the links nor these changes, and read every change to
 | FO2 | `discarded_copies.f90` also demands that requests which [never touch their copy](bugs/fortran-unused-copy-ends-job.md) work. `refusals.F90` is compiled with `-fno-sanitize=null`, which matters only if it is built with UBSan by hand: the compiler's own code for its unallocated argument was reported as a load. It also frees its arrays. No assertion was removed | Not yet reviewed. |
 | PP3 | `Receiving.OfferForACancelledReceiveWaitsForTheNext` expected the next receive to pull the offer's data again. That data is now kept for slow senders, so the test demands a take that says so, and a finished receive. The old assertions remain in a twin whose offer has no data | Not yet reviewed. |
 | V1 | Four unit tests of the links waited for a lasting silence to be fatal after 10.9 to 16.5 s. They now wait for [the deadline](bugs/short-faults-add-up.md), 20 to 23.5 s: `SilenceOnALinkNotInUse...`, `NoRankRunsWhileAMachineThatIsCutOff...`, `TrickledBytesCannotPutOff...` and `SavedAlteredAndReflectedDatagrams...`. `ARestartedMachineOrAnotherJob...` runs for 22 s and not 12. P6 allows 30 s | Not yet reviewed. |
-| V2 | `ElevenAndAHalfSecondsAreFatalAndReportedOnce` now demands a report from both ends of a one-way cut, and not from one. After a pause it demands one from the paused machine, and no longer from its peer. The fake wire reports a refused dial as refused, as the real one does | Not yet reviewed. |
+| V2 | `ElevenAndAHalfSecondsAreFatalAndReportedOnce` now demands a report from both ends of a one-way cut, and not from one. The fake wire reports a refused dial as refused, as the real one does | Not yet reviewed. |
 | V3 | `CongestionThatNeverEnds...` and `AStallIsNoFailureWhileDataCrawls` stood for a starved connection by dropping every long write. They now let probes pass. A new test has the old setting, and demands the error within 29 s and not after five minutes | Not yet reviewed. |
 | V4 | `APingIsAnsweredOnce...` stops recording datagrams before it replays its ping. The late pong now makes the link ask again, and the new ping took the recorded one's place | Not yet reviewed. |
 | V5 | The simulator draws no stalled connection beside a fatal cut that heals within 20 s. In seed 75849 stalls silenced all links of the root for 1.9 s, which gives the same evidence as two short cuts that must be survived | Not yet reviewed. |

@@ -87,9 +87,8 @@ TEST_P(LinkFault, FortyMillisecondsBetweenTwoAreEnough) {
 TEST_P(LinkFault, ElevenAndAHalfSecondsAreFatalAndReportedOnce) {
   at_every_phase(LinkWatch::kAlways, [&](FakeNetwork& network) {
     suffer(network, GetParam(), 11500ms, 30s);
-    // A machine that has been paused says so itself, and its peer learns it from that report.
-    EXPECT_EQ(network.a->records.losses.size(), GetParam() == Fault::kPauseB ? 0u : 1u);
-    EXPECT_EQ(network.b->records.losses.size(), GetParam() == Fault::kPauseA ? 0u : 1u);
+    EXPECT_EQ(network.a->records.losses.size(), 1u);
+    EXPECT_EQ(network.b->records.losses.size(), 1u);
   });
 }
 
