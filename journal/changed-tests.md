@@ -444,3 +444,6 @@ The reviewer wrote neither the links nor these changes, and read every change to
 | V4 | `APingIsAnsweredOnce...` stops recording datagrams before it replays its ping. The late pong now makes the link ask again, and the new ping took the recorded one's place | Not yet reviewed. |
 | V5 | The simulator draws no stalled connection beside a fatal cut that heals within 20 s. In seed 75849 stalls silenced all links of the root for 1.9 s, which gives the same evidence as two short cuts that must be survived | Not yet reviewed. |
 | V6 | The simulator has new kinds of fault, so its seeds draw other jobs. `--only-congestion` replaces `--pause-in-congestion`, and the planted bug `failure_declared_early` follows the line that it alters | Not yet reviewed. |
+| OP1 | `files.names.ranks_that_get_different_files_fail` makes the kernel say that the files are on NFS, since [the prefix no longer does](bugs/nfs-prefix-refuses-healthy-open.md). Its assertions are the same | **As strict** for NFS. The prefix alone on a local disk now lets readers have copies, which is the fix. `the_nfs_prefix_says_nothing_about_inode_numbers` still demands both refusals for the prefix on an unknown file system. |
+| OP2 | `files.pointers.a_removed_count_is_noticed` runs without extended attributes, since with them [the overlap is prevented](bugs/removed-count-overwrites-records.md), which a new test checks. Its assertions are the same | **As strict.** It still causes the overlap and demands the same errors. With the attribute, `a_removed_count_is_not_made_anew` demands an error before any overlap, and the right data. |
+| OP3 | Two cases of `collective_leftovers.c` have `MPI_Comm_split` refused for a null result, since [a negative colour is now accepted](bugs/mpich-programs-refused.md). Their assertions are the same | **As strict.** The null result is refused inside the same recorded constructor as the colour was, and before any message. |

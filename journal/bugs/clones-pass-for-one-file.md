@@ -18,3 +18,8 @@ container may be given the file without its folder.
 **Cost.** One `fcntl` on each rank, which on a network file system is a request to the server, and one more allreduce. There is
 none for one machine with a known file system. Another program's attempt to lock the whole file fails or waits during that
 moment.
+
+**Review.** The two overlays are now refused. Healthy opens worked for a user who is not root, with 4 ranks as 2 nodes, on ext4,
+tmpfs, ramfs and an overlay, under the program's own read or write lock of the whole file, and with such a lock taken right
+after the open. So did opens in a folder that cannot be written, by three jobs at once, on two FUSE mounts with locks of their
+own, and of a file that was bound into each rank's own folder. No real NFS, Lustre or 9P was tried.

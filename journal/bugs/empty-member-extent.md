@@ -17,3 +17,6 @@ avoid it.
 **Test.** `an_empty_member_adds_no_bounds_to_its_struct` in `tests/mpi/datatypes.c`.
 
 **Cost.** None.
+
+**Review.** The reproduction still shows the difference from MPICH. The reasoning was only read, and agrees with the standard's
+definition of a type map.

@@ -13,3 +13,7 @@ an inner call or a file's request had invoked.
 **Test.** `mpi.throwing_handler`.
 
 **Cost.** The last such exception is kept until the thread's next one.
+
+**Review.** The handler ran once and its exception arrived, from a send, a broadcast, `MPI_Waitall`, four threads at once, and
+independent, collective and nonblocking writes. After an exception from a file's request the handle is still valid, and a second
+wait calls the handler again.

@@ -13,3 +13,6 @@ that gets no turn for 10 minutes fails its call, since a name that could not be 
 **Test.** `files.pointers.locks_that_are_not_shared_split_no_pointer`.
 
 **Cost.** On such file systems only, each `_shared` call creates and removes a file, and waiters are not served in order.
+
+**Review.** On two FUSE mounts with locks of their own, 4 ranks made 2,000 shared writes. The pointer ended at 2,000 and no
+hidden file was left, in 0.9 s. Before the fix it ended at 1,407, in 0.14 s. Many ranks were not tried, nor a holder that dies.

@@ -18,3 +18,8 @@ constructors of graphs, since MPICH refuses them or crashes.
 **Test.** `tests/mpi/mpich_leniency.c`, `tests/mpi/special/unsupported.c` and `files.names.a_prefix_may_be_in_capitals`.
 
 **Cost.** One comparison for each point-to-point call.
+
+**Review.** The reproduction's cases pass, but for [the empty member](empty-member-extent.md). On 4 ranks, the results were
+those of MPICH 4.0.2 for 72 subarrays and distributed arrays with sizes of 0 and 3, three neighbourhood collectives with
+`MPI_PROC_NULL`, four splits with negative colours, and persistent and truncated messages of the null datatype. The empty types
+did no harm as file views.

@@ -16,3 +16,7 @@ open. A file system that cannot sync a folder does not.
 
 **Cost.** An open that creates a file waits for the disk once. With 4 ranks as 2 nodes it took 2.0 ms and not 0.9,
 with [the other new checks](clones-pass-for-one-file.md). Those are medians of five runs, on ext4 on a busy virtual host.
+
+**Review.** The reproduction passes. In a folder that the user can write but not read, the open [reported another file's
+error](open-reports-another-files-error.md). It also waits there until the whole file system is synced, which took 1.5 s on a
+busy ext4. That is kept, since nothing else saves the name.

@@ -13,3 +13,6 @@ only if a new hidden file has the same number on both ranks, which shows that th
 **Test.** `files.names.the_nfs_prefix_says_nothing_about_inode_numbers`.
 
 **Cost.** A hidden file for a moment, only where the numbers differ.
+
+**Review.** The reproduction passes, but only since its two mounts had seen different numbers of files. If they had seen the
+same files in another order, [the open still failed](probe-numbers-agree-by-chance.md).

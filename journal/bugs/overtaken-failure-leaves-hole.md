@@ -17,3 +17,6 @@ the exceptions.
 
 **Cost.** A program that drops a failed record, and writes another of the same length, finds that one in the failed record's
 place.
+
+**Review.** The reproduction passes. The rest was only read, for a place that is given out twice after a second failure, a
+collective move or another thread's access. None was found.

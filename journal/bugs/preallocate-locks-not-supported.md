@@ -13,3 +13,5 @@ of date.
 **Test.** `files.saving.preallocation_needs_no_locks_that_are_not_supported`.
 
 **Cost.** None.
+
+**Review.** The reproduction passes. Nothing else was tried.

@@ -19,9 +19,14 @@ lock loses updates. In all these cases the close fails.
 `Files.test_a_removed_count_costs_no_record_without_extended_attributes` in `tests/mpi/test_library.py` is expected to fail.
 
 **Cost.** One or two more system calls in a rank's first `_shared` call. A failed job leaves the attribute behind, where it does
-no harm.
+no harm. Where ranks share the file but not its folder, as containers may, the second rank to use the pointer alone now gets an
+error. Its shared writes would have overlapped, but `MPI_File_get_position_shared` after ordered writes used to work.
 
 **What failed on the way.** Three other places for that one bit were considered, and not built. A lock that is held until the
 close would hang programs that lock their whole file. Making the hidden file at every open would leave one beside each file of
 every failed job. And [serving the pointer from a rank](../files-of-our-own.md#choices-within-it) wakes that rank for every
 datagram while any file is open.
+
+**Review.** Shared writes worked for a user who is not root, after a killed job, beside two other jobs on the same file, on a
+file that cannot be read, and on ramfs, which has no extended attributes. One program that used to work now fails, as the cost
+above says. Its error spoke only of a removal, and now names the folder too.

@@ -14,3 +14,6 @@ mixed, on either file system.
 **Test.** `files.names.all_get_the_file_that_has_replaced_the_first`.
 
 **Cost.** One `stat` and one allreduce on file systems whose inode numbers are not compared.
+
+**Review.** In the reproduction none of 2,000 opens was refused or mixed. No healthy open failed on an overlay whose file was
+still in the lower layer, on ramfs or on FUSE, nor with `MPI_MODE_EXCL` and `MPI_MODE_DELETE_ON_CLOSE`.

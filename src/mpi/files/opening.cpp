@@ -129,29 +129,38 @@ bool Opening::was_replaced(Likeness least_alike) {
   return call_.agree({.sum = is_replaced ? 1U : 0U}).sum > 0;
 }
 
+// There are two probes, which the others open in reverse order. For a file system may number files
+// as each machine comes to know them, and a single one could then get the same number by chance.
 bool Opening::does_probe_confirm_doubt() {
-  DiskFile probe(disk_, file_.hidden_files->path_for("probe"));
+  DiskFile probes[] = {{disk_, file_.hidden_files->path_for("probe0")},
+                       {disk_, file_.hidden_files->path_for("probe1")}};
   bool is_missing = false;
-  const auto open_probe = [&](int flags) {
+  const auto open_probe = [&](DiskFile& probe, int flags) {
     try {
       probe.open(flags);
     } catch (const Error& error) {
       is_missing = error.error_class == MPI_ERR_NO_SUCH_FILE;
     }
   };
-  if (call_.is_first_rank()) open_probe(O_CREAT);
-  const Tally made =
-      call_.agree({.most = probe.identity().doubtful_inode, .sum = probe.was_opened() ? 1U : 0U});
-  if (has_doubt_) open_probe(0);
-  call_.attempt([&] {
-    if (!call_.is_first_rank()) probe.close();  // or NFS would keep it under another name
-  });
+  Tally made[2];
+  for (const int at : {0, 1}) {
+    if (call_.is_first_rank()) open_probe(probes[at], O_CREAT);
+    made[at] = call_.agree(
+        {.most = probes[at].identity().doubtful_inode, .sum = probes[at].was_opened() ? 1U : 0U});
+  }
+  bool do_numbers_agree = true;
+  for (const int at : {1, 0}) {
+    if (!has_doubt_) break;
+    open_probe(probes[at], 0);
+    do_numbers_agree &= made[at].most != 0 && probes[at].identity().doubtful_inode == made[at].most;
+    call_.attempt([&] { probes[at].close(); });  // or NFS would keep it under another name
+  }
   call_.agree();
-  if (call_.is_first_rank()) HiddenFiles::remove(probe);
+  for (DiskFile& probe : probes) HiddenFiles::remove(probe);
   if (!has_doubt_) return false;
   // Where none could be made, the mark decides alone.
-  if (disk_.identity().is_on_own_disk) return is_missing && (made.sum > 0 || first_.has_mark);
-  return made.most != 0 && probe.identity().doubtful_inode == made.most;
+  if (disk_.identity().is_on_own_disk) return is_missing && (made[0].sum > 0 || first_.has_mark);
+  return do_numbers_agree;
 }
 
 void Opening::refuse_other_files(bool has_any_a_doubt) {

@@ -7,8 +7,9 @@
 //   1. By its identity. That cannot tell clones of a disk apart, and some file systems have none.
 //   2. By a mark, which is a lock that the first rank holds meanwhile. A rank that cannot see it
 //      has another file, or locks that hold on one machine only.
-//   3. If a doubt is left, by a probe: a new hidden file. On a machine's own disk, a rank that
-//      cannot find it has another disk. Elsewhere it shows whether inode numbers can be compared.
+//   3. If a doubt is left, by probes: new hidden files. On a machine's own disk, a rank that
+//      cannot find them has another disk. Elsewhere they show whether inode numbers can be
+//      compared.
 #pragma once
 
 #include "mpi/files/open_file.h"

@@ -50,7 +50,10 @@ void SharedPointer::open_counts() {
     counts_.open();
   } catch (const Error& error) {
     if (error.error_class != MPI_ERR_NO_SUCH_FILE) throw;
-    fail(MPI_ERR_IO, "the shared file pointer is lost, since {} was removed", counts_.path());
+    fail(MPI_ERR_IO,
+         "the shared file pointer is lost, since {} was removed, or the ranks do not share its "
+         "folder",
+         counts_.path());
   }
 }
 

@@ -76,6 +76,7 @@ int open(const char* path, int flags, ...) {
   va_end(rest);
   const OpenHook hook = faults.before_open;
   if (hook && below_root(path)) hook(below_root(path));
+  if (faults.are_folders_unreadable && (flags & O_DIRECTORY)) return fail_with(EACCES);
   if (is_named(path, stale_folder)) stale_name = NULL;
   if (is_named(path, stale_name)) path = stale_file;
   char cloned[PATH_MAX];
@@ -105,7 +106,12 @@ static void put_on_own_disk(struct stat* status) {
 }
 
 int fstat(int descriptor, struct stat* status) {
+  static atomic_int last_number;
   if (syscall(SYS_fstat, descriptor, status) < 0) return -1;
+  if (faults.counts_inodes && kind_of(descriptor) == kHidden) {
+    status->st_ino = ++last_number;
+    return 0;
+  }
   if (is_on_own_disk(descriptor)) put_on_own_disk(status);
   if (faults.inode_shift && kind_of(descriptor) != kElsewhere) status->st_ino += faults.inode_shift;
   return 0;
@@ -208,6 +214,12 @@ int fsync(int descriptor) {
   if (kind_of(descriptor) == kProgramsOwn && use_up(&faults.failing_syncs)) return fail_with(EIO);
   ask_server(descriptor);
   return syscall(SYS_fsync, descriptor);
+}
+
+int syncfs(int descriptor) {
+  (void)descriptor;
+  ++faults.syncs_of_everything;
+  return fail_with(EDQUOT);
 }
 
 int fsetxattr(int descriptor, const char* name, const void* value, size_t bytes, int flags) {

@@ -15,6 +15,9 @@ typedef struct {
   /* It gives the errno of the sync, or 0. */
   int (*_Atomic sync_of_folder)(const char* name);
 
+  atomic_int are_folders_unreadable;
+  atomic_int syncs_of_everything; /* it counts them, and each reports another file's EDQUOT */
+
   /* These concern the program's files, and not the hidden ones. */
   _Atomic FileHook before_read, before_write;
   atomic_int is_full;       /* writes fail with ENOSPC */
@@ -37,6 +40,7 @@ typedef struct {
   atomic_int are_disks_clones; /* then the files agree in all that the kernel tells */
   atomic_int is_on_clone;      /* it opens all files in the folder "clone" instead */
   atomic_int inode_shift;      /* added to the inode numbers of all files */
+  atomic_int counts_inodes;    /* as FUSE may, it numbers hidden files as it comes to know them */
   atomic_int kind;             /* what statfs says, unless it is 0 */
 } Faults;
 extern Faults faults;

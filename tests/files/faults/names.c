@@ -122,6 +122,16 @@ static void the_nfs_prefix_says_nothing_about_inode_numbers(void) {
   check_has_no_hidden_file();
 }
 
+static void inode_numbers_that_agree_by_chance_prove_nothing(void) {
+  faults.kind = FUSE_SUPER_MAGIC;
+  faults.inode_shift = rank / 2;
+  faults.counts_inodes = faults.has_local_locks = 1;
+  save_letters("nfs:data");
+  SUCCEEDS(try_to_open("nfs:data", MPI_MODE_RDONLY, NULL, NULL));
+  SUCCEEDS(MPI_File_close(&file));
+  check_has_no_hidden_file();
+}
+
 static void a_prefix_may_be_in_capitals(void) {
   save_letters("UFS:data");
   CHECK(holds("data", "abcd"));
@@ -214,6 +224,7 @@ int main(int count, char** arguments) {
   CASE(a_file_whose_locks_are_not_shared_is_still_one_file);
   CASE(an_open_leaves_no_lock_and_minds_none);
   CASE(the_nfs_prefix_says_nothing_about_inode_numbers);
+  CASE(inode_numbers_that_agree_by_chance_prove_nothing);
   CASE(a_prefix_may_be_in_capitals);
   CASE(no_rank_opens_the_name_late);
   CASE(the_close_deletes_no_other_file);

@@ -71,6 +71,14 @@ static void a_new_name_is_saved_before_any_ranks_sync_returns(void) {
   SUCCEEDS(MPI_File_close(&file));
 }
 
+static void another_files_error_fails_no_open_in_an_unreadable_folder(void) {
+  faults.are_folders_unreadable = 1;
+  open_file("data");
+  CHECK(faults.syncs_of_everything == (rank == 0));
+  SUCCEEDS(MPI_File_close(&file));
+  faults.are_folders_unreadable = 0;
+}
+
 static void write_into_the_gap(int descriptor) {
   faults.before_write = NULL;
   CHECK(pwrite(descriptor, "!", 1, 1) == 1);
@@ -171,6 +179,7 @@ int main(int count, char** arguments) {
   CASE(sync_reports_an_aggregators_failure);
   CASE(sync_of_a_ranks_own_writes_waits_for_nobody);
   CASE(a_new_name_is_saved_before_any_ranks_sync_returns);
+  CASE(another_files_error_fails_no_open_in_an_unreadable_folder);
   CASE(no_hint_makes_a_write_touch_its_gaps);
   CASE(preallocation_leaves_no_zeroes_in_a_cache);
   CASE(preallocation_trusts_no_old_size);

@@ -321,11 +321,12 @@ void DiskFile::sync_name_if_new() {
   std::error_code ignored;
   const std::filesystem::path name = std::filesystem::canonical(path_, ignored).parent_path();
   const int folder = ::open(name.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC);
-  // A folder may let a user create files and not read it.
-  const int result =
-      uninterrupted([&] { return folder >= 0 ? fsync(folder) : syncfs(descriptor()); });
-  const int error = result < 0 ? errno : 0;
-  if (folder >= 0) ::close(folder);
+  if (folder < 0) {        // it may let a user create files and not read it
+    syncfs(descriptor());  // its error may be that of any file, even another user's
+    return;
+  }
+  const int error = uninterrupted([&] { return fsync(folder); }) < 0 ? errno : 0;
+  ::close(folder);
   if (error == EIO || error == ENOSPC || error == EDQUOT) fail_with(error);
 }
 
