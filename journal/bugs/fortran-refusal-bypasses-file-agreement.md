@@ -12,3 +12,6 @@ no error. The refusal also went to the world's handler, which ends the job, and 
 **Test.** `languages.fortran.Sections.a_refused_collective_write_fails_on_all_ranks`.
 
 **Cost.** One more look-up of the file for a section with strides.
+
+**Review.** The reproduction and the test pass. The `_end` calls, which must not take part in an agreement, cannot be refused, since only their buffer's address
+is taken. A rank [without memory](file-call-without-memory-splits-ranks.md) still left the agreement out, in C too.

@@ -12,3 +12,6 @@ allgather or alltoall of plain numbers.
 **Test.** `one_buffer_with_columns` and `one_buffer_between_groups` in `tests/mpi/collectives_after_errors.c`.
 
 **Cost.** Memory for one block in those calls, even if the datatypes do not overlap. `MPI_BOTTOM` for both is not taken for one buffer.
+
+**Review.** The reproduction and the tests pass. The alltoall's new check was only read: it refuses no two blocks that begin at different
+bytes. No variant was run.

@@ -14,3 +14,6 @@ a wrong guess into errors.
 **Test.** `mpi.CollectiveLeftovers`.
 
 **Cost.** A root that is refused in two calls of one function, which the others complete, now gets errors afterwards, where it stayed in step.
+
+**Review.** Both reproductions pass. In [random programs](skipped-collective-taken-for-retry.md), ranks that were all refused, each
+between one and three times, stayed in step whether they then repeated the call or went on.

@@ -22,3 +22,8 @@ refused calls on some ranks, which then repeated or skipped them, 4,156 results 
 **Cost.** A rank whose arguments alone were refused can no longer correct them and call again. That call and the communicator's later
 collectives fail. So do those after ranks have called different functions, such as `MPI_Gather` and `MPI_Gatherv`, which the standard forbids.
 Each call takes a hash of its function's name, about 10 ns on one rank. No message is added or longer.
+
+**Review.** The search was for false alarms, and found none. Random programs made about 45,000 legal steps on 1 to 70 ranks, with up to three threads, small
+pools and libfabric. They mixed blocking, nonblocking and persistent calls, the `_c` forms, datatypes, intercommunicators, neighbourhoods, constructors and
+files with refusals that all ranks make alike. A job of one C and three Fortran programs passes, as do the tests of ScaLAPACK, BLACS and HDF5. MPICH's tests of
+collectives, communicators, topologies and files give the same results as before. No test had ranks call different forms of one function, so one was added.

@@ -13,3 +13,6 @@ message, but the others expected an empty last piece.
 **Test.** `counts_in_another_order` in `tests/mpi/collectives_after_errors.c`, and `mpi.UnequalLengths`.
 
 **Cost.** A reduce-scatter of unequal lengths may report `MPI_ERR_OTHER` where it reported `MPI_ERR_TRUNCATE`.
+
+**Review.** Both reproductions pass. [Random legal programs](skipped-collective-taken-for-retry.md) got no false alarm from groups of unequal sizes
+and shares, from empty blocks, or from any count on a rank that gives `MPI_PROC_NULL`. No new wrong lengths were tried.

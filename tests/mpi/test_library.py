@@ -204,6 +204,9 @@ class CollectiveLeftovers(unittest.TestCase):
     def test_ranks_that_are_refused_alike_go_on(self):
         sluice_run(2, BUILD / "tests/mpi/collective_leftovers", "all-refused")
 
+    def test_ranks_may_call_different_forms_of_one_function(self):
+        sluice_run(2, BUILD / "tests/mpi/collective_leftovers", "mixed-forms")
+
 
 class UnequalLengths(unittest.TestCase):
     """In each case some message has the size that its receiver expects, and other contents."""
@@ -257,8 +260,8 @@ class CollectivesWithoutMemory(unittest.TestCase):
     def test_a_persistent_one_that_was_refused_can_be_made_again(self):
         self.run_case("repeated-persistent")
 
-    def check_that_all_are_told(self, case):
-        result = self.run_case(case, check=False)
+    def check_that_all_are_told(self, case, **options):
+        result = self.run_case(case, check=False, **options)
         self.assertEqual(result.returncode, 1, result.stderr)
         self.assertEqual(result.stdout.count("was told"), 4, result.stderr)
         self.assertIn("rank 1 ran out of memory in the middle of a collective", result.stderr)
@@ -268,6 +271,14 @@ class CollectivesWithoutMemory(unittest.TestCase):
 
     def test_beyond_the_reserve_in_a_request_every_rank_is_told(self):
         self.check_that_all_are_told("beyond-nonblocking")
+
+    def test_a_collective_write_fails_on_all_ranks_or_on_none(self):
+        for case in ("write", "iwrite", "iwrite-lasting"):
+            with self.subTest(case):
+                self.run_case(case, cwd=scratch_folder(self.addCleanup))
+
+    def test_in_the_middle_of_a_two_phase_write_every_rank_is_told(self):
+        self.check_that_all_are_told("two-phase", cwd=scratch_folder(self.addCleanup))
 
 
 class Endings(unittest.TestCase):

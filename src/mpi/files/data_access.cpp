@@ -111,16 +111,15 @@ int nonblocking(const char* function, MPI_File handle, Party party, const Argume
   return enter_file(function, handle, [&](const char* name, OpenFile& file) {
     CollectiveFileCall call(name, file.ranks());
     AdvanceGuard guard{name, file};
-    std::optional<Access> access;
     call.attempt([&] {
       required(request, "request") = MPI_REQUEST_NULL;
-      access = independent_access(name, file, given, guard);
+      Access access = independent_access(name, file, given, guard);
+      *request = start_file_request(name, file, party, std::move(access), guard.advance);
     });
-    if (!access) {
+    if (call.own_error()) {
       if (party == Party::kAllRanks) start_failed_collective(file, call);
       throw Error(*call.own_error());
     }
-    *request = start_file_request(name, file, party, std::move(*access), guard.advance);
     guard.keep();
   });
 }

@@ -67,19 +67,24 @@ MPI_Request start_file_request(const char* name, OpenFile& file, Party party, Ac
   return request.release()->handle;  // destroy() deletes it
 }
 
-void start_failed_collective(OpenFile& file, const CollectiveFileCall& call) {
+void start_failed_collective(OpenFile& file, CollectiveFileCall& call) {
   // Copies of an Error share their text, in a way that TSan takes for a race.
   const Error& error = *call.own_error();
-  file.collective_worker.add(
-      call.name(), [&file, name = call.name(), error_class = error.error_class,
-                    text = std::string(error.what())] {
-        try {
-          CollectiveFileCall collective_call(name, file.ranks());
-          collective_call.attempt([&] { throw Error(error_class, text); });
-          file.two_phase.run(collective_call, nullptr);
-        } catch (const std::exception&) {  // the program has been told already
-        }
-      });
+  try {
+    file.collective_worker.add(
+        call.name(), [&file, name = call.name(), error_class = error.error_class,
+                      text = std::string(error.what())] {
+          try {
+            CollectiveFileCall collective_call(name, file.ranks());
+            collective_call.attempt([&] { throw Error(error_class, text); });
+            file.two_phase.run(collective_call, nullptr);
+          } catch (const std::exception&) {  // the program has been told already
+          }
+        });
+  } catch (const std::bad_alloc&) {
+    file.collective_worker.wait_until_idle(call.name());
+    file.two_phase.run(call, nullptr);
+  }
 }
 
 }  // namespace sluice::mpi

@@ -14,8 +14,9 @@ enum class Party : bool { kOneRank, kAllRanks };
 MPI_Request start_file_request(const char* name, OpenFile& file, Party party, Access access,
                                const OpenFile::Advance& advance);
 
-// For a nonblocking collective call whose arguments this rank has refused. The program gets no
-// request, but the other ranks must still hear of the error.
-void start_failed_collective(OpenFile& file, const CollectiveFileCall& call);
+// For a nonblocking collective call that this rank has refused. The program gets no request, but
+// the other ranks must still hear of the error. Without memory to tell them in the background, this
+// does so itself, and fails as a blocking call would.
+void start_failed_collective(OpenFile& file, CollectiveFileCall& call);
 
 }  // namespace sluice::mpi

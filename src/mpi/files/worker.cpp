@@ -10,10 +10,12 @@ Worker::~Worker() {
 }
 
 void Worker::add(const char* name, std::function<void()> job) {
-  {
+  try {
     const Call call(name, Call::CheckLater());
     is_busy_ = is_busy_ || end_lingering(Thread::kWorking) || try_to_start_thread(name);
     if (is_busy_) return jobs_.push_back(std::move(job));
+  } catch (const std::bad_alloc&) {
+    wait_until_idle(name);  // the earlier jobs come first
   }
   job();
 }

@@ -23,8 +23,9 @@ class Worker {
   ~Worker();
 
   // The job must not throw, and must not own the last reference to any of the program's objects,
-  // whose delete callbacks would then run on this thread. If no thread can be started, the caller
-  // runs the job before this returns, since other ranks may be waiting for it.
+  // whose delete callbacks would then run on this thread. If no thread can be started, or there is
+  // no memory to queue the job, the caller runs it before this returns, since other ranks may be
+  // waiting for it.
   void add(const char* name, std::function<void()> job);
   void wait_until_idle(const char* name);
   // The same, and its thread is gone too.

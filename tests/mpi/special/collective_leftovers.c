@@ -102,6 +102,24 @@ static void all_refused(void) {
   CHECK(broadcasts() >= 2);
 }
 
+/* Nor does it matter which form of a function each rank calls. */
+static void mixed_forms(void) {
+  MPI_Comm made[2];
+  MPI_Request request;
+  int value = rank == 0 ? 7 : -1;
+  CHECK((rank == 0 ? MPI_Bcast(&value, 1, MPI_INT, 0, WORLD)
+                   : MPI_Bcast_c(&value, 1, MPI_INT, 0, WORLD)) == MPI_SUCCESS);
+  CHECK(value == 7);
+  CHECK((rank == 0 ? MPI_Comm_dup(WORLD, &made[0])
+                   : MPI_Comm_dup_with_info(WORLD, MPI_INFO_NULL, &made[0])) == MPI_SUCCESS);
+  CHECK((rank == 0
+             ? MPI_Comm_idup(WORLD, &made[1], &request)
+             : MPI_Comm_idup_with_info(WORLD, MPI_INFO_NULL, &made[1], &request)) == MPI_SUCCESS);
+  CHECK(MPI_Wait(&request, MPI_STATUS_IGNORE) == MPI_SUCCESS);
+  CHECK(broadcasts() >= 2);
+  for (int index = 0; index < 2; ++index) MPI_Comm_free(&made[index]);
+}
+
 int main(int argc, char** argv) {
   MPI_Init(&argc, &argv);
   MPI_Comm_rank(WORLD, &rank);
@@ -117,7 +135,8 @@ int main(int argc, char** argv) {
                {"skipped-split", skipped_split},
                {"skipped-create", skipped_create},
                {"skipped-empty", skipped_empty},
-               {"all-refused", all_refused}};
+               {"all-refused", all_refused},
+               {"mixed-forms", mixed_forms}};
   for (size_t index = 0; index < sizeof cases / sizeof *cases; ++index) {
     if (strcmp(argv[1], cases[index].name) != 0) continue;
     cases[index].run();

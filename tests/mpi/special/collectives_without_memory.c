@@ -5,6 +5,7 @@ enum { kLong = 700000, kHugeElement = 16 << 20, kShortRank = 1 };
 
 static _Atomic int has_no_scratch;
 static _Thread_local int mallocs_before_failure = -1;
+static _Thread_local int mallocs_before_none_is_left = -1;
 
 /* A sanitizer needs its own allocator, and does not run this. */
 #if !defined(__SANITIZE_ADDRESS__) && !defined(__SANITIZE_THREAD__)
@@ -13,6 +14,8 @@ void* __libc_memalign(size_t alignment, size_t bytes);
 
 __attribute__((visibility("default"))) void* malloc(size_t bytes) {
   if (mallocs_before_failure >= 0 && mallocs_before_failure-- == 0) return NULL;
+  if (mallocs_before_none_is_left == 0) return NULL;
+  if (mallocs_before_none_is_left > 0) --mallocs_before_none_is_left;
   return __libc_malloc(bytes);
 }
 
@@ -131,6 +134,44 @@ static void beyond_the_reserve(int nonblocking) {
   if (text_has(code, "out of memory")) puts("was told");
 }
 
+/* Fails each allocation of a collective write in turn, either alone or with all that follow. Ranks
+   that are out of step then fail in the second write or the close, or wait for ever. */
+static void writes(int nonblocking, const char* two_phase, int* mallocs_allowed) {
+  int values[4] = {0};
+  MPI_Info hints;
+  MPI_Info_create(&hints);
+  MPI_Info_set(hints, "romio_cb_write", two_phase);
+  for (int allowed = 0, has_spare = 0; !has_spare; ++allowed) {
+    MPI_File file;
+    MPI_Request request;
+    const MPI_Offset place = rank * sizeof values;
+    CHECK(MPI_File_open(WORLD, "out", MPI_MODE_CREATE | MPI_MODE_RDWR, hints, &file) ==
+          MPI_SUCCESS);
+    /* Channels are made on first use, and are not what is tested here. */
+    MPI_Alltoall(MPI_IN_PLACE, 1, MPI_INT, values, 1, MPI_INT, WORLD);
+    for (int root = 0; root < size; ++root) MPI_Bcast(values, 1, MPI_INT, root, WORLD);
+    if (rank == kShortRank) *mallocs_allowed = allowed;
+    int code = nonblocking
+                   ? MPI_File_iwrite_at_all(file, place, values, 4, MPI_INT, &request)
+                   : MPI_File_write_at_all(file, place, values, 4, MPI_INT, MPI_STATUS_IGNORE);
+    has_spare = *mallocs_allowed > 0;
+    *mallocs_allowed = -1;
+    if (nonblocking && code == MPI_SUCCESS) code = MPI_Wait(&request, MPI_STATUS_IGNORE);
+    if (text_has(code, "ran out of memory")) {
+      puts("was told");
+      return;
+    }
+    CHECK(code == MPI_SUCCESS || class_of(code) == MPI_ERR_NO_MEM);
+    CHECK(MPI_File_write_at_all(file, place, values, 4, MPI_INT, MPI_STATUS_IGNORE) == MPI_SUCCESS);
+    int code_of_short_rank = class_of(code);
+    MPI_Bcast(&code_of_short_rank, 1, MPI_INT, kShortRank, WORLD);
+    CHECK_CLASS(code_of_short_rank, code);
+    MPI_Bcast(&has_spare, 1, MPI_INT, kShortRank, WORLD);
+    CHECK(MPI_File_close(&file) == MPI_SUCCESS);
+  }
+  MPI_Info_free(&hints);
+}
+
 int main(int argc, char** argv) {
   start_test(MPI_THREAD_SINGLE);
   CHECK(argc == 2 && size == 4);
@@ -139,5 +180,9 @@ int main(int argc, char** argv) {
   if (strcmp(argv[1], "blocking") == 0) blocking_repeated();
   if (strcmp(argv[1], "skipped") == 0) skipped();
   if (strncmp(argv[1], "beyond", 6) == 0) beyond_the_reserve(argv[1][6] != '\0');
+  if (strcmp(argv[1], "write") == 0) writes(0, "disable", &mallocs_before_none_is_left);
+  if (strcmp(argv[1], "iwrite") == 0) writes(1, "disable", &mallocs_before_failure);
+  if (strcmp(argv[1], "iwrite-lasting") == 0) writes(1, "disable", &mallocs_before_none_is_left);
+  if (strcmp(argv[1], "two-phase") == 0) writes(0, "enable", &mallocs_before_failure);
   return MPI_Finalize() != MPI_SUCCESS;
 }

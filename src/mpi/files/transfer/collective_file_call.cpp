@@ -6,6 +6,9 @@
 namespace sluice::mpi {
 namespace {
 
+// Its text needs memory, so it is made beforehand. Exit handlers may still need it.
+const Error& kNoMemory = *new Error(MPI_ERR_NO_MEM, "out of memory");
+
 struct Report {
   Tally tally;
   std::uint64_t first_failed_rank;
@@ -67,7 +70,17 @@ void CollectiveFileCall::attempt(FunctionRef<void()> work) {
   } catch (const Error& error) {
     error_ = error;
   } catch (const std::bad_alloc&) {
-    error_ = Error(MPI_ERR_NO_MEM, "out of memory");
+    error_ = kNoMemory;
+  }
+}
+
+void CollectiveFileCall::run_or_fail_job(FunctionRef<void()> work) const {
+  try {
+    work();
+  } catch (const std::bad_alloc&) {
+    const Call call(name_);
+    runtime().fail("ran out of memory in the middle of a collective file call");
+    fail_job();
   }
 }
 

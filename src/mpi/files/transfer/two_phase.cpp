@@ -20,7 +20,7 @@ void TwoPhase::update_hints(CollectiveFileCall& call, MPI_Info info) {
   const Hints before = hints_;
   hints_.update(call, info);
   if (hints_ == before && !aggregators_.empty()) return;
-  aggregators_ = hints_.aggregators(call.ranks());
+  call.run_or_fail_job([&] { aggregators_ = hints_.aggregators(call.ranks()); });
   own_turn_ = std::ranges::find(aggregators_, call.ranks().rank()) - aggregators_.begin();
 }
 
@@ -60,7 +60,8 @@ void TwoPhase::run(CollectiveFileCall& call, Access* access) {
     if (is_aggregator()) buffers->window.reserve(window_bytes);
   });
   while ((all = call.agree(work_left_in(access))).most > 0) {
-    run_round(call, *access, {{all.least, all.most}, window_bytes, *buffers});
+    const Plan plan{{all.least, all.most}, window_bytes, *buffers};
+    call.run_or_fail_job([&] { run_round(call, *access, plan); });
   }
   buffers.reset(spare_buffers_.exchange(buffers.release()));
 }
