@@ -415,10 +415,9 @@ The reviewer wrote neither the links nor these changes, and read every change to
 | H1 | `test_large_messages_go_from_rank_to_rank`, under every other launcher, demanded that the second round of messages go wholly by TCP. It still does, unless the report counts a connection that was lost with a message on it. Then the rounds go on, for at most 100 s, until all six messages of one round have come by TCP. See [the bug](bugs/hydra-test-fails-on-a-stall.md) | It was less strict: a connection that was lost for any reason was excused. The reviewer has added that some rank must then have waited for about a second in a round. With that it excuses only what a stall looks like. |
 | IO1 | `test_file_locks.py` no longer takes a lock from byte 2^62 on for the lock that it wants the victim frozen with. A waiter now holds such a lock to claim its turn ([atomic-write-starves](bugs/atomic-write-starves.md)), so the test could have frozen a waiter and not the holder | **As strict.** Only locks that start at 2^62 are left out, and none of those guards data. The victim must still hold the real lock, both at the freeze and after the survivors have ended, and no limit or assertion changed. |
 | SE1 | `without_ticks.cpp` drops the wake-ups of agents at `ioctl`, and no longer at `eventfd_write`, since the agent's bell is now [a timerfd](bugs/descriptor-replaced-between-check-and-use.md). What the tests assert is the same. | As strict. The hook reports success, so the bell's other way to ring is never tried, and `LostWakeups.of_an_agent`, which passes only if a wake-up is really lost, still passes. |
-| H2 | The rigs for `srun` and Open MPI's `mpirun` give each job a host file of its own, and under `mpirun` a folder of its own, so that a test can start several at once. No assertion changed | As strict. Only the paths of the host file, the login script and `TMPDIR` differ. |
+| H2 | The rigs for `srun` and Open MPI's `mpirun` give each job a host file of its own, and under `mpirun` a folder of its own, so that a test can start several at once. No assertion changed | As strict. Only the paths of the host file, the login script and `TMPDIR` differ. A second reviewer read the change, and agrees. |
 | H3 | `test_the_recipe_for_other_launchers_overrides_an_rpath` starts its job through a function that two new tests share. Its command and assertions are the same | **As strict.** The script, the hosts, the program and both assertions are unchanged. |
 | H4 | `LastThread` in `test_stages.py` is skipped under ThreadSanitizer, where it could never pass: the sanitizer has a thread of its own in each rank, so the program's last thread is not the last. It runs unchanged in the other two builds | **As strict.** The `tsan` preset never selects `launch.stages`, so CI runs what it ran before. That the test cannot pass there was not checked. |
-| H2 | The rigs for `srun` and Open MPI's `mpirun` give each job a host file of its own, and under `mpirun` a folder of its own, so that a test can start several at once. No assertion changed | Not yet reviewed. |
 | FO1 | In `languages.fortran.Sections`, `nonblocking_under_mpif_h` was an expected failure that asked for the data, and now [demands an error](bugs/fortran-packed-copies.md) that names the call. `blocking_call_with_a_pointer_to_a_component` must now pass, and `mpi_module` no longer leaves out blocking calls on views. Both old expected failures remain for binaries built against MPICH | Not yet reviewed. |
 | LI1 | `ColdStart.TheLimitBeginsAfreshWhenEachMachineLearnsThatTheJobRuns` held the start back by one rank's `MPI_Init`, and demanded that a cut of 29 s be survived meanwhile. That was [the bug lost-before-init](bugs/lost-before-init.md). It now holds the start back by one link, with the same cuts, times and assertions | As strict. It fails if the limit does not begin afresh when the start ends, which was tried. |
 | LI2 | `ColdStartRace.NoRankRunsWhileAMachineThatIsCutOffWouldStillBePatient` cut a machine off around the ranks' `MPI_Init`. Since [lost-before-init](bugs/lost-before-init.md) the patience is over by then, so there was no race left. The cut now falls around the last link. The test fails if ranks run one stage early | Not yet reviewed. |
@@ -447,3 +446,5 @@ The reviewer wrote neither the links nor these changes, and read every change to
 | OP1 | `files.names.ranks_that_get_different_files_fail` makes the kernel say that the files are on NFS, since [the prefix no longer does](bugs/nfs-prefix-refuses-healthy-open.md). Its assertions are the same | **As strict** for NFS. The prefix alone on a local disk now lets readers have copies, which is the fix. `the_nfs_prefix_says_nothing_about_inode_numbers` still demands both refusals for the prefix on an unknown file system. |
 | OP2 | `files.pointers.a_removed_count_is_noticed` runs without extended attributes, since with them [the overlap is prevented](bugs/removed-count-overwrites-records.md), which a new test checks. Its assertions are the same | **As strict.** It still causes the overlap and demands the same errors. With the attribute, `a_removed_count_is_not_made_anew` demands an error before any overlap, and the right data. |
 | OP3 | Two cases of `collective_leftovers.c` have `MPI_Comm_split` refused for a null result, since [a negative colour is now accepted](bugs/mpich-programs-refused.md). Their assertions are the same | **As strict.** The null result is refused inside the same recorded constructor as the colour was, and before any message. |
+| PP1 | `cancel_long_send_too_late` is no longer expected to fail, and has more sizes, synchronous sends, a full pool and two machines. It has the usual 60 s, where 3 s kept the expected hang short. A new test, which is expected to fail, has a message beyond the send limit | Not yet reviewed. |
+| FO2 | `discarded_copies.f90` also demands that requests which [never touch their copy](bugs/fortran-unused-copy-ends-job.md) work. `refusals.F90` is compiled with `-fno-sanitize=null`, which matters only if it is built with UBSan by hand: the compiler's own code for its unallocated argument was reported as a load. It also frees its arrays. No assertion was removed | **Stricter.** Every old assertion stands, and the new requests are finished and freed before the old cases go on. The option has no effect in the suite, which compiles these programs without a sanitizer, and the arrays are freed after the last check. |

@@ -1,4 +1,4 @@
-foreach(program connections flood frozen full_pool held_calls incast large late_collector neighbours pending_collectives phases progress random_requests requests reverse_tags staggered stalled timesteps turns)
+foreach(program connections flood footprint frozen full_pool held_calls incast large late_collector neighbours pending_collectives phases progress random_requests requests reverse_tags staggered stalled timesteps turns)
   sluice_test_program(e2e_${program} programs/${program}.cpp)
 endforeach()
 sluice_test_program(e2e_wakeups programs/wakeups.cpp)
@@ -44,6 +44,7 @@ sluice_job_tests(turns SlowLink 2)
 sluice_job_tests(wakeups WithoutTicks 2)
 sluice_job_tests(wakeups LostWakeups 1)
 if(NOT SLUICE_SANITIZE)
+  sluice_job_tests(footprint Footprint 4)  # a sanitizer has threads and address space of its own
   sluice_job_tests(timesteps Scale ${whole_machine} 1000_nodes)
 endif()
 

@@ -76,6 +76,10 @@ class Sections(FortranTest):
     def test_blocking_call_with_a_pointer_to_a_component(self):
         self.assert_passes(self.build(OURS, "send_from_view.f90"))
 
+    @open_bug("fortran-lm-turns-off-the-check")
+    def test_a_pointer_to_a_component_in_a_program_that_is_linked_with_lm(self):
+        self.assert_passes(self.build(OURS, "send_from_view.f90", "-lm"))
+
     def test_nonblocking_under_mpif_h(self):
         for level in "-O0", "-O2":
             with self.subTest(level):

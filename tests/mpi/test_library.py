@@ -164,6 +164,11 @@ class Files(InFolder):
                                 check=False)
             self.assertEqual(result.stdout.count("the write failed"), 3, result.stderr)
 
+    def test_after_a_crash_synced_data_stays_and_local_calls_and_writes_work(self):
+        result = sluice_run(4, "--local-nodes", "2", BUILD / "tests/mpi/after_a_crash",
+                            self.folder / "file", check=False)
+        self.assertEqual((self.folder / "file").read_text(), "abcdABC", result.stderr)
+
     def test_a_crash_reaches_the_error_handlers_of_the_requests_waited_for(self):
         result = sluice_run(4, self.PROGRAM, "crash-with-handlers", self.folder / "file",
                             check=False)
