@@ -8,7 +8,13 @@
 **Cause.** `mpifort` names our libraries after the user's arguments, and `gfortran` puts `-lgfortran` in front of a user's `-lm`. The program then gets gfortran's
 packing functions, and not ours.
 
-**Still open.** Naming `-lmpichfort` before the user's arguments as well brought the check back in a trial by hand, with three linkers. A static profiling library among those
-arguments would then come too late.
+**Fix.** `mpifort` moves those two options behind our libraries.
 
-**Test.** `languages.fortran.Sections.a_pointer_to_a_component_in_a_program_that_is_linked_with_lm`, which is expected to fail.
+**Still open** for a link that does without `mpifort`, as CMake's does, and names `-lm` or `-lgfortran` before MPI's libraries. Naming
+`-lmpichfort` first of all brought the check back in a trial with three linkers, but a static profiling library would then come too late. A
+separate library with only the two packing functions, named first by a `-Wl` option, should do. That has not been tried.
+
+**Test.** `languages.fortran.Sections.a_pointer_to_a_component_in_a_program_that_is_linked_with_lm`. The test after it shows the open case, and is
+expected to fail.
+
+**Cost.** None.

@@ -76,9 +76,13 @@ class Sections(FortranTest):
     def test_blocking_call_with_a_pointer_to_a_component(self):
         self.assert_passes(self.build(OURS, "send_from_view.f90"))
 
-    @open_bug("fortran-lm-turns-off-the-check")
     def test_a_pointer_to_a_component_in_a_program_that_is_linked_with_lm(self):
-        self.assert_passes(self.build(OURS, "send_from_view.f90", "-lm"))
+        for library in "-lm", "-lgfortran":
+            self.assert_passes(self.build(OURS, "send_from_view.f90", library))
+
+    @open_bug("fortran-lm-turns-off-the-check")
+    def test_a_pointer_to_a_component_if_libgfortran_comes_first_behind_the_wrappers_back(self):
+        self.assert_passes(self.build(OURS, "send_from_view.f90", "-Wl,-lgfortran"))
 
     def test_nonblocking_under_mpif_h(self):
         for level in "-O0", "-O2":
