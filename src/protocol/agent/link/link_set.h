@@ -69,7 +69,7 @@ class LinkSet {
   bool is_up(NodeId peer) const;
   // Whether the listener has been told so.
   bool is_lost(NodeId peer) const;
-  // Whether it has refused connections for longer than a firewall's fault may last.
+  // Whether it is lost, and refuses connections.
   bool has_left(NodeId peer) const;
   // A long silence has just ended, and may yet be found fatal. That takes about a round trip.
   bool is_judging() const;

@@ -71,6 +71,7 @@ class Health {
 
   bool is_idle() const { return awaits_ == Awaits::kKeepAlives; }
   bool is_congested() const { return is_congested_; }
+  bool is_refused() const { return refused_since_ != kNever; }
   bool is_judging() const { return hindsight_.is_open(); }
   // When the silence passes the limit.
   Time suspect_from() const;
