@@ -16,3 +16,7 @@ behind 1 Mbit/s 137, 24 and 25 in 20 s.
 **Cost.** 64 KiB for each rank. The report counts such data as resent even when it is used after all.
 
 **What failed on the way.** Matching a slow sender by its envelope was dropped on paper. A receive would then wait for a sender that freezes.
+
+**Review.** The reproduction passes, and four slow senders beside three quick ones had even shares. Behind 8 Mbit/s, senders sent three tags and cancelled at random,
+while the collector mixed probes, matched probes, and wide and narrow receives, and cancelled those. In four such jobs every message came once,
+in order and with its own data. But with several tags in turn [senders still starved](tags-in-turn-starve-senders.md).

@@ -8,6 +8,7 @@ namespace sluice {
 namespace {
 
 constexpr std::uint64_t kGrantsUntilEligible = 256;
+constexpr unsigned kOddsOfJumpingTheQueue = 8;
 
 // Either may be null.
 PostedEntry* earlier(PostedEntry* one, PostedEntry* other) {
@@ -55,7 +56,7 @@ Search::Search(const EndpointConfig& config, Channels& channels, Matcher& matche
 void Search::on_posted(const Pattern& pattern) {
   if (episode_.held().empty()) return;
   if (pattern.source == kAnySource) {  // it must wait its turn to query anyone
-    if (Channel* late = late_data_.give_chance()) to_examine_.include(*late);
+    if (Channel* late = late_data_.channel()) to_examine_.include(*late);
     return;
   }
   Channel& channel = channels_.get(pattern.source, lane_of(pattern.context));
@@ -111,7 +112,7 @@ void Search::on_offer(Channel& channel, const PacketHeader& header, ConstBytes p
         .address = has_data ? 0 : word_in(payload)};
     if (state.query_is_for_probe_) answer_probe(asked->pattern, *state.offer_);
     if (has_data && use_offer(channel, payload)) return;
-    if (has_data) late_data_.keep(channel, header.id, payload);
+    if (has_data) late_data_.keep(channel, *state.offer_, payload);
   }
   if (has_data) counters_.bytes_resent += payload.size();
 }
@@ -170,8 +171,22 @@ void Search::make_wildcards_eligible(const Grants& grants) {
   grants_at_last_promotion_ = grants.completed();
   const std::uint64_t first_eligible = eligible_below_;
   eligible_below_ = std::exchange(next_eligible_below_, matcher_.next_number());
-  if (has_eligible_wildcard(first_eligible))
-    begin_round(std::max<std::uint64_t>(first_eligible, 1));
+  if (!has_eligible_wildcard(first_eligible)) return;
+  vary_the_order();
+  begin_round(std::max<std::uint64_t>(first_eligible, 1));
+}
+
+// The rounds for all patterns share one order. If a program receives several tags in turn, they can
+// bring the same senders to the front for each tag, for ever. So now and then one jumps the queue.
+void Search::vary_the_order() {
+  Episode::HeldChannels& held = episode_.held();
+  if (held.empty() || lots_() % kOddsOfJumpingTheQueue != 0) return;
+  Channel* lucky = held.front();
+  for (std::size_t ahead = lots_() % held.size(); ahead > 0; --ahead) {
+    lucky = Episode::HeldChannels::next(*lucky);
+  }
+  held.erase(*lucky);
+  held.push_front(*lucky);
 }
 
 bool Search::has_eligible_wildcard(std::uint64_t first_number) const {
@@ -208,12 +223,21 @@ bool Search::awaits_turn_for_data(Channel& channel) {
          !data_queries_.has_room_for(receive->entry);
 }
 
+// The sender may have offered other messages since, but an offer stays true.
+void Search::recall_late_offer(Channel& channel) {
+  if (late_data_.channel() != &channel) return;
+  const Offer& late = late_data_.offer();
+  const ReceiveRequest* receive = matcher_.earliest_receive(channel, late.envelope);
+  if (receive && settles(late, receive->pattern)) channel.in.search.offer_ = late;
+}
+
 // False if the channel must be examined again when a data query has ended.
 bool Search::examine(Channel& channel) {
   const ReceiverHold& hold = channel.in.hold;
   const std::optional<Offer>& offer = channel.in.search.offer_;
   SLUICE_CHECK(hold.is_held());
   if (!hold.is_idle()) return true;
+  recall_late_offer(channel);
   if (awaits_turn_for_data(channel)) return false;
   if (offer) use_offer(channel, late_data_.of(channel, offer->id));
   while (hold.is_idle()) {

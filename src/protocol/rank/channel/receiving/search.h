@@ -1,6 +1,8 @@
 // Finds the messages that receives and probes are waiting for in the backlogs of held senders.
 #pragma once
 
+#include <random>
+
 #include "protocol/rank/channel/receiving/data_queries.h"
 #include "protocol/rank/channel/receiving/delivery.h"
 #include "protocol/rank/channel/receiving/episode.h"
@@ -58,9 +60,11 @@ class Search {
  private:
   void make_wildcards_eligible(const Grants& grants);
   bool has_eligible_wildcard(std::uint64_t first_number) const;
+  void vary_the_order();
   void begin_round(std::uint64_t first_number);
   void continue_round();
   bool examine(Channel& channel);
+  void recall_late_offer(Channel& channel);
   bool awaits_turn_for_data(Channel& channel);
   bool use_offer(Channel& channel, std::optional<ConstBytes> data);
   PostedEntry* next_entry(Channel& channel);
@@ -96,6 +100,7 @@ class Search {
   // given number on have been matched, unless that number is 0.
   std::size_t left_in_round_ = 0;
   std::uint64_t round_is_for_ = 0;
+  std::minstd_rand lots_;
 };
 
 }  // namespace sluice
