@@ -20,4 +20,4 @@ at its timeout.
 **What failed on the way.** Commands cannot simply be required to be equal: our own audit gives each machine a folder of its own.
 
 **Review.** The reproduction passes. Commands with 100,000 arguments, and with bytes that are not UTF-8, were compared rightly. The program's
-folder is not compared, so by the code a series of `shot4/run.sh` and `shot5/run.sh` can still mix; the README now says so.
+folder was not compared, so a series of `shot4/run.sh` and `shot5/run.sh` [could still mix](series-in-folders-mixes.md).

@@ -77,6 +77,24 @@ class Series(LaunchTest):
         for run in [self.node(node, "echo", f"shot{node}") for node in range(2)]:
             self.assert_refused(run, "echo shot0", "echo shot1")
 
+    def run_from_folders(self, *folders):
+        for folder in folders:
+            (self.directory / folder).mkdir()
+            (self.directory / folder / "run").symlink_to(subject())
+        return [self.node(node, f"{folder}/run", "sum") for node, folder in enumerate(folders)]
+
+    def test_programs_in_the_numbered_folders_of_a_series_form_no_job(self):
+        for run in self.run_from_folders("shot9", "shot10"):
+            self.assert_refused(run, "shot9/run", "shot10/run", "--job-name")
+
+    def test_a_folder_may_have_its_machines_number(self):
+        self.assert_sums(self.run_from_folders("disk0", "disk1"), 2)
+
+    @open_bug("series-in-folders-mixes")
+    def test_programs_in_the_named_folders_of_a_series_form_no_job(self):
+        for run in self.run_from_folders("north", "south"):
+            self.assert_refused(run, "north/run", "south/run")
+
     def copy_as_another_build(self, name):
         own_id = re.search(rb'return "(\w+)"', (BUILD / "src/build_id.cpp").read_bytes())[1]
         copy = self.directory / "other" / name

@@ -49,6 +49,21 @@ bool are_alike(Word one, Word other, OwnNumber own_number) {
 
 std::string_view without_folder(std::string_view path) { return path.substr(path.rfind('/') + 1); }
 
+std::string without_digits(std::string_view text) {
+  std::string rest(text);
+  std::erase_if(rest, [](char letter) { return letter >= '0' && letter <= '9'; });
+  return rest;
+}
+
+// Folders that differ only in a number, as in "shot4/run.sh", are those of a series.
+bool are_alike_programs(Word one, Word other, OwnNumber own_number) {
+  if (without_digits(one.rest) != without_digits(other.rest)) {
+    one.rest = without_folder(one.rest);
+    other.rest = without_folder(other.rest);
+  }
+  return are_alike(one, other, own_number);
+}
+
 }  // namespace
 
 bool run_the_same_commands(const Application& one, const Application& other, OwnNumber own_number) {
@@ -57,11 +72,10 @@ bool run_the_same_commands(const Application& one, const Application& other, Own
     // From the end, since a wrapper comes first.
     const std::size_t words = std::min(a.size(), b.size());
     for (std::size_t back = 1; back <= words; ++back) {
-      const auto word = [&](const Command& command) {
-        const std::string_view text = command[command.size() - back];
-        return back == words ? without_folder(text) : text;
-      };
-      if (!are_alike({word(a), one}, {word(b), other}, own_number)) return false;
+      const auto compare = back == words ? are_alike_programs : are_alike;
+      if (!compare({a[a.size() - back], one}, {b[b.size() - back], other}, own_number)) {
+        return false;
+      }
     }
     return true;
   });
