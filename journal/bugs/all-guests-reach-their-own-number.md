@@ -12,3 +12,5 @@ number. Shots 0, 1, 2 and 3 then formed one job, which exited with 0.
 **Test.** `test_so_are_machines_that_have_all_got_as_far_as_their_own_numbers` in `tests/launch/test_series.py`.
 
 **Cost.** If a leftover of another job has asked for a seat, and the right machine has its own number in its command, that join now fails.
+
+**Review.** The reproduction and the test pass. Beyond that the change was only read.

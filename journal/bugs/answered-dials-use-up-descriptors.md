@@ -15,3 +15,6 @@ for 9.5 s, so that connections opened and carried nothing. Six of six jobs ended
 
 **What failed on the way.** In another trial, of five such jobs on three cores, one still ended at its first fault, with descriptors to spare. The cause
 was not found. Such dials follow each other only once a second, which leaves little of the 10.9 s after a fault of 9.5 s.
+
+**Review.** The reproduction and the test pass, with at most 75 descriptors. A job of 32 machines with 90 descriptors started as quickly as one with 4,096 when all shared 5 Mbit/s.
+When all shared 1 Mbit/s behind a queue of 3 s, the job failed with either limit, so that says nothing about this fix.

@@ -26,5 +26,8 @@ after it, and the harmless one is the likelier, since a thread is often preempte
 open files do not exist where that is also the hard limit, and programs with a thousand files usually raise it so far. The registered files of io_uring would cover
 receives, but many containers and sites turn io_uring off, and a socket has a number until it is registered. That was not built either.
 
-**Review.** Of the bell: its test passes, and so does the test that drops its wake-ups. Beyond that it was only read. The reviewer then wrote the guard on sends,
-which nobody else has tried to break.
+**Review.** Of the bell: its test passes, and so does the test that drops its wake-ups. Beyond that it was only read. The reviewer then wrote the guard on sends.
+
+Another reviewer turned the guard off, and each case of its test failed. It also holds if the replacement is a local socket. Jobs with checked data finished
+when `SO_TXTIME` was refused, and when it was accepted and ignored, as a sandbox might; the ranks' own sends then fail, and the messages go through the agents. Queueing disciplines that
+heed the time, such as `fq`, were not available to try.

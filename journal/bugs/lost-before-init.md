@@ -15,4 +15,4 @@ of the job is up. Until then [it remains](lost-before-links-are-up.md).
 **What failed on the way.** A unit test of the cold start demanded the old patience, and was replaced ([LI1](../changed-tests.md)).
 
 **Review.** The reproduction passes. With `--join-timeout 5` and ranks that waited over 25 s before `MPI_Init`, jobs survived a cut of 9.5 s, a pause of
-machine 0 for 9.5 s, and a cut of 22 s under `--silence-limit 30`. The fix had left a second unit test without its race, which is now back ([LI2](../changed-tests.md)).
+machine 0 for 9.5 s, and a cut of 22 s under `--silence-limit 30`. The fix had left a second unit test without its race, which is now back ([SE3](../changed-tests.md)).

@@ -22,5 +22,8 @@ socket would cover only the two providers that are there for testing, and not ot
 **Cost.** With `--bulk libfabric`, one more copy of each large message, at its sender, and up to 16 MiB a rank. As much memory is locked as before.
 With `net` and `tcp`, each turn of the provider takes one more system call.
 
-**Review.** Of the copies: their test passes, and beyond that they were only read. The reviewer then wrote the limit on callers, which nobody else has tried to
-break. With it, jobs on both providers finished beside 600 callers that sent nothing, one byte, junk, or the start of a handshake.
+**Review.** Of the copies: their test passes, and beyond that they were only read. The reviewer then wrote the limit on callers.
+With it, jobs on both providers finished beside 600 callers that sent nothing, one byte, junk, or the start of a handshake.
+
+Another reviewer called every rank's ports 3,000 times in all, throughout jobs of four machines with 256 descriptors, on both providers. The callers were idle, or sent a header like a
+handshake's. All data was right, no read fell back to TCP, and no rank was seen with over 77 descriptors. Hanging up on answered callers was only read.

@@ -11,3 +11,6 @@
 **Test.** `test_each_machine_may_have_another_wrapper` in `tests/launch/test_series.py`.
 
 **Cost.** None.
+
+**Review.** The reproduction and the test pass. Beyond that the change was only read. By the code, a guest is refused if it and machine 0 have different wrappers,
+which the documents now say.

@@ -45,6 +45,7 @@ class Descriptors(hosted.Hosted, hydra.HydraTest):
     @unittest.skipIf(SANITIZERS == "thread", "TSan reports the race that this test makes")
     def test_a_socket_that_replaces_ours_just_before_a_send_is_left_alone(self):
         self.assert_race_is_harmless("connection")
+        self.assert_race_is_harmless("connection-by-local")
         self.assert_race_is_harmless("datagrams")
 
     @open_bug("descriptor-replaced-between-check-and-use")

@@ -101,14 +101,21 @@ static void exchange_slowly(void) {
 /* The library makes these calls just after it has checked their descriptor. Once asked, they do
  * what another thread could do at that moment: they put one of the program's in its place. */
 static _Atomic int replaces_bell, replaces_connection, replaces_datagrams, replaces_input;
+static int replacement_is_local;
 
 static void race_for_bell(int fd) {
   if (!replaces_bell || gettid() != getpid() || !atomic_exchange(&replaces_bell, 0)) return;
   files[file_count++] = dup2(open("data.race", O_RDWR | O_CREAT, 0600), fd);
 }
 
-/* Puts one end of a new TCP connection under this number, and returns the other end. */
+/* Puts one end of a new connection under this number, and returns the other end. */
 static int replace_with_connection(int fd) {
+  if (replacement_is_local) {
+    int pair[2];
+    require(socketpair(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK, 0, pair) == 0, "socketpair");
+    dup2(pair[0], fd);
+    return pair[1];
+  }
   struct sockaddr_in address = {.sin_family = AF_INET, .sin_addr = {htonl(INADDR_LOOPBACK)}};
   socklen_t length = sizeof address;
   const int listener = socket(AF_INET, SOCK_STREAM, 0);
@@ -290,10 +297,16 @@ int main(int argc, char** argv) {
   }
   if (strcmp(mode, "race") == 0) {
     replaces_bell = strcmp(argv[2], "bell") == 0;
-    replaces_connection = strcmp(argv[2], "connection") == 0;
+    replacement_is_local = strcmp(argv[2], "connection-by-local") == 0;
+    replaces_connection = replacement_is_local || strcmp(argv[2], "connection") == 0;
     replaces_datagrams = strcmp(argv[2], "datagrams") == 0;
     replaces_input = strcmp(argv[2], "input") == 0;
-    exchange_slowly();
+    /* On a busy host the ranks take longer to connect. */
+    for (int none_has_raced = 1; none_has_raced;) {
+      exchange_slowly();
+      none_has_raced = replaces_connection;
+      MPI_Allreduce(MPI_IN_PLACE, &none_has_raced, 1, MPI_INT, MPI_LAND, MPI_COMM_WORLD);
+    }
     require(!replaces_bell, "the bell was never rung");
   }
   if (strcmp(mode, "fault") == 0) transfer(atoi(argv[2]), atoi(argv[3]));
