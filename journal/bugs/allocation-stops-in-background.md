@@ -13,3 +13,6 @@ read nothing. Before that fix it ran to its end.
 **Test.** `test_a_job_in_the_background_of_a_terminal_runs_to_its_end` in `tests/launch/test_slurm_allocation.py`.
 
 **Cost.** None.
+
+**Review.** The reviewer reran the original reproduction, which no longer shows the bug, and the test. The change was read,
+and no variant was tried.

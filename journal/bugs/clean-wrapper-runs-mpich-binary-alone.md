@@ -20,3 +20,7 @@ ranks, which would lock debuggers out.
 
 **Cost.** A program that is only linked against MPI and never calls it is refused behind such a wrapper too. The looks take
 up to a twentieth of a processor until the job has started.
+
+**Review.** The reviewer reran the original reproduction, which no longer shows the bug, and the test. A program that is
+linked to MPICH and never calls it ran with `--library system` and an intact environment. Below `env -i` it was refused, as
+the cost above says.

@@ -12,3 +12,6 @@ for silence.
 **Test.** `test_closed_standard_streams` in `tests/launch/test_command_line.py`.
 
 **Cost.** A script that used `>&-` to drop output must use `> /dev/null`.
+
+**Review.** The reviewer reran the original reproduction, which no longer shows the bug, and the test. A job that prints
+nothing still exits with 0 when its output is closed.

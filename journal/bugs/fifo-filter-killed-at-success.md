@@ -16,3 +16,6 @@ waited for while it is at work, for up to 10 s or the grace, and is then killed 
 **Cost.** A helper that never sleeps, and that no wrapper stops, now delays the end and makes the exit code 1. One that
 sleeps delays it by 40 ms. It is still killed in silence, also if it was only waiting for the network, because nothing tells
 it from a monitor.
+
+**Review.** The reviewer reran the original reproduction, which no longer shows the bug, and the test. The fix had [failed
+healthy jobs with many monitors, or with an inherited pipe](monitors-fail-healthy-job.md).

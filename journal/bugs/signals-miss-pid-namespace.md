@@ -16,3 +16,6 @@ in `tests/launch/test_wrapped_signals.py`.
 
 **Cost.** The agent reads a few more files of `/proc` for each wrapped rank, once. A program that a daemon starts is not
 below us, and is still not found.
+
+**Review.** The reviewer reran the original reproduction, which no longer shows the bug, and the test. A helper in a second
+namespace [was taken for the program](namesake-taken-for-program.md).

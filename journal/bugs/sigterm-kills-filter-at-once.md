@@ -12,3 +12,6 @@ with a line and exit code 1.
 **Test.** `test_sigterm_leaves_a_filter_the_grace` in `tests/launch/test_filters.py`.
 
 **Cost.** None.
+
+**Review.** The reviewer reran the original reproduction, which no longer shows the bug, and the test. When the signal went
+to the filter too, [the job exited with 0](killed-filter-exits-0.md).

@@ -14,3 +14,6 @@ joined.
 `test_a_user_signal_waits_for_machines_that_are_slow_to_start` in `tests/launch/test_slurm_allocation.py`.
 
 **Cost.** A program without a handler now dies of such a signal 2 s after `MPI_Init`, as it would of a later one.
+
+**Review.** The reviewer reran the original reproduction, which no longer shows the bug, and the test. The change was read,
+and no variant was tried.

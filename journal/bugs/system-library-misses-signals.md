@@ -13,3 +13,6 @@ machines tell each other of a SIGTERM. Signals then follow the same rules with b
 
 **Cost.** The machines of such a job have one more kind of message. A program that never calls `MPI_Init` gets SIGUSR1 and
 SIGUSR2 only if it has a handler.
+
+**Review.** The reviewer ran the test, and sent SIGTERM to every process of a job with a filter. That job now [lost its
+output with exit code 0](killed-filter-exits-0.md).

@@ -30,12 +30,13 @@ bool is_our_descendant(pid_t process) {
 // two differ. Returns 0 if there is no such process below us.
 pid_t find_program(pid_t child, pid_t own_id) {
   if (child != 0 && os::state_of(child).parent == getpid()) {
-    // Of nested namespaces each has a process 1, and the outer ones are wrappers.
-    const std::vector<pid_t> family = os::family_of(child);
-    const auto found = std::find_if(family.rbegin(), family.rend(), [own_id](pid_t process) {
-      return os::state_of(process).own_id == own_id;
-    });
-    if (found != family.rend()) return *found;
+    std::vector<pid_t> namesakes = os::family_of(child);
+    std::erase_if(namesakes,
+                  [own_id](pid_t process) { return os::state_of(process).own_id != own_id; });
+    if (namesakes.size() == 1) return namesakes.front();
+    // Every namespace has a process 1: that of a wrapper further out, and that of a helper.
+    const auto found = std::find_if(namesakes.rbegin(), namesakes.rend(), os::is_mpi_program);
+    if (found != namesakes.rend()) return *found;
   }
   return is_our_descendant(os::state_of(own_id).parent) ? own_id : 0;
 }

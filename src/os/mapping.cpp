@@ -34,6 +34,14 @@ std::size_t whole_pages(std::size_t bytes) {
   return (bytes + page - 1) / page * page;
 }
 
+void* map_again_for_good(const void* word) {
+  const std::size_t page = whole_pages(1);
+  const std::size_t offset = reinterpret_cast<std::uintptr_t>(word) % page;
+  auto* const start = const_cast<std::byte*>(static_cast<const std::byte*>(word)) - offset;
+  void* const again = mremap(start, 0, page, MREMAP_MAYMOVE);
+  return again == MAP_FAILED ? nullptr : static_cast<std::byte*>(again) + offset;
+}
+
 Mapping::Mapping(std::size_t bytes) {
   if (bytes == 0) return;
   const std::size_t guard = whole_pages(1);

@@ -27,6 +27,10 @@ class Mapping {
   Bytes bytes_;
 };
 
+// A second address for a word of shared memory, which stays valid when its Mapping has gone. It
+// keeps one page mapped until the process ends. Null if the system cannot do that.
+void* map_again_for_good(const void* word);
+
 // Zeroed memory with no name: other users cannot reach it, and it goes when the last process that
 // has it does.
 FileDescriptor create_shared_memory(std::size_t bytes);

@@ -10,8 +10,8 @@
 
 namespace sluice {
 
-// There is one in a process, from MPI_Init to MPI_Finalize. A loss that it has seen by then stays
-// forgiven.
+// There is one in a process, from MPI_Init to MPI_Finalize. What it sets up lasts until the exit,
+// since a program may save its results after MPI_Finalize.
 class LostFilterGuard {
  public:
   explicit LostFilterGuard(const Attachment& attachment);

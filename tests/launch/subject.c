@@ -50,9 +50,13 @@ static void print_application(const char* label) {
   print_sum();
 }
 
+static void say_ready_alone(void) {
+  printf("ready %d %d %d\n", rank, (int)getpid(), (int)getppid());
+}
+
 static void say_ready(void) {
   MPI_Barrier(MPI_COMM_WORLD);
-  printf("ready %d %d %d\n", rank, (int)getpid(), (int)getppid());
+  say_ready_alone();
 }
 
 /* Barriers until one fails, or until the file exists. */
@@ -190,6 +194,21 @@ static void checkpoint_on_signal(void) {
   printf("checkpoint %d on %d: %d\n", rank, (int)received_signal, sum);
 }
 
+/* Waits for a signal after MPI_Finalize, and then for the file `go`. It may print before it saves.
+ */
+static int save_after_finalize(int prints) {
+  signal(SIGTERM, note_signal);
+  signal(SIGUSR1, note_signal);
+  MPI_Finalize();
+  say_ready_alone();
+  fflush(stdout);
+  while (!received_signal || access("go", F_OK) != 0) usleep(10000);
+  if (prints) puts("saving");
+  fflush(stdout);
+  fprintf(stderr, "saved %d\n", rank);
+  return 0;
+}
+
 /* Every rank gets its own error before any makes it fatal, so none hears of the job's failure
  * first. */
 static void misuse_together(int kinds) {
@@ -281,6 +300,7 @@ int main(int argc, char** argv) {
   if (strcmp(mode, "unfinalized") == 0 || strcmp(mode, "at-exit") == 0) return 0;
   if (strcmp(mode, "shrug") == 0) return shrug_at_a_failure(is_last);
   if (strcmp(mode, "finalize") == 0) return finalize_when_told();
+  if (strcmp(mode, "save-late") == 0) return save_after_finalize(argc > 2);
   if (strcmp(mode, "quit") == 0 && is_last) _exit(0);
 
   MPI_Barrier(MPI_COMM_WORLD);

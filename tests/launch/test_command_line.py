@@ -128,6 +128,9 @@ class Inheritance(LaunchTest):
         self.assert_sums([run], 2)
         run = self.start_command("sh", "-c", f"exec {SLUICE} run -n 2 {subject()} sum >&-")
         self.assert_refused(run, "output is being lost")
+        self.assertEqual(run.code, 1)
+        run = self.start_command("sh", "-c", f"exec {SLUICE} run -n 2 {subject()} sum <&- >&- 2>&-")
+        self.assertEqual(run.code, 1)
         run = self.start_command("sh", "-c", f"exec {SLUICE} run -n 2 sh -c "
                                  f"'exec {subject()} sum > /dev/null' <&- >&- 2>&-")
         self.assert_succeeds(run)

@@ -8,6 +8,7 @@ import sys
 import time
 
 from harness import LaunchTest, subject, wait_until
+from job_test import SLUICE
 
 
 class Filters(LaunchTest):
@@ -44,6 +45,30 @@ class Filters(LaunchTest):
         self.assertEqual((self.directory / "short").read_text(), "saved\n")
         self.assertEqual(endless.code, 1)
         self.assertIn("output may be lost", endless.err)
+
+    def test_monitors_that_are_never_all_asleep_do_not_fail_the_job(self):
+        monitor = ("import os, time\nwhile True:\n"
+                   "    if int(time.monotonic() * 2) % 3 == int(os.environ['PMI_RANK']): "
+                   "time.sleep(0.5)")
+        self.assert_succeeds(self.start("-n", 3, "--grace", 15, "sh", "-c",
+                                        '"$@" > /dev/null 2>&1 &', "sh", sys.executable, "-c", monitor))
+
+    def test_a_named_pipe_that_is_inherited_from_us_makes_no_filter(self):
+        os.mkfifo(self.directory / "shots")
+        job = f"{SLUICE} run -n 1 sh -c 'sleep 1000 > /dev/null 2>&1 &'"
+        self.assert_succeeds(self.start_command("sh", "-c", f": > shots & exec {job} 3< shots"))
+
+    def test_a_signal_that_kills_the_filter_we_wait_for_is_no_success(self):
+        for number, form in ((signal.SIGTERM, ()), (signal.SIGUSR1, ("--local-nodes", 1))):
+            report = self.directory / f"report{number}"
+            run = self.start("-n", 1, *form, "--grace", 600, "--report", report, "bash", "-c",
+                             "echo line > >(sleep 1000; cat)")
+            wait_until(report.exists, "the job's end")
+            time.sleep(1)
+            os.killpg(run.pid, number)
+            self.assertEqual(run.code, 128 + number)
+            self.assertIn("had killed a filter", run.err)
+            self.assertEqual(json.loads(report.read_text())["exit_code"], 128 + number)
 
     def test_sigterm_leaves_a_filter_the_grace(self):
         script = "echo line > >(until [ -e go ]; do sleep 0.05; done; cat)"

@@ -4,14 +4,17 @@ import os
 import signal
 import unittest
 
-from harness import FATAL, LaunchTest, subject
+import hosted
+import hydra
+from harness import FATAL, subject, wait_until
 from job_test import SANITIZED, SLUICE
+from open_bug import open_bug
 
 WRAPPER = ("sh", "-c", '"$@"; exit $?', "sh")
 CONTAINER = ("unshare", "--map-root-user", "--pid", "--fork", "--mount-proc")
 
 
-class WrappedSignals(LaunchTest):
+class WrappedSignals(hydra.HydraTest):
     def assert_checkpoints(self, run, ranks, number, code):
         self.assertEqual(run.code, code, run.err)
         self.assertEqual(len(run.lines("checkpoint ")), ranks)
@@ -48,6 +51,56 @@ class WrappedSignals(LaunchTest):
             self.assertIn("the ranks have finished", run.err)
             self.assertNotIn(FATAL, run.err)
 
+    def lose_filter_after_finalize(self, script, *options):
+        run = self.signal_every_process(signal.SIGTERM, *options, "bash", "-c", script)
+        self.let_save_without("cat")
+        self.assertEqual(run.code, 128 + signal.SIGTERM, run.err)
+        self.assertIn("had killed a filter", run.err)
+        self.assertEqual(run.err.count("saved "), 2)
+
+    def let_save_without(self, filter_name):
+        wait_until(lambda: filter_name not in self.processes().values(), "the filter to end")
+        (self.directory / "go").touch()
+
+    def test_so_it_does_after_finalize(self):
+        self.lose_filter_after_finalize(f"exec {subject()} save-late printing > >(cat)")
+
+    def test_the_loss_is_told_if_the_program_prints_no_more_and_its_wrapper_lives(self):
+        self.lose_filter_after_finalize(f"trap : TERM; {subject()} save-late | cat; exit 0")
+
+    @unittest.skipIf(SANITIZED, "MPICH leaks")
+    def test_and_if_it_runs_on_the_systems_mpich(self):
+        self.lose_filter_after_finalize(f"exec {subject()} save-late > >(cat)", "--library", "system")
+
+    def test_a_monitor_that_the_signal_kills_is_no_loss(self):
+        script = f"sleep 1000 > /dev/null 2>&1 & exec {subject()} checkpoint"
+        run = self.signal_every_process(signal.SIGTERM, "bash", "-c", script)
+        self.assert_checkpoints(run, 2, signal.SIGTERM, 0)
+
+    @unittest.skipIf(SANITIZED, "MPICH leaks")
+    @open_bug("dead-filter-kills-program-elsewhere")
+    def test_a_program_on_the_systems_mpich_outlives_its_filter(self):
+        self.lose_filter_after_finalize(f"exec {subject()} save-late printing > >(cat)",
+                                        "--library", "system")
+
+    @open_bug("dead-filter-kills-program-elsewhere")
+    def test_a_program_outlives_its_filter_under_another_launcher(self):
+        run = self.launch("aa", "bash", "-c", f"exec {subject()} save-late printing > >(cat)",
+                          env=hosted.LIBRARY)
+        run.wait_ready(2)
+        os.kill(run.pid, signal.SIGUSR1)
+        self.let_save_without("cat")
+        run.process.wait(60)
+        self.assertEqual(run.err.count("saved "), 2)
+
+    @open_bug("finished-filter-blamed-on-signal")
+    def test_a_filter_that_has_left_by_itself_is_not_blamed_on_a_later_signal(self):
+        run = self.start("-n", 1, "bash", "-c", f"{subject()} save-late | head -n 1")
+        run.wait_ready(1)
+        self.let_save_without("head")
+        os.kill(run.pid, signal.SIGUSR1)
+        self.assertEqual(run.code, 0, run.err)
+
     def test_without_a_signal_a_lost_filter_still_kills_its_program(self):
         script = f"exec > >(:); wait $!; exec {subject()} sum"
         self.assert_fatal(self.start("-n", 1, "bash", "-c", script), "SIGPIPE")
@@ -59,6 +112,15 @@ class WrappedSignals(LaunchTest):
             run.wait_ready(2)
             os.kill(run.pid, number)
             self.assert_checkpoints(run, 2, number, 0)
+
+    def test_a_helper_in_another_namespace_with_the_same_id_is_not_taken_for_it(self):
+        script = (f'"$@" sh -c "until [ -e go ]; do sleep 0.05; done; exec {subject()} checkpoint" & '
+                  'program=$!; "$@" --kill-child sh -c "touch go; exec sleep 1000" & '
+                  'wait $program; kill -9 $!')
+        run = self.start("-n", 1, "sh", "-c", script, "sh", *CONTAINER)
+        run.wait_ready(1)
+        os.kill(run.pid, signal.SIGTERM)
+        self.assert_checkpoints(run, 1, signal.SIGTERM, 0)
 
     def test_more_wrappers_than_the_launcher_has_descriptors_to_spare(self):
         run = self.start_command("prlimit", "--nofile=40", SLUICE, "run", "-n", 12, *WRAPPER,

@@ -36,6 +36,13 @@ const Program& program_of(const Launch& launch, RankId rank) {
   return launch.programs[launch.options.application_of(rank)];
 }
 
+// The signal that has killed a process, or one whose code it passed on, if a job may outlive that
+// signal; or else 0.
+int survivable_signal_of(int wait_status) {
+  const int signal = os::exit_code_of(wait_status) - os::exit_code_for_signal(0);
+  return signal == SIGTERM || signal == SIGUSR1 || signal == SIGUSR2 ? signal : 0;
+}
+
 }  // namespace
 
 NodeSupervisor::NodeSupervisor(const Launch& launch, AgentSetup setup, os::EventLoop& loop,
@@ -156,6 +163,8 @@ void NodeSupervisor::on_child_exited(pid_t child, int wait_status) {
     service_->on_rank_exited(rank.mapped(), wait_status);
   } else if (child == launch_.console.forwarder()) {
     fail(forwarder_death_cause(wait_status), kExitFailure);
+  } else if (filters_.erase(child) != 0 && survivable_signal_of(wait_status) != 0) {
+    has_lost_a_filter_ = true;
   }
 }
 
@@ -265,6 +274,9 @@ void NodeSupervisor::on_started() {
   trap_.reset();
   for (const auto& [child, rank] : running_) {
     if (service_->wrapped_program(rank) != 0) wrapped_.insert(rank);
+    for (const pid_t filter : filters_of(process_to_signal(child, rank), child)) {
+      filters_.insert(filter);
+    }
   }
   user_signals_.on_job_started();
 }
@@ -307,8 +319,8 @@ void NodeSupervisor::pass_on_sigterm() {
 // exits with the code of the inner wrapper that did not. The orphaned program, or a wrapper that is
 // left above it, is now our child and takes the wrapper's place. False if there is no such program.
 bool NodeSupervisor::outlive_wrapper(RankId rank, int wait_status) {
-  const int signal = os::exit_code_of(wait_status) - os::exit_code_for_signal(0);
-  if (signal != SIGTERM && signal != SIGUSR1 && signal != SIGUSR2) return false;
+  const int signal = survivable_signal_of(wait_status);
+  if (signal == 0) return false;
   const pid_t program = service_->wrapped_program(rank);
   if (program == 0 || !service_->has_started() || service_->failure()) return false;
   const pid_t successor = os::task_of(program, getpid());
@@ -341,15 +353,7 @@ Ending NodeSupervisor::conclude() {
   Ending ending{.exit_code = shell_exit_code(
                     failure ? failure->exit_code : service_->exit_code().value_or(kExitFailure)),
                 .interrupted = interrupted_by_ != 0 && failed_};
-  // Whatever the wrapper was to do after the program has not been done.
-  if (ending.exit_code == 0 && latest_signal_ != 0 &&
-      (has_lost_a_wrapper_ || service_->has_lost_a_filter())) {
-    ending.exit_code = os::exit_code_for_signal(latest_signal_);
-    ending.cause = fmt::format("the ranks have finished, but {} had killed {}",
-                               os::signal_name(latest_signal_),
-                               has_lost_a_wrapper_ ? "a wrapper" : "a filter of their output");
-    launch_.console.say(ending.cause);
-  }
+  blame_signal_for_losses(ending);
   Report report{.job = launch_.options.job,
                 .host_names = host_names_,
                 .elapsed = os::now() - began_,
@@ -359,7 +363,22 @@ Ending NodeSupervisor::conclude() {
   loop_.drop_strangers();  // the report needs a descriptor
   final_report_.write_at_the_end(report, ending, launch_.console);
   let_filters_finish(ending);
+  if (ending.exit_code == 0) {
+    signals_.poll();  // for a signal that came meanwhile, and the filters that it has killed
+    blame_signal_for_losses(ending);
+  }
   return ending;
+}
+
+// Whatever a wrapper was to do after its program has not been done, and what a filter held is gone.
+void NodeSupervisor::blame_signal_for_losses(Ending& ending) {
+  if (ending.exit_code != 0 || latest_signal_ == 0) return;
+  if (!has_lost_a_wrapper_ && !has_lost_a_filter_ && !service_->has_lost_a_filter()) return;
+  ending.exit_code = os::exit_code_for_signal(latest_signal_);
+  ending.cause =
+      fmt::format("the ranks have finished, but {} had killed {}", os::signal_name(latest_signal_),
+                  has_lost_a_wrapper_ ? "a wrapper" : "a filter of their output");
+  launch_.console.say(ending.cause);
 }
 
 // After a failure they get only a moment, in which to pass on the ranks' last words.
@@ -367,10 +386,12 @@ void NodeSupervisor::let_filters_finish(Ending& ending) {
   if (ending.interrupted) return;
   const auto wait_until = [this](Time deadline) {
     return wait_for_filters(descendants_, launch_.console,
-                            std::max(launch_.options.grace, kLeastFilterPatience), deadline);
+                            std::max(launch_.options.grace, kLeastFilterPatience), deadline,
+                            filters_);
   };
   FilterWait wait = wait_until(failed_ ? os::now() + kFarewellLimit / 2 : countdown_.deadline());
   if (wait.interrupted_by == SIGTERM && interrupted_by_ == 0 && !failed_) {
+    note_signal(SIGTERM);
     countdown_.kill_within(launch_.options.grace);  // as the ranks would have had
     wait = wait_until(countdown_.deadline());
   }

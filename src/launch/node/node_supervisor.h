@@ -80,6 +80,7 @@ class NodeSupervisor {
   void notice_failure();
   bool is_over();
   Ending conclude();
+  void blame_signal_for_losses(Ending& ending);
   void let_filters_finish(Ending& ending);
 
   const Launch& launch_;
@@ -114,6 +115,8 @@ class NodeSupervisor {
   UserSignals user_signals_;
   int latest_signal_ = 0;  // of those that the job outlives: SIGTERM, SIGUSR1 and SIGUSR2
   bool has_lost_a_wrapper_ = false;
+  std::set<pid_t> filters_;  // of the programs at the job's start, and what its end has waited for
+  bool has_lost_a_filter_ = false;  // one of them became our child, and died of such a signal
   Countdown countdown_;
 };
 

@@ -5,7 +5,9 @@
 #pragma once
 
 #include <optional>
+#include <set>
 #include <string>
+#include <vector>
 
 #include "launch/output/console.h"
 #include "launch/process/descendants.h"
@@ -15,6 +17,9 @@ namespace sluice::launch {
 // How long a filter may do nothing before it is taken for a helper that nobody has stopped. A
 // longer --grace raises it.
 inline constexpr Duration kLeastFilterPatience = std::chrono::seconds(10);
+
+// The processes that read what a rank's program prints. `child` is the one that we started.
+std::vector<pid_t> filters_of(pid_t program, pid_t child);
 
 struct FilterWait {
   std::optional<std::string> unfinished;  // such as "gzip (process 712)"
@@ -27,7 +32,9 @@ struct FilterWait {
 //
 // Any other process is waited for only while it is at work, as `cp result /archive &` is. That time
 // does count, because it may as well be a helper that never ends.
+//
+// The children that have been waited for are added to `awaited`. None is reaped.
 FilterWait wait_for_filters(const Descendants& descendants, Console& console, Duration patience,
-                            Time deadline);
+                            Time deadline, std::set<pid_t>& awaited);
 
 }  // namespace sluice::launch

@@ -1,0 +1,27 @@
+# A signal killed a filter late in a job, and the job exited with 0
+
+**Found by.** A tester who tried to break the fix of
+[scheduler-signal-loses-checkpoint](scheduler-signal-loses-checkpoint.md).
+
+**How it showed.** In `exec ./prog > >(gzip > out.gz)`, SIGTERM to every process left an empty file and exit code 0: after
+`MPI_Finalize`, while `sluice run` waited for the filter, and at any time with `--library system`. The last had given 143
+before [its signals were fixed](system-library-misses-signals.md). A program that printed after `MPI_Finalize` died of
+SIGPIPE before it had saved its results.
+
+**Cause.** Only our library noticed a dead filter, and only while it had the shared memory mapped.
+
+**Fix.** The library keeps its two flags mapped until the process exits, and looks at its streams once more then. It leaves a
+forked child alone. The launcher notes which processes read a program's output when the job starts, and which it waits for at
+the end. If it has had a signal, and collects one of those that such a signal has killed, the exit code is 128 plus the
+signal.
+
+**Test.** `test_so_it_does_after_finalize` and the three after it in `tests/launch/test_wrapped_signals.py`, and
+`test_a_signal_that_kills_the_filter_we_wait_for_is_no_success` in `tests/launch/test_filters.py`.
+
+**Cost.** A program with a filter keeps two pages of shared memory after `MPI_Finalize`. The launcher reads a few more files
+of `/proc` for each rank, once.
+A filter that has left by itself is now [blamed on a signal](finished-filter-blamed-on-signal.md) after `MPI_Finalize` too.
+
+**What failed on the way.** Counting every orphan that a signal has killed would have failed jobs that have a monitor. With
+`--library system`, a wrapper that outlives the signal and collects the filter itself must still pass the filter's exit code
+on.

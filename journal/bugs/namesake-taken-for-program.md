@@ -1,0 +1,15 @@
+# A helper in another PID namespace was taken for the program
+
+**Found by.** A tester who tried to break the fix of [signals-miss-pid-namespace](signals-miss-pid-namespace.md).
+
+**How it showed.** A wrapper ran its program and a helper, each below `unshare --pid --fork`. SIGTERM never reached the
+program, and the job failed when the grace was over.
+
+**Cause.** Both were process 1, and the agent took the last that it found. It also watched that one for crashes.
+
+**Fix.** Among several with the program's id, it takes one that has an MPI library loaded.
+
+**Test.** `test_a_helper_in_another_namespace_with_the_same_id_is_not_taken_for_it` in
+`tests/launch/test_wrapped_signals.py`.
+
+**Cost.** None. A helper with the same id that is linked to MPI itself can still be mistaken.
