@@ -433,9 +433,6 @@ The reviewer wrote neither the links nor these changes, and read every change to
 | LA2 | `test_a_user_signal_does_not_end_a_machine_that_waits_to_join` ran a program without a handler, which [now gets the signal](bugs/sigusr1-in-join-dropped.md) after 2 s. Under the name `test_a_user_signal_to_a_machine_that_waits_to_join_is_kept_for_the_program` it runs one with a handler, and demands its checkpoint as well as success | As strict for the launcher, and stricter for the signal: only the kept one can give the first machine's checkpoints. That a program without a handler survives is no longer demanded, because that has changed on purpose. |
 | LI2 | The planted bug `accepted_behind_rejected` follows a renamed function, and the endpoint's fuzzer changes a header's stamp together with its amount | **As strict.** The planted bug differs only in that name, and is still caught. The fuzzer can still reach all 64 bits of the word, though a small step now clears the stamp, which is 0 in its own sends. |
 | CO1 | `refused_on_one_rank_and_repeated` demanded the right data from a call that one rank repeats with a corrected count. That cannot be told from [a skipped call](bugs/skipped-collective-taken-for-retry.md), so it now demands an error on every rank. The skipped call's test was an expected failure, and must now pass | **As strict, about a changed promise.** The old test and the skipped call's make the same calls and want different data, so one had to go. The new one demands an exact class on every rank, in that call and the next, and by reading would still hang if the `_c` form counted as another function. Lost is the right data after a correction by one rank, which MPICH gives and the changelog withdraws. A repeat after `MPI_ERR_NO_MEM` is still tested. |
-| OP1 | `files.names.ranks_that_get_different_files_fail` makes the kernel say that the files are on NFS, since [the prefix no longer does](bugs/nfs-prefix-refuses-healthy-open.md). Its assertions are the same | Not yet reviewed. |
-| OP2 | `files.pointers.a_removed_count_is_noticed` runs without extended attributes, since with them [the overlap is prevented](bugs/removed-count-overwrites-records.md), which a new test checks. Its assertions are the same | Not yet reviewed. |
-| OP3 | Two cases of `collective_leftovers.c` have `MPI_Comm_split` refused for a null result, since [a negative colour is now accepted](bugs/mpich-programs-refused.md). Their assertions are the same | Not yet reviewed. |
 | FO1 | In `languages.fortran.Sections`, `nonblocking_under_mpif_h` was an expected failure that asked for the data, and now [demands an error](bugs/fortran-packed-copies.md) that names the call. `blocking_call_with_a_pointer_to_a_component` must now pass, and `mpi_module` no longer leaves out blocking calls on views. Both old expected failures remain for binaries built against MPICH | **Stricter, but for one gap, now closed.** Two tests that could not fail now can, and `mpi_module` has more cases. But no test was left for what our own `mpif.h` still loses, a receive into `points%x`. It has an expected failure again. |
 | FO2 | `discarded_copies.f90` also demands that requests which [never touch their copy](bugs/fortran-unused-copy-ends-job.md) work. `refusals.F90` is compiled with `-fno-sanitize=null`, which matters only if it is built with UBSan by hand: the compiler's own code for its unallocated argument was reported as a load. It also frees its arrays. No assertion was removed | Not yet reviewed. |
 | PP3 | `Receiving.OfferForACancelledReceiveWaitsForTheNext` expected the next receive to pull the offer's data again. That data is now kept for slow senders, so the test demands a take that says so, and a finished receive. The old assertions remain in a twin whose offer has no data | Not yet reviewed. |
@@ -450,3 +447,4 @@ The reviewer wrote neither the links nor these changes, and read every change to
 | OP3 | Two cases of `collective_leftovers.c` have `MPI_Comm_split` refused for a null result, since [a negative colour is now accepted](bugs/mpich-programs-refused.md). Their assertions are the same | **As strict.** The null result is refused inside the same recorded constructor as the colour was, and before any message. |
 | PP1 | `cancel_long_send_too_late` is no longer expected to fail, and has more sizes, synchronous sends, a full pool and two machines. It has the usual 60 s, where 3 s kept the expected hang short. A new test, which is expected to fail, has a message beyond the send limit | Not yet reviewed. |
 | FO2 | `discarded_copies.f90` also demands that requests which [never touch their copy](bugs/fortran-unused-copy-ends-job.md) work. `refusals.F90` is compiled with `-fno-sanitize=null`, which matters only if it is built with UBSan by hand: the compiler's own code for its unallocated argument was reported as a load. It also frees its arrays. No assertion was removed | **Stricter.** Every old assertion stands, and the new requests are finished and freed before the old cases go on. The option has no effect in the suite, which compiles these programs without a sanitizer, and the arrays are freed after the last check. |
+| FI4 | `CollectivesWithoutMemory.run_case` and its program take more than one argument, for [the new cases](bugs/open-without-memory-leaves-ranks-waiting.md). No assertion about the library changed | Not yet reviewed. |

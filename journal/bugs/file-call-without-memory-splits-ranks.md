@@ -14,3 +14,8 @@ failure, does that in the call. In a round or the choice of aggregators, the ran
 **Test.** `mpi.CollectivesWithoutMemory` fails each allocation of a collective write in turn, alone and with all that follow.
 
 **Cost.** A rank can no longer repeat such a call alone, since it has failed on all. Without memory, a nonblocking call may wait for the other ranks.
+
+**Review.** The reproduction passes. On 3 ranks, each allocation was failed in turn, alone and with all that follow, in collective reads (blocking,
+nonblocking and split, and on the file's thread), ordered reads and writes, and in the calls that open, sync, resize or close a file or set its view, hints
+or atomic mode. No read or write gave wrong data, or split the ranks when one alone was short. [Other calls did](open-without-memory-leaves-ranks-waiting.md). On two
+nodes a rank could also [crash in OpenSSL](openssl-crashes-without-memory.md).

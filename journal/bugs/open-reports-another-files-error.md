@@ -12,3 +12,6 @@ because the write-back of another user's file had failed earlier. The file syste
 **Test.** `files.saving.another_files_error_fails_no_open_in_an_unreadable_folder`.
 
 **Cost.** In such a folder, a failure to save the name alone goes unreported.
+
+**Review.** The reproduction and the test pass. The rest was only read. Any failure to open the folder now takes this path, also one for lack of descriptors
+or memory, so the cost above applies to those too.

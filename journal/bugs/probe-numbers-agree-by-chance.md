@@ -13,3 +13,6 @@ taken for proof that the numbers can be compared.
 **Test.** `files.names.inode_numbers_that_agree_by_chance_prove_nothing`.
 
 **Cost.** One more hidden file and one more allreduce, only in an open that needs a probe.
+
+**Review.** The reproduction passes, and two disks or two overlays are still refused. But the open failed [if only the first probe could be
+made](second-probe-refuses-healthy-open.md). No real NFS was tried.

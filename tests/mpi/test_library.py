@@ -1,5 +1,6 @@
 """The library as a whole: its binary interface, its wrappers, its list, and how jobs end."""
 
+import itertools
 import os
 import re
 import shutil
@@ -246,8 +247,8 @@ class UnequalLengths(unittest.TestCase):
 class CollectivesWithoutMemory(unittest.TestCase):
     """The program replaces malloc, which a sanitizer would not allow."""
 
-    def run_case(self, case, **options):
-        return sluice_run(4, BUILD / "tests/mpi/collectives_without_memory", case, **options)
+    def run_case(self, *case, **options):
+        return sluice_run(4, BUILD / "tests/mpi/collectives_without_memory", *case, **options)
 
     def test_long_ones_run_in_the_reserve(self):
         self.run_case("long")
@@ -284,6 +285,39 @@ class CollectivesWithoutMemory(unittest.TestCase):
 
     def test_in_the_middle_of_a_two_phase_write_every_rank_is_told(self):
         self.check_that_all_are_told("two-phase", cwd=scratch_folder(self.addCleanup))
+
+    def fail_each_allocation_of(self, call):
+        folder = scratch_folder(self.addCleanup)
+        for rank in (0, 1):
+            for allowed in itertools.count():
+                result = self.run_case(call, str(rank), str(allowed), check=False, cwd=folder)
+                if "ran out of memory for its messages" in result.stderr:
+                    continue  # a message took that allocation, which ends the job at once
+                told = result.stdout.count("was told")
+                self.assertIn((result.returncode, told), [(0, 0), (1, 4)], (allowed, result.stderr))
+                if "needs no more" in result.stdout:
+                    break
+
+    def test_an_open_leaves_no_rank_waiting(self):
+        self.fail_each_allocation_of("open")
+
+    def test_new_hints_leave_no_rank_waiting(self):
+        self.fail_each_allocation_of("set_info")
+
+    def test_atomic_mode_is_set_on_all_ranks_or_on_none(self):
+        self.fail_each_allocation_of("set_atomicity")
+
+    def test_a_rank_that_cannot_word_anothers_failure_stays_in_step(self):
+        self.run_case("hears", cwd=scratch_folder(self.addCleanup))
+
+    @open_bug("openssl-crashes-without-memory")
+    def test_a_rank_that_starts_its_cryptography_does_not_crash(self):
+        folder = scratch_folder(self.addCleanup)
+        for allowed in range(0, 150, 3):
+            result = sluice_run(4, "--local-nodes", "4",
+                                BUILD / "tests/mpi/collectives_without_memory", "datagrams",
+                                str(allowed), check=False, cwd=folder)
+            self.assertNotIn("was killed by", result.stderr)
 
 
 class Endings(unittest.TestCase):

@@ -83,6 +83,14 @@ OpenFile::OpenFile(Ref<Communicator> ranks, std::string_view name, int mode)
 
 void OpenFile::open(const char* call, Communicator& parent, const char* name, int mode,
                     MPI_Info info, MPI_File* handle) {
+  const auto take_part = [&] { take_part_in_open(call, parent, name, mode, info, handle); };
+  if (parent.size() == 1) return take_part();
+  // There is no agreement before the file has its communicator, nor after it has its handle.
+  CollectiveFileCall(call, parent).run_or_fail_job(take_part);
+}
+
+void OpenFile::take_part_in_open(const char* call, Communicator& parent, const char* name, int mode,
+                                 MPI_Info info, MPI_File* handle) {
   std::shared_ptr<OpenFile> file;
   record_constructor(call, parent, [&] {
     parent.check_intra();

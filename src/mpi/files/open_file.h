@@ -79,6 +79,8 @@ class OpenFile {
   Worker independent_worker;
 
  private:
+  static void take_part_in_open(const char* call, Communicator& parent, const char* name, int mode,
+                                MPI_Info info, MPI_File* handle);
   bool move_back(const char* call, const Advance& advance);
   void remove_hidden_files();
 

@@ -135,23 +135,24 @@ bool Opening::does_probe_confirm_doubt() {
   DiskFile probes[] = {{disk_, file_.hidden_files->path_for("probe0")},
                        {disk_, file_.hidden_files->path_for("probe1")}};
   bool is_missing = false;
-  const auto open_probe = [&](DiskFile& probe, int flags) {
+  const auto open_probe = [&](int at, int flags) {
     try {
-      probe.open(flags);
+      probes[at].open(flags);
     } catch (const Error& error) {
-      is_missing = error.error_class == MPI_ERR_NO_SUCH_FILE;
+      // The disk may have had room for the first alone.
+      if (at == 0) is_missing = error.error_class == MPI_ERR_NO_SUCH_FILE;
     }
   };
   Tally made[2];
   for (const int at : {0, 1}) {
-    if (call_.is_first_rank()) open_probe(probes[at], O_CREAT);
+    if (call_.is_first_rank()) open_probe(at, O_CREAT);
     made[at] = call_.agree(
         {.most = probes[at].identity().doubtful_inode, .sum = probes[at].was_opened() ? 1U : 0U});
   }
   bool do_numbers_agree = true;
   for (const int at : {1, 0}) {
     if (!has_doubt_) break;
-    open_probe(probes[at], 0);
+    open_probe(at, 0);
     do_numbers_agree &= made[at].most != 0 && probes[at].identity().doubtful_inode == made[at].most;
     call_.attempt([&] { probes[at].close(); });  // or NFS would keep it under another name
   }

@@ -94,6 +94,23 @@ static void a_file_whose_locks_are_not_shared_is_still_one_file(void) {
   check_has_no_hidden_file();
 }
 
+static void take_name_of_second_probe(const char* name) {
+  static char taken[256];
+  if (!strstr(name, ".probe1.")) return;
+  snprintf(taken, sizeof taken, "%s", name);
+  remember_name(taken, "no/such/folder", NULL);
+}
+
+static void a_second_probe_that_cannot_be_made_proves_nothing(void) {
+  faults.has_many_disks = faults.has_local_locks = 1;
+  if (rank == 0) faults.before_open = take_name_of_second_probe;
+  open_file("data");
+  faults.before_open = NULL;
+  remember_name(NULL, NULL, NULL);
+  SUCCEEDS(MPI_File_close(&file));
+  check_has_no_hidden_file();
+}
+
 static void an_open_leaves_no_lock_and_minds_none(void) {
   struct flock whole = {.l_type = F_WRLCK};
   open_file("data");
@@ -222,6 +239,7 @@ int main(int count, char** arguments) {
   CASE(all_get_the_file_that_has_replaced_the_first);
   CASE(files_on_clones_of_a_disk_differ);
   CASE(a_file_whose_locks_are_not_shared_is_still_one_file);
+  CASE(a_second_probe_that_cannot_be_made_proves_nothing);
   CASE(an_open_leaves_no_lock_and_minds_none);
   CASE(the_nfs_prefix_says_nothing_about_inode_numbers);
   CASE(inode_numbers_that_agree_by_chance_prove_nothing);

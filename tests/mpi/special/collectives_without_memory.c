@@ -172,9 +172,75 @@ static void writes(int nonblocking, const char* two_phase, int* mallocs_allowed)
   MPI_Info_free(&hints);
 }
 
+static MPI_File open_out(const char* name) {
+  MPI_File file;
+  CHECK(MPI_File_open(WORLD, name, MPI_MODE_CREATE | MPI_MODE_RDWR, MPI_INFO_NULL, &file) ==
+        MPI_SUCCESS);
+  return file;
+}
+
+/* One allocation of the call fails, or none if it needs fewer. The job then fails, or the call has
+   the same result on all ranks and leaves them in step. */
+static void changes_file(const char* call, int short_rank, int allowed) {
+  MPI_File file = open_out("out"), other = MPI_FILE_NULL;
+  MPI_Info hints;
+  MPI_Info_create(&hints);
+  MPI_Info_set(hints, "cb_nodes", "2");
+  MPI_Comm_set_errhandler(WORLD, MPI_ERRORS_RETURN);
+  int code = MPI_ERR_ARG;
+  if (rank == short_rank) mallocs_before_failure = allowed;
+  if (strcmp(call, "open") == 0) code = MPI_File_open(WORLD, "out", MPI_MODE_RDWR, hints, &other);
+  if (strcmp(call, "set_info") == 0) code = MPI_File_set_info(file, hints);
+  if (strcmp(call, "set_atomicity") == 0) code = MPI_File_set_atomicity(file, 1);
+  if (mallocs_before_failure >= 0) puts("needs no more");
+  mallocs_before_failure = -1;
+  MPI_Info_free(&hints);
+  int code_of_short_rank = class_of(code);
+  if (text_has(MPI_Bcast(&code_of_short_rank, 1, MPI_INT, short_rank, WORLD),
+               "ran out of memory") ||
+      text_has(MPI_Barrier(WORLD), "ran out of memory")) {
+    puts("was told");
+    return;
+  }
+  CHECK(code == MPI_SUCCESS || class_of(code) == MPI_ERR_NO_MEM);
+  CHECK_CLASS(code_of_short_rank, code);
+  CHECK(MPI_File_set_atomicity(file, 1) == MPI_SUCCESS);
+  CHECK(other == MPI_FILE_NULL || MPI_File_close(&other) == MPI_SUCCESS);
+  CHECK(MPI_File_close(&file) == MPI_SUCCESS);
+}
+
+/* Rank 0 fails, and the short rank has no memory for the text that says so. */
+static void hears_of_failure(void) {
+  MPI_File file = open_out("out");
+  const int value = 0;
+  CHECK(MPI_File_read_ordered(file, NULL, 0, MPI_INT, MPI_STATUS_IGNORE) == MPI_SUCCESS);
+  MPI_Alltoall(MPI_IN_PLACE, 1, MPI_INT, (int[4]){0}, 1, MPI_INT, WORLD); /* makes the channels */
+  if (rank <= kShortRank) mallocs_before_none_is_left = 0;
+  const int code =
+      MPI_File_write_ordered(file, &value, rank != kShortRank, MPI_INT, MPI_STATUS_IGNORE);
+  mallocs_before_none_is_left = -1;
+  CHECK_CLASS(MPI_ERR_NO_MEM, code);
+  CHECK(MPI_File_write_ordered(file, &value, 1, MPI_INT, MPI_STATUS_IGNORE) == MPI_SUCCESS);
+  MPI_Offset position;
+  CHECK(MPI_File_get_position_shared(file, &position) == MPI_SUCCESS);
+  CHECK(position == size * (MPI_Offset)sizeof value);
+  CHECK(MPI_File_close(&file) == MPI_SUCCESS);
+}
+
+/* A rank that has sent a few messages to another machine sets up datagrams of its own. */
+static void first_datagrams(int allowed) {
+  if (rank == kShortRank) mallocs_before_failure = allowed;
+  for (int round = 0; round < 100; ++round) {
+    MPI_Alltoall(MPI_IN_PLACE, 1, MPI_INT, (int[4]){0}, 1, MPI_INT, WORLD);
+  }
+}
+
 int main(int argc, char** argv) {
   start_test(MPI_THREAD_SINGLE);
-  CHECK(argc == 2 && size == 4);
+  CHECK(argc >= 2 && size == 4);
+  if (argc == 4) changes_file(argv[1], atoi(argv[2]), atoi(argv[3]));
+  if (strcmp(argv[1], "datagrams") == 0) first_datagrams(atoi(argv[2]));
+  if (strcmp(argv[1], "hears") == 0) hears_of_failure();
   if (strcmp(argv[1], "long") == 0) long_ones();
   if (strncmp(argv[1], "repeated", 8) == 0) repeated(argv[1][8] != '\0');
   if (strcmp(argv[1], "blocking") == 0) blocking_repeated();

@@ -16,7 +16,7 @@ void AtomicMode::set(CollectiveFileCall& call, bool is_on, const HiddenFiles& hi
 // Only the first rank creates it, so a rank that looks in the wrong place fails.
 void AtomicMode::open_notes(CollectiveFileCall& call, const HiddenFiles& hidden) {
   const bool is_needed = disk_.was_opened() && disk_.is_regular();
-  notes_.emplace(disk_, hidden.path_for("atomic"));
+  call.attempt([&] { notes_.emplace(disk_, hidden.path_for("atomic")); });
   try {
     if (is_needed && call.is_first_rank()) call.attempt([&] { create_notes(call.name()); });
     call.agree();

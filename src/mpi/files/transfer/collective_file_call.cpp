@@ -104,7 +104,14 @@ void CollectiveFileCall::fail_as(int rank) {
   broadcast(std::as_writable_bytes(std::span(&told, 1)), rank);
   // The text names the rank only where it says more than this rank knows.
   if (is_own || (error_ && std::string_view(error_->what()) == told.text)) throw Error(*error_);
-  fail(told.error_class, "{} (on rank {} of the file)", +told.text, rank);
+  try {
+    fail(told.error_class, "{} (on rank {} of the file)", +told.text, rank);
+  } catch (const std::bad_alloc&) {
+    // Callers undo their work together when they catch an Error, so this rank must throw one too.
+    Error without_text = kNoMemory;
+    without_text.error_class = told.error_class;
+    throw Error(without_text);
+  }
 }
 
 void CollectiveFileCall::agree_that_all_gave(std::int64_t value, const char* what) {

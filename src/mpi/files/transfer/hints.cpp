@@ -40,7 +40,9 @@ void apply(Hints& hints, std::string_view key, std::string_view value) {
 
 void Hints::update(CollectiveFileCall& call, MPI_Info info) {
   if (call.is_first_rank() && info != MPI_INFO_NULL) {
-    for (const auto& [key, value] : Info::from(info).hints()) apply(*this, key, value);
+    call.run_or_fail_job([&] {
+      for (const auto& [key, value] : Info::from(info).hints()) apply(*this, key, value);
+    });
     if (is_only_collective) two_phase_reads = two_phase_writes = Use::kAlways;
   }
   call.broadcast(std::as_writable_bytes(std::span(this, 1)));
