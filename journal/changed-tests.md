@@ -435,13 +435,13 @@ The reviewer wrote neither the links nor these changes, and read every change to
 | CO1 | `refused_on_one_rank_and_repeated` demanded the right data from a call that one rank repeats with a corrected count. That cannot be told from [a skipped call](bugs/skipped-collective-taken-for-retry.md), so it now demands an error on every rank. The skipped call's test was an expected failure, and must now pass | **As strict, about a changed promise.** The old test and the skipped call's make the same calls and want different data, so one had to go. The new one demands an exact class on every rank, in that call and the next, and by reading would still hang if the `_c` form counted as another function. Lost is the right data after a correction by one rank, which MPICH gives and the changelog withdraws. A repeat after `MPI_ERR_NO_MEM` is still tested. |
 | FO1 | In `languages.fortran.Sections`, `nonblocking_under_mpif_h` was an expected failure that asked for the data, and now [demands an error](bugs/fortran-packed-copies.md) that names the call. `blocking_call_with_a_pointer_to_a_component` must now pass, and `mpi_module` no longer leaves out blocking calls on views. Both old expected failures remain for binaries built against MPICH | **Stricter, but for one gap, now closed.** Two tests that could not fail now can, and `mpi_module` has more cases. But no test was left for what our own `mpif.h` still loses, a receive into `points%x`. It has an expected failure again. |
 | FO2 | `discarded_copies.f90` also demands that requests which [never touch their copy](bugs/fortran-unused-copy-ends-job.md) work. `refusals.F90` is compiled with `-fno-sanitize=null`, which matters only if it is built with UBSan by hand: the compiler's own code for its unallocated argument was reported as a load. It also frees its arrays. No assertion was removed | Not yet reviewed. |
-| PP3 | `Receiving.OfferForACancelledReceiveWaitsForTheNext` expected the next receive to pull the offer's data again. That data is now kept for slow senders, so the test demands a take that says so, and a finished receive. The old assertions remain in a twin whose offer has no data | Not yet reviewed. |
-| V1 | Four unit tests of the links waited for a lasting silence to be fatal after 10.9 to 16.5 s. They now wait for [the deadline](bugs/short-faults-add-up.md), 20 to 23.5 s: `SilenceOnALinkNotInUse...`, `NoRankRunsWhileAMachineThatIsCutOff...`, `TrickledBytesCannotPutOff...` and `SavedAlteredAndReflectedDatagrams...`. `ARestartedMachineOrAnotherJob...` runs for 22 s and not 12. P6 allows 30 s | Not yet reviewed. |
-| V2 | `ElevenAndAHalfSecondsAreFatalAndReportedOnce` now demands a report from both ends of a one-way cut, and not from one. The fake wire reports a refused dial as refused, as the real one does | Not yet reviewed. |
-| V3 | `CongestionThatNeverEnds...` and `AStallIsNoFailureWhileDataCrawls` stood for a starved connection by dropping every long write. They now let probes pass. A new test has the old setting, and demands the error within 29 s and not after five minutes | Not yet reviewed. |
-| V4 | `APingIsAnsweredOnce...` stops recording datagrams before it replays its ping. The late pong now makes the link ask again, and the new ping took the recorded one's place | Not yet reviewed. |
-| V5 | The simulator draws no stalled connection beside a fatal cut that heals within 20 s. In seed 75849 stalls silenced all links of the root for 1.9 s, which gives the same evidence as two short cuts that must be survived | Not yet reviewed. |
-| V6 | The simulator has new kinds of fault, so its seeds draw other jobs. `--only-congestion` replaces `--pause-in-congestion`, and the planted bug `failure_declared_early` follows the line that it alters | Not yet reviewed. |
+| PP3 | `Receiving.OfferForACancelledReceiveWaitsForTheNext` expected the next receive to pull the offer's data again. That data is now kept for slow senders, so the test demands a take that says so, and a finished receive. The old assertions remain in a twin whose offer has no data | **As strict.** The twin has the old assertions word for word, and the changed test demands more of the new case. Both pass. |
+| V1 | Four unit tests of the links waited for a lasting silence to be fatal after 10.9 to 16.5 s. They now wait for [the deadline](bugs/short-faults-add-up.md), 20 to 23.5 s: `SilenceOnALinkNotInUse...`, `NoRankRunsWhileAMachineThatIsCutOff...`, `TrickledBytesCannotPutOff...` and `SavedAlteredAndReflectedDatagrams...`. `ARestartedMachineOrAnotherJob...` runs for 22 s and not 12. P6 allows 30 s | **Looser in time, by the recorded cost of the deadline.** Each new bound is within 2 s of what the rule now takes, and under P6's 30 s. No other assertion changed. The cold start's test still ends before the start's own patience does, so it can still see its race. The tests that a cut of 11.5 s is fatal keep their times. |
+| V2 | `ElevenAndAHalfSecondsAreFatalAndReportedOnce` now demands a report from both ends of a one-way cut, and not from one. The fake wire reports a refused dial as refused, as the real one does | **Stricter.** It demands one more report, and the fake wire is nearer to the real one. |
+| V3 | `CongestionThatNeverEnds...` and `AStallIsNoFailureWhileDataCrawls` stood for a starved connection by dropping every long write. They now let probes pass. A new test has the old setting, and demands the error within 29 s and not after five minutes | **Looser, and it hid a bug.** The old setting demanded that a link survive while all its long packets are lost and other data crawls. A short queue that counts bytes does just that on the real system, and [the probes ended such jobs](bugs/dead-path-beside-congestion.md). The new test demands the opposite of the same setting, so both cannot stand. |
+| V4 | `APingIsAnsweredOnce...` stops recording datagrams before it replays its ping. The late pong now makes the link ask again, and the new ping took the recorded one's place | **As strict.** The same ping is altered and replayed, and the same answers are counted. |
+| V5 | The simulator draws no stalled connection beside a fatal cut that heals within 20 s. In seed 75849 stalls silenced all links of the root for 1.9 s, which gives the same evidence as two short cuts that must be survived | **Looser.** A cut of 11.5 s beside stalls had to be fatal, and is now not drawn at all, so its other promises go unchecked too. The reason holds only for stalls that silence all links of a machine. [The limits](../docs/limits.md#failure) admit that case. |
+| V6 | The simulator has new kinds of fault, so its seeds draw other jobs. `--only-congestion` replaces `--pause-in-congestion`, and the planted bug `failure_declared_early` follows the line that it alters | **Stricter, but for V5.** The new option draws the old pause among other faults, and the planted bug still takes 1.5 s off the limit. A dead path during congestion, which is new, is allowed the congestion's length on top of 30 s, so the simulator does not hold it to P6. The tests of `test_verdict.py` only lost their marks as open bugs. |
 | OP1 | `files.names.ranks_that_get_different_files_fail` makes the kernel say that the files are on NFS, since [the prefix no longer does](bugs/nfs-prefix-refuses-healthy-open.md). Its assertions are the same | **As strict** for NFS. The prefix alone on a local disk now lets readers have copies, which is the fix. `the_nfs_prefix_says_nothing_about_inode_numbers` still demands both refusals for the prefix on an unknown file system. |
 | OP2 | `files.pointers.a_removed_count_is_noticed` runs without extended attributes, since with them [the overlap is prevented](bugs/removed-count-overwrites-records.md), which a new test checks. Its assertions are the same | **As strict.** It still causes the overlap and demands the same errors. With the attribute, `a_removed_count_is_not_made_anew` demands an error before any overlap, and the right data. |
 | OP3 | Two cases of `collective_leftovers.c` have `MPI_Comm_split` refused for a null result, since [a negative colour is now accepted](bugs/mpich-programs-refused.md). Their assertions are the same | **As strict.** The null result is refused inside the same recorded constructor as the colour was, and before any message. |

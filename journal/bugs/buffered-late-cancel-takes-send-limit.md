@@ -13,3 +13,6 @@ wait for the second lasted until `MPI_Mrecv`, though it fits under the limit of 
 **Test.** `e2e.requests.Requests.cancel_too_late_beside_a_buffered_send`.
 
 **Cost.** None.
+
+**Review.** A tester read the change, and reran the reproduction and the tests of requests, which pass. No other variant
+was tried.

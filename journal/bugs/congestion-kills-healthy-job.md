@@ -12,3 +12,7 @@ until [the deadline](short-faults-add-up.md).
 **Test.** `test_cables_of_64_kbit` in `tests/fault/test_verdict.py`, which `make test-verdict` runs.
 
 **Cost.** [A dead path behind such a queue](dead-path-behind-a-deep-queue.md) is found late.
+
+**Review.** The reproduction passes. A tester also ran all-to-alls of 8 to 16 machines behind queues of under 0.4 s.
+From 500 kbit/s up they ran on. At 300 kbit/s and below most [were ended](dead-path-beside-congestion.md) where UDP
+passed, and so were some beside a flood of twice the cable's rate.

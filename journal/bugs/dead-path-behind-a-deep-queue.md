@@ -11,3 +11,6 @@ probes that fit into 30 s can all fail on a sound path, and more would add to th
 Probes in such a queue have not been tried.
 
 **Test.** `test_a_path_behind_a_deep_queue_passes_no_data` in `tests/fault/test_verdict.py`, which `make test-verdict` runs.
+
+**Review.** Only read. The short queues that a tester tried bear out the fear: there
+[all probes failed on a sound path](dead-path-beside-congestion.md).

@@ -17,3 +17,8 @@ and work where UDP is blocked. [Behind a deep queue](dead-path-behind-a-deep-que
 
 **What failed on the way.** In one of 30,000 congested seeds, all 22 probes were lost on a sound path that dropped about a third of its packets. Each
 lost question now takes three probes off the count.
+
+**Review.** The reproduction passes. A tester's dead paths beside congestion were told after 22 to 27 s, also without
+UDP, with 5% loss, and with replayed probes. But the probes ended healthy jobs that the old rule had kept. Behind a
+short queue that counts bytes they all failed while pongs passed: an all-to-all of 12 machines over 250 or 300 kbit/s
+died without any fault. Over 500 kbit/s, one fault of 9.4 s that dropped long packets or TCP was enough.

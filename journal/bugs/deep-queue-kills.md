@@ -13,3 +13,6 @@ old is dropped, and a dial needs two round trips.
 `ARoundTripOfTwelveSecondsIsOnlyDelayAndCostsFewQuestions`.
 
 **Cost.** None beyond that of the deadline. A connection that breaks while a round trip takes over 5 s is replaced only once the queue is shorter.
+
+**Review.** The reproduction passes. A tester replayed old and altered pongs after a machine had lost power, and the
+error still came after 20 s. No other deep queue was tried.

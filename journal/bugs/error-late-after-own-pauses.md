@@ -13,3 +13,7 @@ fatal whatever the machine did in between. A failed machine waits 10.9 s for its
 `tests/fault/test_verdict.py`, and `AShortCutOfASurvivorDelaysTheNewsNoFurtherThanThirtySeconds`.
 
 **Cost.** A failed job can take 7 s longer to leave a machine. A witness that is stopped when the deadline comes still acts only when it wakes.
+
+**Review.** The reproduction passes. A tester took a machine's power, and then paused or cut off the root or a leaf for
+9.4 s across the deadline. With the default grace all survivors were told within 29.1 s. But with `--grace 1` the
+launcher left 2 s after the verdict, and the machines beyond the cut were told after up to 42 s.

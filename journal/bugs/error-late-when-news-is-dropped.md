@@ -14,3 +14,6 @@ for 4 s. The others then need 10.9 s of silence.
 
 **What failed on the way.** Under congestion 3 s is too short for the name of a dead rank to arrive, so there the peer waits 10.9 s, unless a second
 flag says that this very link has been given up.
+
+**Review.** The reproduction passes. When a tester dropped one machine's long packets or all its TCP for good, on a
+network without congestion, everyone was told within 20 s. Datagrams and hellos with forged flags ended no job.

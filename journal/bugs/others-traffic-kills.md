@@ -12,3 +12,6 @@ measured round trips. One late answer is not enough, since a pause gives one too
 **Test.** `test_short_messages_beside_a_flood_of_other_traffic` in `tests/fault/test_verdict.py`, which `make test-verdict` runs.
 
 **Cost.** [A dead path behind such a queue](dead-path-behind-a-deep-queue.md) is found late, even if no frame crawls.
+
+**Review.** The reproduction passes. A tester's jobs with messages of 8 KB ran on beside floods of 1.2 and 2 Mbit/s on a
+cable of 1 Mbit/s. A flood of 3 Mbit/s ended them, as it had before the fix.

@@ -14,3 +14,6 @@ silent". The simulator's ordinary runs never draw that pair.
 
 **What failed on the way.** Three of 30,000 congested seeds still failed, in hindsight. A crawling frame had put the link's question off for
 seconds, and the next bytes made the link forget that it had. It now keeps the longest such delay of each silence.
+
+**Review.** The reproduction passes. On the real system, a tester's pauses and whole cuts of 9.4 s were only delay for
+12 machines behind a congested cable of 500 to 1,000 kbit/s.

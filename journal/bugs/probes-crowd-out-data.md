@@ -12,3 +12,6 @@ just to ask. On a network that answers promptly nothing is held back, so a short
 **Test.** `test_pings_must_leave_room_for_data` and `test_dials_must_leave_room_for_data` in `tests/fault/test_verdict.py`, which `make test-verdict` runs.
 
 **Cost.** Behind a deep queue, a link takes up to 1.5 s longer to find that a cut has ended, or 5 s without UDP.
+
+**Review.** The reproduction passes, with and without UDP. A tester noted that the thrift needs late answers, so a short
+queue never calls for it. Jobs behind such a queue [were ended](dead-path-beside-congestion.md).

@@ -21,3 +21,10 @@ had a fault of its own meanwhile. A link in doubt pings twice as often.
 **What failed on the way.** The simulator found these in the first version. A leaf waited at the job's end for the verdict of a parent that had
 left. A parent left after 10.9 s, while two short cuts still kept the last record from its child. The start of a frame that said "I hear nothing"
 put the question off, and so hid a one-way cut of 11.5 s. And without UDP, lost handshakes drew a cut of 9.5 s out to 10.9 s.
+
+**Review.** A tester ran about 300 jobs of 2 to 36 machines in network namespaces, with and without UDP. The
+reproduction passes. In mid-job, on a network without congestion, no overlap of short faults of two machines ended a
+job: cuts, one-way cuts, pauses, unplugged cables, and dropped or refused TCP, also in 28 random chains of six. Every
+byte was right. Cuts and stops of 11.5 s were fatal there, and replayed or altered pings, pongs, hellos and probes
+changed no outcome. But a cut of 13 or 18 s on a fast path was survived while another path of the root was congested,
+which the old rule had found fatal.

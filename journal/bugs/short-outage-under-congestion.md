@@ -13,3 +13,7 @@ even while the link has no connection.
 `tests/fault/test_verdict.py`, which `make test-verdict` runs.
 
 **Cost.** Behind a deep queue, a cut of up to 20 s may be survived.
+
+**Review.** The reproduction passes. A tester's cuts and refusals of 9.4 s were only delay on a congested cable of 1
+Mbit/s. At 500 kbit/s a whole cut still was, but refused or dropped TCP ended the job, through
+[the probes](dead-path-beside-congestion.md).

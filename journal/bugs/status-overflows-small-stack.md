@@ -13,3 +13,6 @@ whichever thread is in a call makes the status.
 **Test.** The unit test `Sending.TheStatusFitsOnTheSmallestStack`.
 
 **Cost.** A bit for each rank of the job.
+
+**Review.** The reproduction and the unit test pass. A tester also ran the thread with 16 KiB of stack in a job of two
+machines, with and without `--bulk tcp`, and it did not crash.

@@ -15,3 +15,6 @@ if it echoes a bit that the receiver has flipped, and then for the time of that 
 
 **What failed on the way.** At first only a ping gave proof on a busy link. Without UDP that meant a dial every 3 s, and the end of a healthy job
 if new connections could not be made for a while. The echo replaced it.
+
+**Review.** The reproduction passes, with the error after 22 s. A tester also stopped one of 12 machines during an
+all-to-all over 1 Mbit/s, and all were told within 20 s, with and without UDP.

@@ -15,3 +15,7 @@ line is still printed, without its date.
 `a_rank_without_memory_tells_of_its_agents_death`.
 
 **Cost.** None.
+
+**Review.** The reproduction and both tests pass. A tester filled the heap down to its smallest blocks, with and without
+a wrapper. Pauses of the agent of 2 and 9 s were only delay. A longer pause and its death each gave the fatal line, and
+no abort.
