@@ -22,6 +22,8 @@ signal.
 of `/proc` for each rank, once.
 A filter that has left by itself is now [blamed on a signal](finished-filter-blamed-on-signal.md) after `MPI_Finalize` too.
 
-**What failed on the way.** Counting every orphan that a signal has killed would have failed jobs that have a monitor. With
+**What failed on the way.** A last poll of the signals swallowed a Ctrl-C that came as the job ended, so that
+`test_one_signal_ends_a_launcher_whose_report_is_blocked` hung once. Signals are now left pending.
+Counting every orphan that a signal has killed would have failed jobs that have a monitor. With
 `--library system`, a wrapper that outlives the signal and collects the filter itself must still pass the filter's exit code
 on.

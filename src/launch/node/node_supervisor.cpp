@@ -1,6 +1,7 @@
 #include "launch/node/node_supervisor.h"
 
 #include <fmt/format.h>
+#include <sys/wait.h>
 
 #include <csignal>
 #include <cstring>
@@ -363,11 +364,23 @@ Ending NodeSupervisor::conclude() {
   loop_.drop_strangers();  // the report needs a descriptor
   final_report_.write_at_the_end(report, ending, launch_.console);
   let_filters_finish(ending);
-  if (ending.exit_code == 0) {
-    signals_.poll();  // for a signal that came meanwhile, and the filters that it has killed
-    blame_signal_for_losses(ending);
-  }
+  notice_late_losses();
+  blame_signal_for_losses(ending);
   return ending;
+}
+
+// A signal is left pending, since it must still end the wait for the output or the report.
+void NodeSupervisor::notice_late_losses() {
+  for (const pid_t filter : std::exchange(filters_, {})) {
+    int status = 0;
+    has_lost_a_filter_ |=
+        waitpid(filter, &status, WNOHANG) == filter && survivable_signal_of(status) != 0;
+  }
+  sigset_t pending;
+  sigpending(&pending);
+  for (const int signal : {SIGUSR1, SIGUSR2, SIGTERM}) {
+    if (sigismember(&pending, signal) == 1) note_signal(signal);
+  }
 }
 
 // Whatever a wrapper was to do after its program has not been done, and what a filter held is gone.

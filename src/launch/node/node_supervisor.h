@@ -80,6 +80,7 @@ class NodeSupervisor {
   void notice_failure();
   bool is_over();
   Ending conclude();
+  void notice_late_losses();
   void blame_signal_for_losses(Ending& ending);
   void let_filters_finish(Ending& ending);
 
