@@ -12,7 +12,8 @@ in the link. A program that was linked without it asks for gfortran's version, a
 
 **Test.** `languages.layers.Fortran.cmakes_link_flags_suit_a_tool_without_mpi`.
 
-**Cost.** A link that names `-lgfortran` before our library gets gfortran's functions, and so neither the check nor the mended pointers.
+**Cost.** A link that named `-lgfortran` before our library got gfortran's functions, and so neither the check nor the mended pointers, until
+[a later fix](fortran-lm-turns-off-the-check.md).
 
 **Review.** The reproduction and the test pass. The check and the mended pointers also hold with `gold`, `lld`, `-flto`, `-static-libgfortran`, `-no-pie`, `-fopenmp` and
 `--gc-sections`, behind a library that needs `libgfortran`, and inside a shared library. But the cost is greater than it says: a plain `-lm` is such a link, and

@@ -8,13 +8,18 @@
 **Cause.** `mpifort` names our libraries after the user's arguments, and `gfortran` puts `-lgfortran` in front of a user's `-lm`. The program then gets gfortran's
 packing functions, and not ours.
 
-**Fix.** `mpifort` moves those two options behind our libraries.
+**Fix.** `mpifort` names one more library, `libsluice-packing.a`, which is a linker script. It adds two stubs to the program, and assigns gfortran's two
+names to them. An assignment wins over any library's definition, so the order no longer matters. CMake lists the script with MPI's libraries, and so
+tools without MPI never see it. It defines no name of MPI's, so a profiling library is not affected. `libmpichfort` still defines the two functions as
+well, for link lines that lack the script.
 
-**Still open** for a link that does without `mpifort`, as CMake's does, and names `-lm` or `-lgfortran` before MPI's libraries. Naming
-`-lmpichfort` first of all brought the check back in a trial with three linkers, but a static profiling library would then come too late. A
-separate library with only the two packing functions, named first by a `-Wl` option, should do. That has not been tried.
+**Test.** `languages.layers.Fortran.cmake_may_name_libm_before_mpi`, and `languages.fortran.Sections.a_pointer_to_a_component_in_a_program_that_is_linked_with_lm`
+with the test after it. By hand, the script held with GNU ld, gold and lld, each with `-static-libgfortran`, `-no-pie`, `--gc-sections`, a static profiling
+library and inside a shared library, and with `-flto` for the first two.
 
-**Test.** `languages.fortran.Sections.a_pointer_to_a_component_in_a_program_that_is_linked_with_lm`. The test after it shows the open case, and is
-expected to fail.
+**Cost.** One more jump in each packing. A link without `-L` for our folder, as CMake's, needs a linker that looks for the stubs beside the script;
+only those of Debian 12 were tried. A link line that was written by hand, or cached by CMake earlier, must gain `-lsluice-packing`, or it still depends on the order.
 
-**Cost.** None.
+**What failed on the way.** At first `mpifort` moved the two options behind our libraries, which did nothing for CMake. `--wrap` with an object in a `-Wl` option
+worked, but needed a packing of its own for tools without MPI, and would miss projects that use only `MPI_Fortran_LIBRARIES`. Weak stubs under gfortran's
+own names lost to a static `libgfortran` without a word.

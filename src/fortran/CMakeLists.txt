@@ -15,6 +15,15 @@ add_custom_command(OUTPUT modules.o
                    COMMAND ${GFORTRAN} -O2 -fPIC -J${include_folder} -c modules.f90 -o modules.o
                    DEPENDS ${CMAKE_CURRENT_BINARY_DIR}/modules.f90)
 
+# These go into users' programs, so they get none of our options, such as a sanitizer's.
+set(stubs lib/sluice-packing-stubs.o)
+add_custom_command(OUTPUT ${CMAKE_BINARY_DIR}/${stubs}
+                   COMMAND ${CMAKE_C_COMPILER} -O2 -fPIC -c ${CMAKE_CURRENT_SOURCE_DIR}/packing_stubs.c -o ${stubs}
+                   WORKING_DIRECTORY ${CMAKE_BINARY_DIR}
+                   DEPENDS packing_stubs.c)
+add_custom_target(packing_stubs DEPENDS ${CMAKE_BINARY_DIR}/${stubs})
+configure_file(packing_stubs.ld ${CMAKE_LIBRARY_OUTPUT_DIRECTORY}/libsluice-packing.a COPYONLY)
+
 file(GLOB sources CONFIGURE_DEPENDS *.cpp)
 add_library(mpichfort SHARED ${sources} entry_points.cpp modules.o)
 target_include_directories(mpichfort PRIVATE ${PROJECT_SOURCE_DIR}/src)
@@ -26,6 +35,7 @@ set_target_properties(mpichfort PROPERTIES SOVERSION 12 BUILD_WITH_INSTALL_RPATH
 if(NOT SLUICE_SANITIZE)
   target_link_options(mpichfort PRIVATE LINKER:--no-undefined)
 endif()
+add_dependencies(mpichfort packing_stubs)
 add_dependencies(sluice mpichfort)
 # Its name everywhere but in Debian.
 file(CREATE_LINK libmpichfort.so.12 ${CMAKE_LIBRARY_OUTPUT_DIRECTORY}/libmpifort.so.12 SYMBOLIC)

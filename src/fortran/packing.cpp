@@ -94,6 +94,11 @@ void _gfortran_internal_unpack(const Descriptor* array, const void* copy) {
   });
 }
 
+// For packing_stubs.c, under names that libgfortran cannot take.
+[[gnu::alias("_gfortran_internal_pack")]] void* MPII_Fortran_pack(const Descriptor* array);
+[[gnu::alias("_gfortran_internal_unpack")]] void MPII_Fortran_unpack(const Descriptor* array,
+                                                                     const void* copy);
+
 }  // extern "C"
 #pragma GCC visibility pop
 // NOLINTEND(readability-identifier-naming,bugprone-reserved-identifier)

@@ -46,7 +46,7 @@ set(COMPILE_FLAGS "-fallow-argument-mismatch -fno-inline-arg-packing")
 # The program must name libmpich itself, although it calls only libmpichfort. Otherwise a library
 # built against MPICH that comes first would load the system's. The option cannot be undone after
 # -lmpich, because CMake's FindMPI moves all -Wl options in front of the libraries.
-set(LIBRARIES "-Wl,--no-as-needed -lmpichfort -lmpich")
+set(LIBRARIES "-Wl,--no-as-needed -lsluice-packing -lmpichfort -lmpich")
 foreach(name mpifort mpif90 mpif77)
   sluice_compiler_wrapper(${name} gfortran fc FC)
 endforeach()

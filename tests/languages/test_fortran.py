@@ -80,7 +80,6 @@ class Sections(FortranTest):
         for library in "-lm", "-lgfortran":
             self.assert_passes(self.build(OURS, "send_from_view.f90", library))
 
-    @open_bug("fortran-lm-turns-off-the-check")
     def test_a_pointer_to_a_component_if_libgfortran_comes_first_behind_the_wrappers_back(self):
         self.assert_passes(self.build(OURS, "send_from_view.f90", "-Wl,-lgfortran"))
 

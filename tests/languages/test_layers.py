@@ -68,6 +68,21 @@ class Fortran(LanguageTest):
         for arguments in ["-S.", "-Bb", f"-DMPI_Fortran_COMPILER={MPIFORT}"], ["--build", "b"]:
             subprocess.run(["cmake", *arguments], cwd=self.scratch, check=True)
 
+    def test_cmake_may_name_libm_before_mpi(self):
+        libraries = {"by_target": "m MPI::MPI_Fortran",
+                     "by_variable": "m ${MPI_Fortran_LIBRARIES}",
+                     "static_runtime": "-static-libgfortran m MPI::MPI_Fortran"}
+        (self.scratch / "CMakeLists.txt").write_text(
+            "cmake_minimum_required(VERSION 3.22)\nproject(User Fortran)\nfind_package(MPI REQUIRED)\n"
+            "include_directories(${MPI_Fortran_INCLUDE_DIRS})\n" +
+            "".join(f'add_executable({name} "{HERE}/send_from_view.f90")\ntarget_link_libraries({name} {line})\n'
+                    for name, line in libraries.items()))
+        for arguments in ["-S.", "-Bb", f"-DMPI_Fortran_COMPILER={MPIFORT}"], ["--build", "b"]:
+            subprocess.run(["cmake", *arguments], cwd=self.scratch, check=True)
+        for name in libraries:
+            with self.subTest(name):
+                self.assertIn("all is well", self.run_job(self.scratch / "b" / name, ranks=1)["output"])
+
 
 class CxxBindings(LanguageTest):
     def test_built_against_mpich(self):

@@ -6,6 +6,7 @@ import resource
 
 from harness import LaunchTest, subject
 from job_test import free_port
+from open_bug import open_bug
 from test_join import connect
 
 
@@ -38,6 +39,17 @@ class Crowds(LaunchTest):
         in_use = len(os.listdir(f"/proc/{host.pid}/fd"))
         resource.prlimit(host.pid, resource.RLIMIT_NOFILE, (in_use, in_use))
         self.assert_late_sums([host, self.start_node(1, 2, self.port, "-n", 2, subject(), "sum")], 2)
+
+    @open_bug("strangers-hold-513-sockets")
+    def test_they_hold_at_most_256_sockets(self):
+        host = self.start_node(0, 2, self.port, "-n", 2, subject(), "sum", under=("prlimit", "--nofile=4096"))
+        self.call(self.port, b"S").recv(1)
+        with_one_caller = len(os.listdir(f"/proc/{host.pid}/fd"))
+        for _ in range(300):
+            self.call(self.port, b"S").recv(1)
+        held = len(os.listdir(f"/proc/{host.pid}/fd")) - with_one_caller + 1
+        self.assert_late_sums([host, self.start_node(1, 2, self.port, "-n", 2, subject(), "sum")], 2)
+        self.assertLessEqual(held, 256)
 
     def test_an_idle_caller_at_the_joins_port_is_hung_up_on(self):
         host = self.start_node(0, 2, self.port, "-n", 2, "--join-timeout", 300, subject(), "sum")
