@@ -16,6 +16,9 @@ struct Word {
   }
 
   // These give the length of what the rest begins with, or 0.
+  std::size_t any_number() const {
+    return std::min(rest.find_first_not_of("0123456789"), rest.size());
+  }
   std::size_t own_number() const {
     const std::string_view token = next_token();
     const std::size_t padding = std::min(token.find_first_not_of('0'), token.size() - 1);
@@ -30,7 +33,10 @@ struct Word {
   }
 };
 
-bool are_alike(Word one, Word other, OwnNumber own_number) {
+// Finds the numbers in which two words may differ. Null if there are none.
+using NumberFinder = std::size_t (Word::*)() const;
+
+bool are_equal_but_for_hosts_and(NumberFinder number, Word one, Word other) {
   const auto skip = [&](std::size_t in_one, std::size_t in_other) {
     if (in_one == 0 || in_other == 0) return false;
     one.rest.remove_prefix(in_one);
@@ -41,10 +47,15 @@ bool are_alike(Word one, Word other, OwnNumber own_number) {
     if (one.rest.empty() || other.rest.empty()) return false;
     const std::size_t common = one.next_token() == other.next_token() ? one.next_token().size() : 0;
     if (skip(one.own_host_name(), other.own_host_name())) continue;
-    if (own_number == OwnNumber::kIsAlike && skip(one.own_number(), other.own_number())) continue;
+    if (number && skip((one.*number)(), (other.*number)())) continue;
     if (!skip(common, common)) return false;
   }
   return true;
+}
+
+bool are_alike(Word one, Word other, OwnNumber own_number) {
+  const NumberFinder number = own_number == OwnNumber::kIsAlike ? &Word::own_number : nullptr;
+  return are_equal_but_for_hosts_and(number, one, other);
 }
 
 std::string_view without_folder(std::string_view path) { return path.substr(path.rfind('/') + 1); }
@@ -55,9 +66,11 @@ std::string without_digits(std::string_view text) {
   return rest;
 }
 
-// Folders that differ only in a number, as in "shot4/run.sh", are those of a series.
+// Folders that differ only in a number, as in "shot4/run.sh", are those of a series. That
+// holds below a folder with each machine's host name, too.
 bool are_alike_programs(Word one, Word other, OwnNumber own_number) {
-  if (without_digits(one.rest) != without_digits(other.rest)) {
+  if (without_digits(one.rest) != without_digits(other.rest) &&
+      !are_equal_but_for_hosts_and(&Word::any_number, one, other)) {
     one.rest = without_folder(one.rest);
     other.rest = without_folder(other.rest);
   }

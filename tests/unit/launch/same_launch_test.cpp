@@ -29,5 +29,14 @@ TEST(SameLaunch, AnyOtherDifferenceMakesAnotherLaunch) {
   EXPECT_FALSE(are_one_launch({"migrate", "5"}, {"migrate", ""}));
 }
 
+TEST(SameLaunch, NumberedFoldersAreToldApartBelowEachMachinesOwn) {
+  EXPECT_TRUE(are_one_launch({"/scratch/head/shot4/run"}, {"/scratch/n7/shot4/run"}));
+  EXPECT_TRUE(are_one_launch({"/head.site/disk0/run"}, {"/n7.site/disk12/run"}));
+  EXPECT_TRUE(are_one_launch({"/scratch/head/v4/run"}, {"/opt/n7/v5/run"}));
+  EXPECT_FALSE(are_one_launch({"/scratch/head/shot4/run"}, {"/scratch/n7/shot5/run"}));
+  EXPECT_FALSE(are_one_launch({"shot9/head.site/run"}, {"shot10/n7.site/run"}));
+  EXPECT_FALSE(are_one_launch({"/ahead/head/shot4/run"}, {"/ahead/n7/shot5/run"}));
+}
+
 }  // namespace
 }  // namespace sluice::launch

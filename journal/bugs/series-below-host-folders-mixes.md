@@ -1,0 +1,16 @@
+# Jobs of a series could mix if their numbered folders lay below a folder with the host's name
+
+**Found by.** A tester who tried to break the fix of [series-in-folders-mixes](series-in-folders-mixes.md).
+
+**How it showed.** The machine `ash` ran `s/ash/shot4/run`, and `elm` ran `s/elm/shot5/run`. They formed one job, which exited with 0.
+Machines named `n07` and `n12` were refused, as they should be.
+
+**Cause.** The host names made the paths differ in letters too, so the folders were not compared at all.
+
+**Fix.** Paths that differ only in numbers and in each machine's own host name are compared like arguments.
+
+**Test.** `SameLaunch.NumberedFoldersAreToldApartBelowEachMachinesOwn`, in the unit tests.
+
+**Cost.** A job that has its program in `/scratch/$HOSTNAME/$$` needs `--job-name` whatever its hosts are called, and is told so.
+
+**What failed on the way.** The first attempt deleted the host name from each path. It would have missed `/flash/ash/shot4/run`.
