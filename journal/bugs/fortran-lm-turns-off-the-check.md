@@ -23,3 +23,9 @@ only those of Debian 12 were tried. A link line that was written by hand, or cac
 **What failed on the way.** At first `mpifort` moved the two options behind our libraries, which did nothing for CMake. `--wrap` with an object in a `-Wl` option
 worked, but needed a packing of its own for tools without MPI, and would miss projects that use only `MPI_Fortran_LIBRARIES`. Weak stubs under gfortran's
 own names lost to a static `libgfortran` without a word.
+
+**Review.** A pointer to a component and a nonblocking receive into a face were both tried, from the unpacked package at another prefix. The fix held with GNU ld,
+gold and lld: in separate steps, with the script named twice or before the objects, from `mpicc`, beside serial Fortran libraries, in a shared library, and in a
+plugin whose host had loaded `libgfortran`. It held under make and libtool, and under CMake with static and shared libraries below C and C++ programs. But it broke links
+[with mold](fortran-script-breaks-mold.md) and links that [name MPICH's folder](wrapper-links-mpichs-library.md), as Meson's do. And a library that is
+[linked without MPI](fortran-link-without-our-packing.md) still gets gfortran's packing.

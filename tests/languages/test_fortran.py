@@ -1,6 +1,7 @@
 """Our Fortran layer gives the standard's answers, also to programs that were built against MPICH's."""
 
 import re
+import shutil
 import subprocess
 import sys
 from pathlib import Path
@@ -82,6 +83,23 @@ class Sections(FortranTest):
 
     def test_a_pointer_to_a_component_if_libgfortran_comes_first_behind_the_wrappers_back(self):
         self.assert_passes(self.build(OURS, "send_from_view.f90", "-Wl,-lgfortran"))
+
+    def test_a_pointer_to_a_component_with_each_linker(self):
+        for linker in "bfd", "gold", "lld", "mold":
+            if shutil.which(f"ld.{linker}"):
+                with self.subTest(linker):
+                    options = "-lm", f"-fuse-ld={linker}", "-Wl,--gc-sections"
+                    self.assert_passes(self.build(OURS, "send_from_view.f90", *options))
+
+    def test_a_link_that_names_the_folder_of_mpichs_libraries(self):
+        library = subprocess.check_output(["gfortran", "-print-file-name=libmpichfort.so"], text=True)
+        self.assert_passes(self.build(OURS, "send_from_view.f90", f"-L{Path(library.strip()).parent}"))
+
+    @open_bug("fortran-link-without-our-packing")
+    def test_a_pointer_to_a_component_in_a_library_that_is_linked_without_mpi(self):
+        code = self.build(OURS, "send_from_view.f90", "-fPIC", "-c", name="code.o")
+        library = self.build("gfortran", code, "-shared", name="libcode.so")
+        self.assert_passes(self.build(OURS, library))
 
     def test_nonblocking_under_mpif_h(self):
         for level in "-O0", "-O2":

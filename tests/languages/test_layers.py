@@ -1,10 +1,12 @@
 """Programs in other languages than C check themselves, with and without an overflow."""
 
 import os
+import shutil
 import subprocess
 from pathlib import Path
 
 from job_test import BUILD, KIB, MIB, JobTest
+from open_bug import open_bug
 
 HERE = Path(__file__).parent
 MPIFORT = BUILD / "bin/mpifort"
@@ -67,6 +69,14 @@ class Fortran(LanguageTest):
             'set(CMAKE_EXE_LINKER_FLAGS "${MPI_Fortran_LINK_FLAGS}")\nadd_executable(tool tool.f90)\n')
         for arguments in ["-S.", "-Bb", f"-DMPI_Fortran_COMPILER={MPIFORT}"], ["--build", "b"]:
             subprocess.run(["cmake", *arguments], cwd=self.scratch, check=True)
+
+    @open_bug("fortran-script-breaks-mold")
+    def test_mold_takes_our_libraries_by_their_paths_as_cmake_gives_them(self):
+        if not shutil.which("ld.mold"):
+            self.skipTest("it needs mold")
+        libraries = [BUILD / "lib" / name for name in ("libsluice-packing.a", "libmpichfort.so", "libmpich.so")]
+        subprocess.run(["gfortran", "-fuse-ld=mold", f"-I{BUILD}/include", HERE / "send_from_view.f90", *libraries],
+                       cwd=self.scratch, check=True)
 
     def test_cmake_may_name_libm_before_mpi(self):
         libraries = {"by_target": "m MPI::MPI_Fortran",
