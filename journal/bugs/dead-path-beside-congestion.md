@@ -7,7 +7,7 @@ packet for good. The error comes after 317 s.
 question tests whether this path passes a long packet.
 
 **Fix.** A link that has stood still for 10.9 s during congestion probes its path with dials whose hello follows a packet of full size. It is lost
-once they have failed for another 10.9 s, while the peer answered short questions. The probes use TCP, so they also find a path that passes only UDP,
+once they have failed for another [13.9 s](probes-kill-after-short-fault.md), while the peer answered short questions. The probes use TCP, so they also find a path that passes only UDP,
 and work where UDP is blocked. [Behind a deep queue](dead-path-behind-a-deep-queue.md) none are made.
 
 **Test.** `test_a_path_passes_no_data_while_another_is_congested` in `tests/fault/test_verdict.py`, and

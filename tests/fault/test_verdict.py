@@ -161,6 +161,39 @@ class RaisedLimit(TrafficTest):
         self.assert_told_in_time(job, strike([rank], SIGKILL), [0, 2])
 
 
+class LongOverlaps(TrafficTest):
+    def endure(self, machines, *steps):
+        self.network = Network(machines)
+        job = self.start(self.network, "ring")
+        time.sleep(1)
+        follow(*steps)
+        self.assert_runs_on(job, 15)
+        self.assert_ends_well(job)
+
+    @open_bug("cuts-of-two-racks-add-up")
+    def test_cuts_of_two_racks(self):
+        self.endure(6, (0, lambda: self.network.cut_rack([0, 1], 7)),
+                    (6, lambda: self.network.cut_rack([2, 3], 7)))
+
+    @open_bug("faults-of-tcp-add-up")
+    def test_two_machines_lose_tcp(self):
+        self.endure(4, (0, lambda: self.network.cut_rack([0], 9, "tcp")),
+                    (8.5, lambda: self.network.cut_rack([2], 9, "tcp")))
+
+    @open_bug("short-grace-cuts-the-news-off")
+    def test_a_short_grace_and_a_cut_of_the_only_witness(self):
+        network = Network(4)
+        job = self.start(network, "streams", grace=1)
+        job.flag("go")
+        self.assert_runs_on(job, 2)
+        network.cut([2], FOR_GOOD_S)
+        at = strike(job.machine_pids(2), SIGKILL)
+        # Without the reset, the kernel of the machine that has left may yet deliver the news.
+        follow((19, lambda: network.cut_beside(0, ONLY_DELAY_S)),
+               (19.2, lambda: network.reset_connections(0)))
+        self.assert_told_in_time(job, at, [1, 3])
+
+
 class LongCongestion(TrafficTest):
     def two_racks(self, machines):
         network = Network(machines, far_rack=range(machines // 2, machines))
@@ -186,6 +219,42 @@ class LongCongestion(TrafficTest):
 
     def test_dials_must_leave_room_for_data(self):
         self.alltoall_of_32(2, has_datagrams=False)
+
+    @open_bug("dials-fill-a-deep-queue")
+    def test_dials_must_leave_room_behind_a_queue_of_three_seconds(self):
+        network = self.two_racks(32)
+        network.block_datagrams()
+        job = self.start(network, "alltoall", 60_000, 1, grace=1)
+        network.throttle(1, 375_000)
+        self.endure(network, job, 60)
+
+    def alltoall_behind_a_short_queue(self, mbit, queue_bytes):
+        for _ in tries(3):
+            network = self.two_racks(12)
+            job = self.start(network, "alltoall", 30_000, 1, grace=1)
+            network.throttle(mbit, queue_bytes)
+            self.endure(network, job, 30)
+
+    def test_a_short_queue_that_dials_can_fill(self):
+        self.alltoall_behind_a_short_queue(0.3, 6000)
+
+    def test_a_short_queue_that_drops_probes(self):
+        self.alltoall_behind_a_short_queue(0.25, 10_000)
+
+    @open_bug("shallow-congestion-kills")
+    def test_a_queue_of_two_packets(self):
+        self.alltoall_behind_a_short_queue(0.3, 3000)
+
+    @open_bug("congestion-elsewhere-forgives-a-cut")
+    def test_a_long_cut_while_another_path_is_congested(self):
+        network = Network(3, far_rack=[1])
+        job = self.start(network, "streams", 2, 0, 60_000, 100_000, 4, 1, 4000, 100_000, ranks_each=2)
+        network.throttle(0.256, 20_000)
+        job.flag("go")
+        self.assert_runs_on(job, 5)
+        at = time.time()
+        network.cut([2], 13)
+        self.assert_told_in_time(job, at, network.machines)
 
     def test_a_queue_of_six_seconds_each_way(self):
         for _ in tries(3):

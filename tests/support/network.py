@@ -166,6 +166,18 @@ class Network:
             chain forward {{ ip saddr @cut{machine} drop; ip daddr @cut{machine} drop; }}
         }}""")
 
+    def cut_rack(self, rack, seconds, protocol=None):
+        """Drops packets between these machines and the others, with a timer of its own."""
+        name, only = f"rack{rack[0]}", f"meta l4proto {protocol}" if protocol else ""
+        members = ", ".join(f"{address(machine)} timeout {seconds * 1000:.0f}ms" for machine in rack)
+        self._nft(f"""table bridge faults {{
+            set {name} {{ type ipv4_addr; flags timeout; elements = {{ {members} }} }}
+            chain forward {{
+                {only} ip saddr @{name} ip daddr != @{name} drop
+                {only} ip daddr @{name} ip saddr != @{name} drop
+            }}
+        }}""")
+
     def unplug(self, machine, seconds):
         """The machine sees its cable go, and forgets its neighbours. Returns when it is back."""
         back_at = time.monotonic() + seconds

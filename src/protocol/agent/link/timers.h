@@ -37,12 +37,16 @@ inline constexpr Duration kLeftAlone = 6s;
 // A stall may exceed the silence limit by that much, and by its excuses. That leaves 3.6 of P6's 30
 // s for the news to spread.
 inline constexpr Duration kMostExcusedStall = 9500ms;
+// A slower answer has probably waited in a queue.
+inline constexpr Duration kQueuedRoundTrip = 100ms;
 // A sign of congestion holds for the first of these, and excuses a stall for the second.
 inline constexpr Duration kCongestionLasts = 1s;
 inline constexpr Duration kAfterCongestion = 20s;
-// That excuse ends once so many probes have failed in a row, over more than the silence limit.
-// Behind a deep queue none are made, and even there a dead path must not be hidden for ever.
-inline constexpr Duration kSlowestProbedRoundTrip = 1s;
+// That excuse ends once so many probes have failed in a row, for longer than a short fault and the
+// time that one needs afterwards. On a slow path none are made, and even there a dead path must not
+// be hidden for ever.
+inline constexpr Duration kTimeForAProbeToPass = 3s;
+inline constexpr Duration kSlowestProbedRoundTrip = 250ms;
 inline constexpr int kProbesThatShowADeadPath = 18;
 inline constexpr int kProbesThatALossExplains = 3;
 inline constexpr Duration kLongestStarvation = 5min;

@@ -4,7 +4,7 @@
 // half a minute while short packets pass, just as if their path could carry no data. But others
 // crawl meanwhile, which they never do on such a path. So a machine notes when a frame crawls in on
 // any of its links, and says so to the peers that ask it. Answers that keep coming late are a sign
-// too, and show that the queue is deep.
+// too, and show that the queue is deep. So are slow ones among which some are lost.
 #pragma once
 
 #include "base/check.h"
@@ -16,6 +16,7 @@ class Congestion {
  public:
   void on_crawl(Time now) { last_crawl_ = last_sign_ = now; }
   void on_peers_report(Time now) { last_sign_ = now; }
+  void on_full_queue(Time now) { last_sign_ = now; }
   void on_deep_queue(Time now) { last_deep_queue_ = last_sign_ = now; }
   // A link's answers have begun to come late, or no longer do.
   void on_link_late(Time now) {

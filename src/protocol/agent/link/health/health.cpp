@@ -103,11 +103,23 @@ void Health::on_answer(Answer answer, Time now) {
   if (answer.is_pong && answer.asked >= last_answer_ + kMoment + kCongestedPingInterval) {
     on_sign_of_loss();  // the first ping went unanswered
   }
+  if (shows_full_queue(answer, now)) {
+    context_.congestion.on_full_queue(now);
+    probes_ = std::min(probes_, 1);  // it may have dropped them all
+  }
   on_heard(now);
   last_answer_ = now;
   on_proof_of_life(answer.asked);
   time_answer(answer, now);
   if (round_trip_.unsure_from() == kNever) hindsight_.decide(answer.is_pong, round_trip(), now);
+}
+
+// A short queue that is full of the links' own questions and dials lets no frame crawl in, and
+// makes no answer late. But it slows one answer after another, and drops some.
+bool Health::shows_full_queue(Answer answer, Time now) const {
+  const bool was_first_ping_lost = answer.asked - kCongestedPingInterval >= doubt_from();
+  return answer.is_pong && was_first_ping_lost && !context_.is_starting &&
+         std::min(round_trip(), now - answer.asked) > kQueuedRoundTrip;
 }
 
 // TCP may have had to repeat a packet, so pongs are the better measure where there are any. And a
@@ -150,13 +162,11 @@ void Health::on_reached(Time dialed, Time now) {
 void Health::on_refused(Time dialed, Time now) {
   if (is_idle()) return;
   if (now - dialed <= kMoment) round_trip_.forget();
-  // At the job's end a peer that refuses has most likely left, and did so when it fell silent.
-  refused_since_ = std::min(refused_since_, context_.closing ? silence_.since() : now);
+  refused_since_ = std::min(refused_since_, now);
   const Duration length = dialed - refused_since_;
-  // Nobody waits for ever, or long after the job's end, for a peer that has left.
-  const bool is_gone =
-      (context_.closing || context_.config.silence_limit.chosen == SilenceLimit::kOff) &&
-      std::min(length, silence_.length(now)) >= SilenceLimit{}.deadline();
+  // Nobody waits for ever for a peer that has left.
+  const bool is_gone = context_.config.silence_limit.chosen == SilenceLimit::kOff &&
+                       std::min(length, silence_.length(now)) >= SilenceLimit{}.deadline();
   const Duration explained = context_.closing ? Duration{} : hindsight_.explained(now);
   if (is_gone || length - explained >= context_.silence_limit()) fatal_refusals_ = length;
 }
@@ -171,15 +181,15 @@ void Health::on_peer_failed(bool for_this_link, Time now) {
 
 // Probing.
 
-// Without congestion a stall needs no probes to be fatal, and behind a deep queue they would only
-// add to it.
+// Without congestion a stall needs no probes to be fatal. And behind a queue they show nothing,
+// since a full one may drop every long packet and still have room for short ones.
 Time Health::probing_from() const {
   if (is_idle() || round_trip() > kSlowestProbedRoundTrip) return kNever;
   const Time from = std::max(stall_.since(), probe_passed_) + kDefaultSilenceLimit;
   return context_.congestion.was_lately(from) ? from : kNever;
 }
 
-// Each probe follows a quick answer, so that no short fault is why it fails.
+// Each probe follows a quick answer, so that no cut or pause is why it fails.
 Time Health::probe_due() const {
   const Time due = std::max({probing_from(), last_probe_ + kMoment, last_quick_answer_});
   return due < last_quick_answer_ + kCongestedMoment ? due : kNever;
@@ -275,7 +285,7 @@ Time Health::too_stalled_at() const {
   const Duration length = context_.silence_limit() + kLeftAlone;
   Time usual = stall_.reaches(length);
   if (probes_ > kProbesThatShowADeadPath &&
-      last_probe_ - first_probe_ >= context_.silence_limit()) {
+      last_probe_ - first_probe_ >= context_.silence_limit() + kTimeForAProbeToPass) {
     return once_awake(std::max(usual, last_probe_));
   }
   // If the peer has fallen silent well before then, it may be a short fault that is to blame.

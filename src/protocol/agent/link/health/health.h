@@ -96,6 +96,7 @@ class Health {
  private:
   Duration moment() const { return is_congested_ ? kCongestedMoment : kMoment; }
   void on_heard(Time now);
+  bool shows_full_queue(Answer answer, Time now) const;
   void time_answer(Answer answer, Time now);
   Time waited_in_vain_from() const;
   Duration question_put_off() const;

@@ -97,5 +97,75 @@ TEST(LinkVerdict, ItReachesAPeerEvenIfItsReasonCannot) {
   }
 }
 
+// Machine 0's records stand still for `fault`, while its short packets pass.
+void drop_long_packets(FakeNetwork& network, Duration fault) {
+  network.a->drops_long_writes_until = network.now + fault;
+  network.a->send(8000);
+}
+
+TEST(LinkVerdict, AFullQueueThatPassesOnlyShortPacketsIsOnlyDelay) {
+  for (const Duration one_way : {80ms, 160ms}) {
+    FakeNetwork network;
+    network.open_both(LinkWatch::kAlways);
+    network.run(1s);
+    network.delay = one_way;
+    network.tamper_with_datagram = [&](NodeId, Blob& bytes) {
+      if (network.random() % 5 == 0) bytes.clear();
+    };
+    drop_long_packets(network, 60s);
+    network.run(80s);
+    EXPECT_FALSE(network.lost_anything()) << in_seconds(one_way);
+    EXPECT_TRUE(network.b->got_all_from(*network.a));
+  }
+}
+
+// Machine 1's data crawls, and TCP starves machine 0's connection.
+void congest(FakeNetwork& network, Duration one_way) {
+  network.open_both(LinkWatch::kWhileInUse);
+  network.run(1s);
+  network.window = 400;
+  network.delay = one_way;
+  for (int record = 0; record < 30; ++record) network.b->send(kMaxRecordBytes);
+  drop_long_packets(network, 1h);
+}
+
+TEST(LinkVerdict, ProbesThatFailBehindAQueueShowNothing) {
+  FakeNetwork network;
+  congest(network, 200ms);
+  network.run(2min);
+  EXPECT_FALSE(network.lost_anything());
+}
+
+TEST(LinkVerdict, ProbesThatFailForAShortFaultAndAFewSecondsMoreShowNothing) {
+  FakeNetwork network;
+  congest(network, 50ms);
+  network.run(11s + 9500ms + 2500ms);
+  network.a->spares_probes = true;
+  network.run(10s);
+  EXPECT_FALSE(network.lost_anything());
+}
+
+TEST(LinkVerdict, AtAJobsEndRefusalsGetTheWholeLimitFromWhenTheyBegin) {
+  for (const Duration limit : {10s, 60s}) {
+    FakeNetwork network;
+    LinkConfig config = FakeNetwork::config_of(1);
+    config.silence_limit.chosen = limit;
+    network.restart(config);
+    network.open_both(LinkWatch::kAlways);
+    network.run(1s);
+    network.a->is_cut = network.b->is_cut = true;
+    network.b->send(100);
+    network.b->links.begin_closing();
+    network.run(6s);
+    network.a->is_cut = network.b->is_cut = false;
+    network.a->refuses = network.b->refuses = true;
+    network.passes_datagrams = false;
+    network.run(limit - 500ms);
+    EXPECT_FALSE(network.b->links.has_left(0)) << in_seconds(limit);
+    network.run(3s);
+    EXPECT_TRUE(network.b->links.has_left(0)) << in_seconds(limit);
+  }
+}
+
 }  // namespace
 }  // namespace sluice::testing

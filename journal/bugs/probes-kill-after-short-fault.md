@@ -1,0 +1,15 @@
+# During congestion, the probes ended a healthy job after one short fault
+
+**Found by.** A tester who tried to break [the new verdict](short-faults-add-up.md), on the running system.
+
+**How it showed.** 12 machines ran an all-to-all over 500 kbit/s. After 11 s the cable dropped long packets for 9.4 s. Five of six jobs
+ended with "took no data", just after the fault had healed. At `1c29f27` they ran on.
+
+**Cause.** Probes that had failed for 10.9 s were fatal. After a fault of 9.5 s that left 1.4 s, in which a probe had to cross the queue four times.
+
+**Fix.** They must fail for 3 s longer. And [none are made behind such a queue](shallow-congestion-kills.md), so those that fail there before
+or after the fault no longer add to it.
+
+**Test.** `LinkVerdict.ProbesThatFailForAShortFaultAndAFewSecondsMoreShowNothing`.
+
+**Cost.** A dead path beside congestion is reported after 25 s, and not 22.

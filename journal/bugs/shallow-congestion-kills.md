@@ -1,0 +1,21 @@
+# Congestion behind a short queue ends a healthy job
+
+**Found by.** A tester who tried to break [the new verdict](short-faults-add-up.md), on the running system.
+
+**How it showed.** 12 machines ran an all-to-all over 300 kbit/s with a queue of 6 KB, or 250 kbit/s with 10 KB. With no fault at all, the
+job ended with "took no data" after 16.9 or 21.9 s. At `1c29f27` it ran on.
+
+**Cause.** The queue counts bytes. Pings and the handshakes of stuck links kept it so full that no long packet got in. So no frame crawled, and no
+answer took 0.5 s: nothing showed congestion, and the links went on dialling. Where a frame did crawl, the queue dropped every probe.
+
+**Fix.** Answers that take over 0.1 s twice in a row, with a lost ping between them, are a sign of congestion, and void the probes that have failed so far.
+A link probes only while its round trip is under 0.25 s, and not 1 s.
+
+**Still open.** Behind a queue of 3 KB, which holds two long packets, the probes still end some such jobs after 25 to 30 s. Its round trip is
+too short to tell it reliably from a fast path that drops long packets. `1c29f27` made no probes, and ran on in two trials of 32 s.
+
+**Test.** `AFullQueueThatPassesOnlyShortPacketsIsOnlyDelay` and `ProbesThatFailBehindAQueueShowNothing` in `LinkVerdict`, and
+the two `test_a_short_queue_that_` tests in `tests/fault/test_verdict.py`, which `make test-verdict` runs. There, `test_a_queue_of_two_packets` is expected to fail.
+
+**Cost.** A dead path is [found late](dead-path-behind-a-deep-queue.md) in more cases: during congestion if its round trip is over 0.25 s, and at any
+time if that is over 0.1 s and pings are lost.
