@@ -21,4 +21,5 @@ lost question now takes three probes off the count.
 **Review.** The reproduction passes. A tester's dead paths beside congestion were told after 22 to 27 s, also without
 UDP, with 5% loss, and with replayed probes. But the probes ended healthy jobs that the old rule had kept. Behind a
 short queue that counts bytes they all failed while pongs passed: an all-to-all of 12 machines over 250 or 300 kbit/s
-died without any fault. Over 500 kbit/s, one fault of 9.4 s that dropped long packets or TCP was enough.
+died without any fault. Over 500 kbit/s, one fault of 9.4 s that dropped long packets or TCP was enough. Both have had a
+fix since: see [the first](shallow-congestion-kills.md) and [the second](probes-kill-after-short-fault.md).

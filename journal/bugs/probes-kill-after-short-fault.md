@@ -13,3 +13,6 @@ or after the fault no longer add to it.
 **Test.** `LinkVerdict.ProbesThatFailForAShortFaultAndAFewSecondsMoreShowNothing`.
 
 **Cost.** A dead path beside congestion is reported after 25 s, and not 22.
+
+**Review.** The tester's reproduction passes. So do faults of 9.4 s that drop or refuse TCP, and one behind a shorter
+queue. A dead path beside congestion is now told after 25 s. The raised limit was not tried again.

@@ -16,4 +16,4 @@ it waits 10.9 s. A machine that comes back later finds its dials refused, and fa
 **Review.** The reproduction passes. A tester's faults of 29 s under a limit of 30 s, and of 30 to 40 s under `off`,
 were only delay without congestion, and a cut of 32 s was fatal. But a child that refused TCP for 30 s as the job ended
 was left behind under a limit of 60 s, and exited with 1. Without UDP, so was one that refused it for 7 s, as a cut of
-its parent of 7 s was ending.
+its parent of 7 s was ending. Both are [fixed since](refusal-at-the-end-ignores-limit.md).

@@ -12,3 +12,5 @@ with 0. So it did under the default limit and without UDP, when 7 s of resets fo
 **Test.** `LinkVerdict.AtAJobsEndRefusalsGetTheWholeLimitFromWhenTheyBegin`.
 
 **Cost.** If a child has left and its last acknowledgement was lost, its parent stays for the whole of a raised limit.
+
+**Review.** The tester's three cases now end with 0 on every machine. No other variant was tried.

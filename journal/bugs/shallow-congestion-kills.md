@@ -19,3 +19,7 @@ the two `test_a_short_queue_that_` tests in `tests/fault/test_verdict.py`, which
 
 **Cost.** A dead path is [found late](dead-path-behind-a-deep-queue.md) in more cases: during congestion if its round trip is over 0.25 s, and at any
 time if that is over 0.1 s and pings are lost.
+
+**Review.** The tester's first cases now run on for 55 s, from 128 kbit/s up and beside the floods. But 16 machines on
+500 kbit/s behind a queue of 4 KB were ended in 5 of 5 runs, and the rule before the deadline kept them in 3 of 3. A
+dead path on a congested cable with a queue of 0.3 s was told after 26 s once, and once after 38 s.

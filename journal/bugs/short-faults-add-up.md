@@ -25,6 +25,7 @@ put the question off, and so hid a one-way cut of 11.5 s. And without UDP, lost 
 **Review.** A tester ran about 300 jobs of 2 to 36 machines in network namespaces, with and without UDP. The
 reproduction passes. In mid-job, on a network without congestion, no overlap of short faults of two machines ended a
 job: cuts, one-way cuts, pauses, unplugged cables, and dropped or refused TCP, also in 28 random chains of six. Every
-byte was right. Cuts and stops of 11.5 s were fatal there, and replayed or altered pings, pongs, hellos and probes
-changed no outcome. But a cut of 13 or 18 s on a fast path was survived while another path of the root was congested,
-which the old rule had found fatal.
+byte was right. Those that dropped TCP lasted under 16.9 s together; two that lasted 18.4 s did end the job. Cuts and
+stops of 11.5 s were fatal there, and replayed or altered pings, pongs, hellos and probes changed no outcome. But a cut
+of 13 or 18 s on a fast path was survived while another path of the root was congested, which the old rule had found
+fatal.

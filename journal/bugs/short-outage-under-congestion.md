@@ -16,4 +16,4 @@ even while the link has no connection.
 
 **Review.** The reproduction passes. A tester's cuts and refusals of 9.4 s were only delay on a congested cable of 1
 Mbit/s. At 500 kbit/s a whole cut still was, but refused or dropped TCP ended the job, through
-[the probes](dead-path-beside-congestion.md).
+[the probes](dead-path-beside-congestion.md). That is [fixed since](probes-kill-after-short-fault.md).
