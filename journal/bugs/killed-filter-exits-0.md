@@ -27,3 +27,8 @@ A filter that has left by itself is now [blamed on a signal](finished-filter-bla
 Counting every orphan that a signal has killed would have failed jobs that have a monitor. With
 `--library system`, a wrapper that outlives the signal and collects the filter itself must still pass the filter's exit code
 on.
+
+**Review.** The reproduction and the tests pass. SIGTERM and SIGUSR1 went to every process of jobs on the system's MPICH, with two filters in a row,
+a named pipe, or a filter of standard error on two nodes. None exited with 0, though those that printed again [died of
+SIGPIPE](dead-filter-kills-program-elsewhere.md). A filter that ignored the signal gave 0. But the fix [failed healthy jobs whose wrapper stopped a
+monitor](stopped-monitor-blamed-on-signal.md).

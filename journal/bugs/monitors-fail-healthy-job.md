@@ -17,3 +17,6 @@ named pipe that was inherited from the launcher does not count.
 
 **Cost.** Work in the background that sleeps is now taken for a helper even while another rank's filter keeps the launcher
 waiting. A daemon that reads its commands from a named pipe still looks like a filter, so its wrapper must stop it.
+
+**Review.** The reproduction and the tests pass. Eight wrappers that ran `ps` once a second gave 0. Beside a monitor, the launcher still waited for
+a filter that slept for 2 s on a named pipe, and for work that computed for 3 s. Nothing was found.

@@ -13,3 +13,6 @@ program, and the job failed when the grace was over.
 `tests/launch/test_wrapped_signals.py`.
 
 **Cost.** None. A helper with the same id that is linked to MPI itself can still be mistaken.
+
+**Review.** The reproduction and the test pass. The signal also reached a program beside such a helper when the program lay in two nested
+namespaces, when both were process 2 on two nodes, and on the system's MPICH. A crash beside a namesake was not tried.

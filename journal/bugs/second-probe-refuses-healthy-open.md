@@ -12,3 +12,6 @@ made. The open of a file that all ranks shared then failed. On a real tmpfs with
 **Test.** `files.names.a_second_probe_that_cannot_be_made_proves_nothing`.
 
 **Cost.** None.
+
+**Review.** The test passes. On real mounts, two disks with the same inode number and two overlays are still refused, and one file on FUSE is still
+accepted. The failure of the second probe alone was not brought about on a real file system.

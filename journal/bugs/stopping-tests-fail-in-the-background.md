@@ -11,3 +11,6 @@ rank that the test held went on, and the job ended well. Forcing that moment fai
 other one too.
 
 **Fix.** `tests/README.md` says to use `setsid` for a run in the background. No test has changed.
+
+**Review.** A rank of a job in the background was stopped, and the job's shell then exited. Under `nohup` the rank went on, and under `setsid` it
+stayed stopped, as the entry says. The two tests were not rerun.

@@ -77,6 +77,18 @@ class WrappedSignals(hydra.HydraTest):
         run = self.signal_every_process(signal.SIGTERM, "bash", "-c", script)
         self.assert_checkpoints(run, 2, signal.SIGTERM, 0)
 
+    def test_nor_is_one_that_its_wrapper_stops_after_a_signal(self):
+        """It lingers until the job has written its report, so that the launcher waits for it."""
+        for number in (signal.SIGUSR1, signal.SIGTERM):
+            report = f"report{number}"
+            linger = f"until [ -e {report} ]; do sleep 0.05; done; sleep 1; exit 143"
+            script = (f"(trap '{linger}' TERM; while :; do sleep 0.05; done) & "
+                      f"{subject()} checkpoint; kill $!")
+            run = self.start("-n", 1, "--grace", 600, "--report", report, "bash", "-c", script)
+            run.wait_ready(1)
+            os.kill(run.pid, number)
+            self.assert_checkpoints(run, 1, number, 0)
+
     @unittest.skipIf(SANITIZED, "MPICH leaks")
     @open_bug("dead-filter-kills-program-elsewhere")
     def test_a_program_on_the_systems_mpich_outlives_its_filter(self):

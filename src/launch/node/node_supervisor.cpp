@@ -284,6 +284,7 @@ void NodeSupervisor::on_started() {
 
 void NodeSupervisor::note_signal(int signal) {
   latest_signal_ = signal;
+  filters_.merge(awaited_);
   service_->expect_lost_filters();
 }
 
@@ -371,15 +372,15 @@ Ending NodeSupervisor::conclude() {
 
 // A signal is left pending, since it must still end the wait for the output or the report.
 void NodeSupervisor::notice_late_losses() {
-  for (const pid_t filter : std::exchange(filters_, {})) {
-    int status = 0;
-    has_lost_a_filter_ |=
-        waitpid(filter, &status, WNOHANG) == filter && survivable_signal_of(status) != 0;
-  }
   sigset_t pending;
   sigpending(&pending);
   for (const int signal : {SIGUSR1, SIGUSR2, SIGTERM}) {
     if (sigismember(&pending, signal) == 1) note_signal(signal);
+  }
+  for (const pid_t filter : std::exchange(filters_, {})) {
+    int status = 0;
+    has_lost_a_filter_ |=
+        waitpid(filter, &status, WNOHANG) == filter && survivable_signal_of(status) != 0;
   }
 }
 
@@ -400,7 +401,7 @@ void NodeSupervisor::let_filters_finish(Ending& ending) {
   const auto wait_until = [this](Time deadline) {
     return wait_for_filters(descendants_, launch_.console,
                             std::max(launch_.options.grace, kLeastFilterPatience), deadline,
-                            filters_);
+                            awaited_);
   };
   FilterWait wait = wait_until(failed_ ? os::now() + kFarewellLimit / 2 : countdown_.deadline());
   if (wait.interrupted_by == SIGTERM && interrupted_by_ == 0 && !failed_) {
@@ -410,6 +411,7 @@ void NodeSupervisor::let_filters_finish(Ending& ending) {
   }
   if (wait.interrupted_by != 0) {
     ending.interrupted = true;
+    filters_.merge(awaited_);
     descendants_.stop_sparing_core_dumps();
   }
   if (!wait.unfinished || failed_) return;

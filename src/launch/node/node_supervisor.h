@@ -116,7 +116,10 @@ class NodeSupervisor {
   UserSignals user_signals_;
   int latest_signal_ = 0;  // of those that the job outlives: SIGTERM, SIGUSR1 and SIGUSR2
   bool has_lost_a_wrapper_ = false;
-  std::set<pid_t> filters_;  // of the programs at the job's start, and what its end has waited for
+  // What the job's end has waited for. It joins `filters_` only if a signal comes meanwhile,
+  // because a wrapper may itself have sent SIGTERM to a monitor that is slow to leave.
+  std::set<pid_t> awaited_;
+  std::set<pid_t> filters_;         // of the programs at the job's start
   bool has_lost_a_filter_ = false;  // one of them became our child, and died of such a signal
   Countdown countdown_;
 };

@@ -1,0 +1,18 @@
+# A monitor that its wrapper had stopped was blamed on an earlier signal
+
+**Found by.** A tester who tried to break the fix of [killed-filter-exits-0](killed-filter-exits-0.md).
+
+**How it showed.** `monitor & ./prog; kill $!` got SIGUSR1 or SIGTERM, sent to `sluice run` alone, and wrote its checkpoint. The
+monitor took a moment to leave, because of a `trap` or of 300 MB to free. The job then exited with 138 or 143 and said that the
+signal had killed a filter. At `1c29f27` it exited with 0.
+
+**Cause.** Every process that the launcher waited for at the end counted as lost if it died of SIGTERM, and the job had had a
+signal at any time. But this SIGTERM was the wrapper's.
+
+**Fix.** Such a process counts only if a signal comes during that wait. The filters that a program had at the job's start count as
+before.
+
+**Test.** `test_nor_is_one_that_its_wrapper_stops_after_a_signal` in `tests/launch/test_wrapped_signals.py`.
+
+**Cost.** The launcher does not notice a filter that was started after `MPI_Init`, got a signal before the ranks had ended, and dies
+of it only afterwards. A stopped monitor is still blamed if a signal comes while it leaves.
