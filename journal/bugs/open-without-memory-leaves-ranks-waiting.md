@@ -15,3 +15,8 @@ rank cannot reach the next agreement, so the job fails, unless the open has only
 **Test.** `mpi.CollectivesWithoutMemory` fails each allocation of these calls in turn, on rank 0 and on rank 1.
 
 **Cost.** If all ranks lack memory at the same early point of an open, the job now ends, where the call could have failed on each.
+
+**Review.** The reproduction and the tests pass. On 3 ranks of one machine, allocations were failed in turn, alone and with all that follow, in an open,
+a new view, new hints and atomic mode: on the first rank, on the last, on several and on all at once. The open and atomic mode were also tried on three nodes.
+The call had the same class on all ranks, and later reads and writes were right, or the job failed and said that memory had run out. None hung. The failures
+were injected; a real limit on memory was not tried.
