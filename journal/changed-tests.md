@@ -418,23 +418,17 @@ The reviewer wrote neither the links nor these changes, and read every change to
 | H2 | The rigs for `srun` and Open MPI's `mpirun` give each job a host file of its own, and under `mpirun` a folder of its own, so that a test can start several at once. No assertion changed | As strict. Only the paths of the host file, the login script and `TMPDIR` differ. A second reviewer read the change, and agrees. |
 | H3 | `test_the_recipe_for_other_launchers_overrides_an_rpath` starts its job through a function that two new tests share. Its command and assertions are the same | **As strict.** The script, the hosts, the program and both assertions are unchanged. |
 | H4 | `LastThread` in `test_stages.py` is skipped under ThreadSanitizer, where it could never pass: the sanitizer has a thread of its own in each rank, so the program's last thread is not the last. It runs unchanged in the other two builds | **As strict.** The `tsan` preset never selects `launch.stages`, so CI runs what it ran before. That the test cannot pass there was not checked. |
-| FO1 | In `languages.fortran.Sections`, `nonblocking_under_mpif_h` was an expected failure that asked for the data, and now [demands an error](bugs/fortran-packed-copies.md) that names the call. `blocking_call_with_a_pointer_to_a_component` must now pass, and `mpi_module` no longer leaves out blocking calls on views. Both old expected failures remain for binaries built against MPICH | Not yet reviewed. |
 | LI1 | `ColdStart.TheLimitBeginsAfreshWhenEachMachineLearnsThatTheJobRuns` held the start back by one rank's `MPI_Init`, and demanded that a cut of 29 s be survived meanwhile. That was [the bug lost-before-init](bugs/lost-before-init.md). It now holds the start back by one link, with the same cuts, times and assertions | As strict. It fails if the limit does not begin afresh when the start ends, which was tried. |
 | SE3 | `ColdStartRace.NoRankRunsWhileAMachineThatIsCutOffWouldStillBePatient` cut a machine off around the ranks' `MPI_Init`. Since [lost-before-init](bugs/lost-before-init.md) the patience is over by then, so there was no race left. The cut now falls around the last link. The test fails if ranks run one stage early | As strict. The assertion and the 20 moments are the same. When ranks were made to run one stage early, it failed at 8 of them. |
 | SE2 | The tests of two open bugs, in `test_unruly.py` and `test_libfabric.py`, were expected to fail and must now pass. That of a socket that replaces ours uses TCP in place of a local socket, and also tries datagrams. That of idle callers runs on both providers, after a first exchange, and waits 140 s for each job in place of 60 s, since TSan needs 17 s. Each bug has a new test for what is still open | The test of sockets had lost the local one, and could pass without its race. The reviewer has put that case back, and the test now goes on until a connection has been replaced. Each case fails without the guard. The test of callers is as strict: its 600 callers and 256 descriptors are the same, and the wait only bounds a hang. |
 | SE4 | The test of a socket that replaces ours before a send also tries a local socket, and repeats its exchanges until a connection has been replaced. No assertion changed | **Stricter.** The old cases and assertions remain. With the guard turned off, each of the three cases reported a write to the program's socket. |
 | PP1 | `cancel_long_send_too_late` is no longer expected to fail, and has more sizes, synchronous sends, a full pool and two machines. It has the usual 60 s, where 3 s kept the expected hang short. A new test, which is expected to fail, has a message beyond the send limit | Stricter. The old case is among the new ones with the same assertions, and must now pass. The bug is a wait that never ends, so 60 s shows it as well as 3 s did. |
 | PP2 | `requests.cpp` also replaces the `operator new` that does not throw. Without that, `Requests.disconnect` failed under ASan, which saw its own block given to `free`. No assertion changed | As strict. The new operator goes through the one that counts and fails allocations, as the standard library's did. The file's tests pass under ASan. |
-| LA1 | `test_closed_standard_streams` demanded 0 from a job whose output went to a closed descriptor, which [was a bug](bugs/closed-output-exits-0.md). It now demands 1 for that. It still demands success with all three streams closed, from ranks that print elsewhere, and now also the right output with the other two closed | Not yet reviewed. |
-| LA2 | `test_a_user_signal_does_not_end_a_machine_that_waits_to_join` ran a program without a handler, which [now gets the signal](bugs/sigusr1-in-join-dropped.md) after 2 s. Under the name `test_a_user_signal_to_a_machine_that_waits_to_join_is_kept_for_the_program` it runs one with a handler, and demands its checkpoint as well as success | Not yet reviewed. |
-| PP1 | `cancel_long_send_too_late` is no longer expected to fail, and has more sizes, synchronous sends, a full pool and two machines. It has the usual 60 s, where 3 s kept the expected hang short. A new test, which is expected to fail, has a message beyond the send limit | Not yet reviewed. |
-| PP2 | `requests.cpp` also replaces the `operator new` that does not throw. Without that, `Requests.disconnect` failed under ASan, which saw its own block given to `free`. No assertion changed | Not yet reviewed. |
 | LA1 | `test_closed_standard_streams` demanded 0 from a job whose output went to a closed descriptor, which [was a bug](bugs/closed-output-exits-0.md). It now demands 1 for that. It still demands success with all three streams closed, from ranks that print elsewhere, and now also the right output with the other two closed | Nearly as strict. It took any code above 0 for the 1, and had dropped the old command, in which ranks print with all three streams closed. The reviewer added both, each with exactly 1. |
 | LA2 | `test_a_user_signal_does_not_end_a_machine_that_waits_to_join` ran a program without a handler, which [now gets the signal](bugs/sigusr1-in-join-dropped.md) after 2 s. Under the name `test_a_user_signal_to_a_machine_that_waits_to_join_is_kept_for_the_program` it runs one with a handler, and demands its checkpoint as well as success | As strict for the launcher, and stricter for the signal: only the kept one can give the first machine's checkpoints. That a program without a handler survives is no longer demanded, because that has changed on purpose. |
 | LI2 | The planted bug `accepted_behind_rejected` follows a renamed function, and the endpoint's fuzzer changes a header's stamp together with its amount | **As strict.** The planted bug differs only in that name, and is still caught. The fuzzer can still reach all 64 bits of the word, though a small step now clears the stamp, which is 0 in its own sends. |
 | CO1 | `refused_on_one_rank_and_repeated` demanded the right data from a call that one rank repeats with a corrected count. That cannot be told from [a skipped call](bugs/skipped-collective-taken-for-retry.md), so it now demands an error on every rank. The skipped call's test was an expected failure, and must now pass | **As strict, about a changed promise.** The old test and the skipped call's make the same calls and want different data, so one had to go. The new one demands an exact class on every rank, in that call and the next, and by reading would still hang if the `_c` form counted as another function. Lost is the right data after a correction by one rank, which MPICH gives and the changelog withdraws. A repeat after `MPI_ERR_NO_MEM` is still tested. |
 | FO1 | In `languages.fortran.Sections`, `nonblocking_under_mpif_h` was an expected failure that asked for the data, and now [demands an error](bugs/fortran-packed-copies.md) that names the call. `blocking_call_with_a_pointer_to_a_component` must now pass, and `mpi_module` no longer leaves out blocking calls on views. Both old expected failures remain for binaries built against MPICH | **Stricter, but for one gap, now closed.** Two tests that could not fail now can, and `mpi_module` has more cases. But no test was left for what our own `mpif.h` still loses, a receive into `points%x`. It has an expected failure again. |
-| FO2 | `discarded_copies.f90` also demands that requests which [never touch their copy](bugs/fortran-unused-copy-ends-job.md) work. `refusals.F90` is compiled with `-fno-sanitize=null`, which matters only if it is built with UBSan by hand: the compiler's own code for its unallocated argument was reported as a load. It also frees its arrays. No assertion was removed | Not yet reviewed. |
 | PP3 | `Receiving.OfferForACancelledReceiveWaitsForTheNext` expected the next receive to pull the offer's data again. That data is now kept for slow senders, so the test demands a take that says so, and a finished receive. The old assertions remain in a twin whose offer has no data | **As strict.** The twin has the old assertions word for word, and the changed test demands more of the new case. Both pass. |
 | V1 | Four unit tests of the links waited for a lasting silence to be fatal after 10.9 to 16.5 s. They now wait for [the deadline](bugs/short-faults-add-up.md), 20 to 23.5 s: `SilenceOnALinkNotInUse...`, `NoRankRunsWhileAMachineThatIsCutOff...`, `TrickledBytesCannotPutOff...` and `SavedAlteredAndReflectedDatagrams...`. `ARestartedMachineOrAnotherJob...` runs for 22 s and not 12. P6 allows 30 s | **Looser in time, by the recorded cost of the deadline.** Each new bound is within 2 s of what the rule now takes, and under P6's 30 s. No other assertion changed. The cold start's test still ends before the start's own patience does, so it can still see its race. The tests that a cut of 11.5 s is fatal keep their times. |
 | V2 | `ElevenAndAHalfSecondsAreFatalAndReportedOnce` now demands a report from both ends of a one-way cut, and not from one. The fake wire reports a refused dial as refused, as the real one does | **Stricter.** It demands one more report, and the fake wire is nearer to the real one. |
@@ -445,8 +439,6 @@ The reviewer wrote neither the links nor these changes, and read every change to
 | OP1 | `files.names.ranks_that_get_different_files_fail` makes the kernel say that the files are on NFS, since [the prefix no longer does](bugs/nfs-prefix-refuses-healthy-open.md). Its assertions are the same | **As strict** for NFS. The prefix alone on a local disk now lets readers have copies, which is the fix. `the_nfs_prefix_says_nothing_about_inode_numbers` still demands both refusals for the prefix on an unknown file system. |
 | OP2 | `files.pointers.a_removed_count_is_noticed` runs without extended attributes, since with them [the overlap is prevented](bugs/removed-count-overwrites-records.md), which a new test checks. Its assertions are the same | **As strict.** It still causes the overlap and demands the same errors. With the attribute, `a_removed_count_is_not_made_anew` demands an error before any overlap, and the right data. |
 | OP3 | Two cases of `collective_leftovers.c` have `MPI_Comm_split` refused for a null result, since [a negative colour is now accepted](bugs/mpich-programs-refused.md). Their assertions are the same | **As strict.** The null result is refused inside the same recorded constructor as the colour was, and before any message. |
-| PP1 | `cancel_long_send_too_late` is no longer expected to fail, and has more sizes, synchronous sends, a full pool and two machines. It has the usual 60 s, where 3 s kept the expected hang short. A new test, which is expected to fail, has a message beyond the send limit | Not yet reviewed. |
 | FO2 | `discarded_copies.f90` also demands that requests which [never touch their copy](bugs/fortran-unused-copy-ends-job.md) work. `refusals.F90` is compiled with `-fno-sanitize=null`, which matters only if it is built with UBSan by hand: the compiler's own code for its unallocated argument was reported as a load. It also frees its arrays. No assertion was removed | **Stricter.** Every old assertion stands, and the new requests are finished and freed before the old cases go on. The option has no effect in the suite, which compiles these programs without a sanitizer, and the arrays are freed after the last check. |
-| FI4 | `CollectivesWithoutMemory.run_case` and its program take more than one argument, for [the new cases](bugs/open-without-memory-leaves-ranks-waiting.md). No assertion about the library changed | Not yet reviewed. |
 | FO3 | `a_pointer_to_a_component_if_libgfortran_comes_first_behind_the_wrappers_back` is [no longer expected to fail](bugs/fortran-lm-turns-off-the-check.md). Its assertion is the same | **Stricter.** Only the mark is gone, so a failure now counts. The program, its options and the assertion are unchanged, and it passes. |
 | FI4 | `CollectivesWithoutMemory.run_case` and its program take more than one argument, for [the new cases](bugs/open-without-memory-leaves-ranks-waiting.md). No assertion about the library changed | **As strict.** Every old case runs the same command with the same assertions. The program's check of its argument count is looser, but no old case has the three arguments that start the new code. |
