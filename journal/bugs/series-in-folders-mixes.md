@@ -19,6 +19,6 @@ So does one whose machines run different builds from `avx2/` and `avx512/`.
 **What failed on the way.** Two ideas fell to reasoning. The programs' contents say nothing, since each folder of a series may hold the same
 script. And refusing a path that also exists on machine 0 would refuse machines that run different builds from a shared disk.
 
-**Review.** Jobs of two and three machines with host names of their own were started from 18 sets of folders. Folders with each machine's number or host name
+**Review.** Jobs of two and three machines with host names of their own were started from 15 sets of folders. Folders with each machine's number or host name
 formed a job, and `shot9` and `shot10` did not. Healthy launches from `avx2` and `avx512`, and from disks that are counted from 1, are now refused. `1c29f27` ran the former.
 Those words cannot be told from a series. But a series [still mixed below folders with the hosts' names](series-below-host-folders-mixes.md).

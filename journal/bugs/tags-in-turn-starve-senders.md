@@ -17,3 +17,7 @@ sixteen. The shares above are now from 21 to 93, and 80, 7 and 7. So no sender s
 **Cost.** One round in eight first walks along the list of held senders. With one tag the turns are no longer strictly in order: six senders had from 59 to 66.
 
 **What failed on the way.** Putting each winner last was dropped on paper. A sender that alone has one tag would then never be asked first for the other.
+
+**Review.** The reproduction passes, also with three and six tags, and with probes. A collector mixed wide and narrow receives, probes, matched probes and cancels,
+and checked that each got its sender's earliest fitting message. It did in 34 jobs of 4 to 2,304 ranks, four of them behind 12 Mbit/s, and none hung.
+Ten recorded jobs with faults kept every promise. But [far senders of large messages still starved](tags-in-turn-starve-far-senders.md).

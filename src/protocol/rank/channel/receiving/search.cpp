@@ -73,6 +73,7 @@ void Search::on_reopened(Channel& channel) {
   to_examine_.exclude(channel);
   hints_.drop_all(channel);
   late_data_.forget(channel);
+  spare_offer_.forget(channel);
   if (episode_.held().empty()) probes_.clear();
 }
 
@@ -80,6 +81,8 @@ void Search::on_left_backlog(Channel& channel, std::uint32_t id) {
   std::optional<Offer>& offer = channel.in.search.offer_;
   if (offer && offer->id == id) offer.reset();
   if (late_data_.of(channel, id)) late_data_.forget(channel);
+  const Offer* spare = spare_offer_.of(channel);
+  if (spare && spare->id == id) spare_offer_.forget(channel);
   probes_.forget(channel.peer, id);
 }
 
@@ -104,6 +107,9 @@ void Search::on_offer(Channel& channel, const PacketHeader& header, ConstBytes p
     require_of_peer(header.id != 0 && asked->pattern.fits(envelope) &&
                         (!has_data || payload.size() == envelope.bytes),
                     "offer that does not answer the query");
+    if (state.offer_ && !state.offer_->data_can_be_queried) {
+      spare_offer_.consider(channel, *state.offer_, episode_.held_count());
+    }
     state.offer_ = Offer{
         .queried = asked->pattern,
         .envelope = envelope,
@@ -224,11 +230,9 @@ bool Search::awaits_turn_for_data(Channel& channel) {
 }
 
 // The sender may have offered other messages since, but an offer stays true.
-void Search::recall_late_offer(Channel& channel) {
-  if (late_data_.channel() != &channel) return;
-  const Offer& late = late_data_.offer();
-  const ReceiveRequest* receive = matcher_.earliest_receive(channel, late.envelope);
-  if (receive && settles(late, receive->pattern)) channel.in.search.offer_ = late;
+void Search::recall(Channel& channel, const Offer& offer) {
+  const ReceiveRequest* receive = matcher_.earliest_receive(channel, offer.envelope);
+  if (receive && settles(offer, receive->pattern)) channel.in.search.offer_ = offer;
 }
 
 // False if the channel must be examined again when a data query has ended.
@@ -237,7 +241,8 @@ bool Search::examine(Channel& channel) {
   const std::optional<Offer>& offer = channel.in.search.offer_;
   SLUICE_CHECK(hold.is_held());
   if (!hold.is_idle()) return true;
-  recall_late_offer(channel);
+  if (const Offer* spare = spare_offer_.of(channel)) recall(channel, *spare);
+  if (late_data_.channel() == &channel) recall(channel, late_data_.offer());
   if (awaits_turn_for_data(channel)) return false;
   if (offer) use_offer(channel, late_data_.of(channel, offer->id));
   while (hold.is_idle()) {

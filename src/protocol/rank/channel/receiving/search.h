@@ -10,6 +10,7 @@
 #include "protocol/rank/channel/receiving/late_data.h"
 #include "protocol/rank/channel/receiving/pending_probes.h"
 #include "protocol/rank/channel/receiving/pool_demand.h"
+#include "protocol/rank/channel/receiving/spare_offer.h"
 #include "protocol/rank/channel/receiving/tag_hints.h"
 
 namespace sluice {
@@ -64,7 +65,7 @@ class Search {
   void begin_round(std::uint64_t first_number);
   void continue_round();
   bool examine(Channel& channel);
-  void recall_late_offer(Channel& channel);
+  void recall(Channel& channel, const Offer& offer);
   bool awaits_turn_for_data(Channel& channel);
   bool use_offer(Channel& channel, std::optional<ConstBytes> data);
   PostedEntry* next_entry(Channel& channel);
@@ -86,6 +87,7 @@ class Search {
   TagHints hints_;
   DataQueries data_queries_;
   LateData late_data_;
+  SpareOffer spare_offer_;
   const std::size_t max_payload_;
   Time now_{};  // of the last advance()
   bool answered_probe_ = false;

@@ -2,6 +2,7 @@
 // The program receives several tags in turn, each from any source. Every sender must get its share.
 #include <algorithm>
 #include <array>
+#include <deque>
 #include <map>
 
 #include "scripted_endpoint.h"
@@ -44,6 +45,19 @@ class TagsInTurn : public ScriptedEndpoint {
     }
   }
 
+  // Of messages whose data stays with the sender. Every answer of the slow sender comes too late.
+  void match_large_ones_in_turn(Tag tags) {
+    are_large_ = true;
+    for (int i = 0; i < kReceives; ++i) {
+      unfinished_.push_back({.pattern = {.tag = 1 + i % tags}});
+      endpoint.start(unfinished_.back());
+      serve();
+      ASSERT_EQ(shares[0] + shares[1], i + 1);
+      for (const PacketHeader& query : std::exchange(overdue_, {})) offer(query);
+      serve();
+    }
+  }
+
   bool is_one_slow = false;  // its data comes only when the receive has been satisfied
   std::array<int, 2> shares{};
 
@@ -59,11 +73,12 @@ class TagsInTurn : public ScriptedEndpoint {
   }
 
   void offer(const PacketHeader& query) {
-    from(query.destination, {.kind = kOffer,
-                             .flags = query.has(kWithData) ? PacketFlag{} : kRendezvous,
-                             .tag = query.tag,
-                             .id = id_of(query.tag, taken_[query.destination][query.tag]),
-                             .amount = sizeof(std::uint32_t)});
+    from(query.destination,
+         {.kind = kOffer,
+          .flags = query.has(kWithData) && !are_large_ ? PacketFlag{} : kRendezvous,
+          .tag = query.tag,
+          .id = id_of(query.tag, taken_[query.destination][query.tag]),
+          .amount = are_large_ ? 2 * kMaxPayload : sizeof(std::uint32_t)});
   }
 
   void serve() {
@@ -73,10 +88,11 @@ class TagsInTurn : public ScriptedEndpoint {
         if (header.kind == kTake) {
           const auto tag = static_cast<Tag>(header.id / kReceives);
           EXPECT_EQ(header.id, id_of(tag, taken_[sender][tag]++));
-          EXPECT_TRUE(header.has(kWithData));
+          EXPECT_EQ(header.has(kWithData), !are_large_);
+          if (are_large_) ++shares[sender];
         }
         if (header.kind != kQuery) continue;
-        if (is_one_slow && sender == kSlow && header.has(kWithData)) {
+        if (sender == kSlow && (are_large_ || (is_one_slow && header.has(kWithData)))) {
           overdue_.push_back(header);
         } else {
           offer(header);
@@ -87,6 +103,8 @@ class TagsInTurn : public ScriptedEndpoint {
 
   std::array<std::map<Tag, std::uint32_t>, 2> taken_, received_;
   std::vector<PacketHeader> overdue_;
+  bool are_large_ = false;
+  std::deque<ReceiveRequest> unfinished_;
 };
 
 TEST_F(TagsInTurn, OneTagIsSharedEvenly) {
@@ -102,6 +120,11 @@ TEST_F(TagsInTurn, TheSameSenderIsNotAlwaysAskedFirst) {
 TEST_F(TagsInTurn, ASlowSendersDataWaitsForItsTag) {
   is_one_slow = true;
   receive_in_turn(3);
+  EXPECT_GE(std::ranges::min(shares), kReceives / 20);
+}
+
+TEST_F(TagsInTurn, AFarSendersLargeMessageWaitsForItsTag) {
+  match_large_ones_in_turn(3);
   EXPECT_GE(std::ranges::min(shares), kReceives / 20);
 }
 
