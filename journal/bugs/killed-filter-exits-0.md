@@ -32,3 +32,9 @@ on.
 a named pipe, or a filter of standard error on two nodes. None exited with 0, though those that printed again [died of
 SIGPIPE](dead-filter-kills-program-elsewhere.md). A filter that ignored the signal gave 0. But the fix [failed healthy jobs whose wrapper stopped a
 monitor](stopped-monitor-blamed-on-signal.md).
+
+A second reviewer sent SIGTERM, SIGINT and SIGHUP to every process during the wait, on one machine and on two local ones. In
+a Slurm allocation `scancel` sent those and SIGUSR1 during the wait, and SIGUSR1 after `MPI_Finalize`; no loss went untold.
+But the fix missed [two late interrupts](late-interrupt-hides-lost-filter.md) and [filters that fail in other
+ways](filter-fails-unnoticed.md). The swallowed Ctrl-C now has a test that forces it,
+`test_a_ctrl_c_as_the_job_ends_still_ends_the_wait_for_a_blocked_report`.

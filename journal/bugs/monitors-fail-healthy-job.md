@@ -20,3 +20,5 @@ waiting. A daemon that reads its commands from a named pipe still looks like a f
 
 **Review.** The reproduction and the tests pass. Eight wrappers that ran `ps` once a second gave 0. Beside a monitor, the launcher still waited for
 a filter that slept for 2 s on a named pipe, and for work that computed for 3 s. Nothing was found.
+
+A second reviewer left monitors behind in a Slurm allocation, which gave 0. A slow filter was still waited for there.

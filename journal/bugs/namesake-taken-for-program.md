@@ -16,3 +16,5 @@ program, and the job failed when the grace was over.
 
 **Review.** The reproduction and the test pass. The signal also reached a program beside such a helper when the program lay in two nested
 namespaces, when both were process 2 on two nodes, and on the system's MPICH. A crash beside a namesake was not tried.
+
+A second reviewer also started the helper before the program, with SIGTERM and SIGUSR1, and found nothing.

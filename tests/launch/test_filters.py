@@ -8,7 +8,8 @@ import sys
 import time
 
 from harness import LaunchTest, subject, wait_until
-from job_test import SLUICE
+from job_test import BUILD, SLUICE
+from open_bug import open_bug
 
 
 class Filters(LaunchTest):
@@ -69,6 +70,64 @@ class Filters(LaunchTest):
             self.assertEqual(run.code, 128 + number)
             self.assertIn("had killed a filter", run.err)
             self.assertEqual(json.loads(report.read_text())["exit_code"], 128 + number)
+
+    def start_with_a_stuck_filter(self):
+        """Returns the run and the filter's id, once the launcher waits for it."""
+        script = f"exec {subject()} sum > >(echo $BASHPID > filter; exec sleep 1000)"
+        run = self.start("-n", 1, "--grace", 600, "--report", "report", "bash", "-c", script)
+        wait_until(lambda: (self.directory / "report").exists()
+                   and "sleep" in self.processes().values(), "the job's end")
+        time.sleep(1)
+        return run, int((self.directory / "filter").read_text())
+
+    def test_a_hangup_or_ctrl_c_that_the_filter_dies_of_first_is_no_success(self):
+        self.addCleanup(signal.signal, signal.SIGHUP, signal.signal(signal.SIGHUP, signal.SIG_DFL))
+        for number in (signal.SIGHUP, signal.SIGINT):
+            run, _ = self.start_with_a_stuck_filter()
+            os.kill(run.pid, signal.SIGSTOP)
+            os.killpg(run.pid, number)
+            wait_until(lambda: "sleep" not in self.processes().values(), "the filter to end")
+            time.sleep(0.5)
+            os.kill(run.pid, signal.SIGCONT)
+            self.assertGreater(run.code, 0)
+            self.assertRegex(run.err, "had killed a filter|output may be lost")
+            (self.directory / "report").unlink()
+
+    @open_bug("filter-fails-unnoticed")
+    def test_a_filter_that_is_killed_alone_is_no_success(self):
+        run, stuck = self.start_with_a_stuck_filter()
+        os.kill(stuck, signal.SIGKILL)
+        self.assertGreater(run.code, 0)
+
+    @open_bug("filter-fails-unnoticed")
+    def test_a_signal_that_kills_the_filter_of_another_descriptor_is_no_success(self):
+        run = self.start("-n", 1, "bash", "-c", f"exec {subject()} checkpoint 7> >(gzip > out.gz)")
+        run.wait_ready(1)
+        os.killpg(run.pid, signal.SIGTERM)
+        self.assertGreater(run.code, 0)
+
+    def start_with_its_end_held(self, *arguments):
+        return self.start_command(SLUICE, "run", "-n", 1, *arguments, env={
+            "LD_PRELOAD": str(BUILD / "tests" / "libhold_the_end.so"),
+            "ASAN_OPTIONS": os.environ.get("ASAN_OPTIONS", "") + ":verify_asan_link_order=0"})
+
+    def test_a_signal_during_a_slow_report_kills_no_filter_in_silence(self):
+        """The filter of `echo` is not known from the job's start."""
+        for send, program in ((os.kill, subject()), (os.killpg, subject()), (os.killpg, "echo")):
+            script = f"touch slow; exec {program} sum > >(sleep 1000; cat)"
+            run = self.start_with_its_end_held("--report", "report", "bash", "-c", script)
+            wait_until(lambda: (self.directory / "slow").exists()
+                       and list(self.directory.glob("report.*.tmp")), "the report's draft")
+            send(run.pid, signal.SIGTERM)
+            time.sleep(1)
+            (self.directory / "slow").unlink()
+            self.assertGreater(run.code, 0)
+            self.assertRegex(run.err, "had killed a filter|output may be lost")
+
+    def test_a_ctrl_c_as_the_job_ends_still_ends_the_wait_for_a_blocked_report(self):
+        os.mkfifo(self.directory / "pipe")
+        run = self.start_with_its_end_held("--report", "pipe", "touch", "interrupt")
+        self.assert_refused(run, "report could not be written")
 
     def test_sigterm_leaves_a_filter_the_grace(self):
         script = "echo line > >(until [ -e go ]; do sleep 0.05; done; cat)"

@@ -362,25 +362,33 @@ Ending NodeSupervisor::conclude() {
                 .exit_code = ending.exit_code,
                 .failure = failure};
   if (status_service_ && self_ == 0) report.measurements = status_service_->measurements();
-  loop_.drop_strangers();  // the report needs a descriptor
+  loop_.drop_strangers();                        // the report needs a descriptor
+  awaited_ = unfinished_children(descendants_);  // they may die during the report
   final_report_.write_at_the_end(report, ending, launch_.console);
   let_filters_finish(ending);
-  notice_late_losses();
+  notice_late_losses(ending);
   blame_signal_for_losses(ending);
   return ending;
 }
 
 // A signal is left pending, since it must still end the wait for the output or the report.
-void NodeSupervisor::notice_late_losses() {
+void NodeSupervisor::notice_late_losses(const Ending& ending) {
   sigset_t pending;
   sigpending(&pending);
   for (const int signal : {SIGUSR1, SIGUSR2, SIGTERM}) {
     if (sigismember(&pending, signal) == 1) note_signal(signal);
   }
+  if (ending.interrupted) filters_.merge(awaited_);
   for (const pid_t filter : std::exchange(filters_, {})) {
     int status = 0;
-    has_lost_a_filter_ |=
-        waitpid(filter, &status, WNOHANG) == filter && survivable_signal_of(status) != 0;
+    if (waitpid(filter, &status, WNOHANG) != filter) continue;
+    if (survivable_signal_of(status) != 0) has_lost_a_filter_ = true;
+    // An interrupt comes too late to fail the ranks, but not too late to kill their filters.
+    const int signal = os::exit_code_of(status) - os::exit_code_for_signal(0);
+    if (ending.interrupted && (signal == SIGINT || signal == SIGHUP || signal == SIGTERM)) {
+      latest_signal_ = signal;
+      has_lost_a_filter_ = true;
+    }
   }
 }
 
@@ -395,23 +403,23 @@ void NodeSupervisor::blame_signal_for_losses(Ending& ending) {
   launch_.console.say(ending.cause);
 }
 
-// After a failure they get only a moment, in which to pass on the ranks' last words.
+// After a failure or an interrupt they get only a moment, to pass on the ranks' last words.
 void NodeSupervisor::let_filters_finish(Ending& ending) {
-  if (ending.interrupted) return;
+  if (ending.interrupted && failed_) return;
   const auto wait_until = [this](Time deadline) {
     return wait_for_filters(descendants_, launch_.console,
                             std::max(launch_.options.grace, kLeastFilterPatience), deadline,
                             awaited_);
   };
-  FilterWait wait = wait_until(failed_ ? os::now() + kFarewellLimit / 2 : countdown_.deadline());
-  if (wait.interrupted_by == SIGTERM && interrupted_by_ == 0 && !failed_) {
+  const bool is_hurried = failed_ || ending.interrupted;
+  FilterWait wait = wait_until(is_hurried ? os::now() + kFarewellLimit / 2 : countdown_.deadline());
+  if (wait.interrupted_by == SIGTERM && interrupted_by_ == 0 && !is_hurried) {
     note_signal(SIGTERM);
     countdown_.kill_within(launch_.options.grace);  // as the ranks would have had
     wait = wait_until(countdown_.deadline());
   }
   if (wait.interrupted_by != 0) {
     ending.interrupted = true;
-    filters_.merge(awaited_);
     descendants_.stop_sparing_core_dumps();
   }
   if (!wait.unfinished || failed_) return;

@@ -80,7 +80,7 @@ class NodeSupervisor {
   void notice_failure();
   bool is_over();
   Ending conclude();
-  void notice_late_losses();
+  void notice_late_losses(const Ending& ending);
   void blame_signal_for_losses(Ending& ending);
   void let_filters_finish(Ending& ending);
 
@@ -114,7 +114,7 @@ class NodeSupervisor {
   std::set<RankId> sent_sigterm_;
   std::set<RankId> wrapped_;  // ranks whose program was below a wrapper when the job started
   UserSignals user_signals_;
-  int latest_signal_ = 0;  // of those that the job outlives: SIGTERM, SIGUSR1 and SIGUSR2
+  int latest_signal_ = 0;  // SIGTERM, SIGUSR1 or SIGUSR2, or an interrupt that killed a filter
   bool has_lost_a_wrapper_ = false;
   // What the job's end has waited for. It joins `filters_` only if a signal comes meanwhile,
   // because a wrapper may itself have sent SIGTERM to a monitor that is slow to leave.

@@ -137,6 +137,15 @@ std::vector<pid_t> filters_of(pid_t program, pid_t child) {
   return filters;
 }
 
+std::set<pid_t> unfinished_children(const Descendants& descendants) {
+  std::set<pid_t> unfinished;
+  Leftovers found;
+  for (const pid_t child : descendants.of_first_generation()) {
+    if (look_below(child, found)) unfinished.insert(child);
+  }
+  return unfinished;
+}
+
 FilterWait wait_for_filters(const Descendants& descendants, Console& console, Duration patience,
                             Time deadline, std::set<pid_t>& awaited) {
   Time say_at = os::now() + 2 * kLeastFilterPatience;

@@ -21,6 +21,9 @@ inline constexpr Duration kLeastFilterPatience = std::chrono::seconds(10);
 // The processes that read what a rank's program prints. `child` is the one that we started.
 std::vector<pid_t> filters_of(pid_t program, pid_t child);
 
+// The children that `wait_for_filters` would wait for at this moment.
+std::set<pid_t> unfinished_children(const Descendants& descendants);
+
 struct FilterWait {
   std::optional<std::string> unfinished;  // such as "gzip (process 712)"
   int interrupted_by = 0;
