@@ -1,7 +1,7 @@
 # A path that passes no data is found late behind a deep queue
 
 **How it showed.** This is what remains of [dead-path-beside-congestion](dead-path-beside-congestion.md). If the path that drops long
-packets itself has a round trip of over 0.25 s during congestion, the error comes 20 s after the congestion has gone, or after five minutes. The same holds while that path loses
+packets itself has a round trip during congestion that is over 0.25 s, or over 10 ms and varies, the error comes 20 s after the congestion has gone, or after five minutes. The same holds while that path loses
 about half of its short packets, or [far fewer if its round trip is over 0.1 s](shallow-congestion-kills.md).
 
 Where only other people's traffic fills the queue, this is a regression. `1c29f27` saw no congestion there and gave the path up after about 17 s, but for the

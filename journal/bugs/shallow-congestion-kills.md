@@ -9,16 +9,20 @@ job ended with "took no data" after 16.9 or 21.9 s. At `1c29f27` it ran on.
 answer took 0.5 s: nothing showed congestion, and the links went on dialling. Where a frame did crawl, the queue dropped every probe.
 
 **Fix.** Answers that take over 0.1 s twice in a row, with a lost ping between them, are a sign of congestion, and void the probes that have failed so far.
-A link probes only while its round trip is under 0.25 s, and not 1 s.
+A link probes only while its round trip is under 0.25 s, and not 1 s. And it discards a run of failed probes if all answers meanwhile took over 10 ms and varied by as much, as they do behind a queue.
 
-**Still open.** Behind a queue of 3 KB, which holds two long packets, the probes still end some such jobs after 25 to 30 s. Its round trip is
-too short to tell it reliably from a fast path that drops long packets. `1c29f27` made no probes, and ran on in two trials of 32 s.
+**Still open.** Behind a queue of 2 KB, which holds one long packet, 16 machines on 500 kbit/s still end with "took no data" after 17 to 22 s. That is too soon for the
+probes, so the link had seen no sign of congestion for 20 s. Such a queue delays an answer too little to give one. This is a regression: `1c29f27` ran on in three trials of 45 s.
 
-**Test.** `AFullQueueThatPassesOnlyShortPacketsIsOnlyDelay` and `ProbesThatFailBehindAQueueShowNothing` in `LinkVerdict`, and
-the two `test_a_short_queue_that_` tests in `tests/fault/test_verdict.py`, which `make test-verdict` runs. There, `test_a_queue_of_two_packets` is expected to fail.
+**Test.** `AFullQueueThatPassesOnlyShortPacketsIsOnlyDelay` and the two `ProbesThatFailBehind` tests in `LinkVerdict`, and
+the `test_a_short_queue_that_` tests in `tests/fault/test_verdict.py`, which `make test-verdict` runs. There, `test_a_queue_of_one_packet` is expected to fail.
 
-**Cost.** A dead path is [found late](dead-path-behind-a-deep-queue.md) in more cases: during congestion if its round trip is over 0.25 s, and at any
-time if that is over 0.1 s and pings are lost.
+**Cost.** A dead path is [found late](dead-path-behind-a-deep-queue.md) in more cases: if it is itself congested, behind a queue of any depth, and at any
+time if its round trip is over 0.1 s and pings are lost.
+
+**What failed on the way.** Behind queues of 3 and 4 KB the probes still ended jobs, also when any lost ping voided them: such a queue seldom drops a ping.
+
+The review below came before the rule on answers that vary, with which its job behind 4 KB ran on in 5 of 5 runs.
 
 **Review.** The tester's first cases now run on for 55 s, from 128 kbit/s up and beside the floods. But 16 machines on
 500 kbit/s behind a queue of 4 KB were ended in 5 of 5 runs, and the rule before the deadline kept them in 3 of 3. A

@@ -228,12 +228,12 @@ class LongCongestion(TrafficTest):
         network.throttle(1, 375_000)
         self.endure(network, job, 60)
 
-    def alltoall_behind_a_short_queue(self, mbit, queue_bytes):
+    def alltoall_behind_a_short_queue(self, mbit, queue_bytes, machines=12):
         for _ in tries(3):
-            network = self.two_racks(12)
+            network = self.two_racks(machines)
             job = self.start(network, "alltoall", 30_000, 1, grace=1)
             network.throttle(mbit, queue_bytes)
-            self.endure(network, job, 30)
+            self.endure(network, job, 40)
 
     def test_a_short_queue_that_dials_can_fill(self):
         self.alltoall_behind_a_short_queue(0.3, 6000)
@@ -241,9 +241,12 @@ class LongCongestion(TrafficTest):
     def test_a_short_queue_that_drops_probes(self):
         self.alltoall_behind_a_short_queue(0.25, 10_000)
 
+    def test_a_short_queue_that_holds_two_packets(self):
+        self.alltoall_behind_a_short_queue(0.5, 4000, machines=16)
+
     @open_bug("shallow-congestion-kills")
-    def test_a_queue_of_two_packets(self):
-        self.alltoall_behind_a_short_queue(0.3, 3000)
+    def test_a_queue_of_one_packet(self):
+        self.alltoall_behind_a_short_queue(0.5, 2000, machines=16)
 
     @open_bug("congestion-elsewhere-forgives-a-cut")
     def test_a_long_cut_while_another_path_is_congested(self):

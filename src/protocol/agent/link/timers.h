@@ -47,6 +47,7 @@ inline constexpr Duration kAfterCongestion = 20s;
 // be hidden for ever.
 inline constexpr Duration kTimeForAProbeToPass = 3s;
 inline constexpr Duration kSlowestProbedRoundTrip = 250ms;
+inline constexpr Duration kLeastQueueing = 10ms;  // that can be told from a busy host
 inline constexpr int kProbesThatShowADeadPath = 18;
 inline constexpr int kProbesThatALossExplains = 3;
 inline constexpr Duration kLongestStarvation = 5min;

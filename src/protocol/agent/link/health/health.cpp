@@ -131,6 +131,8 @@ void Health::time_answer(Answer answer, Time now) {
   if (length > kMoment && !answer.is_pong) on_sign_of_loss();
   round_trip_.measure(length, now);
   if (length <= kSlowestProbedRoundTrip) last_quick_answer_ = now;
+  fastest_answer_ = std::min(fastest_answer_, length);
+  slowest_answer_ = std::max(slowest_answer_, length);
 }
 
 void Health::on_handshake(Time now) {
@@ -195,8 +197,17 @@ Time Health::probe_due() const {
   return due < last_quick_answer_ + kCongestedMoment ? due : kNever;
 }
 
+// A short queue may drop every probe and no ping. But all answers wait in it, and unlike those of a
+// distant peer they wait for different times.
 void Health::on_probe(Time now) {
-  if (probes_++ == 0) first_probe_ = now;
+  if (probes_ >= kProbesThatShowADeadPath && fastest_answer_ > kLeastQueueing &&
+      slowest_answer_ - kLeastQueueing > fastest_answer_) {
+    probes_ = 0;
+  }
+  if (probes_++ == 0) {
+    first_probe_ = now;
+    fastest_answer_ = slowest_answer_ = round_trip();
+  }
   last_probe_ = now;
 }
 

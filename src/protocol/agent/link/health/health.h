@@ -137,6 +137,8 @@ class Health {
   Time probe_passed_ = Time::min();
   int probes_ = 0;  // since then and in this stall, less those that mere loss may explain
   Time first_probe_{};
+  Duration fastest_answer_{};  // since then
+  Duration slowest_answer_{};
   Time last_probe_ = Time::min();
 };
 

@@ -136,6 +136,16 @@ TEST(LinkVerdict, ProbesThatFailBehindAQueueShowNothing) {
   EXPECT_FALSE(network.lost_anything());
 }
 
+TEST(LinkVerdict, ProbesThatFailBehindAShortQueueOfChangingLengthShowNothing) {
+  FakeNetwork network;
+  congest(network, 30ms);
+  for (int second = 0; second < 120; ++second) {
+    network.delay = second % 2 == 0 ? 25ms : 45ms;
+    network.run(1s);
+  }
+  EXPECT_FALSE(network.lost_anything());
+}
+
 TEST(LinkVerdict, ProbesThatFailForAShortFaultAndAFewSecondsMoreShowNothing) {
   FakeNetwork network;
   congest(network, 50ms);
