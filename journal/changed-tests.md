@@ -435,7 +435,7 @@ The reviewer wrote neither the links nor these changes, and read every change to
 | V2 | `ElevenAndAHalfSecondsAreFatalAndReportedOnce` now demands a report from both ends of a one-way cut, and not from one. The fake wire reports a refused dial as refused, as the real one does | **Stricter.** It demands one more report, and the fake wire is nearer to the real one. |
 | V3 | `CongestionThatNeverEnds...` and `AStallIsNoFailureWhileDataCrawls` stood for a starved connection by dropping every long write. They now let probes pass. A new test has the old setting, and demands the error within 29 s and not after five minutes | **Looser, and it hid a bug.** The old setting demanded that a link survive while all its long packets are lost and other data crawls. A short queue that counts bytes does just that on the real system, and [the probes ended such jobs](bugs/dead-path-beside-congestion.md). The new test demands the opposite of the same setting, so both cannot stand. |
 | V4 | `APingIsAnsweredOnce...` stops recording datagrams before it replays its ping. The late pong now makes the link ask again, and the new ping took the recorded one's place | **As strict.** The same ping is altered and replayed, and the same answers are counted. |
-| V5 | The simulator draws no stalled connection beside a fatal cut that heals within 20 s. In seed 75849 stalls silenced all links of the root for 1.9 s, which gives the same evidence as two short cuts that must be survived | **Looser.** A cut of 11.5 s beside stalls had to be fatal, and is now not drawn at all, so its other promises go unchecked too. The reason holds only for stalls that silence all links of a machine. [The limits](../docs/limits.md#failure) admit that case. |
+| V5 | The simulator draws no stalled connection beside a fatal cut that heals within 20 s. In seed 75849 stalls silenced all links of the root for 1.9 s, which gives the same evidence as two short cuts that must be survived | **Looser.** A cut of 11.5 s beside stalls had to be fatal, and is now not drawn at all, so its other promises go unchecked too. The reason holds only for stalls that silence all links of a machine. **Undone:** those jobs are drawn again, and the one seed is [an open bug](bugs/long-cut-beside-a-stall-survived.md) that is expected to fail. |
 | V6 | The simulator has new kinds of fault, so its seeds draw other jobs. `--only-congestion` replaces `--pause-in-congestion`, and the planted bug `failure_declared_early` follows the line that it alters | **Stricter, but for V5.** The new option draws the old pause among other faults, and the planted bug still takes 1.5 s off the limit. A dead path during congestion, which is new, is allowed the congestion's length on top of 30 s, so the simulator does not hold it to P6. The tests of `test_verdict.py` only lost their marks as open bugs. |
 | OP1 | `files.names.ranks_that_get_different_files_fail` makes the kernel say that the files are on NFS, since [the prefix no longer does](bugs/nfs-prefix-refuses-healthy-open.md). Its assertions are the same | **As strict** for NFS. The prefix alone on a local disk now lets readers have copies, which is the fix. `the_nfs_prefix_says_nothing_about_inode_numbers` still demands both refusals for the prefix on an unknown file system. |
 | OP2 | `files.pointers.a_removed_count_is_noticed` runs without extended attributes, since with them [the overlap is prevented](bugs/removed-count-overwrites-records.md), which a new test checks. Its assertions are the same | **As strict.** It still causes the overlap and demands the same errors. With the attribute, `a_removed_count_is_not_made_anew` demands an error before any overlap, and the right data. |

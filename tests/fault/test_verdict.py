@@ -34,6 +34,12 @@ class Simulated(JobTest):
                              capture_output=True, text=True, timeout=200)
         self.assertEqual(run.returncode, 0, run.stdout + run.stderr)
 
+    @open_bug("long-cut-beside-a-stall-survived")
+    def test_a_long_cut_beside_a_stall_is_fatal(self):
+        run = subprocess.run([BUILD / "tests" / "simulator", "--first", "75849", "--seeds", "1"],
+                             capture_output=True, text=True, timeout=200)
+        self.assertEqual(run.returncode, 0, run.stdout + run.stderr)
+
 
 class ShortFaults(TrafficTest):
     """No machine is out of reach for more than 9.5 s at a time."""

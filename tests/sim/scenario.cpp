@@ -190,12 +190,6 @@ void choose_faults(Scenario& scenario, Random& random) {
     const Duration length = random.percent(20) ? kForever : random.spread(100us, 2s);
     scenario.faults.push_back(choose_fault(kind, length, random));
   }
-  // Stalls can silence all links of a machine, and a cut that heals then looks like two short ones.
-  const Fault first = scenario.faults.front();
-  if (first.is_fatal() && first.kind <= Kind::kOneWayCut &&
-      first.length < SilenceLimit{}.deadline()) {
-    std::erase_if(scenario.faults, [](const Fault& fault) { return fault.kind == Kind::kStall; });
-  }
 }
 
 // Simulated jobs are small and quick. With short timeouts and a wide fence, they meet as many
