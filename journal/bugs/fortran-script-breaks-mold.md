@@ -17,3 +17,7 @@ their path. The link fails, and FindMPI says that it found no MPI. With our `lib
 **Cost.** The two stubs stay in a program that never calls them.
 
 **What failed on the way.** With `--gc-sections`, mold dropped the stubs and the program crashed. They are now marked to be retained.
+
+**Review.** The reproduction passes, and so does the test with mold installed. A pointer to a component was sent rightly with GNU ld, gold, lld and mold: with a static `libgfortran`, with `-rdynamic`,
+with `--gc-sections` and `--as-needed`, from a shared library, and with `-flto` except under lld, which cannot link GCC's objects of that kind. No program exported the two names.
+Nothing was found. FindMPI was not tried.

@@ -13,3 +13,6 @@ two cannot be told apart we keep the healthy job alive. A cut that lasts is stil
 **Test.** `fault.verdict.Simulated.a_long_cut_beside_a_stall_is_fatal`, which is expected to fail. `make sim` reports such seeds as failures.
 
 **What failed on the way.** For a while the simulator drew no stalls beside such a cut. That left the other promises unchecked in those jobs, and was undone.
+
+**Review.** The simulator's filter is wholly gone. Seed 75849 fails with "rank 2 finished in spite of a fatal fault" and nothing else, and the 500 seeds on each side of it pass.
+The case was not tried on the real system.

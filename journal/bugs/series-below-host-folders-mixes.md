@@ -14,3 +14,7 @@ Machines named `n07` and `n12` were refused, as they should be.
 **Cost.** A job that has its program in `/scratch/$HOSTNAME/$$` needs `--job-name` whatever its hosts are called, and is told so.
 
 **What failed on the way.** The first attempt deleted the host name from each path. It would have missed `/flash/ash/shot4/run`.
+
+**Review.** The reproduction and the test pass. Twelve more sets of folders were tried on two or three machines with host names of their own. A series was refused with the host's folder above or below the number,
+with full and short host names, with names that hold digits, and when only the third machine differed. One shot below each host's folder formed a job, and so did each machine's own number.
+Paths that also differ in other letters, as `a/ash/v4` and `b/elm/v5`, [still form one job](series-in-folders-mixes.md). Nothing new was found.

@@ -16,3 +16,7 @@ before.
 
 **Cost.** The launcher does not notice a filter that was started after `MPI_Init`, got a signal before the ranks had ended, and dies
 of it only afterwards. A stopped monitor is still blamed if a signal comes while it leaves.
+
+**Review.** The reproduction and the tests pass, with [the later change](late-interrupt-hides-lost-filter.md) to the same code. Each variant got SIGUSR1 on one node and SIGTERM on two.
+Monitors that took 2 s to leave, freed 200 MB, read a pipe, ran beside a pipeline or were stopped by an exit trap all gave 0. A signal to every process
+still gave 138 or 143 when it killed a filter or a wrapper, also during the wait at the end. Nothing was found.

@@ -12,3 +12,6 @@ itself in a project that mixes C and Fortran. `1c29f27` links.
 **Test.** `languages.fortran.Sections.a_link_that_names_the_folder_of_mpichs_libraries`.
 
 **Cost.** None.
+
+**Review.** The reproduction and the test pass, and MPICH's folder did no harm with any of four linkers. Our folder now hides any library of the same name in the user's folders,
+but once installed it holds only Sluice's own files, whatever the prefix. Nothing was found. Meson was not run.
