@@ -423,6 +423,7 @@ The reviewer wrote neither the links nor these changes, and read every change to
 | SE2 | The tests of two open bugs, in `test_unruly.py` and `test_libfabric.py`, were expected to fail and must now pass. That of a socket that replaces ours uses TCP in place of a local socket, and also tries datagrams. That of idle callers runs on both providers, after a first exchange, and waits 140 s for each job in place of 60 s, since TSan needs 17 s. Each bug has a new test for what is still open | The test of sockets had lost the local one, and could pass without its race. The reviewer has put that case back, and the test now goes on until a connection has been replaced. Each case fails without the guard. The test of callers is as strict: its 600 callers and 256 descriptors are the same, and the wait only bounds a hang. |
 | SE4 | The test of a socket that replaces ours before a send also tries a local socket, and repeats its exchanges until a connection has been replaced. No assertion changed | **Stricter.** The old cases and assertions remain. With the guard turned off, each of the three cases reported a write to the program's socket. |
 | TT1 | The rig of `TagsInTurn` can also offer [large messages](bugs/tags-in-turn-starve-far-senders.md), for a new test. The three old tests get the same packets, and have the same assertions | **As strict.** Unless the new test asks for large messages, each changed expression has its old value. |
+| TT1 | The rig of `TagsInTurn` can also offer [large messages](bugs/tags-in-turn-starve-far-senders.md), for a new test. The three old tests get the same packets, and have the same assertions | As strict. The old tests leave `are_large_` false, and each changed expression is then the old one, also the demand that a take says it had the data. They pass, also under ASan. |
 | PP1 | `cancel_long_send_too_late` is no longer expected to fail, and has more sizes, synchronous sends, a full pool and two machines. It has the usual 60 s, where 3 s kept the expected hang short. A new test, which is expected to fail, has a message beyond the send limit | Stricter. The old case is among the new ones with the same assertions, and must now pass. The bug is a wait that never ends, so 60 s shows it as well as 3 s did. |
 | PP2 | `requests.cpp` also replaces the `operator new` that does not throw. Without that, `Requests.disconnect` failed under ASan, which saw its own block given to `free`. No assertion changed | As strict. The new operator goes through the one that counts and fails allocations, as the standard library's did. The file's tests pass under ASan. |
 | LA1 | `test_closed_standard_streams` demanded 0 from a job whose output went to a closed descriptor, which [was a bug](bugs/closed-output-exits-0.md). It now demands 1 for that. It still demands success with all three streams closed, from ranks that print elsewhere, and now also the right output with the other two closed | Nearly as strict. It took any code above 0 for the 1, and had dropped the old command, in which ranks print with all three streams closed. The reviewer added both, each with exactly 1. |

@@ -21,3 +21,8 @@ SIGTERM; one that needs more is killed, and the exit code is 1.
 **What failed on the way.** The first test failed once on a loaded host: a filter that died during the report went unnoticed
 unless it had been noted at the job's start. The launcher now notes its leftovers before the report too, and the test has a
 filter that is never known from the start.
+
+**Review.** The tests pass, also under ASan. In 100 jobs on one machine or two local ones, SIGINT, SIGHUP, SIGTERM, SIGUSR1 or no signal went to the launcher or to every
+process. It came during a slow report, during the wait for the filter, or while the launcher was stopped and its ranks had exited. None hung, and the report
+agreed with the exit code. No loss during the report or the wait went untold. But a signal that comes earlier still
+[kills some filters in silence](unknown-filter-killed-in-silence.md).

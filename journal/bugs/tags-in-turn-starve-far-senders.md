@@ -16,3 +16,8 @@ and with three tags from 18 to 163.
 **Cost.** One offer for each rank. As with one tag, a receive may now be matched with a large message whose sender has frozen since its offer.
 
 **What failed on the way.** A second offer in every channel was dropped on paper, for its memory in large jobs.
+
+**Review.** The reproduction passes, also with probes, and the unit tests pass under ASan. Senders of mostly large messages cancelled some, and overwrote each
+buffer once its send was over. Their collector mixed tags in turn with wide receives, probes, cancels and grants. In 36 such jobs of 4 to 16 ranks, four of them
+behind 200 Mbit/s, each receive got its sender's earliest fitting message, whole, and none hung. Eight recorded jobs, six of them with faults, kept every promise.
+Nothing was found. No sender starved, but the shares grow less even with more tags: of 400 receives a far sender had 6 to 13 with six tags, and 3 to 5 with sixteen.
