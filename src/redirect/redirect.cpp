@@ -3,6 +3,11 @@
 // LD_LIBRARY_PATH alone loses against a program's RPATH. LD_PRELOAD would not, but it puts all of
 // Sluice into every command of a job script, and ahead of a profiler that the program is linked to.
 // This one is in those commands too, so it needs nothing but the C library.
+//
+// It gains no speed, and none was measured: it keeps such a program from silently staying on MPICH.
+// It is off because only the user can set a variable before another launcher loads the program.
+// Turn it on under other launchers for programs built against MPICH. See
+// journal/bugs/rpath-runs-on-mpich.md.
 #include <dlfcn.h>
 #include <link.h>
 

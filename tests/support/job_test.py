@@ -27,6 +27,8 @@ HYDRA = ("mpiexec.hydra", "-launcher", "fork", "-iface", "lo")
 def scratch_folder(add_cleanup):
     """A fresh folder. Give it a test's addCleanup, or a class's addClassCleanup."""
     folder = Path(tempfile.mkdtemp(prefix="sluice-test-")).resolve()
+    # Keeps a test's files to be looked at; there is no gain to measure. It is off since they would
+    # fill the disk. Turn it on to debug one test. It has no journal entry.
     if os.environ.get("TEST_KEEP_FILES"):
         print(f"files are kept in {folder}")
     else:

@@ -24,6 +24,9 @@ struct Hints {
 
   int window_bytes = 16 * kMiB;
   int most_aggregators = INT32_MAX;
+  // More let several ranks of a machine write at once; that gain was not measured. It is one
+  // because each holds a window in memory. Raise it if one writer cannot fill a machine's path to
+  // the disk. See journal/files-of-our-own.md.
   int aggregators_per_machine = 1;
   // Forcing the two phases on sends all access through the aggregators. By default that happens
   // only where the ranks' data is interleaved, since it otherwise adds a copy. No gain was measured
