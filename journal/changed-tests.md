@@ -422,7 +422,6 @@ The reviewer wrote neither the links nor these changes, and read every change to
 | SE3 | `ColdStartRace.NoRankRunsWhileAMachineThatIsCutOffWouldStillBePatient` cut a machine off around the ranks' `MPI_Init`. Since [lost-before-init](bugs/lost-before-init.md) the patience is over by then, so there was no race left. The cut now falls around the last link. The test fails if ranks run one stage early | As strict. The assertion and the 20 moments are the same. When ranks were made to run one stage early, it failed at 8 of them. |
 | SE2 | The tests of two open bugs, in `test_unruly.py` and `test_libfabric.py`, were expected to fail and must now pass. That of a socket that replaces ours uses TCP in place of a local socket, and also tries datagrams. That of idle callers runs on both providers, after a first exchange, and waits 140 s for each job in place of 60 s, since TSan needs 17 s. Each bug has a new test for what is still open | The test of sockets had lost the local one, and could pass without its race. The reviewer has put that case back, and the test now goes on until a connection has been replaced. Each case fails without the guard. The test of callers is as strict: its 600 callers and 256 descriptors are the same, and the wait only bounds a hang. |
 | SE4 | The test of a socket that replaces ours before a send also tries a local socket, and repeats its exchanges until a connection has been replaced. No assertion changed | **Stricter.** The old cases and assertions remain. With the guard turned off, each of the three cases reported a write to the program's socket. |
-| TT1 | The rig of `TagsInTurn` can also offer [large messages](bugs/tags-in-turn-starve-far-senders.md), for a new test. The three old tests get the same packets, and have the same assertions | **As strict.** Unless the new test asks for large messages, each changed expression has its old value. |
 | TT1 | The rig of `TagsInTurn` can also offer [large messages](bugs/tags-in-turn-starve-far-senders.md), for a new test. The three old tests get the same packets, and have the same assertions | As strict. The old tests leave `are_large_` false, and each changed expression is then the old one, also the demand that a take says it had the data. They pass, also under ASan. |
 | PP1 | `cancel_long_send_too_late` is no longer expected to fail, and has more sizes, synchronous sends, a full pool and two machines. It has the usual 60 s, where 3 s kept the expected hang short. A new test, which is expected to fail, has a message beyond the send limit | Stricter. The old case is among the new ones with the same assertions, and must now pass. The bug is a wait that never ends, so 60 s shows it as well as 3 s did. |
 | PP2 | `requests.cpp` also replaces the `operator new` that does not throw. Without that, `Requests.disconnect` failed under ASan, which saw its own block given to `free`. No assertion changed | As strict. The new operator goes through the one that counts and fails allocations, as the standard library's did. The file's tests pass under ASan. |
@@ -436,7 +435,7 @@ The reviewer wrote neither the links nor these changes, and read every change to
 | V2 | `ElevenAndAHalfSecondsAreFatalAndReportedOnce` now demands a report from both ends of a one-way cut, and not from one. The fake wire reports a refused dial as refused, as the real one does | **Stricter.** It demands one more report, and the fake wire is nearer to the real one. |
 | V3 | `CongestionThatNeverEnds...` and `AStallIsNoFailureWhileDataCrawls` stood for a starved connection by dropping every long write. They now let probes pass. A new test has the old setting, and demands the error within 29 s and not after five minutes | **Looser, and it hid a bug.** The old setting demanded that a link survive while all its long packets are lost and other data crawls. A short queue that counts bytes does just that on the real system, and [the probes ended such jobs](bugs/dead-path-beside-congestion.md). The new test demands the opposite of the same setting, so both cannot stand. |
 | V4 | `APingIsAnsweredOnce...` stops recording datagrams before it replays its ping. The late pong now makes the link ask again, and the new ping took the recorded one's place | **As strict.** The same ping is altered and replayed, and the same answers are counted. |
-| V5 | The simulator draws no stalled connection beside a fatal cut that heals within 20 s. In seed 75849 stalls silenced all links of the root for 1.9 s, which gives the same evidence as two short cuts that must be survived | **Looser.** A cut of 11.5 s beside stalls had to be fatal, and is now not drawn at all, so its other promises go unchecked too. The reason holds only for stalls that silence all links of a machine. **Undone:** those jobs are drawn again, and the one seed is [an open bug](bugs/long-cut-beside-a-stall-survived.md) that is expected to fail. A second reviewer found the drawing restored, and `sim` and `sim.rest` demand every seed below 100,000 but 75849. That one seed stays looser, since its test accepts any failure. |
+| V5 | The simulator draws no stalled connection beside a fatal cut that heals within 20 s. In seed 75849 stalls silenced all links of the root for 1.9 s, which gives the same evidence as two short cuts that must be survived | **Looser.** A cut of 11.5 s beside stalls had to be fatal, and is now not drawn at all, so its other promises go unchecked too. The reason holds only for stalls that silence all links of a machine. **Undone:** those jobs are drawn again, and the one seed is [an open bug](bugs/long-cut-beside-a-stall-survived.md) that is expected to fail. A second reviewer found the drawing restored, and `sim` and `sim.rest` demand every seed below 100,000 but 75849. That seed's test accepted any failure, and has since been made to accept only this one. |
 | V6 | The simulator has new kinds of fault, so its seeds draw other jobs. `--only-congestion` replaces `--pause-in-congestion`, and the planted bug `failure_declared_early` follows the line that it alters | **Stricter, but for V5.** The new option draws the old pause among other faults, and the planted bug still takes 1.5 s off the limit. A dead path during congestion, which is new, is allowed the congestion's length on top of 30 s, so the simulator does not hold it to P6. The tests of `test_verdict.py` only lost their marks as open bugs. |
 | SQ1 | The tests of [short queues](bugs/shallow-congestion-kills.md) endure 40 s and not 30 s. The one that is expected to fail has 16 machines behind 2 KB in place of 12 behind 3 KB, and 16 behind 4 KB must now pass | **Stricter,** but the old case of 12 machines behind 3 KB is in no test now. Run by hand, it went on for 75 s in 4 of 4 runs. |
 | OP1 | `files.names.ranks_that_get_different_files_fail` makes the kernel say that the files are on NFS, since [the prefix no longer does](bugs/nfs-prefix-refuses-healthy-open.md). Its assertions are the same | **As strict** for NFS. The prefix alone on a local disk now lets readers have copies, which is the fix. `the_nfs_prefix_says_nothing_about_inode_numbers` still demands both refusals for the prefix on an unknown file system. |

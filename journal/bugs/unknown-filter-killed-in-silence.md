@@ -13,4 +13,4 @@ its own process. So nobody knows of a filter that begins after the first moment,
 **Still open.** No fix was tried. A look at the filters when the signal comes would be too late, since it kills them at the same moment.
 See also [filter-fails-unnoticed](filter-fails-unnoticed.md).
 
-**Test.** There is none yet. It belongs in `tests/launch/test_filters.py`, as an expected failure.
+**Test.** `test_a_signal_that_kills_the_filter_of_a_step_without_mpi_is_no_success` in `tests/launch/test_filters.py`, which is expected to fail.

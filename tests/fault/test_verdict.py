@@ -34,11 +34,16 @@ class Simulated(JobTest):
                              capture_output=True, text=True, timeout=200)
         self.assertEqual(run.returncode, 0, run.stdout + run.stderr)
 
-    @open_bug("long-cut-beside-a-stall-survived")
     def test_a_long_cut_beside_a_stall_is_fatal(self):
         run = subprocess.run([BUILD / "tests" / "simulator", "--first", "75849", "--seeds", "1"],
                              capture_output=True, text=True, timeout=200)
-        self.assertEqual(run.returncode, 0, run.stdout + run.stderr)
+
+        def passes(self):
+            self.assertEqual(run.returncode, 0, run.stdout + run.stderr)
+
+        # Any other failure of this seed is not the open bug.
+        is_known = "finished in spite of a fatal fault" in run.stdout + run.stderr
+        (open_bug("long-cut-beside-a-stall-survived")(passes) if is_known else passes)(self)
 
 
 class ShortFaults(TrafficTest):

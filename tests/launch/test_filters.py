@@ -106,6 +106,17 @@ class Filters(LaunchTest):
         os.killpg(run.pid, signal.SIGTERM)
         self.assertGreater(run.code, 0)
 
+    @open_bug("unknown-filter-killed-in-silence")
+    def test_a_signal_that_kills_the_filter_of_a_step_without_mpi_is_no_success(self):
+        run = self.start("-n", 1, "bash", "-c", "exec > >(touch filtering; exec gzip > out.gz); "
+                         "trap : USR1; echo result; touch ready; until [ -e go ]; do :; done")
+        for name in "filtering", "ready":
+            wait_until((self.directory / name).exists, name)
+        os.killpg(run.pid, signal.SIGUSR1)
+        time.sleep(0.3)
+        (self.directory / "go").touch()
+        self.assertGreater(run.code, 0)
+
     def start_with_its_end_held(self, *arguments):
         return self.start_command(SLUICE, "run", "-n", 1, *arguments, env={
             "LD_PRELOAD": str(BUILD / "tests" / "libhold_the_end.so"),
