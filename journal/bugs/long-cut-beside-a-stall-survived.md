@@ -3,7 +3,8 @@
 **Found by.** The simulator, in seed 75849. It came with the fix of [short-faults-add-up](short-faults-add-up.md).
 
 **How it showed.** One of three machines was cut off for 11.5 s, and for the first 1.9 s of that the root's other link was stalled. The job went on and
-finished with the right results, where P6 demands that it fail.
+finished with the right results, where P6 demands that it fail. Seed 548401 is alike. In seed 825284 a one-way cut of 11.5 s was survived beside
+a reset and corruption, without a stall; its cause has not been traced.
 
 **Cause.** The root heard nobody for 1.9 s, and took that part of the silence for a fault of its own.
 

@@ -45,6 +45,12 @@ class Simulated(JobTest):
         is_known = "finished in spite of a fatal fault" in run.stdout + run.stderr
         (open_bug("long-cut-beside-a-stall-survived")(passes) if is_known else passes)(self)
 
+    @open_bug("parent-lingers-for-a-child-that-has-left")
+    def test_a_parent_does_not_wait_for_a_child_that_has_left(self):
+        run = subprocess.run([BUILD / "tests" / "simulator", "--first", "356609", "--seeds", "1"],
+                             capture_output=True, text=True, timeout=200)
+        self.assertEqual(run.returncode, 0, run.stdout + run.stderr)
+
 
 class ShortFaults(TrafficTest):
     """No machine is out of reach for more than 9.5 s at a time."""

@@ -8,6 +8,7 @@
 
 #include "agent/shared_ranks.h"
 #include "os/clock.h"
+#include "os/time_namespace.h"
 #include "rank/engine.h"
 
 namespace sluice::testing {
@@ -200,7 +201,9 @@ class SegmentScript {
 
   FuzzedDataProvider& input_;
   const JobSettings job_;
-  os::FileDescriptor memory_ = shm::Segment::create({.job = job_, .agent_pid = getpid()});
+  // Without the clock's offset, each rank would wait for heartbeats by which to measure it.
+  os::FileDescriptor memory_ = shm::Segment::create(
+      {.job = job_, .agent_pid = getpid(), .clock_offset = os::time_namespace_offset()});
   shm::Segment segment_{memory_.get()};
   SharedRanks agents_ranks_{segment_, true};
   DeadWire wire_;
