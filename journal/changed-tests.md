@@ -444,4 +444,4 @@ The reviewer wrote neither the links nor these changes, and read every change to
 | FO2 | `discarded_copies.f90` also demands that requests which [never touch their copy](bugs/fortran-unused-copy-ends-job.md) work. `refusals.F90` is compiled with `-fno-sanitize=null`, which matters only if it is built with UBSan by hand: the compiler's own code for its unallocated argument was reported as a load. It also frees its arrays. No assertion was removed | **Stricter.** Every old assertion stands, and the new requests are finished and freed before the old cases go on. The option has no effect in the suite, which compiles these programs without a sanitizer, and the arrays are freed after the last check. |
 | FO3 | `a_pointer_to_a_component_if_libgfortran_comes_first_behind_the_wrappers_back` is [no longer expected to fail](bugs/fortran-lm-turns-off-the-check.md). Its assertion is the same | **Stricter.** Only the mark is gone, so a failure now counts. The program, its options and the assertion are unchanged, and it passes. |
 | FI4 | `CollectivesWithoutMemory.run_case` and its program take more than one argument, for [the new cases](bugs/open-without-memory-leaves-ranks-waiting.md). No assertion about the library changed | **As strict.** Every old case runs the same command with the same assertions. The program's check of its argument count is looser, but no old case has the three arguments that start the new code. |
-| FZ1 | The segment's fuzzer gives its ranks the agent's clock offset, as a real agent does. Without it each input waited 22 s for heartbeats, ever since [the clock's fix](bugs/clock-without-proc.md). Its inputs and checks are the same | Not yet reviewed. |
+| FZ1 | The segment's fuzzer gives its ranks the agent's clock offset, as a real agent does. Without it each input waited 22 s for heartbeats, ever since [the clock's fix](bugs/clock-without-proc.md). Its inputs and checks are the same | **As strict.** The offset is the only change, and the inputs, the stray stores and the checks are the same. |
