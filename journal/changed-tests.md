@@ -445,3 +445,4 @@ The reviewer wrote neither the links nor these changes, and read every change to
 | FO3 | `a_pointer_to_a_component_if_libgfortran_comes_first_behind_the_wrappers_back` is [no longer expected to fail](bugs/fortran-lm-turns-off-the-check.md). Its assertion is the same | **Stricter.** Only the mark is gone, so a failure now counts. The program, its options and the assertion are unchanged, and it passes. |
 | FI4 | `CollectivesWithoutMemory.run_case` and its program take more than one argument, for [the new cases](bugs/open-without-memory-leaves-ranks-waiting.md). No assertion about the library changed | **As strict.** Every old case runs the same command with the same assertions. The program's check of its argument count is looser, but no old case has the three arguments that start the new code. |
 | FZ1 | The segment's fuzzer gives its ranks the agent's clock offset, as a real agent does. Without it each input waited 22 s for heartbeats, ever since [the clock's fix](bugs/clock-without-proc.md). Its inputs and checks are the same | **As strict.** The offset is the only change, and the inputs, the stray stores and the checks are the same. |
+| ED1 | `test_a_short_grace_and_a_cut_of_the_only_witness` and `test_a_parent_does_not_wait_for_a_child_that_has_left` are no longer expected to fail ([one](bugs/short-grace-cuts-the-news-off.md), [the other](bugs/parent-lingers-for-a-child-that-has-left.md)). Only the marks are gone | Not yet reviewed. |

@@ -35,13 +35,17 @@ bool do_last_errand(Ending& ending, std::function<void()> errand) {
 void Countdown::kill_within(Duration grace) { kill_at_ = std::min(kill_at_, os::now() + grace); }
 
 bool Countdown::advance(FunctionRef<void()> kill) {
-  if (deadline() == kNever) return false;
+  if (deadline() == kNever) return has_run_out_;
   if (os::now() >= kill_at_) {
     kill();
     kill_at_ = kNever;
     leave_at_ = std::min(leave_at_, os::now() + kFarewellLimit);
   }
-  return os::now() >= leave_at_;
+  if (os::now() >= leave_at_) {
+    leave_at_ = kNever;
+    has_run_out_ = true;
+  }
+  return has_run_out_;
 }
 
 NodeId announcer_of(const JobFailure& failure, const JobShape& shape) {

@@ -40,8 +40,8 @@ inline constexpr const char* kOutputWasLost = "some of the ranks' output was los
 bool do_last_errand(Ending& ending, std::function<void()> errand);
 
 // The timetable of a job that must end although its processes may not want to. They first get a
-// grace period, and are then killed. The supervisor leaves kFarewellLimit after that, even if the
-// other machines have not answered.
+// grace period, and are then killed. The supervisor may leave kFarewellLimit after that. It stays
+// longer only while its machine owes another the news of the failure.
 //
 // The supervisor calls kill_within() for each reason to end the job, never sleeps beyond
 // deadline(), and calls advance() after every turn of its loop. A job that ends well never starts
@@ -51,12 +51,14 @@ class Countdown {
   // Of several calls, the one that gives the earliest time counts.
   void kill_within(Duration grace);
   Time deadline() const { return std::min(kill_at_, leave_at_); }
-  // Calls `kill` if the grace period has just run out. Returns true once it is time to leave.
+  // Calls `kill` if the grace period has just run out. Returns true once it is time to leave,
+  // and from then on there is no deadline.
   bool advance(FunctionRef<void()> kill);
 
  private:
   Time kill_at_ = kNever;
   Time leave_at_ = kNever;
+  bool has_run_out_ = false;
 };
 
 // Which machine speaks for a failed job: machine 0, or machine 1 if machine 0 is what failed.

@@ -45,7 +45,6 @@ class Simulated(JobTest):
         is_known = "finished in spite of a fatal fault" in run.stdout + run.stderr
         (open_bug("long-cut-beside-a-stall-survived")(passes) if is_known else passes)(self)
 
-    @open_bug("parent-lingers-for-a-child-that-has-left")
     def test_a_parent_does_not_wait_for_a_child_that_has_left(self):
         run = subprocess.run([BUILD / "tests" / "simulator", "--first", "356609", "--seeds", "1"],
                              capture_output=True, text=True, timeout=200)
@@ -146,6 +145,18 @@ class ToldLate(TrafficTest):
                (11, lambda: stop_for([job.agent_pid(2)], ONLY_DELAY_S)))
         self.assert_told_in_time(job, at, network.machines)
 
+    def test_an_agent_outstays_a_short_grace_to_tell_a_neighbour(self):
+        network = Network(2)
+        job = self.start(network, "ring", grace=0, ranks_each=2)
+        (victim, _), (survivor, _) = job.said(0, "running")
+        network.cut([1], 7)
+        network.reset_connections(1)  # or the kernel of a machine that has left may yet deliver
+        strike([survivor], SIGSTOP)
+        strike([victim], SIGKILL)
+        processes.wait_until(lambda: survivor not in job.machine_pids(0), 5, "the grace to end")
+        processes.wait_until(lambda: "job-fatal" in job.log(1), ERROR_DEADLINE_S, "the news")
+        self.assertRegex(job.log(1), r"job-fatal error: rank \d was killed")
+
     def test_the_only_witness_of_a_death_pauses_three_times(self):
         job = self.start(Network(4), "streams", ranks_each=2)
         job.flag("go")
@@ -197,7 +208,6 @@ class LongOverlaps(TrafficTest):
         self.endure(4, (0, lambda: self.network.cut_rack([0], 9, "tcp")),
                     (8.5, lambda: self.network.cut_rack([2], 9, "tcp")))
 
-    @open_bug("short-grace-cuts-the-news-off")
     def test_a_short_grace_and_a_cut_of_the_only_witness(self):
         network = Network(4)
         job = self.start(network, "streams", grace=1)

@@ -133,7 +133,7 @@ std::optional<bool> HostedSupervisor::is_announcer(const JobFailure& failure) {
 
 bool HostedSupervisor::is_over() {
   if (agent_.machine().failure() && !failed_) return false;
-  if (countdown_.advance([this] { ranks_.kill_the_rest(); })) return true;
+  if (countdown_.advance([this] { ranks_.kill_the_rest(); })) return !agent_.machine().owes_news();
   return ranks_.all_have_left() && os::now() >= stay_until_ &&
          agent_.machine().exit_code().has_value();
 }

@@ -347,7 +347,17 @@ bool NodeSupervisor::is_over() {
       if (!descendants_.must_spare(child)) kill(child, SIGKILL);
     }
   };
-  return countdown_.advance(kill_ranks) || (running_.empty() && service_->exit_code().has_value());
+  if (!countdown_.advance(kill_ranks)) return running_.empty() && service_->exit_code().has_value();
+  if (!must_stay_for_neighbours()) return true;
+  descendants_.kill_first_generation();  // only we may outstay the grace
+  return false;
+}
+
+// Whoever has sent a signal will not wait, and the launcher of local nodes ends them all together.
+bool NodeSupervisor::must_stay_for_neighbours() {
+  if (interrupted_by_ != 0 || is_terminating_ || launch_.options.local_nodes) return false;
+  const Machine* machine = service_->machine();
+  return machine && machine->owes_news();
 }
 
 Ending NodeSupervisor::conclude() {

@@ -79,6 +79,7 @@ class NodeSupervisor {
   bool outlive_wrapper(RankId rank, int wait_status);
   void notice_failure();
   bool is_over();
+  bool must_stay_for_neighbours();
   Ending conclude();
   void notice_late_losses(const Ending& ending);
   void blame_signal_for_losses(Ending& ending);

@@ -60,6 +60,12 @@ bool Descendants::must_spare(pid_t process) const {
   return spares_core_dumps_ && os::is_dumping_core(process);
 }
 
+void Descendants::kill_first_generation() const {
+  for (const pid_t child : of_first_generation()) {
+    if (!must_spare(child)) kill(child, SIGKILL);
+  }
+}
+
 void Descendants::kill_all() {
   // A generation at a time: a child's id stays ours until we reap it, a grandchild's does not.
   while (true) {

@@ -24,6 +24,8 @@ class Descendants {
   // unless the user has run out of patience.
   bool must_spare(pid_t process) const;
   void stop_sparing_core_dumps() { spares_core_dumps_ = false; }
+  // Does not wait. Their own children become ours, and are for the next call.
+  void kill_first_generation() const;
   // Returns when they are gone, stopped ones too. An interrupt ends the wait for core dumps.
   void kill_all();
 

@@ -124,6 +124,8 @@ struct Machine::Parts final : LinkListener, Recovery::Traffic, StatusPoll::Subje
       case RecordKind::kStatusRequest:
       case RecordKind::kStatusReply:
         return status_poll.on_record(header.kind, body, now);
+      case RecordKind::kGoodbye:
+        throw ProtocolViolation("goodbye before the job's end");
     }
     throw ProtocolViolation("record of an unknown kind");
   }
@@ -269,6 +271,7 @@ const std::optional<JobFailure>& Machine::failure() const { return parts_->lifec
 const std::optional<JobFailure>& Machine::deputys_failure() const {
   return parts_->lifecycle.deputys_failure();
 }
+bool Machine::owes_news() const { return parts_->lifecycle.owes_news(); }
 std::optional<std::int32_t> Machine::exit_code() const { return parts_->lifecycle.exit_code(); }
 FlowCounts Machine::traffic_with(NodeId peer) const {
   return {parts_->outflows.packets_sent_to(peer), parts_->inflows.packets_received_from(peer),

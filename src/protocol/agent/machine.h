@@ -107,6 +107,9 @@ class Machine {
   // At machine 0: the failure that machine 1 holds, once it has been heard of. Machine 1 tells the
   // user in machine 0's place if that one is to blame, and the two may disagree about that.
   const std::optional<JobFailure>& deputys_failure() const;
+  // The job has failed, and a neighbour that may be alive has yet to be told. If this machine left
+  // now, that one would have to wait out its silence. It lasts for 10.9 s of running time at most.
+  bool owes_news() const;
   // Set once this machine has nothing more to do for the others: to 0 only if every rank of the job
   // exited with 0. After a failure, ranks may still be running here.
   std::optional<std::int32_t> exit_code() const;

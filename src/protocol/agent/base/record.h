@@ -37,6 +37,8 @@ enum class RecordKind : std::uint32_t {
   kStatusReply,
   // Between parent and child in the tree, in either direction.
   kTermination,
+  // From child to parent, after the last stage. Only its acknowledgement matters.
+  kGoodbye,
 };
 
 struct RecordHeader {

@@ -190,24 +190,38 @@ void Lifecycle::on_stage_passed(const StageSummary& job, Time now) {
   exit_code_ = job.exit_code;
   links_.begin_closing();
   leave_by_ = now + config_.job.silence_limit.deadline();
+  if (tree_.is_root()) return;
+  // A parent that missed our acknowledgement could not tell our exit from a fault, and would wait
+  // for the whole limit. This record travels with it, so its own receipt shows that it has arrived.
+  RecordWriter(links_, config_.self).send(tree_.parent(), RecordKind::kGoodbye, std::int32_t{0});
+  stay_for_parent_until_ = now + kDefaultSilenceLimit;
+}
+
+bool Lifecycle::awaits_news(NodeId peer) const {
+  return is_in_tree(peer) && !links_.is_delivered(peer) && !links_.is_lost(peer) &&
+         !know_of_failure_.contains(peer);
+}
+
+bool Lifecycle::owes_news() const {
+  return failure_ && !has_left_ &&
+         std::ranges::any_of(links_up_, [&](NodeId peer) { return awaits_news(peer); });
 }
 
 bool Lifecycle::last_word_is_delivered(Time now) const {
   if (failure_) {
     const bool has_lingered = now >= leave_by_ - kDefaultSilenceLimit + kFailureLinger;
     const auto is_done_with = [&](NodeId peer) {
-      if (links_.is_delivered(peer)) return true;
-      return has_lingered &&
-             (!is_in_tree(peer) || links_.is_lost(peer) || know_of_failure_.contains(peer));
+      return links_.is_delivered(peer) || (has_lingered && !awaits_news(peer));
     };
     return (has_lingered || links_awaited_.empty()) && std::ranges::all_of(links_up_, is_done_with);
   }
-  const auto is_delivered = [&](NodeId peer) {
-    return links_.is_delivered(peer) || links_.has_left(peer);
+  const auto is_done_with = [&](NodeId child) {
+    return (links_.is_delivered(child) && links_.is_written(child)) || links_.has_left(child);
   };
-  // The parent stays until it has this machine's acknowledgement.
-  return std::ranges::all_of(tree_.children(), is_delivered) &&
-         (tree_.is_root() || links_.is_written(tree_.parent()));
+  // Leaving too soon only delays the parent, so one refusal is reason enough.
+  return std::ranges::all_of(tree_.children(), is_done_with) &&
+         (tree_.is_root() || links_.is_delivered(tree_.parent()) ||
+          links_.is_refused(tree_.parent()) || now >= stay_for_parent_until_);
 }
 
 std::optional<std::int32_t> Lifecycle::exit_code() const {

@@ -60,9 +60,10 @@ class Lifecycle {
 
   const std::optional<JobFailure>& failure() const { return failure_; }
   const std::optional<JobFailure>& deputys_failure() const { return deputys_failure_; }
-  // True after a failure or the last stage. Nothing more is sent after the record that says so,
+  // True after a failure or the last stage. Only a goodbye is sent after the record that says so,
   // because the machine that hears it may leave at once.
   bool has_ended() const { return leave_by_ != kNever; }
+  bool owes_news() const;
   std::optional<std::int32_t> exit_code() const;
   JobTotals totals() const;
   Stage stage() const { return stages_.current(); }
@@ -78,6 +79,7 @@ class Lifecycle {
   void adopt(JobFailure failure, Time now);
   void send_failure(NodeId peer);
   bool is_in_tree(NodeId peer) const;
+  bool awaits_news(NodeId peer) const;
   bool last_word_is_delivered(Time now) const;
 
   const LifecycleConfig config_;
@@ -97,6 +99,7 @@ class Lifecycle {
   std::optional<JobFailure> deputys_failure_;
   std::int32_t exit_code_ = 0;
   Time leave_by_ = kNever;
+  Time stay_for_parent_until_ = kNever;
   bool has_left_ = false;
   bool is_terminating_ = false;
   bool ranks_await_end_ = false;

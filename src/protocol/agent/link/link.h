@@ -48,7 +48,7 @@ class Link {
   NodeId peer() const { return peer_; }
   State state() const { return state_; }
   bool is_lost() const { return is_lost_; }
-  bool has_left() const { return is_lost_ && health_.is_refused(); }
+  bool is_refused() const { return health_.is_refused(); }
   bool is_up() const { return pinger_.peers_incarnation().has_value(); }
   const Stream& stream() const { return stream_; }
   Receipt receipt(Time now) const;

@@ -120,9 +120,9 @@ bool LinkSet::is_lost(NodeId peer) const {
   return link && link->is_lost();
 }
 
-bool LinkSet::has_left(NodeId peer) const {
+bool LinkSet::is_refused(NodeId peer) const {
   const link::Link* link = parts_->links.find(peer);
-  return link && link->has_left();
+  return link && link->is_refused();
 }
 
 bool LinkSet::is_judging() const { return parts_->context.links_judging > 0; }

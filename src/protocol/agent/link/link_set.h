@@ -69,8 +69,9 @@ class LinkSet {
   bool is_up(NodeId peer) const;
   // Whether the listener has been told so.
   bool is_lost(NodeId peer) const;
-  // Whether it is lost, and refuses connections.
-  bool has_left(NodeId peer) const;
+  // Whether the peer's machine refuses connections, as it does once its agent has gone.
+  bool is_refused(NodeId peer) const;
+  bool has_left(NodeId peer) const { return is_lost(peer) && is_refused(peer); }
   // A long silence has just ended, and may yet be found fatal. That takes about a round trip.
   bool is_judging() const;
   // Opens a link that may be released later. Unless open() has been called for it too, a released
