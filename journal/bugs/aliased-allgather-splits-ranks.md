@@ -11,7 +11,7 @@ remote leader in the constructors of intercommunicators, which only the leader l
 **Fix.** Those collectives now work in place, which gives the result that the program meant. `MPI_Alltoallv` looks at
 every block, and not only at the rank's own. A leader tells its group of its mistake. For the mistakes that remain,
 `CallHistory` counts a refused call as made once the rank goes on to another function, so that the others' messages for
-it match nothing. [One case is still open](skipped-collective-taken-for-retry.md).
+it match nothing. A next call of the same function [fails](skipped-collective-taken-for-retry.md).
 
 **Test.** `tests/mpi/collectives_after_errors.c`.
 

@@ -9,7 +9,8 @@ before they allocated their request.
 **Fix.** A call that returns `MPI_ERR_NO_MEM` has not used up a number. Nonblocking and persistent calls take theirs
 once the request exists, and a blocking call gives its own back if it has started no message. A communicator's team is
 kept only once it is complete. What happens after the first message is in
-[collective-without-memory-aborts](collective-without-memory-aborts.md).
+[collective-without-memory-aborts](collective-without-memory-aborts.md). If only some ranks were refused, the repeated call
+fails, since it [cannot be told from the next one](skipped-collective-taken-for-retry.md).
 
 **Test.** `mpi.CollectivesWithoutMemory` fails each allocation of a call in turn, and repeats the call.
 

@@ -207,6 +207,12 @@ class CollectiveLeftovers(unittest.TestCase):
     def test_a_skipped_constructor_is_not_paired_with_another(self):
         sluice_run(2, BUILD / "tests/mpi/collective_leftovers", "skipped-create")
 
+    def test_ranks_that_skip_different_numbers_of_calls_get_no_wrong_data(self):
+        sluice_run(2, BUILD / "tests/mpi/collective_leftovers", "skipped-unequally")
+
+    def test_a_second_refused_constructor_does_not_hide_the_first(self):
+        sluice_run(2, BUILD / "tests/mpi/collective_leftovers", "skipped-two-constructors")
+
     def test_ranks_that_are_refused_alike_go_on(self):
         sluice_run(2, BUILD / "tests/mpi/collective_leftovers", "all-refused")
 
@@ -256,9 +262,11 @@ class CollectivesWithoutMemory(unittest.TestCase):
     def test_a_blocking_one_that_was_refused_can_be_repeated(self):
         self.run_case("blocking")
 
-    @open_bug("skipped-collective-taken-for-retry")
     def test_a_rank_that_does_not_repeat_one_does_not_get_its_data_later(self):
         self.run_case("skipped")
+
+    def test_a_constructor_that_is_not_repeated_is_not_paired_with_the_next(self):
+        self.run_case("skipped-constructor")
 
     def test_a_nonblocking_one_that_was_refused_can_be_repeated(self):
         self.run_case("repeated")

@@ -21,19 +21,19 @@ Stamp stamp_of(std::string_view function) {
 
 void CallHistory::on_call(std::string_view function, CallKind kind) {
   const Stamp called = stamp_of(function);
-  if (has_open_call() && called != function_) give_up_refused_call();
-  is_in_doubt_ |= state_ == State::kOpen;
-  state_ = State::kOpen;
+  // The others still wait in a refused constructor, and this rank may come round to it again.
+  const bool are_both_constructors = kind_ == CallKind::kConstructor && kind == kind_;
+  if (is_open_ && called != function_ && !are_both_constructors) give_up_refused_call();
+  if (is_open_) ++refusals_;
+  is_open_ = true;
   kind_ = kind;
   function_ = called;
 }
 
 void CallHistory::on_no_memory(std::string_view function, CallKind kind) {
-  if (state_ == State::kOpen && stamp_of(function) == function_) {
-    state_ = State::kToBeRepeated;
-  } else if (kind == CallKind::kConstructor) {
-    on_call(function, kind);  // the others may have finished it, so a second attempt is in doubt
-  }
+  const bool was_refused = is_open_ && stamp_of(function) == function_;
+  // The others may have finished it, so a second attempt is in doubt.
+  if (kind == CallKind::kConstructor && !was_refused) on_call(function, kind);
 }
 
 void CallHistory::catch_up(collective::Team& team) {
@@ -43,23 +43,23 @@ void CallHistory::catch_up(collective::Team& team) {
 
 void CallHistory::on_accepted() {
   earlier_calls_ = stamp();
-  state_ = State::kAccepted;
-  is_in_doubt_ = false;
+  is_open_ = false;
+  refusals_ = 0;
 }
 
 Stamp CallHistory::stamp() const {
-  if (!has_open_call()) return earlier_calls_;
-  return collective::stamped(earlier_calls_, function_ + (is_in_doubt_ ? 1 : 0));
+  if (!is_open_) return earlier_calls_;
+  return collective::stamped(earlier_calls_, function_ + refusals_);
 }
 
 // All attempts count as one call, which the others have made, unless they could not have.
 void CallHistory::give_up_refused_call() {
-  is_in_doubt_ = false;
+  refusals_ = 0;
   if (kind_ != CallKind::kConstructor) {
     earlier_calls_ = stamp();
     ++(kind_ == CallKind::kSeries ? skipped_series_ : skipped_operations_);
   }
-  state_ = State::kAccepted;
+  is_open_ = false;
 }
 
 }  // namespace sluice::mpi

@@ -31,20 +31,20 @@ class CallHistory {
   void on_accepted();
 
   // Whether the program itself has called what is about to begin.
-  bool has_open_call() const { return state_ != State::kAccepted; }
+  bool has_open_call() const { return is_open_; }
   // Of all calls, up to the newest.
   Stamp stamp() const;
 
  private:
-  enum class State : std::uint8_t { kAccepted, kOpen, kToBeRepeated };
-
   void give_up_refused_call();
 
   // Of the newest call.
-  State state_ = State::kAccepted;
+  bool is_open_ = false;
   CallKind kind_ = CallKind::kOperation;
   Stamp function_ = 0;
-  bool is_in_doubt_ = false;  // it may be a refused call's second attempt, or the call after that
+  // Of the same function just before it, or of any constructors before a constructor. Each may have
+  // been an attempt at this call or a call of its own, so only equal counts are sure to be in step.
+  std::uint32_t refusals_ = 0;
 
   Stamp earlier_calls_ = 0;
   std::uint32_t skipped_operations_ = 0;

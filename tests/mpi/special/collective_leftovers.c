@@ -91,15 +91,35 @@ static void skipped_empty(void) {
               MPI_Scatterv(places, counts, places, MPI_INT, &value, 1, MPI_INT, 0, WORLD));
 }
 
-/* Ranks that are refused alike stay in step, however often each tries. */
+/* Ranks that are refused alike stay in step. If they go on to another function, it does not
+   matter how often each has tried. */
 static void all_refused(void) {
   int value = 7;
   MPI_Comm made;
-  for (int attempt = 0; attempt <= rank; ++attempt) MPI_Comm_split(WORLD, 0, 0, NULL);
+  for (int attempt = 0; attempt < 2; ++attempt) MPI_Comm_split(WORLD, 0, 0, NULL);
   CHECK(MPI_Comm_split(WORLD, 0, 0, &made) == MPI_SUCCESS);
   MPI_Comm_free(&made);
   for (int attempt = 0; attempt <= rank; ++attempt) MPI_Bcast(&value, -1, MPI_INT, 0, WORLD);
+  CHECK(MPI_Barrier(WORLD) == MPI_SUCCESS);
+  for (int attempt = 0; attempt < 2; ++attempt) MPI_Bcast(&value, -1, MPI_INT, 0, WORLD);
   CHECK(broadcasts() >= 2);
+}
+
+/* Both are refused in the first round, and rank 1 in the second too. Neither repeats a call. */
+static void skipped_unequally(void) {
+  for (int round = 0; round < 3; ++round) {
+    int value = rank == 0 ? round : -1;
+    const int code = MPI_Bcast(&value, round <= rank ? -1 : 1, MPI_INT, 0, WORLD);
+    CHECK(code != MPI_SUCCESS || value == round);
+  }
+}
+
+/* Rank 1 is refused in a whole round of a loop, and its next round meets rank 0's first. */
+static void skipped_two_constructors(void) {
+  MPI_Comm made;
+  if (rank == 1) CHECK_CLASS(MPI_ERR_ARG, MPI_Comm_split(WORLD, 0, 0, NULL));
+  if (rank == 1) CHECK_CLASS(MPI_ERR_ARG, MPI_Comm_dup(WORLD, NULL));
+  CHECK_CLASS(MPI_ERR_OTHER, MPI_Comm_split(WORLD, 0, 0, &made));
 }
 
 /* Nor does it matter which form of a function each rank calls. */
@@ -135,6 +155,8 @@ int main(int argc, char** argv) {
                {"skipped-split", skipped_split},
                {"skipped-create", skipped_create},
                {"skipped-empty", skipped_empty},
+               {"skipped-unequally", skipped_unequally},
+               {"skipped-two-constructors", skipped_two_constructors},
                {"all-refused", all_refused},
                {"mixed-forms", mixed_forms}};
   for (size_t index = 0; index < sizeof cases / sizeof *cases; ++index) {

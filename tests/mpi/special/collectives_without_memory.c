@@ -43,37 +43,49 @@ static void long_ones(void) {
   }
 }
 
-/* Fails each of a call's allocations in turn, and repeats the call until it needs no more. */
-static void start_broadcast(int persistent, int* value, MPI_Request* request) {
+/* The short rank fails each of a call's allocations in turn, and repeats the call until it needs no
+   more. It counts the refusals, and the others stay in step by having a bad count as often. */
+static void start_broadcast(int persistent, int* value, MPI_Request* request, int* refusals) {
   for (int allowed = 0;; ++allowed) {
     if (rank == kShortRank) mallocs_before_failure = allowed;
+    const int count = rank != kShortRank && allowed < *refusals ? -1 : 1;
     const int code = persistent
-                         ? MPI_Bcast_init(value, 1, MPI_INT, 0, WORLD, MPI_INFO_NULL, request)
-                         : MPI_Ibcast(value, 1, MPI_INT, 0, WORLD, request);
+                         ? MPI_Bcast_init(value, count, MPI_INT, 0, WORLD, MPI_INFO_NULL, request)
+                         : MPI_Ibcast(value, count, MPI_INT, 0, WORLD, request);
     mallocs_before_failure = -1;
-    CHECK(rank != kShortRank || allowed > 0 || code != MPI_SUCCESS);
+    CHECK(allowed > 0 || code != MPI_SUCCESS);
+    if (rank == kShortRank) *refusals = allowed;
     if (code == MPI_SUCCESS) return;
-    CHECK_CLASS(MPI_ERR_NO_MEM, code);
+    CHECK_CLASS(count < 0 ? MPI_ERR_COUNT : MPI_ERR_NO_MEM, code);
   }
+}
+
+static void tell_the_others(const int* refusals, int calls) {
+  for (int peer = 0; rank == kShortRank && peer < size; ++peer) {
+    if (peer != rank) MPI_Send(refusals, calls, MPI_INT, peer, 0, WORLD);
+  }
+}
+
+static void hear_from_the_short_rank(int* refusals, int calls) {
+  if (rank == kShortRank) return;
+  MPI_Recv(refusals, calls, MPI_INT, kShortRank, 0, WORLD, MPI_STATUS_IGNORE);
 }
 
 /* The table of requests has to grow now and then, which is the last thing that a call needs. */
 static void repeated(int persistent) {
   enum { kCalls = 40 };
-  int values[kCalls];
+  int values[kCalls], refusals[kCalls];
   MPI_Request requests[kCalls];
   MPI_Comm_set_errhandler(WORLD, MPI_ERRORS_RETURN);
   /* Channels are made on first use, and are not what is tested here. */
   MPI_Bcast(values, 0, MPI_INT, 0, WORLD);
   /* Nothing arrives meanwhile, which might need memory too. */
-  if (rank != kShortRank) MPI_Recv(NULL, 0, MPI_INT, kShortRank, 0, WORLD, MPI_STATUS_IGNORE);
+  hear_from_the_short_rank(refusals, kCalls);
   for (int call = 0; call < kCalls; ++call) {
     values[call] = rank == 0 ? call : -1;
-    start_broadcast(persistent, &values[call], &requests[call]);
+    start_broadcast(persistent, &values[call], &requests[call], &refusals[call]);
   }
-  for (int peer = 0; rank == kShortRank && peer < size; ++peer) {
-    if (peer != rank) MPI_Send(NULL, 0, MPI_INT, peer, 0, WORLD);
-  }
+  tell_the_others(refusals, kCalls);
   if (persistent) MPI_Startall(kCalls, requests);
   for (int call = 0; call < kCalls; ++call) {
     CHECK(MPI_Wait(&requests[call], MPI_STATUS_IGNORE) == MPI_SUCCESS && values[call] == call);
@@ -82,17 +94,22 @@ static void repeated(int persistent) {
 
 /* Rank 1 has never sent to rank 3, so the first message of its call needs memory for a channel. */
 static void blocking_repeated(void) {
-  int all[4], code;
+  const int counts[4] = {1, 1, 1, 1}, places[4] = {0, 1, 2, 3};
+  int all[4], code, refusals = 0;
   MPI_Comm_set_errhandler(WORLD, MPI_ERRORS_RETURN);
+  hear_from_the_short_rank(&refusals, 1);
+  for (int left = refusals; left > 0; --left) {
+    CHECK_CLASS(MPI_ERR_ROOT, MPI_Gatherv(all, 1, MPI_INT, all, counts, places, MPI_INT, 4, WORLD));
+  }
   for (int round = 0; round < 2; ++round) {
-    const int counts[4] = {1, 1, 1, 1}, places[4] = {0, 1, 2, 3};
-    int allowed = rank == kShortRank && round == 0 ? 0 : -1;
-    do {
-      mallocs_before_failure = allowed++;
+    for (;; ++refusals) {
+      if (rank == kShortRank && round == 0) mallocs_before_failure = refusals;
       code = MPI_Gatherv(&round, 1, MPI_INT, all, counts, places, MPI_INT, 3, WORLD);
       mallocs_before_failure = -1;
-    } while (class_of(code) == MPI_ERR_NO_MEM);
+      if (class_of(code) != MPI_ERR_NO_MEM) break;
+    }
     CHECK(code == MPI_SUCCESS && (rank != 3 || all[kShortRank] == round));
+    if (round == 0) tell_the_others(&refusals, 1);
   }
 }
 
@@ -107,7 +124,18 @@ static void skipped(void) {
     mallocs_before_failure = -1;
     if (code == MPI_SUCCESS) code = MPI_Wait(&request, MPI_STATUS_IGNORE);
     CHECK(code != MPI_SUCCESS || value == round);
+    if (rank == kShortRank) CHECK_CLASS(round == 0 ? MPI_ERR_NO_MEM : MPI_ERR_OTHER, code);
   }
+}
+
+static void skipped_constructor(void) {
+  MPI_Comm made;
+  MPI_Comm_set_errhandler(WORLD, MPI_ERRORS_RETURN);
+  if (rank == kShortRank) {
+    mallocs_before_failure = 0;
+    CHECK_CLASS(MPI_ERR_NO_MEM, MPI_Comm_split(WORLD, 0, 0, &made));
+  }
+  CHECK_CLASS(MPI_ERR_OTHER, MPI_Comm_split(WORLD, 0, 0, &made));
 }
 
 static void keep_right(void* in, void* in_out, int* count, MPI_Datatype* type) {
@@ -245,6 +273,7 @@ int main(int argc, char** argv) {
   if (strncmp(argv[1], "repeated", 8) == 0) repeated(argv[1][8] != '\0');
   if (strcmp(argv[1], "blocking") == 0) blocking_repeated();
   if (strcmp(argv[1], "skipped") == 0) skipped();
+  if (strcmp(argv[1], "skipped-constructor") == 0) skipped_constructor();
   if (strncmp(argv[1], "beyond", 6) == 0) beyond_the_reserve(argv[1][6] != '\0');
   if (strcmp(argv[1], "write") == 0) writes(0, "disable", &mallocs_before_none_is_left);
   if (strcmp(argv[1], "iwrite") == 0) writes(1, "disable", &mallocs_before_failure);
