@@ -6,7 +6,7 @@
 
 **Cause.** Nothing else kept two machines from updating the count at once.
 
-**Fix.** The open of a file that may be written [finds out](clones-pass-for-one-file.md) whether all ranks see the first one's
+**Fix.** The open [finds out](clones-pass-for-one-file.md) whether all ranks see the first one's
 lock. If not, a rank also creates a hidden file with `O_EXCL` before it touches the count, and removes it afterwards. A rank
 that gets no turn for 10 minutes fails its call, since a name that could not be removed would keep it waiting for ever.
 

@@ -9,9 +9,9 @@ overwritten, and every call succeeded.
 the pointer check that, from the ranks' own memory, and fail with `MPI_ERR_IO`. A sync need not wait for the others, so each
 rank also keeps its share in the hidden file. The sync compares those with the count, and fails if another file has taken the
 hidden one's name. This reports the overlap and does not prevent it: the overwritten records must be written again. Later
-fixes prevent most of it, [with local locks](local-locks-split-shared-pointer.md) and [after a removal](removed-count-overwrites-records.md).
+fixes prevent it, [with local locks](local-locks-split-shared-pointer.md) and [after a removal](removed-count-overwrites-records.md).
 
-**Test.** `files.pointers.a_removed_count_is_noticed` and `a_lost_update_of_the_count_is_noticed`.
+**Test.** `files.pointers.a_replaced_count_is_noticed` and `a_lost_update_of_the_count_is_noticed`.
 
 **Cost.** A second short write for each `_shared` call, and one more allreduce at the close.
 

@@ -153,12 +153,6 @@ class Files(InFolder):
     def test_ranges_may_add_up_to_more_than_64_bits_hold(self):
         sluice_run(8, self.PROGRAM, "far-apart", self.folder / "file")
 
-    @open_bug("removed-count-overwrites-records")
-    def test_a_removed_count_costs_no_record_without_extended_attributes(self):
-        sluice_run(4, BUILD / "tests/file_faults_pointers",
-                   "remove_the_count_without_extended_attributes",
-                   env={**os.environ, "TMPDIR": str(self.folder)})
-
     def test_a_crash_fails_a_collective_write_and_nothing_is_written(self):
         for case in "crash", "crash-nonblocking":
             result = sluice_run(4, "--local-nodes", "2", self.PROGRAM, case, self.folder / case,

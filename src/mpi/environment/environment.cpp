@@ -62,7 +62,9 @@ SLUICE_MPI(Finalize)() {
       Communicator::from(comm).attributes.clear(comm);
     }
     OpenFile::stop_all_workers(name);
-    if (!runtime().finalize()) fail_job();
+    const bool has_ended_well = runtime().finalize();
+    OpenFile::remove_what_all_opens_made();
+    if (!has_ended_well) fail_job();
     this_process.stage = Stage::kFinalized;
     delete std::exchange(this_process.runtime, nullptr);
   });

@@ -178,6 +178,12 @@ void OpenFile::stop_all_workers(const char* call) {
   }
 }
 
+void OpenFile::remove_what_all_opens_made() {
+  for (const auto& [handle, file] : registry().files) {
+    file->shared_pointer->remove_what_the_open_made();
+  }
+}
+
 void OpenFile::check_allows(Direction direction) const {
   if (direction == Direction::kWrite && has_mode(MPI_MODE_RDONLY)) {
     fail(MPI_ERR_READ_ONLY, "{} is open for reading only", disk.path());

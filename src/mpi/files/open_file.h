@@ -25,6 +25,7 @@ class OpenFile {
   static std::shared_ptr<OpenFile> find(MPI_File handle);
   // For MPI_Finalize, in case the program has left files open.
   static void stop_all_workers(const char* call);
+  static void remove_what_all_opens_made();
 
   OpenFile(Ref<Communicator> ranks, std::string_view name, int mode);
 

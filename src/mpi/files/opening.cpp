@@ -33,6 +33,9 @@ class Opening {
   MPI_Offset start() const { return first_.start; }
 
  private:
+  // What a rank makes of its file, from the worst to the best.
+  enum class Trust : std::uint8_t { kHasDoubt, kCannotUseLabel, kFull };
+
   void open_first();
   void open_and_compare();
   bool was_replaced(Likeness least_alike);
@@ -52,6 +55,7 @@ class Opening {
     char path[PATH_MAX];
   } first_{};
   Likeness likeness_ = Likeness::kSame;
+  Trust trust_ = Trust::kFull;
   bool misses_mark_ = false;
   bool has_doubt_ = false;
   std::optional<Error> why_no_file_;
@@ -65,8 +69,11 @@ bool Opening::run() {
     if (!call_.is_first_rank()) open_and_compare();
     file_.hidden_files.emplace(disk_, first_.path, first_.number);
     file_.shared_pointer.emplace(disk_, call_.ranks(), *file_.hidden_files, first_.start);
+    if (call_.is_first_rank() ? !file_.shared_pointer->can_use_label() : !disk_.was_opened()) {
+      trust_ = Trust::kCannotUseLabel;
+    }
   });
-  const Tally all = call_.agree({.least = has_doubt_ ? 0U : 1U,
+  const Tally all = call_.agree({.least = std::uint64_t(has_doubt_ ? Trust::kHasDoubt : trust_),
                                  .most = std::uint64_t(likeness_),
                                  .sum = misses_mark_ ? 1U : 0U});
   const auto least_alike = Likeness(all.most);
@@ -76,9 +83,12 @@ bool Opening::run() {
     }
     if (was_replaced(least_alike)) return false;
   }
-  const bool has_any_a_doubt = all.least == 0;
+  const bool has_any_a_doubt = Trust(all.least) == Trust::kHasDoubt;
   if (least_alike == Likeness::kOther || has_any_a_doubt) refuse_other_files(has_any_a_doubt);
   if (all.sum > 0) file_.shared_pointer->distrust_locks();
+  if (Trust(all.least) != Trust::kFull || least_alike != Likeness::kSame || all.sum > 0) {
+    file_.shared_pointer->do_without_label(call_);
+  }
   if (why_no_file_) disk_.give_up(*why_no_file_);
   return true;
 }
@@ -93,7 +103,7 @@ void Opening::open_first() {
   }
   first_.number = random_number();
   first_.identity = disk_.identity();
-  first_.needs_mark = disk_.is_regular() && disk_.is_writable() && call_.ranks().size() > 1 &&
+  first_.needs_mark = disk_.is_regular() && call_.ranks().size() > 1 &&
                       (first_.identity.inode == 0 || !is_on_one_machine(call_.ranks()));
   first_.has_mark = first_.needs_mark && try_to_mark(disk_, first_.number);
   copy_out(path_to_hide_beside(disk_), first_.path, sizeof first_.path);
@@ -112,7 +122,7 @@ void Opening::open_and_compare() {
   if (likeness_ == Likeness::kOther) return;
   if (first_.needs_mark && has_mark(disk_, first_.number)) return;
   misses_mark_ = first_.needs_mark;
-  has_doubt_ = own.is_on_own_disk ? misses_mark_ && first.is_on_own_disk
+  has_doubt_ = own.is_on_own_disk ? misses_mark_ && first.is_on_own_disk && disk_.is_writable()
                                   : own.doubtful_inode != 0 && first.doubtful_inode != 0 &&
                                         own.doubtful_inode != first.doubtful_inode;
 }

@@ -1,5 +1,7 @@
 #include "mpi/files/shared_pointer.h"
 
+#include <unistd.h>
+
 #include <numeric>
 #include <vector>
 
@@ -8,15 +10,11 @@
 #include "mpi/objects/process.h"
 
 namespace sluice::mpi {
-namespace {
-
-constexpr const char* kLabel = "user.sluice.shared_pointer";
-
-}  // namespace
 
 SharedPointer::SharedPointer(DiskFile& file, const Communicator& ranks, const HiddenFiles& hidden,
                              MPI_Offset position)
     : file_(file),
+      label_(fmt::format("user.sluice.shared_pointer.{:016x}", hidden.opening())),
       counts_(file, hidden.path_for("shfp")),
       turn_path_(hidden.path_for("turn")),
       rank_(ranks.rank()),
@@ -26,7 +24,7 @@ SharedPointer::SharedPointer(DiskFile& file, const Communicator& ranks, const Hi
 PointerMove SharedPointer::advance(const char* call, MPI_Offset etypes) {
   const std::lock_guard lock(mutex_);
   check_job();  // the pointer depends on other ranks
-  if (!counts_.was_opened()) open_counts();
+  if (!has_count_) open_counts(call);
   PointerMove move{.etypes = etypes, .version = collective_moves_};
   with_count(call, [&](std::uint64_t count) {
     move.from = static_cast<MPI_Offset>(position_less_count_ + count);
@@ -35,26 +33,58 @@ PointerMove SharedPointer::advance(const char* call, MPI_Offset etypes) {
   return move;
 }
 
-// A rank that comes late must not start a new count if the hidden file has been removed, since it
-// would write over the others' data. So the first to come labels the real file with its name.
-void SharedPointer::open_counts() {
-  if (!file_.was_opened() || !file_.is_writable()) return counts_.open(O_CREAT);
-  const std::string name = std::filesystem::path(counts_.path()).filename();
-  if (!file_.has_label(kLabel, name)) {
-    counts_.open(O_CREAT);
-    file_.set_label(kLabel, name);
-    has_set_label_ = true;
-    return;
+// A failure here must not fail the open, since most programs never use the pointer.
+void SharedPointer::do_without_label(CollectiveFileCall& call) {
+  if (ranks_ == 1) return;
+  int outcome = MPI_SUCCESS;
+  call.attempt([&] {
+    if (!call.is_first_rank()) return;
+    try {
+      counts_.open(O_CREAT);
+      has_made_it_at_open_ = true;
+      counts_.close();
+    } catch (const Error& error) {
+      outcome = error.error_class;
+    }
+  });
+  outcome_at_open_ = static_cast<int>(call.agree({.most = std::uint64_t(outcome)}).most);
+}
+
+void SharedPointer::open_counts(const char* call) {
+  if (outcome_at_open_) {
+    open_what_the_open_made();
+  } else {
+    if (!counts_.was_opened()) counts_.open(O_CREAT);
+    with_count(call, [&](std::uint64_t) {
+      if (ranks_ == 1 || counts_.size() > 0) return;
+      has_set_label_ = has_set_label_ || file_.try_to_add_label(label_);
+      if (!has_set_label_) fail_as_lost();
+      counts_.resize(sizeof(std::uint64_t));
+    });
   }
-  try {
-    counts_.open();
-  } catch (const Error& error) {
-    if (error.error_class != MPI_ERR_NO_SUCH_FILE) throw;
-    fail(MPI_ERR_IO,
-         "the shared file pointer is lost, since {} was removed, or the ranks do not share its "
-         "folder",
+  // A client that trusts the size which it first saw would read no count.
+  if (may_be_cached()) counts_.resize((1 + ranks_) * sizeof(std::uint64_t));
+  has_count_ = true;
+}
+
+void SharedPointer::open_what_the_open_made() {
+  if (outcome_at_open_ != MPI_SUCCESS) {
+    fail(*outcome_at_open_, "there is no shared file pointer, since the open could not make {}",
          counts_.path());
   }
+  try {
+    if (!counts_.was_opened()) counts_.open();
+  } catch (const Error& error) {
+    if (error.error_class == MPI_ERR_NO_SUCH_FILE) fail_as_lost();
+    throw;
+  }
+}
+
+void SharedPointer::fail_as_lost() const {
+  fail(
+      MPI_ERR_IO,
+      "the shared file pointer is lost, since {} was removed, or the ranks do not share its folder",
+      counts_.path());
 }
 
 bool SharedPointer::still_counts(const PointerMove& move) {
@@ -65,7 +95,7 @@ bool SharedPointer::still_counts(const PointerMove& move) {
 
 bool SharedPointer::take_back(const char* call, const PointerMove& move) {
   const std::lock_guard lock(mutex_);
-  if (move.version != collective_moves_ || !counts_.was_opened()) return false;
+  if (move.version != collective_moves_ || !has_count_) return false;
   check_job();
   bool is_last = false;
   with_count(call, [&](std::uint64_t count) {
@@ -79,9 +109,11 @@ bool SharedPointer::take_back(const char* call, const PointerMove& move) {
 void SharedPointer::with_count(const char* call, FunctionRef<void(std::uint64_t)> work) {
   const auto under_lock = [&] {
     run_locked(call, counts_, kWholeFile, Direction::kWrite, LockNeed::kAlways, [&] {
+      if (may_be_cached()) counts_.forget_cached_data();
       std::uint64_t count = 0;
       counts_.read(0, std::as_writable_bytes(std::span(&count, 1)));
       work(count);
+      if (may_be_cached()) counts_.sync();
     });
   };
   if (are_locks_shared_) return under_lock();
@@ -159,7 +191,12 @@ void SharedPointer::move(CollectiveFileCall& call,
 void SharedPointer::remove_hidden_file() {
   const std::lock_guard lock(mutex_);
   HiddenFiles::remove(counts_);
-  if (has_set_label_) file_.remove_label(kLabel);
+  if (has_set_label_) file_.remove_label(label_);
+  remove_what_the_open_made();
+}
+
+void SharedPointer::remove_what_the_open_made() {
+  if (std::exchange(has_made_it_at_open_, false)) unlink(counts_.path().c_str());
 }
 
 }  // namespace sluice::mpi

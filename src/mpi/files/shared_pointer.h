@@ -6,9 +6,14 @@
 // count by adding up what each rank has added. A program that uses only them therefore needs
 // neither the hidden file nor locks.
 //
-// If a removed hidden file is made anew, or the machines do not see each other's changes to it, two
-// accesses can get the same place. The count then falls short of what the ranks have added, which
-// every collective function here and check() take for an error.
+// A rank that finds no hidden file must not start a new count if an earlier one has been removed,
+// since it would write over the others' data. So only the rank that can put a label on the real
+// file starts one. Where that file can bear no label, the open makes the hidden file, and no later
+// call.
+//
+// If the hidden file is altered all the same, two accesses can get the same place. The count then
+// falls short of what the ranks have added, which every collective function here and check() take
+// for an error.
 #pragma once
 
 #include "mpi/files/transfer/collective_file_call.h"
@@ -27,6 +32,11 @@ class SharedPointer {
  public:
   SharedPointer(DiskFile& file, const Communicator& ranks, const HiddenFiles& hidden,
                 MPI_Offset position);
+  ~SharedPointer() { remove_what_the_open_made(); }
+
+  // Unless the first rank can, and all ranks surely have its file, the open must do without.
+  bool can_use_label() { return ranks_ == 1 || file_.can_bear_label(label_); }
+  void do_without_label(CollectiveFileCall& call);
 
   // They hold on one machine only, so the ranks must also take turns by a name. All must call it.
   void distrust_locks() { are_locks_shared_ = false; }
@@ -51,21 +61,31 @@ class SharedPointer {
 
   // Once no rank uses the pointer any more.
   void remove_hidden_file();
+  // At any time, since no rank would make it anew.
+  void remove_what_the_open_made();
 
  private:
   // These need the mutex.
-  void open_counts();
+  void open_counts(const char* call);
+  void open_what_the_open_made();
   void with_count(const char* call, FunctionRef<void(std::uint64_t)> work);
   void add_to_count(std::uint64_t count, MPI_Offset etypes);
   std::uint64_t agree_on_count(CollectiveFileCall& call);
+  bool may_be_cached() const { return ranks_ > 1 && !counts_.identity().is_of_known_kind(); }
+  [[noreturn]] void fail_as_lost() const;
   [[noreturn]] void fail_as_split() const;
 
   // Keeps other threads out from when a collective call reads the pointer until it has moved it.
   // Such a call takes it only once all ranks have come, since one may be waiting for that thread.
   std::mutex mutex_;
   DiskFile& file_;
+  std::string label_;
   bool has_set_label_ = false;
-  DiskFile counts_;  // the count, and then what each rank has added to it
+  // If the open was to make the hidden file, MPI_SUCCESS or the class of its error.
+  std::optional<int> outcome_at_open_;
+  bool has_made_it_at_open_ = false;
+  bool has_count_ = false;  // `counts_` is open, and is the one that the others use
+  DiskFile counts_;         // the count, and then what each rank has added to it
   std::string turn_path_;
   bool are_locks_shared_ = true;
   std::size_t rank_;

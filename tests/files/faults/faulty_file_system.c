@@ -176,12 +176,30 @@ off_t lseek(int descriptor, off_t offset, int whence) {
   return syscall(SYS_lseek, descriptor, offset, whence);
 }
 
+static char hidden_copy[256];
+static int has_hidden_copy, is_hidden_copy_changed;
+
+static int has_copy_of_hidden(int descriptor) {
+  if (!faults.caches_hidden_files || kind_of(descriptor) != kHidden) return 0;
+  if (!has_hidden_copy) syscall(SYS_pread64, descriptor, hidden_copy, sizeof hidden_copy, 0L);
+  return has_hidden_copy = 1;
+}
+
+int posix_fadvise(int descriptor, off_t offset, off_t bytes, int advice) {
+  (void)offset, (void)bytes;
+  if (advice == POSIX_FADV_DONTNEED && kind_of(descriptor) == kHidden) {
+    has_hidden_copy = is_hidden_copy_changed;
+  }
+  return 0;
+}
+
 /* Reading and writing. */
 
 ssize_t pread(int descriptor, void* data, size_t bytes, off_t offset) {
   const FileHook hook = faults.before_read;
   if (hook && kind_of(descriptor) == kProgramsOwn) hook(descriptor);
   if (is_cached(descriptor) && offset >= trusted_size) return 0;
+  if (has_copy_of_hidden(descriptor)) return memcpy(data, hidden_copy + offset, bytes), bytes;
   const ssize_t moved = syscall(SYS_pread64, descriptor, data, bytes, offset);
   if (faults.has_local_locks && kind_of(descriptor) == kHidden) usleep(5000);
   return moved;
@@ -194,6 +212,10 @@ ssize_t pwrite(int descriptor, const void* data, size_t bytes, off_t offset) {
   if (faults.has_no_room_for_hidden_files && kind_of(descriptor) == kHidden &&
       offset + (off_t)bytes > lseek(descriptor, 0, SEEK_END)) {
     return fail_with(ENOSPC);
+  }
+  if (has_copy_of_hidden(descriptor)) {
+    is_hidden_copy_changed = 1;
+    return memcpy(hidden_copy + offset, data, bytes), bytes;
   }
   if (!is_cached(descriptor)) return syscall(SYS_pwrite64, descriptor, data, bytes, offset);
   keep(data, bytes, offset);
@@ -213,6 +235,10 @@ int fsync(int descriptor) {
   if (fstat(descriptor, &status) == 0 && S_ISDIR(status.st_mode)) return sync_folder(descriptor);
   if (kind_of(descriptor) == kProgramsOwn && use_up(&faults.failing_syncs)) return fail_with(EIO);
   ask_server(descriptor);
+  if (has_copy_of_hidden(descriptor) && is_hidden_copy_changed) {
+    is_hidden_copy_changed = 0;
+    syscall(SYS_pwrite64, descriptor, hidden_copy, sizeof hidden_copy, 0L);
+  }
   return syscall(SYS_fsync, descriptor);
 }
 
@@ -220,6 +246,11 @@ int syncfs(int descriptor) {
   (void)descriptor;
   ++faults.syncs_of_everything;
   return fail_with(EDQUOT);
+}
+
+ssize_t fgetxattr(int descriptor, const char* name, void* value, size_t bytes) {
+  if (faults.has_no_extended_attributes) return fail_with(EOPNOTSUPP);
+  return syscall(SYS_fgetxattr, descriptor, name, value, bytes);
 }
 
 int fsetxattr(int descriptor, const char* name, const void* value, size_t bytes, int flags) {

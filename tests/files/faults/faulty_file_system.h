@@ -33,6 +33,9 @@ typedef struct {
   atomic_int refuses_locks;   /* EOPNOTSUPP */
   /* No other process sees them. Reads of hidden files are slow, so that ranks meet there. */
   atomic_int has_local_locks;
+  /* Whatever the locks, it reads a hidden file from a copy until it is told to forget that, and
+     writes the copy back at a sync. For one short file and one thread. */
+  atomic_int caches_hidden_files;
   atomic_int has_no_room_for_hidden_files; /* they cannot grow */
   /* Each of the program's files seems to be on an ext4 of its own, and all have one inode number.
    */

@@ -1,5 +1,6 @@
 /* A file pointer gives each write a place of its own, and leaves no hole. */
 #include <glob.h>
+#include <linux/magic.h>
 #include <pthread.h>
 #include <sys/xattr.h>
 
@@ -47,11 +48,23 @@ static void links_lead_to_one_shared_pointer(void) {
   }
 }
 
-static void a_removed_count_is_noticed(void) {
+static void remove_the_hidden_files(int count) {
+  MPI_Barrier(WORLD);
+  if (rank == 0) CHECK(for_each_hidden_file(remove_file) == count);
+  MPI_Barrier(WORLD);
+}
+
+/* No rank would make it anew, so another program does. */
+static void replace_file(const char* name) {
+  remove_file(name);
+  make_file(name, "");
+}
+
+static void a_replaced_count_is_noticed(void) {
   faults.has_no_extended_attributes = 1;
   open_file("data");
   append_in_turn(0, 1);
-  if (rank == 0) CHECK(for_each_hidden_file(remove_file) == 1);
+  if (rank == 0) CHECK(for_each_hidden_file(replace_file) == 1);
   MPI_Barrier(WORLD);
   append_in_turn(2, 3);
   const int code = MPI_File_sync(file);
@@ -62,30 +75,111 @@ static void a_removed_count_is_noticed(void) {
   CHECK(for_each_hidden_file(remove_file) == 0);
 }
 
-static int append_after_the_count_is_removed(void) {
-  open_file("data");
-  append_in_turn(0, 1);
-  if (rank == 0) CHECK(for_each_hidden_file(remove_file) == 1);
-  MPI_Barrier(WORLD);
-  const int code = rank == 3 ? append("x") : MPI_SUCCESS;
-  append_in_turn(0, 1);
-  return code;
+static int is_labelled(void) {
+  char names[4096];
+  const ssize_t bytes = listxattr("data", names, sizeof names);
+  for (ssize_t at = 0; at < bytes; at += strlen(names + at) + 1) {
+    if (strstr(names + at, "sluice")) return 1;
+  }
+  return 0;
 }
 
 static void a_removed_count_is_not_made_anew(void) {
-  make_file(own_letter(), "");
-  if (setxattr(own_letter(), "user.test", "", 0, 0) < 0) return; /* the open bug below */
-  CHECK_CLASS(rank == 3 ? MPI_ERR_IO : MPI_SUCCESS, append_after_the_count_is_removed());
+  open_file("data");
+  append_in_turn(0, 1);
+  remove_the_hidden_files(1);
+  for (int turn = 2; turn <= 3; ++turn) {
+    for (int again = 0; rank == turn && again < 2; ++again) CHECK_CLASS(MPI_ERR_IO, append("x"));
+    MPI_Barrier(WORLD);
+  }
+  append_in_turn(0, 1);
   SUCCEEDS(MPI_File_close(&file));
-  CHECK(holds("data", "abab") && getxattr("data", "user.sluice.shared_pointer", NULL, 0) < 0);
+  CHECK(holds("data", "abab") && !is_labelled() && for_each_hidden_file(remove_file) == 0);
 }
 
-/* An open bug, which tests/mpi/test_library.py runs. */
-static void remove_the_count_without_extended_attributes(void) {
+static void no_count_is_made_anew_without_extended_attributes(void) {
   faults.has_no_extended_attributes = 1;
-  append_after_the_count_is_removed();
-  MPI_File_close(&file);
-  CHECK(strncmp(text_of("data"), "ab", 2) == 0);
+  a_removed_count_is_not_made_anew();
+}
+
+static void no_count_is_made_anew_beside_another_opening(void) {
+  open_file("data");
+  MPI_File other = file;
+  open_file("data");
+  append_in_turn(0, 1);
+  MPI_Offset position;
+  if (rank == 0) SUCCEEDS(MPI_File_get_position_shared(other, &position));
+  remove_the_hidden_files(2);
+  if (rank == 3) CHECK_CLASS(MPI_ERR_IO, append("x"));
+  SUCCEEDS(MPI_File_close(&other));
+  SUCCEEDS(MPI_File_close(&file));
+  CHECK(holds("data", "ab"));
+}
+
+static void open_to_read(const char* text) {
+  if (rank == 0) make_file("data", text);
+  SUCCEEDS(try_to_open("data", MPI_MODE_RDONLY, NULL, NULL));
+}
+
+static int read_letter(char* letter) {
+  return MPI_File_read_shared(file, letter, 1, MPI_CHAR, MPI_STATUS_IGNORE);
+}
+
+static void no_count_is_made_anew_for_readers(void) {
+  char letter;
+  open_to_read("abcd");
+  if (rank == 0) SUCCEEDS(read_letter(&letter));
+  remove_the_hidden_files(1);
+  if (rank == 3) CHECK_CLASS(MPI_ERR_IO, read_letter(&letter));
+  SUCCEEDS(MPI_File_close(&file));
+  CHECK(!is_labelled());
+}
+
+static void readers_whose_locks_are_not_shared_get_no_record_twice(void) {
+  const char text[] = "abcdefghijklmnopqrstuvwx";
+  faults.has_local_locks = 1;
+  faults.kind = FUSE_SUPER_MAGIC;
+  open_to_read(text);
+  int seen = 0;
+  for (int i = 0; i < 6; ++i) {
+    char letter;
+    SUCCEEDS(read_letter(&letter));
+    seen |= 1 << (letter - 'a');
+  }
+  MPI_Allreduce(MPI_IN_PLACE, &seen, 1, MPI_INT, MPI_BOR, WORLD);
+  CHECK(seen == (1 << strlen(text)) - 1);
+  SUCCEEDS(MPI_File_close(&file));
+}
+
+static void readers_with_folders_of_their_own_get_no_record_twice(void) {
+  char name[16], letter;
+  snprintf(name, sizeof name, "%s/data", own_letter());
+  CHECK(mkdir(own_letter(), 0700) == 0);
+  make_file(name, "abcd");
+  SUCCEEDS(try_to_open(name, MPI_MODE_RDONLY, NULL, NULL));
+  CHECK_CLASS(rank == 0 ? MPI_SUCCESS : MPI_ERR_IO, read_letter(&letter));
+  SUCCEEDS(MPI_File_close(&file));
+}
+
+static void a_client_that_caches_in_spite_of_locks_loses_no_record(void) {
+  faults.caches_hidden_files = 1;
+  faults.kind = FUSE_SUPER_MAGIC;
+  open_file("data");
+  for (int round = 0; round < 2; ++round) append_in_turn(0, 3);
+  SUCCEEDS(MPI_File_sync(file));
+  SUCCEEDS(MPI_File_close(&file));
+  CHECK(holds("data", "abcdabcd"));
+}
+
+static void check_that_none_is_hidden(void) { CHECK(for_each_hidden_file(remove_file) == 0); }
+
+static void an_unused_count_is_not_left_behind(void) {
+  faults.has_no_extended_attributes = 1;
+  open_file("data");
+  SUCCEEDS(MPI_File_close(&file));
+  check_that_none_is_hidden();
+  open_file("data"); /* and it stays open */
+  if (rank == 0) atexit(check_that_none_is_hidden);
 }
 
 /* With locks that hold on one machine only, one rank's update of the count can undo another's. */
@@ -345,8 +439,15 @@ static void a_failed_write_undoes_no_later_move(void) {
 int main(int count, char** arguments) {
   const char* chosen = start_case(count, arguments);
   CASE(links_lead_to_one_shared_pointer);
-  CASE(a_removed_count_is_noticed);
+  CASE(a_replaced_count_is_noticed);
   CASE(a_removed_count_is_not_made_anew);
+  CASE(no_count_is_made_anew_without_extended_attributes);
+  CASE(no_count_is_made_anew_beside_another_opening);
+  CASE(no_count_is_made_anew_for_readers);
+  CASE(readers_whose_locks_are_not_shared_get_no_record_twice);
+  CASE(readers_with_folders_of_their_own_get_no_record_twice);
+  CASE(a_client_that_caches_in_spite_of_locks_loses_no_record);
+  CASE(an_unused_count_is_not_left_behind);
   CASE(a_lost_update_of_the_count_is_noticed);
   CASE(locks_that_are_not_shared_split_no_pointer);
   CASE(no_other_user_can_open_a_hidden_file);
@@ -359,6 +460,5 @@ int main(int count, char** arguments) {
   CASE(what_is_no_retry_goes_to_the_shared_pointer);
   CASE(no_room_for_the_count_moves_no_pointer);
   CASE(a_failed_write_undoes_no_later_move);
-  OPEN_BUG(remove_the_count_without_extended_attributes);
   return 2;
 }

@@ -330,17 +330,27 @@ void DiskFile::sync_name_if_new() {
   if (error == EIO || error == ENOSPC || error == EDQUOT) fail_with(error);
 }
 
-void DiskFile::set_label(const char* name, std::string_view value) {
-  fsetxattr(descriptor(), name, value.data(), value.size(), 0);
+void DiskFile::forget_cached_data() { posix_fadvise(descriptor(), 0, 0, POSIX_FADV_DONTNEED); }
+
+// NFS and FUSE may answer from a cache, and an overlay would copy the whole file to label it.
+// Failed jobs leave their labels behind, and ext4 has room for about 4 KiB.
+bool DiskFile::can_bear_label(const std::string& name) {
+  constexpr ssize_t kMostBytesOfNames = 512;
+  return identity_.inode != 0 && !is_on_nfs_ && access(path_.c_str(), W_OK) == 0 &&
+         fgetxattr(descriptor(), name.c_str(), nullptr, 0) < 0 && errno == ENODATA &&
+         flistxattr(descriptor(), nullptr, 0) < kMostBytesOfNames;
 }
 
-bool DiskFile::has_label(const char* name, std::string_view value) {
-  std::string found(value.size(), 0);
-  return fgetxattr(descriptor(), name, found.data(), found.size()) == ssize_t(found.size()) &&
-         found == value;
+bool DiskFile::try_to_add_label(const std::string& name) {
+  const auto add = [&] { return fsetxattr(descriptor(), name.c_str(), "", 0, XATTR_CREATE); };
+  if (uninterrupted(add) == 0) return true;
+  if (errno != EEXIST) fail_with(errno);
+  return false;
 }
 
-void DiskFile::remove_label(const char* name) const { removexattr(path_.c_str(), name); }
+void DiskFile::remove_label(const std::string& name) const {
+  removexattr(path_.c_str(), name.c_str());
+}
 
 int DiskFile::control_lock(int command, struct flock& request) {
   return uninterrupted([&] { return fcntl(descriptor(), command, &request); }) == 0 ? 0 : errno;

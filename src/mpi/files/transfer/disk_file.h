@@ -35,6 +35,7 @@ struct FileIdentity {
   bool is_on_own_disk = false;
   bool is_on_nfs = false;
 
+  bool is_of_known_kind() const { return inode != 0 || is_on_own_disk; }
   Likeness likeness_to(const FileIdentity& other) const;
 };
 
@@ -85,11 +86,15 @@ class DiskFile {
   // A new file's name is on the storage only once its folder has been synced.
   void sync_name_if_new();
 
-  // An extended attribute. Many file systems have none, so these report no failure. The last goes
-  // by the path, and so works after close().
-  void set_label(const char* name, std::string_view value);
-  bool has_label(const char* name, std::string_view value);
-  void remove_label(const char* name) const;
+  // For a file system that may cache in spite of locks. Only what has been synced is forgotten.
+  void forget_cached_data();
+
+  // A label is an empty extended attribute, which every machine sees at once.
+  bool can_bear_label(const std::string& name);
+  // False if it is there already.
+  bool try_to_add_label(const std::string& name);
+  // It goes by the path, and so works after close().
+  void remove_label(const std::string& name) const;
 
   // For range_lock.h. This is fcntl(2), and returns its errno or 0.
   int control_lock(int command, struct flock& request);

@@ -19,6 +19,7 @@ class HiddenFiles {
   HiddenFiles(DiskFile& file, const std::string& first_ranks_path, std::uint64_t opening);
 
   std::string path_for(std::string_view purpose) const;
+  std::uint64_t opening() const { return opening_; }
   // Once no rank uses it any more. Another may have removed it already.
   static void remove(DiskFile& hidden);
 

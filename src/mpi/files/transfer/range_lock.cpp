@@ -159,14 +159,17 @@ void RangeLock::unlock(FileRange range) {
   throw Error(failure);
 }
 
-RangeLock mark(DiskFile& file, std::uint64_t number) {
+RangeLock mark(DiskFile& file, std::uint64_t number, Direction direction = Direction::kWrite) {
   const std::uint64_t byte = kShadows / 2 + number % (kShadows / 4);
-  return {file, {byte, byte + 1}, Direction::kWrite, LockNeed::kAlways};
+  return {file, {byte, byte + 1}, direction, LockNeed::kAlways};
 }
 
 }  // namespace
 
-bool try_to_mark(DiskFile& file, std::uint64_t number) { return mark(file, number).try_to_claim(); }
+bool try_to_mark(DiskFile& file, std::uint64_t number) {
+  return mark(file, number, file.is_writable() ? Direction::kWrite : Direction::kRead)
+      .try_to_claim();
+}
 bool has_mark(DiskFile& file, std::uint64_t number) { return mark(file, number).is_claimed(); }
 void remove_mark(DiskFile& file, std::uint64_t number) { mark(file, number).give_up_claim(); }
 
