@@ -51,7 +51,8 @@ class Run:
             host = options.host_format.replace("%d", "0")
             wait = self.join_seconds + (0 if self.leads else 2 * FOLLOWER_MARGIN)
             command += ["--nodes", case.machines, "--node-id", options.machine_id,
-                        "--join", f"{host}:{self.port}", "--join-timeout", wait]
+                        "--join", f"{host}:{self.port}", "--join-timeout", wait,
+                        "--job-name", self.port]  # --launched-at differs between the machines
         if self.leads:
             command += ["--report", self.report_path]
         command += shlex.split(f"{options.sluice_options} {case.sluice_options}")

@@ -8,6 +8,7 @@ number. Shots 0, 1, 2 and 3 then formed one job, which exited with 0.
 **Cause.** All the guests had their own number in that word, which is allowed. Machine 0 forgot that it had just refused them.
 
 **Fix.** Once a `--node-id` has been refused in a join, its own number no longer passes for machine 0's.
+That rule has since gone: [commands must now agree word for word](series-mixes-shot-k-on-machine-k.md).
 
 **Test.** `test_so_are_machines_that_have_all_got_as_far_as_their_own_numbers` in `tests/launch/test_series.py`.
 

@@ -8,6 +8,7 @@ Machines named `n07` and `n12` were refused, as they should be.
 **Cause.** The host names made the paths differ in letters too, so the folders were not compared at all.
 
 **Fix.** Paths that differ only in numbers and in each machine's own host name are compared like arguments.
+That rule has since gone: [commands must now agree word for word](series-mixes-shot-k-on-machine-k.md).
 
 **Test.** `SameLaunch.NumberedFoldersAreToldApartBelowEachMachinesOwn`, in the unit tests.
 

@@ -5,18 +5,18 @@
 **How it showed.** In a numbered series of `--join` jobs, machine 3's first launch failed. Its shots 1 and 2 were refused, and its shot 3 joined
 the others' shot 0. That job exited with 0.
 
-**Cause.** Each machine was compared only with machine 0, and may have its own number where machine 0 has a 0.
+**Cause.** A machine was allowed its own number or host name where machine 0 had its own. But `shot0` on machine 0 and `shot1` on machine 1
+are also the words of a series in which machine 1 is a job ahead.
 
-**Fix.** When all have come, the guests are compared with each other too, and the join fails for all if they differ. Refusing one of them
-would send that one on through its series, to its own number.
+**Fix.** Commands must agree word for word, apart from a wrapper in front. Machines whose commands differ on purpose say so with `--job-name`.
 
-**Still open** for a job of two machines. `shot0` on machine 0 and `shot1` on machine 1 are the very words that a job has whose machines each
-name a disk of their own, so no comparison can tell the two apart. Only `--job-name` can. The same holds for more machines if each machine K
-fails K launches without ever reaching machine 0.
+**Test.** The three tests with "as_far_as" in their names, in `tests/launch/test_series.py`, and `SameLaunch` among the unit tests.
 
-**Test.** The two tests with "as_far_as_its_own_number" in their names, in `tests/launch/test_series.py`. That for two machines is expected to fail.
+**Cost.** A job whose machines have their own number or host name in a word ran at `1c29f27`. It is now refused at its start, with a line that
+says to give `--job-name`. Our own audit and the benchmark at scale are such jobs.
 
-**Cost.** A job in which only some machines have their own number in a word needs `--job-name`.
+**What failed on the way.** The first fix kept the allowance, and compared the guests with each other too. That could not help a job of two
+machines. The review below is of that fix.
 
 **Review.** The reproduction passes. If the first launch failed on every guest, [the series still mixed](all-guests-reach-their-own-number.md), at any size.
 And the new comparison [refused guests with different wrappers](two-wrappers-refused.md).

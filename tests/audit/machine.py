@@ -65,6 +65,7 @@ class Machine:
     ):
         self.prepare(folder, job, number, stranger)
         place = ["--nodes", job.machines, "--node-id", number, "--join", join]
+        place += ["--job-name", self.folder.parent.name]  # each command names its machine's folder
         command = [
             *prefix,
             *confinement(job, number),

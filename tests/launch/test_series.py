@@ -64,15 +64,13 @@ class Series(LaunchTest):
 
     def test_so_are_machines_that_have_all_got_as_far_as_their_own_numbers(self):
         host = self.node(0, "echo", "shot0", nodes=3)
-        first = self.node(1, "--join-timeout", 5, "echo", "shot1", nodes=3)
-        self.assert_refused(self.node(2, "echo", "shot1", nodes=3), "echo shot0", "echo shot1")
         # On a very busy host the join fails before a guest comes, which then waits in vain.
-        second = self.node(2, "--join-timeout", 5, "echo", "shot2", nodes=3)
-        self.assert_refused(host, "echo shot0", "echo shot1")
-        self.assertNotEqual(second.code, 0)
-        self.assertEqual(first.out + second.out, "")
+        guests = [self.node(node, "--join-timeout", 5, "echo", f"shot{node}", nodes=3) for node in (1, 2)]
+        self.assert_refused(host, "echo shot0", "--job-name")
+        for guest in guests:
+            self.assertNotEqual(guest.code, 0)
+            self.assertEqual(guest.out, "")
 
-    @open_bug("series-mixes-shot-k-on-machine-k")
     def test_one_of_two_machines_that_has_got_as_far_as_its_own_number_is_found_out(self):
         for run in [self.node(node, "echo", f"shot{node}") for node in range(2)]:
             self.assert_refused(run, "echo shot0", "echo shot1")
@@ -87,13 +85,15 @@ class Series(LaunchTest):
         for run in self.run_from_folders("shot9", "shot10"):
             self.assert_refused(run, "shot9/run", "shot10/run", "--job-name")
 
-    def test_a_folder_may_have_its_machines_number(self):
-        self.assert_sums(self.run_from_folders("disk0", "disk1"), 2)
-
-    @open_bug("series-in-folders-mixes")
     def test_programs_in_the_named_folders_of_a_series_form_no_job(self):
         for run in self.run_from_folders("north", "south"):
             self.assert_refused(run, "north/run", "south/run")
+
+    @open_bug("series-of-equal-commands-mixes")
+    def test_launches_that_differ_only_in_a_variable_form_no_job(self):
+        for run in [self.start_node(node, 2, self.port, "-n", 2, "printenv", "SHOT",
+                                    under=("env", f"SHOT={shot}")) for node, shot in enumerate((7, 8))]:
+            self.assertNotEqual(run.code, 0)
 
     def copy_as_another_build(self, name):
         own_id = re.search(rb'return "(\w+)"', (BUILD / "src/build_id.cpp").read_bytes())[1]
@@ -109,11 +109,9 @@ class Series(LaunchTest):
         self.assertNotEqual(run.code, 0)
         self.assertIn("different versions", run.err)
 
-    def test_a_machine_may_have_its_own_folder_number_and_wrapper(self):
-        (self.directory / "subject").symlink_to(subject())
-        long = "x" * 20000
-        self.assert_sums([self.node(0, subject(), "sum", "scratch-0", long),
-                          self.node(1, "env", "A=b", "./subject", "sum", "scratch-1", long)], 2)
+    def test_a_machine_may_have_a_wrapper_before_a_long_command(self):
+        command = (subject(), "sum", "x" * 20000)
+        self.assert_sums([self.node(0, *command), self.node(1, "env", "A=b", *command)], 2)
 
     def test_each_machine_may_have_another_wrapper(self):
         wrappers = enumerate(([], ["env", "A=b"], ["nice"]))

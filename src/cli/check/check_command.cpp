@@ -49,7 +49,8 @@ RunRequest job_of_two_ranks(const std::vector<std::string>& arguments, bool join
   request.as_typed.insert(request.as_typed.end(), arguments.begin(), arguments.end());
   std::vector<std::string>& words = request.arguments;
   if (joins) {
-    words.insert(words.end(), {"--nodes", "2"});
+    // By name, since Sluice may be installed in another folder on each machine.
+    words.insert(words.end(), {"--nodes", "2", "--job-name", "check"});
   } else if (nodes_to_spread_over() == 1 && !place_in_slurm_step()) {
     words.insert(words.end(), {"--local-nodes", "2"});
   }

@@ -64,8 +64,7 @@ std::string other_commands_line(const Application& ours, const Application& thei
       quoted_commands(ours));
 }
 
-std::optional<std::string> disagreement(const Application& ours, const Application& theirs,
-                                        OwnNumber own_number) {
+std::optional<std::string> disagreement(const Application& ours, const Application& theirs) {
   const auto differs = [&](const std::string& name) -> std::optional<std::string> {
     const std::string value = theirs.terms.contains(name) ? theirs.terms.at(name) : "unset";
     if (value == ours.terms.at(name)) return std::nullopt;
@@ -78,7 +77,7 @@ std::optional<std::string> disagreement(const Application& ours, const Applicati
   for (const auto& [name, value] : ours.terms) {
     if (auto line = differs(name)) return line;
   }
-  if (run_the_same_commands(ours, theirs, own_number)) return std::nullopt;
+  if (run_the_same_commands(ours, theirs)) return std::nullopt;
   return other_commands_line(ours, theirs);
 }
 
@@ -107,15 +106,6 @@ AgentSetup JoinHost::gather() {
     }
     loop_.run_once(std::min(roll_calls_.empty() ? deadline() : next_roll_call_due(), notice.due()));
     unseat_the_silent();
-  }
-  // Where machine 0 has a 0, a guest may have a 0 or its own number, but all must do the same.
-  // Nobody knows which of them is right, so all fail.
-  for (NodeId node = 2; node < options_.job.shape.nodes; ++node) {
-    const Application& first = seats_.at(1).application;
-    const Application& other = seats_.at(node).application;
-    if (!run_the_same_commands(without_wrappers(first, own_.application), other)) {
-      fail_join(other_commands_line(first, other));
-    }
   }
   const JoinRoster roster = make_roster();
   answer_everyone({{kRosterKey, roster}});
@@ -229,9 +219,7 @@ void JoinHost::on_closed(Door::Caller caller) {
 std::optional<std::string> JoinHost::reason_to_refuse(const Application& application) {
   const NodeId node = application.node;
   const bool is_in_job = node >= 0 && node < options_.job.shape.nodes;
-  // A machine that we have refused goes on through its series, and so comes to its own number.
-  const auto own_number = disagreements_.contains(node) ? OwnNumber::kDiffers : OwnNumber::kIsAlike;
-  if (auto line = disagreement(own_.application, application, own_number)) {
+  if (auto line = disagreement(own_.application, application)) {
     if (is_in_job && !seats_.contains(node)) {
       disagreements_.try_emplace(node, Disagreement{*line, os::now() + kDisagreementLimit});
     }

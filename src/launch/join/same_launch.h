@@ -8,15 +8,9 @@
 
 namespace sluice::launch {
 
-// What to make of a word in which each machine has its own number, as in "disk0" and "disk3".
-enum class OwnNumber { kIsAlike, kDiffers };
-
-// Compares their programs and arguments. A machine may keep a program in a folder of its own, put a
-// wrapper such as gdb before it, and have its own number or host name where the other has its.
-bool run_the_same_commands(const Application& one, const Application& other,
-                           OwnNumber own_number = OwnNumber::kIsAlike);
-
-// Leaves out the words that `wrapped` has before those of `model`, whose commands it runs.
-Application without_wrappers(Application wrapped, const Application& model);
+// Compares their programs and arguments word for word, except that one of them may have a wrapper
+// such as gdb in front. Any other difference, even a folder or a machine's own number, is also how
+// the jobs of some series differ.
+bool run_the_same_commands(const Application& one, const Application& other);
 
 }  // namespace sluice::launch

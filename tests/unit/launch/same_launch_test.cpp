@@ -12,12 +12,16 @@ bool are_one_launch(const Command& on_zero, const Command& on_twelve) {
                                {.commands = {on_twelve}, .node = 12, .host_name = "n7.site"});
 }
 
-TEST(SameLaunch, AMachineMayDifferInWhatIsItsOwn) {
-  EXPECT_TRUE(are_one_launch({"/opt/migrate", "", "12"}, {"./migrate", "", "12"}));
-  EXPECT_TRUE(are_one_launch({"migrate", "/disk000/shot0"}, {"migrate", "/disk012/shot0"}));
-  EXPECT_TRUE(
-      are_one_launch({"migrate", "head.log", "head.site"}, {"migrate", "n7.log", "n7.site"}));
-  EXPECT_TRUE(are_one_launch({"migrate", "5"}, {"gdb", "--args", "./migrate", "5"}));
+TEST(SameLaunch, AMachineMayHaveAWrapper) {
+  EXPECT_TRUE(are_one_launch({"./migrate", "", "12"}, {"./migrate", "", "12"}));
+  EXPECT_TRUE(are_one_launch({"./migrate", "5"}, {"gdb", "--args", "./migrate", "5"}));
+  EXPECT_TRUE(are_one_launch({"gdb", "--args", "./migrate", "5"}, {"./migrate", "5"}));
+}
+
+TEST(SameLaunch, WhatSeemsAMachinesOwnMayBeAStepOfASeries) {
+  EXPECT_FALSE(are_one_launch({"migrate", "shot0"}, {"migrate", "shot12"}));
+  EXPECT_FALSE(are_one_launch({"collect", "head.log"}, {"collect", "n7.log"}));
+  EXPECT_FALSE(are_one_launch({"north/run"}, {"south/run"}));
 }
 
 TEST(SameLaunch, AnyOtherDifferenceMakesAnotherLaunch) {
@@ -30,9 +34,6 @@ TEST(SameLaunch, AnyOtherDifferenceMakesAnotherLaunch) {
 }
 
 TEST(SameLaunch, NumberedFoldersAreToldApartBelowEachMachinesOwn) {
-  EXPECT_TRUE(are_one_launch({"/scratch/head/shot4/run"}, {"/scratch/n7/shot4/run"}));
-  EXPECT_TRUE(are_one_launch({"/head.site/disk0/run"}, {"/n7.site/disk12/run"}));
-  EXPECT_TRUE(are_one_launch({"/scratch/head/v4/run"}, {"/opt/n7/v5/run"}));
   EXPECT_FALSE(are_one_launch({"/scratch/head/shot4/run"}, {"/scratch/n7/shot5/run"}));
   EXPECT_FALSE(are_one_launch({"shot9/head.site/run"}, {"shot10/n7.site/run"}));
   EXPECT_FALSE(are_one_launch({"/ahead/head/shot4/run"}, {"/ahead/n7/shot5/run"}));
