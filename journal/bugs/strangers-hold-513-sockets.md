@@ -4,12 +4,16 @@
 
 **How it showed.** 600 idle callers at each of machine 0's two ports held 257 and 256 descriptors. `1c29f27` does the same. No harm to the job was seen.
 
-**Cause.** Each port has a bound of its own. The join's port also has a spare place for each machine that has yet to come, because a real machine is a stranger
+**Cause.** Each port had a bound of its own. The join's port also had a spare place for each machine that had yet to come, because a real machine is a stranger
 there for a whole round trip, and all of them may call at once.
 
-**Still open.** No fix was tried. Halving both bounds would not keep the promise, since a join of 1,000 machines has 1,000 spare places. Without those, real machines
-would push each other out, and a flood would more easily [lock one out](flood-locks-machine-out-of-join.md). To leave callers waiting in the kernel's queue instead
-would let 256 idle ones hold up the join for 10 s at a time. A fix needs a join in which the caller proves the key in its first message, as on a link,
-and then one bound for both ports. That changes the protocol. Meanwhile strangers [lose their sockets](strangers-use-up-descriptors.md) when descriptors run short.
+**Fix.** The ports share the 256. During the join nobody is accepted at the links' port, so the join's port has them all, and no spare places beyond. After it, the
+links' port has 192 and the join's port the rest.
 
-**Test.** `test_they_hold_at_most_256_sockets` in `launch.crowds`, which is expected to fail.
+**Test.** `test_they_hold_at_most_256_sockets` and the two after it in `tests/launch/test_crowds.py`.
+
+**Cost.** If more than 255 machines call within one round trip, some push each other out and call again, which takes up to 0.6 s for each try in a job of 1,000.
+A flood from its own address pushes out a call of `sluice status --join` sooner than before.
+
+**What failed on the way.** To leave callers waiting in the kernel's queue would let 256 idle ones hold up the join for 10 s at a time. The second port of a job with
+`--library system` keeps its spare places, since a machine that is pushed out there does not call again.

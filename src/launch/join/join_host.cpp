@@ -9,6 +9,7 @@
 #include "launch/start_notice.h"
 #include "launch/status/status_socket.h"
 #include "os/clock.h"
+#include "protocol/agent/link/connecting/connection_table.h"
 
 namespace sluice::launch {
 namespace {
@@ -22,6 +23,9 @@ constexpr Duration kAnswerLimit = 1s;
 // A guest that answers later than this loses its seat, and nothing else: it calls again.
 constexpr Duration kRollCallLimit = 3s;
 constexpr std::size_t kSpareDescriptors = 16;
+// At both ports together. With a newcomer, which is accepted before another is dropped, that is
+// 256.
+constexpr std::size_t kMostStrangers = 255;
 
 os::FileDescriptor listen_for_guests(const Applicant& own) {
   const std::size_t needed = own.options.job.shape.nodes + kSpareDescriptors;
@@ -99,6 +103,7 @@ JoinHost::JoinHost(const RunOptions& options, os::EventLoop& loop)
 
 AgentSetup JoinHost::gather() {
   StartNotice notice(options_);
+  door_.hold_strangers_to(kMostStrangers);  // nobody is accepted at the links' port yet
   while (std::ssize(seats_) < options_.job.shape.nodes || !roll_calls_.empty()) {
     if (roll_calls_.empty() && os::now() >= deadline()) fail_join(failure_line());
     if (notice.take_turn(os::now()) && !missing_machines().empty()) {
@@ -110,6 +115,7 @@ AgentSetup JoinHost::gather() {
   const JoinRoster roster = make_roster();
   answer_everyone({{kRosterKey, roster}});
   loop_.drop_strangers();  // the agent is about to need descriptors
+  door_.hold_strangers_to(kMostStrangers - link::kLobbySize);
   return own_.take_place_in(roster);
 }
 

@@ -52,6 +52,11 @@ Door::~Door() {
   if (is_local_) os::discard_socket(std::move(listener_));
 }
 
+void Door::hold_strangers_to(std::size_t most) {
+  most_strangers_ = most;
+  while (strangers_.size() > most) drop_a_stranger();
+}
+
 void Door::accept_callers() {
   for (int accepted = 0; accepted < kAcceptsPerTurn; ++accepted) {
     os::SocketAddress address;
@@ -66,7 +71,8 @@ void Door::accept_callers() {
       strangers_.empty() ? loop_.drop_strangers() : drop_a_stranger();
       return;
     }
-    while (strangers_.size() >= still_expected_ + room_for_strangers_) drop_a_stranger();
+    const std::size_t room = std::min(most_strangers_, still_expected_ + room_for_strangers_);
+    while (strangers_.size() >= room) drop_a_stranger();
     admit(std::move(socket), address);
   }
 }

@@ -28,6 +28,8 @@ class Door {
   Door(os::EventLoop& loop, os::FileDescriptor listener, const Key& key, std::size_t expected,
        Handlers handlers);
   ~Door();
+  // A bound that the expected callers do not raise. They must then call again if pushed out.
+  void hold_strangers_to(std::size_t most);
   bool is_inside(Caller caller) const { return callers_.contains(caller); }
   // For a caller that has not closed yet.
   SecureConnection& connection(Caller caller) { return *callers_.at(caller).connection; }
@@ -61,6 +63,7 @@ class Door {
   const Key key_;
   const std::size_t room_for_strangers_;
   std::size_t still_expected_;  // they may all call at once, and look like strangers at first
+  std::size_t most_strangers_ = SIZE_MAX;
   const Handlers handlers_;
   Caller last_caller_ = 0;
   std::map<Caller, Entry> callers_;

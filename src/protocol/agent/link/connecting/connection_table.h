@@ -8,7 +8,8 @@
 
 namespace sluice::link {
 
-inline constexpr std::size_t kLobbySize = 256;
+// Of the 256 sockets that strangers may hold in all. The rest is for the join's port.
+inline constexpr std::size_t kLobbySize = 192;
 inline constexpr Duration kHandshakeLimit = std::chrono::seconds(10);
 
 // Strangers at one port get a small share of the process's descriptors.
