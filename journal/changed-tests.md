@@ -450,3 +450,4 @@ The reviewer wrote neither the links nor these changes, and read every change to
 | MP2 | `a_removed_count_is_noticed` is now `a_replaced_count_is_noticed`, and puts an empty file in the hidden one's place, since [no rank makes it anew](bugs/removed-count-overwrites-records.md). Its assertions are the same. `a_removed_count_is_not_made_anew` no longer skips itself, has two late ranks try twice, and replaces the expected failure. The faulty file system refuses to read extended attributes too | Not yet reviewed. |
 | LN1 | Commands of one job [must now agree word for word](bugs/series-mixes-shot-k-on-machine-k.md). In `test_series.py` and `SameLaunch`, two tests are no longer expected to fail, and the cases that let a machine have its own folder, number or host name are gone or demand a refusal. The test of guests that have all reached their own numbers no longer has one refused first. The audit gives its machines a `--job-name` | Not yet reviewed. |
 | LN2 | `test_they_hold_at_most_256_sockets` is [no longer expected to fail](bugs/strangers-hold-513-sockets.md). Its assertions are the same | Not yet reviewed. |
+| LN3 | Four tests of [filters](bugs/filter-fails-unnoticed.md) are no longer expected to fail. Those with a stuck filter or another descriptor now start the program only when the filter is there. The step without MPI lives for 2 s after the signal instead of 0.3 s, and `head` has ended 3 s before the signal instead of just before it, since the launcher's looks take time. No assertion changed | Not yet reviewed. |

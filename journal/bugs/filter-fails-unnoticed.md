@@ -6,13 +6,21 @@
 the launcher waited for it. So did `exec ./prog 7> >(gzip > out.gz)`, with an empty file, after SIGTERM to every process. The
 first and the last were also tried at `1c29f27`, with the same result.
 
-**Cause.** The launcher heeds a filter's end only if the job has had a signal too. While the ranks run, it knows only the
+**Cause.** The launcher heeded a filter's end only if the job had had a signal too. While the ranks ran, it knew only the
 filters of their standard output and error.
 
-**Still open.** No fix was tried. A filter's exit code alone would fail healthy jobs: `grep` exits with 1 when nothing
-matches, and wrappers stop their monitors with signals. The filters of other descriptors could be noted at the job's start
-too.
+**Fix.** The launcher looks for the filters of any descriptor, and judges each that it collects by how it ended (`launch/node/filter_watch.h`). A signal or a code above 1 is a
+failure, except for SIGPIPE, and for signals with which a wrapper may stop it and that the job has not had. Code 1 is one for `gzip`, `tee` and the like.
 
-**Test.** `test_a_filter_that_is_killed_alone_is_no_success` and
-`test_a_signal_that_kills_the_filter_of_another_descriptor_is_no_success` in `tests/launch/test_filters.py` are expected to
-fail.
+**Still open** in three cases.
+
+- Any other filter exits with 1. `cat | gzip > /dev/full` and `cat | grep error` both do, and only the first has lost anything. Counting code 1 only if the filter has written
+  something, which `/proc` tells, would still fail `grep -c`.
+- The wrapper collects the filter. Linux 6.15 would tell us its end even so, but `./prog | filter || true` shows that the wrapper may have judged it already.
+- The filter begins and ends between two looks. To see every process we would have to trace the ranks, which would lock debuggers out.
+
+**Test.** `test_a_filter_that_is_killed_alone_is_no_success`, `test_a_signal_that_kills_the_filter_of_another_descriptor_is_no_success`, `test_a_filter_that_fails_is_no_success`
+and `test_filters_and_helpers_may_end_in_other_ways` in `tests/launch/test_filters.py`. There, `test_nor_is_a_script_that_fails_with_code_1` is expected to fail.
+
+**Cost.** The looks take up to a hundredth of a processor. Between `MPI_Init` and `MPI_Finalize` there are none unless a rank has a filter. A program that feeds a helper through a
+descriptor that is not closed on exec, and kills it with SIGKILL without waiting for it, now gets exit code 1.

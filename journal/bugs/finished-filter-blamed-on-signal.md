@@ -6,11 +6,13 @@
 **How it showed.** `./prog | head -n 1`, whose program prints one line, got SIGUSR1 long after `head` had ended. The job
 exited with 138 and said that the signal had killed a filter. At `1c29f27` it exited with 0.
 
-**Cause.** The library sees only that its output has no reader, and that the job has had a signal. It does not know which
+**Cause.** The library saw only that its output had no reader, and that the job had had a signal. It did not know which
 came first.
 
-**Still open.** It would have to watch its streams all the time. Dropping the look at the end would instead [hide lost
-output](killed-filter-exits-0.md), which is worse.
+**Fix.** The launcher looks at the ranks' streams four times a second if they have filters, and remembers the pipes that lost their reader with no signal near. The library now
+tells it which pipes have no reader as the program exits, and those are forgiven. What a program prints to a dead filter after a signal still counts as lost.
 
-**Test.** `test_a_filter_that_has_left_by_itself_is_not_blamed_on_a_later_signal` in `tests/launch/test_wrapped_signals.py`
-is expected to fail.
+**Test.** `test_a_filter_that_has_left_by_itself_is_not_blamed_on_a_later_signal` and the one after it, in `tests/launch/test_wrapped_signals.py`.
+
+**Cost.** A third page of shared memory stays mapped after `MPI_Finalize`. A filter that leaves within about a second of a signal is still blamed on it. That cannot be helped, since a scheduler
+signals one process after another. So is one that reads a named pipe or a socket, at which the launcher does not look.

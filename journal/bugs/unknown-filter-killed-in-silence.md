@@ -7,10 +7,13 @@ result when one of those went to every process. The file was left without the re
 program at all. Each case showed in three runs of three, and at `1c29f27` too. Without the signal the file was whole. With an MPI program
 in front of the filter, the exit code was 128 plus the signal.
 
-**Cause.** The launcher notes filters when the job's MPI programs have started, and again when the ranks have exited. Our library watches only the streams of
-its own process. So nobody knows of a filter that begins after the first moment, or in a job that never reaches it, and dies before the second.
+**Cause.** The launcher noted filters when the job's MPI programs had started, and again when the ranks had exited. Our library watches only the streams of
+its own process. So nobody knew of a filter that began after the first moment, or in a job that never reached it, and died before the second.
 
-**Still open.** No fix was tried. A look at the filters when the signal comes would be too late, since it kills them at the same moment.
-See also [filter-fails-unnoticed](filter-fails-unnoticed.md).
+**Fix.** The launcher looks for filters whenever no MPI program runs (`launch/node/filter_watch.h`). A shell may collect its filter itself, so for a second after a signal the launcher
+also looks whether a rank's standard output or error has lost its reader. A step that exits at once, below a shell that has collected the filter and hides its end,
+[can still be missed](filter-fails-unnoticed.md).
 
-**Test.** `test_a_signal_that_kills_the_filter_of_a_step_without_mpi_is_no_success` in `tests/launch/test_filters.py`, which is expected to fail.
+**Test.** `test_a_signal_that_kills_the_filter_of_a_step_without_mpi_is_no_success` and the one after it, in `tests/launch/test_filters.py`.
+
+**Cost.** That of the looks, which is in [filter-fails-unnoticed](filter-fails-unnoticed.md).

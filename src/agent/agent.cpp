@@ -259,6 +259,16 @@ void Agent::expect_lost_filters() { parts_->segment.agent().was_signalled.store(
 
 bool Agent::has_lost_a_filter() const { return parts_->segment.machine().has_lost_a_filter.load(); }
 
+std::vector<ino_t> Agent::unread_pipes() const {
+  std::vector<ino_t> pipes;
+  for (std::int32_t index = 0; index < parts_->segment.rank_count(); ++index) {
+    for (const auto& word : parts_->segment.board(index).unread_pipes) {
+      if (const ino_t pipe = word.load()) pipes.push_back(pipe);
+    }
+  }
+  return pipes;
+}
+
 void Agent::fail_ranks(const std::string& cause) {
   parts_->segment.declare_failure(parts_->segment.agent_index(), cause);
 }

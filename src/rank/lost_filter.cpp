@@ -1,8 +1,10 @@
 #include "rank/lost_filter.h"
 
 #include <poll.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <csignal>
 
 #include "os/mapping.h"
@@ -17,29 +19,27 @@ constexpr int kMsBetweenLooks = 10;
 
 // A forked child may have made other pipes its standard streams, so it is not guarded.
 std::atomic<pid_t> guarded = 0;
-// Both are set before `guarded`, and outlive MPI_Finalize.
+// These are set before `guarded`, and outlive MPI_Finalize.
 const std::atomic<bool>* was_signalled = nullptr;
 shm::Flag* has_lost_a_filter = nullptr;
+std::atomic<std::uint64_t>* unread_pipes = nullptr;
 
-bool has_lost_a_reader() {
-  if (guarded.load() != getpid()) return false;
-  std::array streams{pollfd{.fd = STDOUT_FILENO}, pollfd{.fd = STDERR_FILENO}};
-  poll(streams.data(), streams.size(), 0);
-  return ((streams[0].revents | streams[1].revents) & (POLLERR | POLLHUP)) != 0;
-}
+constexpr std::array kStreams{STDOUT_FILENO, STDERR_FILENO};
 
-bool forgive_loss() {
-  if (!was_signalled->load()) return false;
-  has_lost_a_filter->store(true);
-  return true;
+bool has_no_reader(int stream) {
+  pollfd state{.fd = stream};
+  poll(&state, 1, 0);
+  return (state.revents & (POLLERR | POLLHUP)) != 0;
 }
 
 bool is_filter_lost_to_a_signal() {
-  if (!has_lost_a_reader()) return false;
+  if (guarded.load() != getpid() || std::ranges::none_of(kStreams, has_no_reader)) return false;
   for (int look = 0; !was_signalled->load() && look < kLooksAtAgent; ++look) {
     poll(nullptr, 0, kMsBetweenLooks);
   }
-  return forgive_loss();
+  if (!was_signalled->load()) return false;
+  has_lost_a_filter->store(true);
+  return true;
 }
 
 void on_sigpipe(int /*unused*/) {
@@ -51,9 +51,16 @@ void on_sigpipe(int /*unused*/) {
   errno = error;
 }
 
-// What the filter held is lost even if the program prints nothing more.
+// What the filter held is lost even if the program prints nothing more. But it may have left by
+// itself long before the signal, which only the launcher knows.
 [[gnu::destructor]] void look_for_loss() {
-  if (has_lost_a_reader()) forgive_loss();
+  if (guarded.load() != getpid() || !was_signalled->load()) return;
+  for (std::size_t i = 0; i < kStreams.size(); ++i) {
+    struct stat pipe {};
+    if (has_no_reader(kStreams[i]) && fstat(kStreams[i], &pipe) == 0) {
+      unread_pipes[i].store(pipe.st_ino);
+    }
+  }
 }
 
 }  // namespace
@@ -64,7 +71,9 @@ LostFilterGuard::LostFilterGuard(const Attachment& attachment) {
       static_cast<std::atomic<bool>*>(os::map_again_for_good(&attachment.agent().was_signalled));
   has_lost_a_filter =
       static_cast<shm::Flag*>(os::map_again_for_good(&attachment.machine().has_lost_a_filter));
-  if (!was_signalled || !has_lost_a_filter) return;
+  unread_pipes = static_cast<std::atomic<std::uint64_t>*>(
+      os::map_again_for_good(attachment.board().unread_pipes.data()));
+  if (!was_signalled || !has_lost_a_filter || !unread_pipes) return;
   guarded.store(getpid());
   struct sigaction action {};
   sigaction(SIGPIPE, nullptr, &action);

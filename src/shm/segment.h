@@ -137,7 +137,8 @@ struct MachineBoard {
   // printed. A stray store can only get an error printed again.
   SeenTexts<7> errors_claimed;
   SeenTexts<7> errors_printed;
-  // A rank sets this before it exits. The agent reads it at the end, if `was_signalled` is set.
+  // A rank sets this when it has printed to a dead filter. The agent reads it at the end, if
+  // `was_signalled` is set.
   Flag has_lost_a_filter;
 
   bool has_failed() const { return failed_by.load() != 0; }
@@ -237,6 +238,9 @@ struct RankBoard {
   Text abort_reason;
   // The watchdog writes this when it has lost the agent. MachineBoard::failed_by publishes it.
   Text cause;
+  // The inodes of its standard output and error, if they had no reader as it left after a signal.
+  // The agent reads them at the end. They are aligned so that they lie in one page.
+  alignas(16) std::array<std::atomic<std::uint64_t>, 2> unread_pipes;
 
   // A writer calls this after committing packets to the inbox, with what PacketRing::commit()
   // returned. It wakes only the threads that those packets concern.

@@ -73,7 +73,8 @@ class Filters(LaunchTest):
 
     def start_with_a_stuck_filter(self):
         """Returns the run and the filter's id, once the launcher waits for it."""
-        script = f"exec {subject()} sum > >(echo $BASHPID > filter; exec sleep 1000)"
+        script = ("exec > >(echo $BASHPID > filter; exec sleep 1000); "
+                  f"until [ -s filter ]; do :; done; exec {subject()} sum")
         run = self.start("-n", 1, "--grace", 600, "--report", "report", "bash", "-c", script)
         wait_until(lambda: (self.directory / "report").exists()
                    and "sleep" in self.processes().values(), "the job's end")
@@ -91,31 +92,70 @@ class Filters(LaunchTest):
             os.kill(run.pid, signal.SIGCONT)
             self.assertGreater(run.code, 0)
             self.assertRegex(run.err, "had killed a filter|output may be lost")
-            (self.directory / "report").unlink()
+            for name in "report", "filter":
+                (self.directory / name).unlink()
 
-    @open_bug("filter-fails-unnoticed")
     def test_a_filter_that_is_killed_alone_is_no_success(self):
         run, stuck = self.start_with_a_stuck_filter()
         os.kill(stuck, signal.SIGKILL)
         self.assertGreater(run.code, 0)
 
-    @open_bug("filter-fails-unnoticed")
     def test_a_signal_that_kills_the_filter_of_another_descriptor_is_no_success(self):
-        run = self.start("-n", 1, "bash", "-c", f"exec {subject()} checkpoint 7> >(gzip > out.gz)")
+        run = self.start("-n", 1, "bash", "-c", "exec 7> >(exec gzip > out.gz); "
+                         f"until [ -e out.gz ]; do :; done; exec {subject()} checkpoint")
         run.wait_ready(1)
         os.killpg(run.pid, signal.SIGTERM)
         self.assertGreater(run.code, 0)
 
-    @open_bug("unknown-filter-killed-in-silence")
     def test_a_signal_that_kills_the_filter_of_a_step_without_mpi_is_no_success(self):
         run = self.start("-n", 1, "bash", "-c", "exec > >(touch filtering; exec gzip > out.gz); "
                          "trap : USR1; echo result; touch ready; until [ -e go ]; do :; done")
         for name in "filtering", "ready":
             wait_until((self.directory / name).exists, name)
         os.killpg(run.pid, signal.SIGUSR1)
-        time.sleep(0.3)
+        time.sleep(2)
         (self.directory / "go").touch()
         self.assertGreater(run.code, 0)
+
+    def test_nor_is_it_if_that_step_is_below_a_wrapper_and_exits_at_once(self):
+        step = "import signal; signal.pthread_sigmask(signal.SIG_BLOCK, [10]); open('ready', 'w'); signal.sigwait([10])"
+        run = self.start("-n", 1, "bash", "-c", 'trap : USR1; "$@" > >(exec gzip > out.gz); exit 0', "bash",
+                         sys.executable, "-c", step)
+        wait_until((self.directory / "ready").exists, "the step")
+        time.sleep(2)
+        os.killpg(run.pid, signal.SIGUSR1)
+        self.assertEqual(run.code, 128 + signal.SIGUSR1, run.err)
+
+    def start_behind(self, command, *options, then=""):
+        """The filter is at work before the program starts, and has been started by its shell."""
+        return self.start("-n", 1, *options, "bash", "-c", f"exec > >({command}); filter=$!; sleep 1; "
+                          f"{subject()} sum; {then}")
+
+    def test_a_filter_that_fails_is_no_success(self):
+        runs = {words: self.start_behind(f"exec {command}", *form) for command, form, words in (
+            ("gzip > /dev/full", (), "gzip (process"),
+            ("sort > /dev/full", ("--local-nodes", 1), "exited with code 2"),
+            ("sh -c 'cat; kill -SEGV $$'", ("--report", "report"), "SIGSEGV"))}
+        for words, run in runs.items():
+            self.assertEqual(run.code, 1, run.err)
+            self.assertIn(words, run.err)
+        self.assertEqual(json.loads((self.directory / "report").read_text())["exit_code"], 1)
+
+    @open_bug("filter-fails-unnoticed")
+    def test_nor_is_a_script_that_fails_with_code_1(self):
+        self.assertGreater(self.start_behind("cat | gzip > /dev/full").code, 0)
+
+    def test_filters_and_helpers_may_end_in_other_ways(self):
+        helper = ("import subprocess as s, os, time; helper = s.Popen('cat', stdin=s.PIPE); "
+                  "time.sleep(1); helper.kill(); os._exit(0)")
+        self.assert_succeeds(
+            self.start_behind("exec grep error"),
+            self.start_behind("exec grep -c error"),
+            self.start_behind("cat; yes | head -n 1"),
+            self.start_behind("exec cat", then="kill $filter"),
+            self.start("-n", 1, sys.executable, "-c", helper),
+            self.start("-n", 1, "bash", "-c", f"sleep 1000 | cat & sleep 1; {subject()} sum; "
+                       "first=$(jobs -p); disown -a; kill -9 $! $first"))
 
     def start_with_its_end_held(self, *arguments):
         return self.start_command(SLUICE, "run", "-n", 1, *arguments, env={

@@ -2,6 +2,7 @@
 
 import os
 import signal
+import time
 import unittest
 
 import hosted
@@ -105,13 +106,21 @@ class WrappedSignals(hydra.HydraTest):
         run.process.wait(60)
         self.assertEqual(run.err.count("saved "), 2)
 
-    @open_bug("finished-filter-blamed-on-signal")
     def test_a_filter_that_has_left_by_itself_is_not_blamed_on_a_later_signal(self):
         run = self.start("-n", 1, "bash", "-c", f"{subject()} save-late | head -n 1")
         run.wait_ready(1)
         self.let_save_without("head")
+        time.sleep(3)
         os.kill(run.pid, signal.SIGUSR1)
         self.assertEqual(run.code, 0, run.err)
+
+    def test_but_what_is_printed_to_it_after_the_signal_is_lost(self):
+        run = self.start("-n", 1, "bash", "-c", f"{subject()} save-late printing | head -n 1")
+        run.wait_ready(1)
+        self.let_save_without("head")
+        time.sleep(1)
+        os.kill(run.pid, signal.SIGUSR1)
+        self.assertEqual(run.code, 128 + signal.SIGUSR1, run.err)
 
     def test_without_a_signal_a_lost_filter_still_kills_its_program(self):
         script = f"exec > >(:); wait $!; exec {subject()} sum"

@@ -27,6 +27,7 @@ class AgentService : public NodeService {
   pid_t wrapped_program(RankId rank) override { return agent_.wrapped_program(rank); }
   void expect_lost_filters() override { agent_.expect_lost_filters(); }
   bool has_lost_a_filter() override { return agent_.has_lost_a_filter(); }
+  std::vector<ino_t> unread_pipes() override { return agent_.unread_pipes(); }
   const std::optional<JobFailure>& failure() override { return agent_.machine().failure(); }
   bool claim_announcement() override { return agent_.claim_announcement(); }
   std::optional<int> exit_code() override { return agent_.machine().exit_code(); }

@@ -4,7 +4,6 @@
 #include <unistd.h>
 
 #include <algorithm>
-#include <ctime>
 #include <filesystem>
 
 #include "os/process_environment.h"
@@ -27,12 +26,6 @@ constexpr int kShareOfTime = 20;
 constexpr Duration kLongestInterval = 4s;
 // Well under what we add to each rank's environment.
 constexpr std::size_t kLeastAddedBytes = 256;
-
-Duration time_on_processor() {
-  timespec time{};
-  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
-  return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
-}
 
 std::string real_path_of(const std::string& folder) {
   std::error_code missing;
@@ -69,7 +62,7 @@ HiddenMpiWatch::HiddenMpiWatch(const RunOptions& options, const std::vector<Prog
 
 std::optional<std::string> HiddenMpiWatch::look(const std::unordered_map<pid_t, RankId>& ranks) {
   if (os::now() < next_look_) return std::nullopt;
-  const Duration before = time_on_processor();
+  const Duration before = os::time_on_processor();
   for (const auto& [child, rank] : ranks) {
     for (const pid_t process : os::family_of(child)) {
       // A /proc from another PID namespace would show us strangers.
@@ -79,10 +72,11 @@ std::optional<std::string> HiddenMpiWatch::look(const std::unordered_map<pid_t, 
     }
   }
   const Time now = os::now();
-  next_look_ = now + std::max(std::clamp<Duration>((now - began_) / kLooksPerDoublingOfAge,
-                                                   kShortestInterval, kUsualInterval),
-                              std::min<Duration>(share_of_time_ * (time_on_processor() - before),
-                                                 kLongestInterval));
+  next_look_ =
+      now + std::max(std::clamp<Duration>((now - began_) / kLooksPerDoublingOfAge,
+                                          kShortestInterval, kUsualInterval),
+                     std::min<Duration>(share_of_time_ * (os::time_on_processor() - before),
+                                        kLongestInterval));
   return std::nullopt;
 }
 

@@ -40,6 +40,8 @@ class NodeService {
   // A signal may have killed the filters of the ranks' output; and a program has found that it did.
   virtual void expect_lost_filters() {}
   virtual bool has_lost_a_filter() { return false; }
+  // After such a signal: the pipes of their output at which programs found no reader as they left.
+  virtual std::vector<ino_t> unread_pipes() { return {}; }
   virtual const std::optional<JobFailure>& failure() = 0;
   // False if the user has been told of the failure already.
   virtual bool claim_announcement() { return true; }

@@ -68,7 +68,8 @@ NodeSupervisor::NodeSupervisor(const Launch& launch, AgentSetup setup, os::Event
       end_rank_(launch.options.job.shape.first_rank(self_ + 1)),
       exec_errors_(end_rank_ - first_rank_),
       wrappers_(launch.options.job.silence_limit),
-      hidden_mpi_(launch.options, launch.programs) {
+      hidden_mpi_(launch.options, launch.programs),
+      filters_(launch.options) {
   if (Machine* machine = service_->machine()) {
     status_service_.emplace(launch.options, std::bind_front(&Console::say, &launch.console),
                             *machine, loop);
@@ -78,7 +79,8 @@ NodeSupervisor::NodeSupervisor(const Launch& launch, AgentSetup setup, os::Event
 Ending NodeSupervisor::run() {
   do {
     const Time next_start = start_ranks();
-    const Time next_look = std::min(look_below_wrappers(), look_for_hidden_mpi());
+    const Time next_look =
+        std::min({look_below_wrappers(), look_for_hidden_mpi(), watch_filters()});
     service_->turn(std::min({next_start, next_look, check_stopped_at_, user_signals_.deadline(),
                              countdown_.deadline()}));
     if (check_stopped_at_ != kNever && os::now() >= check_stopped_at_) {
@@ -131,6 +133,7 @@ RankStreams NodeSupervisor::open_streams() {
 bool NodeSupervisor::start_next_rank() {
   const RankStreams streams = open_streams();
   if (!launch_.console.adopt(streams)) return false;
+  filters_.note_own_pipes(streams);
   RankInheritance inheritance = service_->prepare(next_rank_);
   if (!rank_cpus_.empty()) inheritance.cpus = rank_cpus_[next_rank_ - first_rank_];
   if (!rank_cpus_.empty() && !launch_.options.bind_to) {
@@ -164,8 +167,8 @@ void NodeSupervisor::on_child_exited(pid_t child, int wait_status) {
     service_->on_rank_exited(rank.mapped(), wait_status);
   } else if (child == launch_.console.forwarder()) {
     fail(forwarder_death_cause(wait_status), kExitFailure);
-  } else if (filters_.erase(child) != 0 && survivable_signal_of(wait_status) != 0) {
-    has_lost_a_filter_ = true;
+  } else {
+    filters_.on_child_exited(child, wait_status);
   }
 }
 
@@ -215,6 +218,23 @@ Time NodeSupervisor::look_for_hidden_mpi() {
   if (!cause) return hidden_mpi_.deadline();
   on_other_mpi(*cause);
   return kAtOnce;
+}
+
+// Returns when to call it again.
+Time NodeSupervisor::watch_filters() {
+  if (failed_) return kNever;
+  const bool are_in_mpi = service_->watches_heartbeats();
+  const Time due = filters_.deadline(are_in_mpi);
+  if (due != kNever && os::now() >= due) look_at_filters(are_in_mpi);
+  return filters_.deadline(are_in_mpi);
+}
+
+void NodeSupervisor::look_at_filters(bool are_in_mpi) {
+  std::vector<FilterWatch::Rank> ranks;
+  ranks.reserve(running_.size());
+  for (const auto& [child, rank] : running_)
+    ranks.push_back({child, process_to_signal(child, rank)});
+  filters_.look(ranks, are_in_mpi);
 }
 
 // Nothing here has got past MPI_Init, so a grace would only keep the user waiting.
@@ -275,16 +295,15 @@ void NodeSupervisor::on_started() {
   trap_.reset();
   for (const auto& [child, rank] : running_) {
     if (service_->wrapped_program(rank) != 0) wrapped_.insert(rank);
-    for (const pid_t filter : filters_of(process_to_signal(child, rank), child)) {
-      filters_.insert(filter);
-    }
   }
+  look_at_filters(false);  // the last look for new ones until MPI_Finalize
   user_signals_.on_job_started();
 }
 
 void NodeSupervisor::note_signal(int signal) {
   latest_signal_ = signal;
-  filters_.merge(awaited_);
+  filters_.on_signal(signal);
+  filters_.add_suspects(awaited_);
   service_->expect_lost_filters();
 }
 
@@ -365,7 +384,7 @@ Ending NodeSupervisor::conclude() {
   Ending ending{.exit_code = shell_exit_code(
                     failure ? failure->exit_code : service_->exit_code().value_or(kExitFailure)),
                 .interrupted = interrupted_by_ != 0 && failed_};
-  blame_signal_for_losses(ending);
+  tell_of_losses(ending);
   Report report{.job = launch_.options.job,
                 .host_names = host_names_,
                 .elapsed = os::now() - began_,
@@ -377,7 +396,7 @@ Ending NodeSupervisor::conclude() {
   final_report_.write_at_the_end(report, ending, launch_.console);
   let_filters_finish(ending);
   notice_late_losses(ending);
-  blame_signal_for_losses(ending);
+  tell_of_losses(ending);
   return ending;
 }
 
@@ -388,28 +407,29 @@ void NodeSupervisor::notice_late_losses(const Ending& ending) {
   for (const int signal : {SIGUSR1, SIGUSR2, SIGTERM}) {
     if (sigismember(&pending, signal) == 1) note_signal(signal);
   }
-  if (ending.interrupted) filters_.merge(awaited_);
-  for (const pid_t filter : std::exchange(filters_, {})) {
-    int status = 0;
-    if (waitpid(filter, &status, WNOHANG) != filter) continue;
-    if (survivable_signal_of(status) != 0) has_lost_a_filter_ = true;
-    // An interrupt comes too late to fail the ranks, but not too late to kill their filters.
-    const int signal = os::exit_code_of(status) - os::exit_code_for_signal(0);
-    if (ending.interrupted && (signal == SIGINT || signal == SIGHUP || signal == SIGTERM)) {
-      latest_signal_ = signal;
-      has_lost_a_filter_ = true;
-    }
-  }
+  // An interrupt comes too late to fail the ranks, but not too late to kill their filters.
+  if (ending.interrupted) filters_.on_interrupt(awaited_);
+  filters_.collect_the_ended();
 }
 
 // Whatever a wrapper was to do after its program has not been done, and what a filter held is gone.
-void NodeSupervisor::blame_signal_for_losses(Ending& ending) {
-  if (ending.exit_code != 0 || latest_signal_ == 0) return;
-  if (!has_lost_a_wrapper_ && !has_lost_a_filter_ && !service_->has_lost_a_filter()) return;
-  ending.exit_code = os::exit_code_for_signal(latest_signal_);
-  ending.cause =
-      fmt::format("the ranks have finished, but {} had killed {}", os::signal_name(latest_signal_),
-                  has_lost_a_wrapper_ ? "a wrapper" : "a filter of their output");
+void NodeSupervisor::tell_of_losses(Ending& ending) {
+  if (ending.exit_code != 0) return;
+  for (const ino_t pipe : service_->unread_pipes()) filters_.on_unread_pipe_at_exit(pipe);
+  const bool is_latest_to_blame = has_lost_a_wrapper_ || service_->has_lost_a_filter();
+  if (const int signal = is_latest_to_blame ? latest_signal_ : filters_.deadly_signal()) {
+    ending.exit_code = os::exit_code_for_signal(signal);
+    ending.cause =
+        fmt::format("the ranks have finished, but {} had killed {}", os::signal_name(signal),
+                    has_lost_a_wrapper_ ? "a wrapper" : "a filter of their output");
+  } else if (filters_.failure()) {
+    ending.exit_code = kExitFailure;
+    ending.cause =
+        fmt::format("the ranks have finished, but their output may be lost, because its filter {}",
+                    *filters_.failure());
+  } else {
+    return;
+  }
   launch_.console.say(ending.cause);
 }
 

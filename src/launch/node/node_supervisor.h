@@ -6,6 +6,7 @@
 #include <unordered_map>
 
 #include "launch/ending.h"
+#include "launch/node/filter_watch.h"
 #include "launch/node/hidden_mpi_watch.h"
 #include "launch/node/node_service.h"
 #include "launch/node/other_mpi_trap.h"
@@ -65,6 +66,8 @@ class NodeSupervisor {
   Time look_below_wrappers();
   void fail_as_stopped(RankId rank);
   Time look_for_hidden_mpi();
+  Time watch_filters();
+  void look_at_filters(bool are_in_mpi);
   void on_other_mpi(const std::string& cause);
   void on_interrupt(int signal);
   void begin_termination();
@@ -82,7 +85,7 @@ class NodeSupervisor {
   bool must_stay_for_neighbours();
   Ending conclude();
   void notice_late_losses(const Ending& ending);
-  void blame_signal_for_losses(Ending& ending);
+  void tell_of_losses(Ending& ending);
   void let_filters_finish(Ending& ending);
 
   const Launch& launch_;
@@ -115,13 +118,12 @@ class NodeSupervisor {
   std::set<RankId> sent_sigterm_;
   std::set<RankId> wrapped_;  // ranks whose program was below a wrapper when the job started
   UserSignals user_signals_;
-  int latest_signal_ = 0;  // SIGTERM, SIGUSR1 or SIGUSR2, or an interrupt that killed a filter
+  int latest_signal_ = 0;  // SIGTERM, SIGUSR1 or SIGUSR2
   bool has_lost_a_wrapper_ = false;
-  // What the job's end has waited for. It joins `filters_` only if a signal comes meanwhile,
+  // What the job's end has waited for. `filters_` suspects it only if a signal comes meanwhile,
   // because a wrapper may itself have sent SIGTERM to a monitor that is slow to leave.
   std::set<pid_t> awaited_;
-  std::set<pid_t> filters_;         // of the programs at the job's start
-  bool has_lost_a_filter_ = false;  // one of them became our child, and died of such a signal
+  FilterWatch filters_;
   Countdown countdown_;
 };
 

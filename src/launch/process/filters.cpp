@@ -1,6 +1,8 @@
 #include "launch/process/filters.h"
 
+#include <fcntl.h>
 #include <fmt/format.h>
+#include <poll.h>
 #include <sys/stat.h>
 
 #include <filesystem>
@@ -23,11 +25,25 @@ constexpr int kQuietLooks = 3;
 
 fs::path folder_of(pid_t process) { return fmt::format("/proc/{}", process); }
 
+struct File {
+  std::uint32_t type;
+  std::array<std::uint64_t, 3> identity;
+  auto operator<=>(const File&) const = default;
+};
+
+// It asks no file server, which could keep an agent silent for too long.
+std::optional<File> file_at(const fs::path& path) {
+  struct statx file {};
+  if (statx(AT_FDCWD, path.c_str(), AT_STATX_DONT_SYNC, STATX_TYPE | STATX_INO, &file) != 0) {
+    return std::nullopt;
+  }
+  return File{file.stx_mode & std::uint32_t{S_IFMT},
+              {file.stx_dev_major, file.stx_dev_minor, file.stx_ino}};
+}
+
 bool are_same_file(const fs::path& one, const fs::path& other) {
-  struct stat first {};
-  struct stat second {};
-  return stat(one.c_str(), &first) == 0 && stat(other.c_str(), &second) == 0 &&
-         first.st_dev == second.st_dev && first.st_ino == second.st_ino;
+  const std::optional<File> first = file_at(one);
+  return first && first == file_at(other);
 }
 
 template <typename Condition>
@@ -43,9 +59,8 @@ bool any_descriptor(const fs::path& process, Condition condition) {
 // Some shells and languages make their pipelines of sockets. Rank 0 and its children inherit our
 // own input, which may well be a pipe.
 bool is_piped_stream(const fs::path& descriptor) {
-  struct stat file {};
-  return stat(descriptor.c_str(), &file) == 0 &&
-         (S_ISFIFO(file.st_mode) || S_ISSOCK(file.st_mode)) &&
+  const std::optional<File> file = file_at(descriptor);
+  return file && (file->type == S_IFIFO || file->type == S_IFSOCK) &&
          !are_same_file(descriptor, "/proc/self/fd/0");
 }
 
@@ -57,6 +72,21 @@ bool reads_named_pipe(const fs::path& descriptor) {
   return lstat(descriptor.c_str(), &link) == 0 && (link.st_mode & S_IRWXU) == (S_IRUSR | S_IXUSR) &&
          fs::read_symlink(descriptor, gone).is_absolute() && is_piped_stream(descriptor) &&
          !are_same_file(descriptor, "/proc/self/fd" / descriptor.filename());
+}
+
+bool is_open_for_writing_across_exec(const fs::path& descriptor) {
+  std::ifstream facts(descriptor.parent_path().parent_path() / "fdinfo" / descriptor.filename());
+  std::string word;
+  while (facts >> word && word != "flags:") continue;
+  int flags = 0;
+  facts >> std::oct >> flags;
+  return (flags & O_ACCMODE) != O_RDONLY && (flags & O_CLOEXEC) == 0;
+}
+
+bool writes_into(pid_t process, const File& pipe) {
+  return any_descriptor(folder_of(process), [&](const fs::path& descriptor) {
+    return file_at(descriptor) == pipe && is_open_for_writing_across_exec(descriptor);
+  });
 }
 
 bool is_filter(const fs::path& process) {
@@ -122,19 +152,41 @@ std::string describe(pid_t process) {
 }  // namespace
 
 std::vector<pid_t> filters_of(pid_t program, pid_t child) {
-  const auto carries_its_output = [streams = folder_of(program) / "fd"](const fs::path& input) {
-    return are_same_file(input, streams / "1") || are_same_file(input, streams / "2");
-  };
-  const auto is_its_named_pipe = [&](const fs::path& input) {
-    return reads_named_pipe(input) && carries_its_output(input);
+  const auto is_filter_of_the_rank = [&](pid_t process) {
+    return any_descriptor(folder_of(process), [&](const fs::path& input) {
+      if (input.filename() == "0" ? !is_piped_stream(input) : !reads_named_pipe(input))
+        return false;
+      const std::optional<File> pipe = file_at(input);
+      return pipe && pipe->type == S_IFIFO &&
+             std::ranges::any_of(std::set{child, program, os::state_of(process).parent},
+                                 [&](pid_t writer) { return writes_into(writer, *pipe); });
+    });
   };
   std::vector<pid_t> filters = os::family_of(child);
   std::erase_if(filters, [&](pid_t process) {
-    const fs::path input = folder_of(process) / "fd/0";
-    return process == program || !((is_piped_stream(input) && carries_its_output(input)) ||
-                                   any_descriptor(folder_of(process), is_its_named_pipe));
+    return process == child || process == program || !is_filter_of_the_rank(process);
   });
   return filters;
+}
+
+std::optional<ino_t> unnamed_pipe_of(pid_t process, int descriptor) {
+  constexpr std::string_view kPrefix = "pipe:[";
+  std::error_code gone;
+  const std::string target =
+      fs::read_symlink(folder_of(process) / "fd" / std::to_string(descriptor), gone);
+  if (!target.starts_with(kPrefix)) return std::nullopt;
+  return std::stoull(target.substr(kPrefix.size()));
+}
+
+// Only a writing end can tell. We open it in two steps, so that it cannot be a file of the user's.
+bool has_no_reader(pid_t process, int descriptor, ino_t pipe) {
+  const fs::path theirs = folder_of(process) / "fd" / std::to_string(descriptor);
+  const os::FileDescriptor place(open(theirs.c_str(), O_PATH | O_CLOEXEC));
+  if (!place || unnamed_pipe_of(getpid(), place.get()) != pipe) return false;
+  const std::string ours = fmt::format("/proc/self/fd/{}", place.get());
+  const os::FileDescriptor end(open(ours.c_str(), O_WRONLY | O_NONBLOCK | O_CLOEXEC));
+  pollfd state{.fd = end.get()};
+  return poll(&state, 1, 0) == 1 && unnamed_pipe_of(process, descriptor) == pipe;
 }
 
 std::set<pid_t> unfinished_children(const Descendants& descendants) {

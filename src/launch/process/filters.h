@@ -18,8 +18,15 @@ namespace sluice::launch {
 // longer --grace raises it.
 inline constexpr Duration kLeastFilterPatience = std::chrono::seconds(10);
 
-// The processes that read what a rank's program prints. `child` is the one that we started.
+// The processes below `child`, which we have started, that read from a pipe into which it writes,
+// or its program does, or their own parent. The pipeline of a monitor is none of those. Nor does a
+// descriptor that is closed on exec count, since a program has made that for a helper of its own.
 std::vector<pid_t> filters_of(pid_t program, pid_t child);
+
+// Its inode, if this descriptor of the process is such a pipe.
+std::optional<ino_t> unnamed_pipe_of(pid_t process, int descriptor);
+// True only if the process still has that pipe there.
+bool has_no_reader(pid_t process, int descriptor, ino_t pipe);
 
 // The children that `wait_for_filters` would wait for at this moment.
 std::set<pid_t> unfinished_children(const Descendants& descendants);

@@ -1,0 +1,149 @@
+#include "launch/node/filter_watch.h"
+
+#include <fmt/format.h>
+#include <sys/stat.h>
+#include <sys/wait.h>
+
+#include <algorithm>
+#include <csignal>
+
+#include "launch/process/filters.h"
+#include "os/exit_status.h"
+#include "os/process_state.h"
+
+namespace sluice::launch {
+namespace {
+
+using namespace std::chrono_literals;
+
+// Looks are frequent at the start and after a signal, since a rank may exit soon after either.
+constexpr Duration kShortestInterval = 10ms;
+constexpr Duration kUsualInterval = 250ms;
+// With thousands of ranks, looking takes about one part in this many of a processor on each host.
+constexpr int kShareOfTime = 100;
+constexpr Duration kLongestInterval = 4s;
+// A scheduler signals one process after another, so a filter may die before or after we hear of it.
+constexpr Duration kBeforeSignal = 200ms;
+constexpr Duration kAfterSignal = 1s;
+
+// A wrapper may stop a filter with these on purpose.
+bool is_request_to_stop(int signal) {
+  return std::ranges::count(std::array{SIGTERM, SIGINT, SIGHUP, SIGUSR1, SIGUSR2}, signal) != 0;
+}
+
+// For grep and diff, and so for any script, exit code 1 is an answer. For these it is an error.
+bool only_stores_its_input(std::string_view program) {
+  constexpr std::array kNames{"cat",   "tee",    "dd", "split", "gzip", "pigz",
+                              "bzip2", "pbzip2", "xz", "zstd",  "lz4"};
+  return std::ranges::count(kNames, program) != 0;
+}
+
+}  // namespace
+
+FilterWatch::FilterWatch(const RunOptions& options)
+    : share_of_time_(kShareOfTime * (options.local_nodes ? options.job.shape.nodes : 1)) {}
+
+void FilterWatch::note_own_pipes(const RankStreams& streams) {
+  for (const Pipe* pipe : {&streams.output, &streams.error}) {
+    struct stat file {};
+    if (fstat(pipe->writer.get(), &file) == 0) own_pipes_.insert(file.st_ino);
+  }
+}
+
+Time FilterWatch::deadline(bool are_in_mpi) const {
+  return are_in_mpi && !has_seen_other_pipes_ && filters_.empty() ? kNever : next_look_;
+}
+
+void FilterWatch::look(std::span<const Rank> ranks, bool are_in_mpi) {
+  const Time began = os::now();
+  const Duration before = os::time_on_processor();
+  std::erase_if(just_closed_, [&](const auto& closed) {
+    return began - closed.second >= kBeforeSignal && closed_unprovoked_.insert(closed.first).second;
+  });
+  for (const auto& [child, program] : ranks) {
+    // A /proc from another PID namespace would show us strangers.
+    if (os::state_of(child).parent != getpid()) continue;
+    look_at_streams(child);
+    if (program != child) look_at_streams(program);
+    if (are_in_mpi) continue;
+    for (const pid_t filter : filters_of(program, child)) filters_.try_emplace(filter);
+  }
+  refresh_filters();
+  last_look_ = began;
+  const Duration age = began - std::max(began_, signalled_at_);
+  const Duration affordable = share_of_time_ * (os::time_on_processor() - before);
+  const bool is_urgent = latest_signal_ != 0 && age < kAfterSignal;
+  next_look_ =
+      os::now() + std::max(std::clamp(age, kShortestInterval, kUsualInterval),
+                           is_urgent ? Duration{} : std::min(affordable, kLongestInterval));
+}
+
+// The id of one that a wrapper has collected may be given to another process.
+void FilterWatch::refresh_filters() {
+  for (auto& [filter, name] : filters_) name = os::name_of(filter);
+  std::erase_if(filters_, [](const auto& filter) { return filter.second.empty(); });
+}
+
+void FilterWatch::look_at_streams(pid_t writer) {
+  for (const int stream : {STDOUT_FILENO, STDERR_FILENO}) {
+    const std::optional<ino_t> pipe = unnamed_pipe_of(writer, stream);
+    if (!pipe || own_pipes_.contains(*pipe) || closed_unprovoked_.contains(*pipe)) continue;
+    has_seen_other_pipes_ = true;
+    if (!has_no_reader(writer, stream, *pipe)) continue;
+    if (latest_signal_ != 0 && last_look_ < signalled_at_ + kAfterSignal) {
+      has_signal_closed_a_pipe_ = true;
+    } else {
+      just_closed_.try_emplace(*pipe, os::now());
+    }
+  }
+}
+
+void FilterWatch::on_signal(int signal) {
+  signals_.insert(latest_signal_ = signal);
+  next_look_ = signalled_at_ = os::now();
+  if (!just_closed_.empty()) has_signal_closed_a_pipe_ = true;
+}
+
+void FilterWatch::add_suspects(const std::set<pid_t>& processes) {
+  suspects_.insert(processes.begin(), processes.end());
+}
+
+void FilterWatch::on_interrupt(const std::set<pid_t>& awaited) {
+  signals_.insert({SIGINT, SIGHUP, SIGTERM});
+  add_suspects(awaited);
+}
+
+void FilterWatch::on_child_exited(pid_t child, int wait_status) {
+  const auto filter = filters_.extract(child);
+  if (suspects_.erase(child) == 0 && !filter) return;
+  const int code = os::exit_code_of(wait_status);
+  const int signal = code - os::exit_code_for_signal(0);
+  if (is_request_to_stop(signal)) {
+    stopped_by_.insert(signal);
+  } else if (filter && !failure_ && code != 0 && signal != SIGPIPE &&
+             (code != 1 || only_stores_its_input(filter.mapped()))) {
+    failure_ =
+        fmt::format("{} (process {}) {}", filter.mapped(), child, os::describe_exit(wait_status));
+  }
+}
+
+void FilterWatch::collect_the_ended() {
+  std::set<pid_t> known = suspects_;
+  for (const auto& [filter, name] : filters_) known.insert(filter);
+  for (const pid_t process : known) {
+    int status = 0;
+    if (waitpid(process, &status, WNOHANG) == process) on_child_exited(process, status);
+  }
+}
+
+void FilterWatch::on_unread_pipe_at_exit(ino_t pipe) {
+  if (!closed_unprovoked_.contains(pipe)) has_signal_closed_a_pipe_ = true;
+}
+
+int FilterWatch::deadly_signal() const {
+  const auto both = std::ranges::find_first_of(stopped_by_, signals_);
+  if (both != stopped_by_.end()) return *both;
+  return has_signal_closed_a_pipe_ ? latest_signal_ : 0;
+}
+
+}  // namespace sluice::launch
