@@ -6,7 +6,7 @@ others wait until `--join-timeout`, which was 58 s with four machines and is ove
 **Cause.** The links forgive all silence while the job starts, and that ends only once every rank has called `MPI_Init`.
 
 **Fix.** The first stage now waits only for the links, and the second for the ranks. So the patience ends once every link
-of the job is up. Until then [it remains](lost-before-links-are-up.md).
+of the job is up. The time until then needed [a fix of its own](lost-before-links-are-up.md).
 
 **Test.** `test_a_machine_loses_power_before_mpi_init` in `tests/fault/test_verdict.py`.
 

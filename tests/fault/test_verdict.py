@@ -92,7 +92,6 @@ class ToldLate(TrafficTest):
     def test_a_machine_loses_power_before_mpi_init(self):
         self.lose_a_machine_at_the_start(Network(4))
 
-    @open_bug("lost-before-links-are-up")
     def test_a_machine_loses_power_before_all_links_are_up(self):
         network = Network(4)
         network.cut([1], FOR_GOOD_S, others=[2])
@@ -254,6 +253,14 @@ class LongCongestion(TrafficTest):
         job = self.start(network, "alltoall", 60_000, 1, grace=1)
         network.throttle(1, 375_000)
         self.endure(network, job, 60)
+
+    def test_check_ins_must_not_fill_a_deep_queue(self):
+        network = self.two_racks(32)
+        network.block_datagrams()
+        network.cut([1], 35, others=[2])  # holds the start up
+        job = self.start(network, "late", ready="started")
+        network.throttle(0.5, 200_000)
+        self.endure(network, job, 40)
 
     def alltoall_behind_a_short_queue(self, mbit, queue_bytes, machines=12):
         for _ in tries(3):

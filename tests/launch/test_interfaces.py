@@ -1,9 +1,15 @@
 """Machines with two networks: namespaces that reach each other on eth0, and on ib0."""
 
+import os
+import signal
+import time
+
 import hosted
 import network
+import processes
 from harness import LaunchTest, subject
 from job_test import HYDRA
+from open_bug import open_bug
 
 MACHINES = range(3)
 MESSAGES = 50 * 8000  # the bytes that `subject overflow` sends from each rank to rank 0
@@ -70,3 +76,19 @@ class Interfaces(LaunchTest):
         self.ip(1, "route add blackhole 198.51.100.3\n")
         for run in self.join(network.address(0), "--interface", "ib0", "--join-timeout", 10):
             self.assert_fatal(run, "machine 1 (", "machine 2 (", "could not be reached")
+
+    @open_bug("lost-before-links-on-another-network")
+    def test_a_machine_that_is_lost_before_its_first_link_is_named_in_time(self):
+        network.run("ip", "link", "set", "cable2", "nomaster")
+        *survivors, victim = self.join(network.address(0), "--interface", "ib0")
+        processes.wait_until(
+            lambda: "subject" in map(self.processes().get, processes.descendants(victim.pid)),
+            30, "the join to end")
+        os.kill(victim.pid, signal.SIGKILL)
+        try:
+            processes.wait_until(lambda: all("job-fatal" in run.err for run in survivors),
+                                 30, "the survivors' error", every=0.2)
+        finally:
+            while left := self.processes():
+                processes.send_signal(left, signal.SIGKILL)
+                time.sleep(0.1)

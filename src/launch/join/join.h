@@ -47,8 +47,10 @@ struct JoinRoster {
   std::vector<std::string> hosts;  // as machine 0 sees them, in numbers
   std::vector<std::uint16_t> link_ports;
   std::vector<std::int32_t> nodes_on_host;
+  bool links_use_joins_network = true;  // unless --interface has chosen another
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(JoinRoster, seed, host_names, hosts, link_ports, nodes_on_host)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(JoinRoster, seed, host_names, hosts, link_ports, nodes_on_host,
+                                   links_use_joins_network)
 
 // Machine 0's answer has one of these keys.
 inline constexpr const char* kRosterKey = "roster";

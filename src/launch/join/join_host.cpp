@@ -255,6 +255,10 @@ JoinRoster JoinHost::make_roster() const {
     roster.host_names.push_back(seat.application.host_name);
     const std::string& chosen = seat.application.link_host;
     roster.hosts.push_back(chosen.empty() ? seat.host : chosen);
+    if (node != 0) {
+      roster.links_use_joins_network &=
+          chosen.empty() ? own_.application.link_host.empty() : chosen == seat.host;
+    }
     roster.link_ports.push_back(seat.application.link_port);
     roster.nodes_on_host.push_back(nodes_by_boot[seat.application.boot_id]);
   }

@@ -33,9 +33,9 @@ struct Machine::Parts final : LinkListener, Recovery::Traffic, StatusPoll::Subje
         heavy_pairs(config.credit, config.job.shape.nodes),
         outflows(flow_config(config), grid, heavy_pairs, links, recovery),
         inflows(flow_config(config), links, ranks, heavy_pairs),
-        lifecycle(
-            {config.job, config.self, config.host_names, config.world_ranks, config.start_timeout},
-            tree, links, ranks, now),
+        lifecycle({config.job, config.self, config.host_names, config.world_ranks,
+                   config.start_timeout, config.has_path_to_root},
+                  tree, links, ranks, now),
         digests(config.job.shape, config.self, tree, links, ranks, now),
         status_poll(config.job.shape, config.self, grid, links, *this) {
     if (!tree.is_root()) lifecycle.require_link(tree.parent(), LinkWatch::kAlways);
@@ -124,6 +124,8 @@ struct Machine::Parts final : LinkListener, Recovery::Traffic, StatusPoll::Subje
       case RecordKind::kStatusRequest:
       case RecordKind::kStatusReply:
         return status_poll.on_record(header.kind, body, now);
+      case RecordKind::kCheckIn:
+        return;
       case RecordKind::kGoodbye:
         throw ProtocolViolation("goodbye before the job's end");
     }

@@ -47,6 +47,8 @@ struct MachineConfig {
   std::uint64_t counter_origin = 0;  // tests start the counters near their wrap-around
   std::vector<RankId> world_ranks;   // by RankId, for messages; empty if they are the same
   Duration start_timeout = default_start_timeout(job.shape.nodes);  // for the links to come up
+  // Every machine has just reached machine 0, on the network that the links use.
+  bool has_path_to_root = false;
 
   int world_rank(RankId rank) const { return world_rank_of(world_ranks, rank); }
 };

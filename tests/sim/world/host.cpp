@@ -24,11 +24,15 @@ MachineConfig Host::machine_config() const {
                        .self = self_,
                        .credit = world_.scenario.credit,
                        .recovery = world_.scenario.recovery,
-                       .counter_origin = world_.scenario.machine_origin};
-  // Until a job runs, silence is fatal only at this timeout. With a short one, P6's 30 s can be
-  // demanded of a fatal fault during the start too. After later faults the timeout must not matter.
+                       .counter_origin = world_.scenario.machine_origin,
+                       .has_path_to_root = true};
+  // A path that never opens looks like one that opens slowly, so it ends a start only at this
+  // timeout. With a short one, P6's 30 s can be demanded even then. For every other fault, such as
+  // a machine that is lost or cut off during the start, the timeout must not matter.
   const auto may_end_start = [](const Fault& fault) {
-    return fault.is_fatal() && fault.milestone == Milestone::kDial;
+    const bool closes_one_path =
+        fault.kind == Fault::Kind::kPairCut || fault.kind == Fault::Kind::kBlackHole;
+    return closes_one_path && fault.is_fatal() && fault.milestone == Milestone::kDial;
   };
   if (std::ranges::any_of(world_.scenario.faults, may_end_start)) config.start_timeout = 25s;
   Random(world_.seed).fill(config.key);

@@ -39,6 +39,8 @@ enum class RecordKind : std::uint32_t {
   kTermination,
   // From child to parent, after the last stage. Only its acknowledgement matters.
   kGoodbye,
+  // Between machine 0 and every other, during a slow start. Likewise.
+  kCheckIn,
 };
 
 struct RecordHeader {

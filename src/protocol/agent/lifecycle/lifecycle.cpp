@@ -23,6 +23,8 @@ Lifecycle::Lifecycle(const LifecycleConfig& config, const Tree& tree, LinkSet& l
       ranks_(ranks),
       roster_(config.job.shape, config.self),
       stages_(tree, config.self, links),
+      check_ins_(config.job.shape.nodes, config.self, links,
+                 config.has_path_to_root ? now : kNever),
       started_at_(now),
       last_awake_(now),
       next_watch_(now) {
@@ -115,6 +117,7 @@ void Lifecycle::adopt(JobFailure failure, Time now) {
   failure_ = std::move(failure);
   exit_code_ = failure_->exit_code;
   ranks_.on_job_failed(*failure_);
+  check_ins_.stop();
   for (const NodeId peer : links_up_) {
     if (links_.is_ready(peer)) send_failure(peer);
   }
@@ -156,6 +159,7 @@ void Lifecycle::watch_ranks(Time now) {
 
 void Lifecycle::advance(bool recovery_is_idle, Time now) {
   if (now >= next_watch_) watch_ranks(now);
+  check_ins_.advance(now);
   // A job must not end well in the moment between a fatal cut and its verdict.
   if (links_.is_judging()) return;
   if (const auto pass = std::exchange(held_pass_, std::nullopt); pass && !has_ended()) {
@@ -182,10 +186,14 @@ void Lifecycle::on_stage_passed(const StageSummary& job, Time now) {
                             world_rank_of(config_.world_ranks, job.an_absent_rank)),
                 1, now);
   }
+  check_ins_.stop();
   // No rank runs while any machine is still as patient as a start needs it to be. Cut off at that
   // moment, such a machine would take minutes to fail.
   if (job.stage == Stage::kStart) return links_.end_start(now);
-  if (job.stage == Stage::kWatch) return ranks_.on_job_started();
+  if (job.stage == Stage::kWatch) {
+    check_ins_.release_links();
+    return ranks_.on_job_started();
+  }
   if (job.stage == Stage::kFinalize) return ranks_.on_job_finalized();
   exit_code_ = job.exit_code;
   links_.begin_closing();
@@ -198,8 +206,8 @@ void Lifecycle::on_stage_passed(const StageSummary& job, Time now) {
 }
 
 bool Lifecycle::awaits_news(NodeId peer) const {
-  return is_in_tree(peer) && !links_.is_delivered(peer) && !links_.is_lost(peer) &&
-         !know_of_failure_.contains(peer);
+  return (is_in_tree(peer) || check_ins_.has_link_to(peer)) && !links_.is_delivered(peer) &&
+         !links_.is_lost(peer) && !know_of_failure_.contains(peer);
 }
 
 bool Lifecycle::owes_news() const {

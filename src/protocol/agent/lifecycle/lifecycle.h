@@ -13,6 +13,7 @@
 
 #include <set>
 
+#include "protocol/agent/lifecycle/check_ins.h"
 #include "protocol/agent/lifecycle/roster.h"
 
 namespace sluice {
@@ -24,6 +25,7 @@ struct LifecycleConfig {
   const std::vector<std::string>& host_names;  // by machine, for messages; may be empty
   const std::vector<RankId>& world_ranks;      // likewise, by RankId
   Duration start_timeout;                      // for the links to come up
+  bool has_path_to_root;                       // see MachineConfig
 };
 
 class Lifecycle {
@@ -56,7 +58,9 @@ class Lifecycle {
   void advance(bool recovery_is_idle, Time now);
   // After the links have written what they had.
   void consider_leaving(Time now);
-  Time deadline() const { return std::min(next_watch_, has_left_ ? kNever : leave_by_); }
+  Time deadline() const {
+    return std::min({next_watch_, check_ins_.deadline(), has_left_ ? kNever : leave_by_});
+  }
 
   const std::optional<JobFailure>& failure() const { return failure_; }
   const std::optional<JobFailure>& deputys_failure() const { return deputys_failure_; }
@@ -88,6 +92,7 @@ class Lifecycle {
   LocalRanks& ranks_;
   Roster roster_;
   Stages stages_;
+  CheckIns check_ins_;
   std::set<NodeId> links_awaited_;
   std::set<NodeId> links_up_;
   std::set<NodeId> know_of_failure_;

@@ -74,6 +74,10 @@ void Link::advance(Time now) {
   pinger_.set_active(ping_due() != kNever);
   if (now >= ping_due()) ask(now);
   if (now >= dial_due()) dialer_.dial(health_.handshake_time(now), now).link = this;
+  if (now >= trial_due()) {
+    last_trial_ = now;
+    if (Connection* const trial = dialer_.dial_in_between(now)) trial->link = this;
+  }
   if (!health_.is_probing() || health_.is_idle() || is_lost_) prober_.stop();
   check_invariants();
 }
@@ -82,8 +86,8 @@ Time Link::deadline() const {
   if (state_ == kClosed) return kNever;
   const Time doubt = state_ == kConnected && !is_lost_ ? health_.doubt_from() : kNever;
   const Time last_words = state_ == kConnected || state_ == kInDoubt ? last_words_due() : kNever;
-  return std::min({doubt, last_words, rest_due(), ping_due(), dial_due(), probe_due(), loss_due(),
-                   stream_.deadline()});
+  return std::min({doubt, last_words, rest_due(), ping_due(), dial_due(), trial_due(), probe_due(),
+                   loss_due(), stream_.deadline()});
 }
 
 Awaits Link::awaits() const {
@@ -103,7 +107,13 @@ void Link::open(LinkWatch watch, Need need, Time now) {
   enter(kQueued, now);
 }
 
+void Link::trust_path(Time patient_until) {
+  first_contact_.on_path_found();
+  health_.set_own_patience(patient_until);
+}
+
 void Link::set_need(Need need, Time now) {
+  if (need == Need::kOver) health_.set_own_patience(kNever);
   if (need_ == Need::kForGood) return;
   need_ = need;
   last_used_ = now;
@@ -130,7 +140,10 @@ std::optional<Duration> Link::time_awaited(Time now) const {
 // Haste is worth its packets only while a silence can end the job.
 Time Link::urgent_from() const {
   if (!is_up() || health_.is_idle()) return kNever;
-  return context_.patient_until - kDefaultSilenceLimit;
+  const Time usual = context_.patient_until - kDefaultSilenceLimit;
+  if (!health_.has_own_patience()) return usual;
+  // Machine 0 has so many such links that their questions would turn a brief queue into a deep one.
+  return std::min(usual, health_.silence().since() + kLongestWait);
 }
 
 Time Link::ping_due() const {
@@ -200,9 +213,19 @@ Time Link::connection_wanted_from() const {
 }
 
 Time Link::dial_due() const {
-  const Time hurried = std::max(urgent_from(), dialer_.next_dial());
+  const Time hurried = std::max(is_up() ? urgent_from() : haste_from(), dialer_.next_dial());
   return std::max(connection_wanted_from(), std::min(hurried, dialer_.next_unhurried_dial()));
 }
+
+// No ping can be sent before the first handshake, so dials must catch a short gap between two cuts.
+// Machine 0 has such a link to every other, and leaves the haste to them. And if a dial has lately
+// got through, the path is only slow.
+Time Link::haste_from() const {
+  const bool has_deadline = state_ == kCalling && health_.has_own_patience() && !is_lost_;
+  return has_deadline && peer_ == 0 ? last_reached_ + kLongestWait : kNever;
+}
+
+Time Link::trial_due() const { return std::max(haste_from(), last_trial_ + kFirstTrialInterval); }
 
 void Link::set_last_words(ConstBytes record, Time now) {
   last_words_.assign(record.begin(), record.end());
@@ -217,6 +240,7 @@ Time Link::last_words_due() const {
 }
 
 void Link::on_reached(const Connection& dial, Time now) {
+  last_reached_ = now;
   first_contact_.on_path_found();
   look_back(now);
   if (is_up()) health_.on_reached(dial.dialed, now);
@@ -333,7 +357,10 @@ void Link::on_gone(Connection& connection, Time now) {
 Time Link::loss_due() const {
   if (is_lost_) return kNever;
   const Time refused = first_contact_.refused_too_long_at(context_);
-  if (!is_up()) return std::min(refused, first_contact_.unreached_too_long_at(context_));
+  if (!is_up()) {
+    return std::min(
+        {refused, first_contact_.unreached_too_long_at(context_), health_.out_of_patience_at()});
+  }
   if (health_.fatal_silence() || health_.fatal_refusals()) return Time::min();
   return std::min(
       {refused, health_.too_silent_at(), health_.too_stalled_at(), health_.given_up_by_peer_at()});

@@ -43,6 +43,7 @@ class Link {
   // From above.
   void open(LinkWatch watch, Need need, Time now);
   void set_need(Need need, Time now);
+  void trust_path(Time patient_until);  // until the need is over
   Bytes append(std::size_t record_bytes) { return stream_.append(record_bytes); }
   void set_last_words(ConstBytes record, Time now);
   NodeId peer() const { return peer_; }
@@ -99,6 +100,8 @@ class Link {
   Time ping_due() const;
   Time connection_wanted_from() const;
   Time dial_due() const;
+  Time haste_from() const;
+  Time trial_due() const;
   Time probe_due() const { return is_lost_ ? kNever : health_.probe_due(); }
   Time rest_due() const;
   Time last_words_due() const;
@@ -112,6 +115,8 @@ class Link {
   bool is_lost_ = false;
   Need need_ = Need::kPeers;
   Time last_used_{};
+  Time last_trial_ = Time::min();
+  Time last_reached_ = Time::min();  // by a dial
   Stream stream_;
   Health health_;
   Pinger pinger_;

@@ -102,6 +102,11 @@ void LinkSet::open_for_now(NodeId peer) {
   parts_->open(peer, LinkWatch::kWhileInUse, link::Need::kForNow);
 }
 
+void LinkSet::open_on_known_path(NodeId peer, Time since) {
+  parts_->links.touch(peer).trust_path(since + parts_->context.config.silence_limit.deadline());
+  open_for_now(peer);
+}
+
 void LinkSet::release(NodeId peer) {
   parts_->links.touch(peer).set_need(link::Need::kOver, parts_->last_seen);
 }

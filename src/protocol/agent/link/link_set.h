@@ -78,6 +78,9 @@ class LinkSet {
   // link rests once it has been idle for a moment: it closes its connection. A record that is
   // appended to it at either end still arrives, after a new handshake.
   void open_for_now(NodeId peer);
+  // The same during a start, for a path that is known to be open. Until the link is released, the
+  // start forgives its silence only until the usual deadline after `since`.
+  void open_on_known_path(NodeId peer, Time since);
   void release(NodeId peer);
   // Up, and not resting. If it is not, the listener hears when it is.
   bool is_ready(NodeId peer) const;

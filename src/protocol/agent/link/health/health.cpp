@@ -118,7 +118,7 @@ void Health::on_answer(Answer answer, Time now) {
 // makes no answer late. But it slows one answer after another, and drops some.
 bool Health::shows_full_queue(Answer answer, Time now) const {
   const bool was_first_ping_lost = answer.asked - kCongestedPingInterval >= doubt_from();
-  return answer.is_pong && was_first_ping_lost && !context_.is_starting &&
+  return answer.is_pong && was_first_ping_lost && !may_be_cold() &&
          std::min(round_trip(), now - answer.asked) > kQueuedRoundTrip;
 }
 
@@ -127,7 +127,7 @@ bool Health::shows_full_queue(Answer answer, Time now) const {
 void Health::time_answer(Answer answer, Time now) {
   const Duration length = now - answer.asked;
   const bool has_pongs = now < context_.last_datagram + kLongestWait;
-  if (length > kMoment && (context_.is_starting || (!answer.is_pong && has_pongs))) return;
+  if (length > kMoment && (may_be_cold() || (!answer.is_pong && has_pongs))) return;
   if (length > kMoment && !answer.is_pong) on_sign_of_loss();
   round_trip_.measure(length, now);
   if (length <= kSlowestProbedRoundTrip) last_quick_answer_ = now;
@@ -280,15 +280,20 @@ void Health::note_question_put_off(Time now) {
 }
 
 // What has come during a pause is read before a deadline that fell into it is acted on.
-Time Health::once_awake(Time deadline) const {
+Time Health::once_awake(Time deadline, Time own_patience) const {
+  deadline = std::max(deadline, own_patience != kNever ? own_patience : context_.patient_until);
   if (deadline > paused_at_) deadline = std::max(deadline, woke_at_ + kTimeToCatchUp);
-  return std::max(deadline, context_.patient_until);
+  return deadline;
 }
 
 Time Health::too_silent_at() const {
   if (is_idle()) return kNever;
   const Time since = std::min(silence_.since() + question_put_off(), last_proof_ + kProofHolds);
-  return once_awake(since + context_.config.silence_limit.deadline());
+  return once_awake(since + context_.config.silence_limit.deadline(), patient_until_);
+}
+
+Time Health::out_of_patience_at() const {
+  return has_own_patience() ? once_awake(patient_until_, patient_until_) : kNever;
 }
 
 Time Health::too_stalled_at() const {

@@ -49,6 +49,9 @@ class Health {
   void set_spoilt(bool is_spoilt) { is_spoilt_ = is_spoilt; }
   void on_own_pause(Duration length, Time now);
   void on_lost();
+  // The start forgives this link's silence no longer than that. kNever leaves it to the start.
+  void set_own_patience(Time until) { patient_until_ = until; }
+  bool has_own_patience() const { return patient_until_ != kNever; }
 
   // Comes before anything else is made of what has come from the peer's machine.
   void look_back(Time now);
@@ -87,6 +90,7 @@ class Health {
   const Silence& stall() const { return stall_; }
   // When the link is lost for each reason, or kNever.
   Time too_silent_at() const;
+  Time out_of_patience_at() const;  // for a link that has never been up
   Time too_stalled_at() const;
   Time given_up_by_peer_at() const { return given_up_by_peer_at_; }
   // The length of a fault that has been found fatal.
@@ -95,6 +99,7 @@ class Health {
 
  private:
   Duration moment() const { return is_congested_ ? kCongestedMoment : kMoment; }
+  bool may_be_cold() const { return context_.is_starting && !has_own_patience(); }
   void on_heard(Time now);
   bool shows_full_queue(Answer answer, Time now) const;
   void time_answer(Answer answer, Time now);
@@ -103,7 +108,7 @@ class Health {
   void note_question_put_off(Time now);
   void on_sign_of_loss();
   Time probing_from() const;
-  Time once_awake(Time deadline) const;
+  Time once_awake(Time deadline, Time own_patience = kNever) const;
 
   Context& context_;
   Awaits awaits_ = Awaits::kKeepAlives;
@@ -111,6 +116,7 @@ class Health {
   bool is_congested_ = false;
   Time paused_at_ = kNever;  // this machine's last pause that may matter
   Time woke_at_{};
+  Time patient_until_ = kNever;
 
   // The peer. An idle link does not count its silence.
   Silence silence_{SilenceLimit::kOff};

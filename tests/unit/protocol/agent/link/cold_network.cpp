@@ -50,10 +50,12 @@ void ColdNetwork::Host::fill_random(Bytes out) {
   for (std::byte& byte : out) byte = std::byte(network.random_());
 }
 
-ColdNetwork::ColdNetwork(std::int32_t machines, Routing routing) {
+ColdNetwork::ColdNetwork(std::int32_t machines, Routing routing, bool has_joined) {
   const JobSettings job{.shape = {.ranks = machines, .nodes = machines}, .routing = routing};
   for (NodeId node = 0; node < machines; ++node) {
-    hosts.emplace_back(*this, MachineConfig{.job = job, .self = node});
+    hosts.emplace_back(*this,
+                       MachineConfig{.job = job, .self = node, .has_path_to_root = has_joined});
+    if (has_joined) paths_[{0, node}] = {.warm_until = now + kColdAfter, .progress = 1};
   }
 }
 

@@ -52,7 +52,9 @@ class ColdNetwork {
     Machine machine;
   };
 
-  ColdNetwork(std::int32_t machines, Routing routing = Routing::kAutomatic);
+  // A join leaves the paths to machine 0 open.
+  ColdNetwork(std::int32_t machines, Routing routing = Routing::kAutomatic,
+              bool has_joined = false);
 
   void call_init(NodeId node);
   void call_init_everywhere();

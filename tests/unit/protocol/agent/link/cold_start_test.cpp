@@ -16,7 +16,8 @@ constexpr std::size_t kFewDials = 32;
 
 class ColdStart : public ::testing::Test, public ColdNetwork {
  protected:
-  explicit ColdStart(Routing routing = Routing::kAutomatic) : ColdNetwork(kMachines, routing) {}
+  explicit ColdStart(Routing routing = Routing::kAutomatic, bool has_joined = false)
+      : ColdNetwork(kMachines, routing, has_joined) {}
 
   void start() {
     call_init_everywhere();
@@ -137,6 +138,64 @@ TEST_F(ColdStart, IdleLinksStayWarmEvenIfTheyLoseTheirConnections) {
   EXPECT_EQ(paths_opened, opened);
   for (const NodeId peer : {42, 43, 44}) EXPECT_TRUE(is_warm(41, peer)) << peer;
   EXPECT_EQ(count_failed(), 0u);
+}
+
+class JoinedStart : public ColdStart {
+ protected:
+  JoinedStart() : ColdStart(Routing::kAutomatic, true) {}
+};
+
+TEST(JoinedStartAtScale, CheckInsCauseNoStorm) {
+  ColdNetwork network(256, Routing::kAutomatic, true);
+  network.call_init_everywhere();
+  network.run_start(60s);
+  EXPECT_EQ(network.count_started(), 256u);
+  EXPECT_LE(network.dials, 2 * network.paths_opened);
+}
+
+TEST_F(JoinedStart, MachinesThatOpenNoNewPathForAMinuteAreAwaited) {
+  for (const NodeId node : {0, 2, 41}) hosts[node].opens_no_path_until = now + 60s;
+  start();
+  run(30s);
+  EXPECT_EQ(count_failed(), 0u);
+  EXPECT_FALSE(hosts[0].machine.links().is_ready(41)) << "the link for its check-ins is kept";
+}
+
+TEST_F(JoinedStart, TwoShortCutsThatOverlapAreOnlyDelay) {
+  hosts[41].opens_no_path_until = now + 60s;
+  for (const Duration pause : {4900ms, 3000ms}) {  // before its link to machine 0 is up, and after
+    run(pause);
+    hosts[41].cut_until = now + 9500ms;
+    run(9400ms);
+    hosts[0].cut_until = now + 9500ms;
+    run(9500ms);
+  }
+  start();
+}
+
+TEST_F(JoinedStart, AMachineThatIsLostBeforeItHasAnyLinkIsNamedInTime) {
+  hosts[41].cut_until = kNever;
+  hosts[40].opens_no_path_until = kNever;  // so the tree cannot tell it
+  run(26s);
+  expect_all_to_blame(41);
+}
+
+TEST_F(JoinedStart, SoIsMachineZero) {
+  hosts[0].cut_until = kNever;
+  run(26s);
+  expect_all_to_blame(0);
+}
+
+TEST_F(JoinedStart, SoIsOneThatIsLostLaterAlthoughAShortCutHoldsTheNewsUp) {
+  hosts[40].opens_no_path_until = kNever;
+  run(15s);
+  hosts[41].cut_until = kNever;
+  run(19500ms);
+  hosts[40].cut_until = now + 9500ms;
+  run(5s);
+  reset_connections(0, 40);
+  run(5500ms);
+  expect_all_to_blame(41);
 }
 
 class ColdDirectRoutes : public ColdStart {
