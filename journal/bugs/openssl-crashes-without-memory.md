@@ -8,7 +8,15 @@ does not name the cause. The failure was injected; a real limit on memory was no
 **Cause.** That call sent the message at which the rank sets up its own datagrams, and calls `prepare_cryptography`. In the crash that was traced, OpenSSL 3.0 had
 failed to make a lock for its default context, and `EVP_MAC_fetch` then used the null pointer.
 
-**Still open.** No fix was tried. Starting OpenSSL in `MPI_Init` would move the risk to a time when memory is seldom short. But it would cost every rank that memory, and
-could keep a program from [loading a version of its own](first-tag-during-openssl-cleanup.md).
+**Fix.** A rank that has another library to stand in does without OpenSSL if it cannot map 2 MiB when it first wants it. If an allocation fails all the same while
+OpenSSL starts, it throws, and the job ends with `ran out of memory for its messages`. For that the rank lends OpenSSL an allocator until its tables are built. An OpenSSL
+that the program has loaded before `MPI_Init` keeps its allocator, and has its tables built there. One that it loads later was never used.
 
-**Test.** `CollectivesWithoutMemory.test_a_rank_that_starts_its_cryptography_does_not_crash` in `tests/mpi/test_library.py` is expected to fail.
+**Test.** `test_a_rank_that_starts_its_cryptography_does_not_crash` and the test after it, in `mpi.CollectivesWithoutMemory`. They need two cores. Before the fix 32 of 102 jobs
+crashed. After it none of 692 did, each with another of the first 7,000 allocations failing.
+
+**Cost.** In a job of several machines, a rank whose program has loaded OpenSSL, or that lacks Intel's library, starts OpenSSL in `MPI_Init`, even if it never makes a tag. That reads
+OpenSSL's configuration. An allocation that fails just then, in the program's own OpenSSL, can still crash the rank, before it has done any work.
+
+**What failed on the way.** Starting OpenSSL in every rank's `MPI_Init` could keep a program from [loading a version of its own](first-tag-during-openssl-cleanup.md).
+Leaving our allocator in place would let the program set another later, which could not free our blocks.

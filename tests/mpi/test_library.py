@@ -312,14 +312,22 @@ class CollectivesWithoutMemory(unittest.TestCase):
     def test_a_rank_that_cannot_word_anothers_failure_stays_in_step(self):
         self.run_case("hears", cwd=scratch_folder(self.addCleanup))
 
-    @open_bug("openssl-crashes-without-memory")
-    def test_a_rank_that_starts_its_cryptography_does_not_crash(self):
+    def check_that_none_crashes(self, case, allocations):
+        """Ranks send datagrams only if each has a core."""
         folder = scratch_folder(self.addCleanup)
-        for allowed in range(0, 150, 3):
-            result = sluice_run(4, "--local-nodes", "4",
-                                BUILD / "tests/mpi/collectives_without_memory", "datagrams",
+        for allowed in allocations:
+            result = sluice_run(2, "--local-nodes", "2",
+                                BUILD / "tests/mpi/collectives_without_memory", case,
                                 str(allowed), check=False, cwd=folder)
-            self.assertNotIn("was killed by", result.stderr)
+            self.assertNotIn("was killed by", result.stderr, allowed)
+            if result.returncode != 0:
+                self.assertIn("out of memory", result.stderr, allowed)
+
+    def test_a_rank_that_starts_its_cryptography_does_not_crash(self):
+        self.check_that_none_crashes("datagrams", range(0, 150, 3))
+
+    def test_nor_does_one_whose_program_has_loaded_openssl(self):
+        self.check_that_none_crashes("datagrams-with-openssl", range(0, 150, 6))
 
 
 class Endings(unittest.TestCase):

@@ -1,4 +1,6 @@
 /* Collectives while rank 1 finds no memory. The argument names the case. */
+#include <dlfcn.h>
+
 #include "../collective_helpers.h"
 
 enum { kLong = 700000, kHugeElement = 16 << 20, kShortRank = 1 };
@@ -256,18 +258,25 @@ static void hears_of_failure(void) {
 }
 
 /* A rank that has sent a few messages to another machine sets up datagrams of its own. */
-static void first_datagrams(int allowed) {
+static int first_datagrams(int loads_openssl, int allowed) {
+  if (loads_openssl) dlopen("libcrypto.so.3", RTLD_NOW);
+  MPI_Init(NULL, NULL);
+  MPI_Comm_rank(WORLD, &rank);
   if (rank == kShortRank) mallocs_before_failure = allowed;
   for (int round = 0; round < 100; ++round) {
     MPI_Alltoall(MPI_IN_PLACE, 1, MPI_INT, (int[4]){0}, 1, MPI_INT, WORLD);
   }
+  mallocs_before_failure = -1;
+  return MPI_Finalize() != MPI_SUCCESS;
 }
 
 int main(int argc, char** argv) {
+  if (argc == 3 && strncmp(argv[1], "datagrams", 9) == 0) {
+    return first_datagrams(strstr(argv[1], "with-openssl") != NULL, atoi(argv[2]));
+  }
   start_test(MPI_THREAD_SINGLE);
   CHECK(argc >= 2 && size == 4);
   if (argc == 4) changes_file(argv[1], atoi(argv[2]), atoi(argv[3]));
-  if (strcmp(argv[1], "datagrams") == 0) first_datagrams(atoi(argv[2]));
   if (strcmp(argv[1], "hears") == 0) hears_of_failure();
   if (strcmp(argv[1], "long") == 0) long_ones();
   if (strncmp(argv[1], "repeated", 8) == 0) repeated(argv[1][8] != '\0');

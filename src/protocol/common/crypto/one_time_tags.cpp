@@ -104,7 +104,7 @@ FrameTag stateless_gmac(const Key& key, const Nonce& nonce, ConstBytes message) 
   SLUICE_CHECK(openssl.expand_aes_key(raw(key.data()), 8 * sizeof key, expanded.data()) == 0);
   const std::unique_ptr<GCM128_CONTEXT, decltype(openssl.free_gcm)> gcm(
       openssl.new_gcm(expanded.data(), openssl.encrypt_aes_block), openssl.free_gcm);
-  SLUICE_CHECK(gcm != nullptr);
+  if (!gcm) throw std::bad_alloc();
   openssl.set_gcm_nonce(gcm.get(), raw(nonce.data()), nonce.size());
   SLUICE_CHECK(openssl.add_to_gcm(gcm.get(), raw(message.data()), message.size()) == 0);
   FrameTag tag;
@@ -199,7 +199,7 @@ FrameTag portable_gmac(const Key& key, ConstBytes message, Nonce nonce) {
   const OpenSslUse openssl;
   if (!openssl || thread_is_ending) return stateless_gmac(key, nonce, message);
   EVP_MAC_CTX* const context = gmac_context(openssl);
-  SLUICE_CHECK(context != nullptr);
+  if (!context) throw std::bad_alloc();  // another thread has one, or we would make no tags
   const OSSL_PARAM settings[] = {OSSL_PARAM_octet_string("iv", nonce.data(), nonce.size()),
                                  OSSL_PARAM_END};
   return openssl_tag(openssl, context, key, settings, message);

@@ -2,18 +2,22 @@
 
 #include <dlfcn.h>
 #include <pthread.h>
+#include <sys/mman.h>
 
 #include <atomic>
+#include <cstdlib>
+#include <new>
 #include <optional>
 #include <string>
 #include <thread>
+#include <utility>
 
 namespace sluice::link {
 namespace {
 
 std::atomic<bool> is_cleaning_up = false;
 std::atomic<int> uses = 0;
-std::atomic<bool> shuns_a_foreign_one = false;
+std::atomic<bool> is_dispensable = false;
 
 std::string library_name() { return "libcrypto.so." + std::to_string(OPENSSL_SHLIB_VERSION); }
 
@@ -30,9 +34,62 @@ void await_the_last_use() {
 // Only the thread that forked lives on in a child.
 void forget_other_threads() { uses.store(0); }
 
+// OpenSSL 3.0 overlooks some allocations that fail as it starts, and then crashes. So while this
+// lives they throw instead, on this thread. That leaves OpenSSL unusable, and must end the process.
+class StrictAllocations {
+ public:
+  explicit StrictAllocations(void* library)
+      : set_(reinterpret_cast<decltype(set_)>(dlsym(library, "CRYPTO_set_mem_functions"))),
+        get_(reinterpret_cast<decltype(get_)>(dlsym(library, "CRYPTO_get_mem_functions"))) {
+    if (!set_ || !get_) return;
+    get_(&usual_allocate_, &usual_reallocate_, &usual_free_);
+    is_strict_ = set_(allocate, reallocate, release) != 0;
+  }
+  StrictAllocations(const StrictAllocations&) = delete;
+  // With its usual functions back, OpenSSL refuses any others, which could not free these blocks.
+  ~StrictAllocations() {
+    if (std::exchange(is_strict_, false)) set_(usual_allocate_, usual_reallocate_, usual_free_);
+  }
+
+ private:
+  static void* checked(void* block, std::size_t bytes) {
+    if (!block && bytes > 0 && is_strict_) throw std::bad_alloc();
+    return block;
+  }
+  static void* allocate(std::size_t bytes, const char* /*file*/, int /*line*/) {
+    return checked(std::malloc(bytes), bytes);
+  }
+  static void* reallocate(void* block, std::size_t bytes, const char* /*file*/, int /*line*/) {
+    return checked(std::realloc(block, bytes), bytes);
+  }
+  static void release(void* block, const char* /*file*/, int /*line*/) { std::free(block); }
+
+  static inline thread_local bool is_strict_ = false;
+  decltype(&CRYPTO_set_mem_functions) set_;
+  decltype(&CRYPTO_get_mem_functions) get_;
+  CRYPTO_malloc_fn usual_allocate_ = nullptr;
+  CRYPTO_realloc_fn usual_reallocate_ = nullptr;
+  CRYPTO_free_fn usual_free_ = nullptr;
+};
+
+// Several times what OpenSSL takes. A large malloc() would change how the program's are served.
+bool has_room_to_start() {
+  constexpr std::size_t kBytes = 2 << 20;
+  void* const room = mmap(nullptr, kBytes, PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  return room != MAP_FAILED && munmap(room, kBytes) == 0;
+}
+
+// The first fetch builds OpenSSL's tables. Later ones report a lack of memory as they should.
+void build_tables(const OpenSsl& openssl) {
+  uses.fetch_add(1);
+  if (!is_cleaning_up.load()) openssl.free_mac(openssl.fetch_mac(nullptr, "GMAC", nullptr));
+  uses.fetch_sub(1);
+}
+
 std::optional<OpenSsl> load() {
-  const bool is_shunned = shuns_a_foreign_one.load() && is_openssl_loaded();
+  const bool is_foreign = is_openssl_loaded();
   void* library = dlopen(library_name().c_str(), RTLD_NOW | RTLD_LOCAL);
+  const bool is_shunned = is_dispensable.load() && (is_foreign || !has_room_to_start());
   const auto find = [&]<class Function>(Function& function, const char* symbol) {
     function = reinterpret_cast<Function>(dlsym(library, symbol));
     return function != nullptr;
@@ -56,11 +113,17 @@ std::optional<OpenSsl> load() {
   find(openssl.expand_aes_key, "AES_set_encrypt_key");
   find(openssl.encrypt_aes_block, "AES_encrypt");
   pthread_atfork(nullptr, nullptr, forget_other_threads);
+  // The program's own has the program's allocator, and is only started in MPI_Init.
+  std::optional<StrictAllocations> strict;
+  if (!is_foreign) strict.emplace(library);
   // If we are the first, there will be no cleanup at exit. If there has been one, this fails.
   if (is_shunned || !initialize(OPENSSL_INIT_NO_ATEXIT, nullptr) ||
       !before_cleanup(await_the_last_use)) {
     is_cleaning_up.store(true);
   }
+  build_tables(openssl);
+  strict.reset();
+  build_tables(openssl);  // the first allocation of the usual kind settles the allocator
   return openssl;
 }
 
@@ -77,7 +140,7 @@ bool is_openssl_loaded() {
   return library != nullptr;
 }
 
-void shun_a_foreign_openssl() { shuns_a_foreign_one.store(true); }
+void shun_a_foreign_openssl() { is_dispensable.store(true); }
 
 OpenSslUse::OpenSslUse() : openssl_(load_openssl()) {
   uses.fetch_add(1);  // either the cleanup sees this, or this thread sees the cleanup

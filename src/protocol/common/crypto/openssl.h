@@ -35,12 +35,13 @@ struct OpenSsl {
   decltype(&CRYPTO_gcm128_tag) finish_gcm;
 };
 
-// Null if this machine lacks the library.
+// Null if this machine lacks the library. After a std::bad_alloc from this, the process must end.
 const OpenSsl* load_openssl();
 
 // Whether anybody in this process has loaded the library.
 bool is_openssl_loaded();
-// If somebody else has loaded it by the time that we want it, every OpenSslUse will be false.
+// If somebody else has loaded it by the time that we want it, or memory is then short, every
+// OpenSslUse will be false.
 void shun_a_foreign_openssl();
 
 // Holds OpenSSL's cleanup back while it lives, for up to 5 s. It is false if the library is missing
