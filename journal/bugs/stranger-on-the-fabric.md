@@ -2,7 +2,7 @@
 
 **How it showed.** docs/security.md admitted it, and two tests now show it. A read that outlasts its send saw what the program had put into
 the buffer since, and would crash the rank if the buffer was unmapped. And 300 idle callers at each port of the provider `net` left a rank
-with 256 descriptors unable to open a file.
+with 256 descriptors unable to open a file. `ofi_rxm` also kept 150 to 280 MB of a stranger's messages after 2 s, and about 20 KiB for each connection.
 
 **Cause.** A fabric authenticates nobody. A provider accepts connections and serves reads by itself, and tells us of neither.
 
@@ -10,19 +10,23 @@ with 256 descriptors unable to open a file.
 of the program's, and learns none of its addresses. And with the providers `net` and `tcp`, a rank counts the callers at a port whenever one has come. If
 they are more than its peers can be, it hangs up on those that the provider has never answered, and if need be on all.
 
-**Still open.** A stranger who has a key can read those copies. That is data of messages, which are not encrypted on any path. And a stranger
-who speaks the provider's protocol can use up its memory, or reach its bugs. `ofi_rxm` kept 150 MB of a stranger's messages after 2 s.
-We found no way to prevent that through libfabric: a reliable datagram
-endpoint has no event at which to refuse a caller, and `verbs`, `net` and `tcp` take no `auth_key`. Connected endpoints have that event, but
-only after the provider has accepted the socket and parsed the request, and EFA and Slingshot have none. A filter by address on the listening
-socket would cover only the two providers that are there for testing, and not other users of the job's machines. It was not built.
+Ranks never send each other a message through libfabric. So each endpoint has a receive posted for any plain message, and one for any tagged message. If either
+completes, the rank closes both endpoints, which frees what the provider has kept, and its large messages take TCP from then on.
 
-**Test.** `Strangers` in `tests/libfabric/test_libfabric.py`. The test of a stranger's messages is expected to fail.
+**Still open.** With other providers we cannot count the connections, and each takes memory or a descriptor. A reliable datagram
+endpoint has no event at which to refuse a caller, and `verbs` takes no `auth_key`. Connected endpoints have that event, but EFA and Slingshot have none.
+What is left to try is to close the endpoints when the rank's memory grows during the provider's turns. That needs a device to set its threshold on, and it was not built.
+
+A stranger who has a key can read the copies. Our keys are random, but a verbs device chooses its own. The stranger then also needs the copy's address, which is
+random and crosses the links in the clear. Encrypting the copies would close that, and was not built, since no path keeps messages private. A stranger can also reach the provider's bugs.
+
+**Test.** `Strangers` in `tests/libfabric/test_libfabric.py`. The test of callers at a provider whose connections we do not count is expected to fail. Jobs on `net` and `tcp;ofi_rxm` also
+finished beside strangers who sent messages of 0 bytes to 4 MB, reads with a wrong key, or damaged headers. The receives were not tried on `verbs`.
 
 **Cost.** With `--bulk libfabric`, one more copy of each large message, at its sender, and up to 16 MiB a rank. As much memory is locked as before.
-With `net` and `tcp`, each turn of the provider takes one more system call.
+With `net` and `tcp`, each turn of the provider takes one more system call. One message from a stranger keeps a rank on TCP for the rest of the job.
 
-**Review.** Of the copies: their test passes, and beyond that they were only read. The reviewer then wrote the limit on callers.
+**Review.** Not yet of the receives. Of the copies: their test passes, and beyond that they were only read. The reviewer then wrote the limit on callers.
 With it, jobs on both providers finished beside 600 callers that sent nothing, one byte, junk, or the start of a handshake.
 
 Another reviewer called every rank's ports 3,000 times in all, throughout jobs of four machines with 256 descriptors, on both providers. The callers were idle, or sent a header like a

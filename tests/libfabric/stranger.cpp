@@ -1,7 +1,8 @@
-// libfabric_stranger PROVIDER PORT: for two seconds, sends messages that nobody will receive to the
-// endpoint at this port of the loopback address.
+// libfabric_stranger PROVIDER PORT plain|tagged: for two seconds, sends messages that nobody wants
+// to the endpoint at this port of the loopback address.
 #include <rdma/fi_domain.h>
 #include <rdma/fi_endpoint.h>
+#include <rdma/fi_tagged.h>
 
 #include <array>
 #include <chrono>
@@ -18,7 +19,8 @@ void Require(int result) {
 
 int main(int, char** argv) {
   fi_info* const hints = fi_allocinfo();
-  hints->caps = FI_MSG;
+  const bool is_tagged = std::strcmp(argv[3], "tagged") == 0;
+  hints->caps = is_tagged ? FI_TAGGED : FI_MSG;
   hints->addr_format = FI_SOCKADDR_IN;
   hints->ep_attr->type = FI_EP_RDM;
   hints->fabric_attr->prov_name = strdup(argv[1]);
@@ -46,7 +48,11 @@ int main(int, char** argv) {
   const std::array<char, 32> message{};
   const auto until = std::chrono::steady_clock::now() + std::chrono::seconds(2);
   while (std::chrono::steady_clock::now() < until) {
-    fi_inject(endpoint, message.data(), message.size(), victim);
+    if (is_tagged) {
+      fi_tinject(endpoint, message.data(), message.size(), victim, 7);
+    } else {
+      fi_inject(endpoint, message.data(), message.size(), victim);
+    }
     fi_cq_entry entry{};
     fi_cq_read(queue, &entry, 1);
   }

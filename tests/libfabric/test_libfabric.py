@@ -4,6 +4,7 @@ import contextlib
 import json
 import os
 import re
+import resource
 import signal
 import socket
 import subprocess
@@ -179,11 +180,11 @@ class Strangers(LibfabricTest):
     def test_a_drawn_out_read_reaches_no_buffer_of_the_program(self):
         self.scene("drawn-out")
 
-    def run_beside(self, stranger):
+    def run_beside(self, stranger, descriptors=256):
         """`stranger` gets the ports of rank 0's provider. The job must succeed."""
         for name in ("ports", "done"):
             (self.scratch / name).unlink(missing_ok=True)
-        command = ["prlimit", "--nofile=256:", *sluice_run(
+        command = ["prlimit", f"--nofile={descriptors}:", *sluice_run(
             "libfabric_scenes", "strangers", ranks=2, local_nodes=2, grace=1)]
         with subprocess.Popen(command, cwd=self.scratch, stdin=subprocess.DEVNULL) as job:
             try:
@@ -194,8 +195,7 @@ class Strangers(LibfabricTest):
             finally:
                 job.send_signal(signal.SIGINT)
 
-    @for_each_provider
-    def test_idle_callers_at_the_providers_ports_do_no_harm(self):
+    def run_beside_idle_callers(self):
         def call(ports):
             for port in ports * 300:
                 caller = callers.enter_context(socket.socket())
@@ -205,13 +205,59 @@ class Strangers(LibfabricTest):
         with contextlib.ExitStack() as callers:
             self.run_beside(call)
 
+    @for_each_provider
+    def test_idle_callers_at_the_providers_ports_do_no_harm(self):
+        self.run_beside_idle_callers()
+
     @open_bug("stranger-on-the-fabric")
-    def test_a_strangers_messages_take_no_memory(self):
-        provider = "tcp;ofi_rxm"
-        stranger = [BUILD / "tests" / "libfabric_stranger", provider]
+    def test_callers_at_a_provider_whose_connections_we_do_not_count_do_no_harm(self):
+        """`sockets` stands in for those that need a device."""
+        with environment(SLUICE_BULK="libfabric:sockets"):
+            self.run_beside_idle_callers()
+
+    def check_that_messages_take_no_memory(self, port, kind):
+        stranger = [BUILD / "tests" / "libfabric_stranger", os.environ["SLUICE_BULK"].split(":")[1]]
         # The provider turns away a caller whose buffers have another size than its own.
-        with environment(SLUICE_BULK=f"libfabric:{provider}", FI_OFI_RXM_BUFFER_SIZE="256"):
-            self.run_beside(lambda ports: subprocess.run([*stranger, ports[0]], check=True, timeout=60))
+        with environment(FI_OFI_RXM_BUFFER_SIZE="256"):
+            self.run_beside(lambda ports: subprocess.run([*stranger, ports[port], kind], check=True,
+                                                         timeout=60))
+        self.assertLess(int((self.scratch / "growth0").read_text()) * KIB, 16 * MIB)
+
+    @for_each_provider
+    def test_a_strangers_messages_take_no_memory(self):
+        self.check_that_messages_take_no_memory(0, "plain")
+
+    @for_each_provider
+    def test_nor_do_tagged_ones_at_the_other_port(self):
+        self.check_that_messages_take_no_memory(1, "tagged")
+
+    def test_nor_do_connections_that_get_past_the_handshake(self):
+        descriptors = 20_000
+        if resource.getrlimit(resource.RLIMIT_NOFILE)[0] < descriptors:
+            self.skipTest("with few descriptors the callers are few anyway")
+        provider = "tcp;ofi_rxm"
+
+        def record_handshake():
+            with socket.create_server(("127.0.0.1", 0)) as server, subprocess.Popen(
+                    [BUILD / "tests" / "libfabric_stranger", provider,
+                     str(server.getsockname()[1]), "plain"]) as stranger, server.accept()[0] as call:
+                stranger.wait()
+                return call.recv(KIB)
+
+        def call(ports):
+            # Once the job has turned to TCP, the port is closed or nobody serves it.
+            with contextlib.suppress(ConnectionRefusedError, TimeoutError):
+                for number in range(1200):  # the provider tells its peers apart by their addresses
+                    source = (f"127.1.{number // 250}.{number % 250 + 1}", 0)
+                    with contextlib.suppress(ConnectionResetError, BrokenPipeError):
+                        caller = socket.create_connection(("127.0.0.1", int(ports[0])), 3, source)
+                        callers.enter_context(caller).send(handshake)
+                        caller.recv(1)
+
+        with environment(SLUICE_BULK=f"libfabric:{provider}", FI_OFI_RXM_BUFFER_SIZE="256"), \
+                contextlib.ExitStack() as callers:
+            handshake = record_handshake()
+            self.run_beside(call, descriptors)
         self.assertLess(int((self.scratch / "growth0").read_text()) * KIB, 16 * MIB)
 
 

@@ -94,14 +94,14 @@ std::unique_ptr<RdmEndpoint> LibfabricDevice::open_endpoint(std::size_t places) 
 
 void LibfabricDevice::open_serving() {
   serving_ = open_endpoint(kLimits.exposed_pieces);
-  serving_limit_ = CallerLimit(*info_, serving_->name());
+  serving_limit_ = CallerLimit(*info_, serving_->name(), attachment_.facts().job.shape.ranks);
 }
 
 void LibfabricDevice::open_reading() {
   std::unique_ptr<RdmEndpoint> endpoint = open_endpoint(1);
   require_registered(endpoint->register_memory(0, landing_.bytes(), FI_READ));
   reading_ = std::move(endpoint);
-  reading_limit_ = CallerLimit(*info_, reading_->name());
+  reading_limit_ = CallerLimit(*info_, reading_->name(), attachment_.facts().job.shape.ranks);
 }
 
 // Only the provider knows whether it locks memory, and how much it needs for itself. Trying now
@@ -172,8 +172,13 @@ void LibfabricDevice::conceal_all() {
   connected_readers_.clear();
 }
 
+// A stranger who has found one endpoint would find the next, so all messages take TCP from then on.
 void LibfabricDevice::serve() {
-  if (is_usable() && serving_) serving_limit_.poll(*serving_);
+  if (!is_usable()) return;
+  if (serving_) serving_limit_.poll(*serving_);
+  if ((serving_ && serving_->has_had_a_message()) || (reading_ && reading_->has_had_a_message())) {
+    shut_down();
+  }
 }
 
 Bytes LibfabricDevice::slot_at(std::size_t slot) const {

@@ -48,10 +48,10 @@ Library load() {
                   dlerror()));
 }
 
-Info hints_for(const std::string& provider, std::uint64_t reach) {
+Info hints_for(const std::string& provider, std::uint64_t capabilities) {
   Info hints(library().duplicate_info(nullptr), library().free_info);
   if (!hints) throw std::bad_alloc();
-  hints->caps = FI_RMA | FI_READ | FI_REMOTE_READ | reach;
+  hints->caps = FI_RMA | FI_READ | FI_REMOTE_READ | capabilities;
   hints->mode = FI_CONTEXT | FI_CONTEXT2;
   hints->ep_attr->type = FI_EP_RDM;
   hints->domain_attr->threading = FI_THREAD_DOMAIN;
@@ -63,11 +63,15 @@ Info hints_for(const std::string& provider, std::uint64_t reach) {
   return hints;
 }
 
+// Receives serve only to notice a stranger's messages, so a provider need not offer them.
 Info devices_of(const std::string& provider, std::uint64_t reach) {
-  fi_info* first = nullptr;
-  const int result = library().get_info(kInterfaceVersion, nullptr, nullptr, 0,
-                                        hints_for(provider, reach).get(), &first);
-  return {result == 0 ? first : nullptr, library().free_info};
+  for (const std::uint64_t receives : {FI_RECV | FI_MSG | FI_TAGGED, FI_RECV | FI_MSG, 0ULL}) {
+    fi_info* first = nullptr;
+    const int result = library().get_info(kInterfaceVersion, nullptr, nullptr, 0,
+                                          hints_for(provider, reach | receives).get(), &first);
+    if (result == 0) return {first, library().free_info};
+  }
+  return {nullptr, library().free_info};
 }
 
 bool needs_no_device(const fi_info& info) {

@@ -4,6 +4,7 @@
 #include <rdma/fi_cm.h>
 #include <rdma/fi_errno.h>
 #include <rdma/fi_rma.h>
+#include <rdma/fi_tagged.h>
 #include <sys/random.h>
 
 #include "rank/library_thread.h"
@@ -65,6 +66,18 @@ void RdmEndpoint::open(fi_info& info) {
   check(fi_enable(endpoint_.get()), "fi_enable");
   std::size_t name_bytes = name_.size();
   check(fi_getname(&endpoint_->fid, name_.data(), &name_bytes), "fi_getname");
+  await_messages(info.caps);
+}
+
+// A provider says nothing of a message that no receive takes. If it refuses these, we do without.
+void RdmEndpoint::await_messages(std::uint64_t capabilities) {
+  constexpr std::uint64_t kAnyTag = ~std::uint64_t{0};
+  if ((capabilities & FI_MSG) != 0) {
+    fi_recv(endpoint_.get(), nullptr, 0, nullptr, FI_ADDR_UNSPEC, &receives_[0]);
+  }
+  if ((capabilities & FI_TAGGED) != 0) {
+    fi_trecv(endpoint_.get(), nullptr, 0, nullptr, FI_ADDR_UNSPEC, 0, kAnyTag, &receives_[1]);
+  }
 }
 
 void RdmEndpoint::open_queue() {
@@ -113,6 +126,16 @@ ssize_t RdmEndpoint::read(Bytes into, fi_addr_t peer, const rdma::Region& region
 }
 
 std::optional<RdmEndpoint::Completion> RdmEndpoint::poll() {
+  const std::optional<Completion> completion = take_completion();
+  if (!completion ||
+      (completion->context != &receives_[0] && completion->context != &receives_[1])) {
+    return completion;
+  }
+  has_had_a_message_ = true;
+  return std::nullopt;
+}
+
+std::optional<RdmEndpoint::Completion> RdmEndpoint::take_completion() {
   fi_cq_entry entry{};
   const ssize_t entries = fi_cq_read(queue_.get(), &entry, 1);
   if (entries == 1) return Completion{static_cast<fi_context2*>(entry.op_context), true};

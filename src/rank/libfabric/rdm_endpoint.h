@@ -36,6 +36,8 @@ class RdmEndpoint {
   ssize_t read(Bytes into, fi_addr_t peer, const rdma::Region& region, fi_context2& context);
   // This also lets the provider do its work.
   std::optional<Completion> poll();
+  // Ranks only read. The provider would keep all further messages, so the owner must close this.
+  bool has_had_a_message() const { return has_had_a_message_; }
 
   // It becomes readable when poll() is due. -1 if the provider has none.
   int descriptor() const { return descriptor_; }
@@ -51,8 +53,12 @@ class RdmEndpoint {
 
   void open(fi_info& info);
   void open_queue();
+  void await_messages(std::uint64_t capabilities);
+  std::optional<Completion> take_completion();
 
   const fi_domain_attr& rules_;
+  std::array<fi_context2, 2> receives_{};  // for a plain message and for a tagged one
+  bool has_had_a_message_ = false;
   // They are closed from the last to the first.
   Owned<fid_fabric> fabric_;
   Owned<fid_domain> domain_;

@@ -93,7 +93,8 @@ std::size_t most_peers_each_way(const fi_info& info) {
   return files.rlim_cur / kDescriptorsPerPeer;
 }
 
-CallerLimit::CallerLimit(const fi_info& info, const RdmEndpoint::Name& endpoint) : info_(&info) {
+CallerLimit::CallerLimit(const fi_info& info, const RdmEndpoint::Name& endpoint, std::size_t ranks)
+    : info_(&info), ranks_(ranks) {
   if (!uses_tcp(info)) return;
   for (const int socket : tcp_sockets()) {
     if (is_listening(socket) && name_from(getsockname, socket) == endpoint) listener_ = socket;
@@ -107,7 +108,9 @@ std::optional<RdmEndpoint::Completion> CallerLimit::poll(RdmEndpoint& endpoint) 
   const bool is_called = listener_ >= 0 && ::poll(&calls, 1, 0) > 0;
   const std::optional<RdmEndpoint::Completion> completion = endpoint.poll();
   if (is_called) {
-    hang_up_on_callers_beyond(most_peers_each_way(*info_) + kRoomToReconnect, endpoint.name());
+    // Each rank may have left an old connection behind.
+    const std::size_t most_peers = std::min(most_peers_each_way(*info_), 2 * ranks_);
+    hang_up_on_callers_beyond(most_peers + kRoomToReconnect, endpoint.name());
   }
   return completion;
 }

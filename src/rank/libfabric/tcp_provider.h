@@ -14,18 +14,20 @@ namespace sluice::libfabric {
 std::size_t most_peers_each_way(const fi_info& info);
 
 // These providers accept every caller and keep its socket, so strangers could take all of the
-// program's descriptors. This bounds the callers of one endpoint. It does nothing for others.
+// program's descriptors, and much memory. This bounds the callers of one endpoint. It does nothing
+// for others.
 class CallerLimit {
  public:
   CallerLimit() = default;
-  CallerLimit(const fi_info& info, const RdmEndpoint::Name& endpoint);
+  CallerLimit(const fi_info& info, const RdmEndpoint::Name& endpoint, std::size_t ranks);
 
   // Gives the provider a turn. If that may have brought it too many callers, this hangs up on some.
   std::optional<RdmEndpoint::Completion> poll(RdmEndpoint& endpoint) const;
 
  private:
   const fi_info* info_ = nullptr;
-  int listener_ = -1;  // the provider's
+  std::size_t ranks_ = 0;  // of the job
+  int listener_ = -1;      // the provider's
 };
 
 // If an endpoint is closed when only a part of a read's data has arrived, the provider frees that
