@@ -5,7 +5,9 @@ set(home lib/sluice)
 install(TARGETS sluice RUNTIME DESTINATION ${home}/bin)
 install(TARGETS mpich mpichfort sluice-redirect LIBRARY DESTINATION ${home}/lib)
 install(FILES ${CMAKE_LIBRARY_OUTPUT_DIRECTORY}/libsluice-packing.a
-              ${CMAKE_LIBRARY_OUTPUT_DIRECTORY}/sluice-packing-stubs.o DESTINATION ${home}/lib)
+              ${CMAKE_LIBRARY_OUTPUT_DIRECTORY}/libsluice-stubs.a DESTINATION ${home}/lib)
+install(PROGRAMS ${CMAKE_BINARY_DIR}/libexec/inspect_fortran_sources DESTINATION ${home}/libexec)
+install(FILES ${CMAKE_BINARY_DIR}/libexec/fortran_requests.txt DESTINATION ${home}/libexec)
 install(TARGETS path_check RUNTIME DESTINATION ${home}/libexec)
 # The same path serves in the build. Were it changed at installation, CMake would make room for that
 # with an empty element, which to the loader means the working directory.

@@ -6,18 +6,28 @@
 
 - After `view => points%y` in another procedure, `view(2:)` begins at the wrong place. So does a section of an array of
   strings of deferred length.
-- A nonblocking send of a function's allocatable result reads freed memory. So does one of `matmul(a, b)` under `-O2`. The standard
-  forbids such calls.
+- A nonblocking send of a function's allocatable result read freed memory. The standard forbids such a call.
 - Without an interface, an associate name for a strided section is passed as if it were contiguous.
 
 **Cause.** For `view(2:)`, the compiler finds the first element by the size of a component, and not of a point. A result
 is freed when the call returns, but has the lower bound that its function gave it, and not the 0 of other temporaries.
 
-**Still open.** We compared what the compiler passes. For `view(2:)` it differs from a right pointer's descriptor only in the address, and
-the right address is not passed. A result has the descriptor of a whole array. To refuse either would be to refuse all pointers to
-components, or all arrays. The associate name arrives as a bare address.
+**Fix.** A result that is freed while its request is pending now [ends the job](fortran-implicit-interface-loses-section.md)
+with an error that names the call.
 
-**Test.** `a_section_of_a_pointer_to_a_component` and `nonblocking_send_of_an_allocatable_result` in
-`languages.fortran.Sections`, which are expected to fail.
+**Still open** for the others, which are faults of the compiler in any call, and not only in MPI's. We printed what it passes
+for a wrong call and for a right one that must get other elements.
 
-**Cost.** None.
+| The wrong call | A right call with the same bytes |
+|---|---|
+| `view(2:)`, after `view => points%x` for five points | `view(1:)`, after `view => points(1:4)%y`. All eight words of the descriptor are equal |
+| `row`, in `associate (row => rows(1,:))` | `rows`. Each is the same bare address |
+
+A section of strings likewise gets the address of the array's first string, as a section that really begins there does. So no
+check at run time can refuse the one and let the other through. Nor can `mpifort`: the code for `view(2:)` is right for any
+pointer that is not to a component, and what it points to is known only at run time. The cure is a mended compiler.
+
+**Test.** `nonblocking_send_of_an_allocatable_result` in `languages.fortran.Sections`, and
+`a_section_of_a_pointer_to_a_component`, which is expected to fail.
+
+**Cost.** None of its own.

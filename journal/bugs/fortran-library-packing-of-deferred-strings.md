@@ -1,4 +1,4 @@
-# Our mpifort exposes a fault of gfortran 12 in strings of deferred length
+# Our mpifort exposed a fault of gfortran 12 in strings of deferred length
 
 **Found by.** A tester who tried to break the fix of [fortran-packed-copies](fortran-packed-copies.md).
 
@@ -6,11 +6,21 @@
 The call need have nothing to do with MPI. Plain `gfortran` gets it right when it optimises, and wrong at `-O0`.
 
 **Cause.** The compiler [begins such a section at the wrong place](fortran-compiler-hides-the-fault.md) whenever it makes a descriptor for it. It
-makes none when it copies in line, and `mpifort` turns that off.
+makes none when it copies in line, and `mpifort` turned that off in every file.
 
-**Still open.** The descriptor has the wrong address and nothing else to tell it by. Dropping `-fno-inline-arg-packing` would mend this, but then an optimised
-`MPI_Irecv` into a halo's face would again lose its data in silence under `mpif.h`. We judged that to be worse. For a local array of such strings, the compiler
-also gets contiguous sections, dummy arguments of assumed shape and `print` wrong at `-O2`, so few working programs can have these sections.
-Giving `mpifort` the option `-finline-arg-packing` restores the compiler's own behaviour.
+**Fix.** `-fno-inline-arg-packing` is no longer among the options that `mpifort` always adds, or shows to build systems. It
+first has the compiler print its intermediate code (`src/fortran/inspect_sources.sh`). It adds the option only if the sources
+make a request without an interface, and have the library copy no array of strings. All other code is compiled as `gfortran`
+would. Copies on the heap are [seen without the option](fortran-implicit-interface-loses-section.md).
 
-**Test.** `languages.fortran.Sections.a_strided_section_of_strings_of_deferred_length`, which is expected to fail.
+**Test.** `languages.fortran.Sections.a_strided_section_of_strings_of_deferred_length`. By hand, 49 programs that pass
+components, results, associate names, polymorphic arrays and strings, each with a nonblocking call in its file, printed the same
+with `gfortran -O2` and `mpifort -O2`.
+
+**Cost.** `mpifort` reads each source twice. The largest generated test took 7.8 s to compile at `-O0` instead of 4.7, on a busy
+host. Where the option is now missing, an optimised nonblocking call under `mpif.h` on a small section of constant size again
+loses its data without an error. That is so in files that copy arrays of strings, and in builds that take only the wrapper's
+options, as FindMPI does. The standard forbids that call, whereas the programs that the option broke were legal.
+
+**What failed on the way.** Our packing cannot mend the section: the descriptor has the wrong address and nothing else to tell
+it by.

@@ -17,8 +17,7 @@ well, for link lines that lack the script.
 with the test after it. By hand, the script held with GNU ld, gold and lld, each with `-static-libgfortran`, `-no-pie`, `--gc-sections`, a static profiling
 library and inside a shared library, and with `-flto` for the first two.
 
-**Cost.** One more jump in each packing. A link without `-L` for our folder, as CMake's, needs a linker that looks for the stubs beside the script;
-only those of Debian 12 were tried. A link line that was written by hand, or cached by CMake earlier, must gain `-lsluice-packing`, or it still depends on the order.
+**Cost.** One more jump in each packing. A link line that was written by hand, or cached by CMake earlier, must gain `-lsluice-packing`, or it still depends on the order.
 
 **What failed on the way.** At first `mpifort` moved the two options behind our libraries, which did nothing for CMake. `--wrap` with an object in a `-Wl` option
 worked, but needed a packing of its own for tools without MPI, and would miss projects that use only `MPI_Fortran_LIBRARIES`. Weak stubs under gfortran's

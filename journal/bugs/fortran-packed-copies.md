@@ -8,7 +8,8 @@ legal blocking call, under `mpif.h` or `use mpi`, got wrong elements from a poin
 **Cause.** For a call without an interface, gfortran passes a contiguous copy, and frees it on return. gfortran 12's library fills the copy
 as if the components lay side by side.
 
-**Fix.** `mpifort` has the compiler make such copies through its library, and links the program so that those calls go through `src/fortran/packing.cpp`.
+**Fix.** `mpifort` has the compiler make such copies through its library
+([where that is safe](fortran-library-packing-of-deferred-strings.md)), and links the program so that those calls go through `src/fortran/packing.cpp`.
 That packs a pointer to a component itself. It also notes which request was given a copy. If the request is still pending when the copy is
 about to be freed, the job ends with an error that names the call. A persistent request fails at its next start.
 [Some copies stay unseen](fortran-implicit-interface-loses-section.md).
@@ -16,7 +17,7 @@ about to be freed, the job ends with an error that names the call. A persistent 
 **Test.** `nonblocking_under_mpif_h` and `blocking_call_with_a_pointer_to_a_component` in `languages.fortran.Sections`, and the
 views in its `mpi_module`.
 
-**Cost.** Any call in the program that passes an array of assumed shape to one of fixed shape takes about 6 ns more: 8.5 ns instead of 2.4 in a
+**Cost.** Any call in such a file that passes an array of assumed shape to one of fixed shape takes about 6 ns more: 8.5 ns instead of 2.4 in a
 loop of nothing else. `-finline-arg-packing` undoes that, and the check of requests with it. A forbidden call whose request happens to be done in
 time still works, so the error may come only in some runs. `libmpichfort` now needs `libgfortran`.
 

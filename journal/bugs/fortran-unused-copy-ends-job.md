@@ -11,7 +11,7 @@ section from `MPI_PROC_NULL` could not be started. The standard forbids both, bu
 
 **Test.** `discarded_copies.f90` in `languages.fortran.Sections.nonblocking_under_mpif_h`.
 
-**Cost.** None. A pending collective still counts as using a copy that it is given, even a receive buffer away from the root.
+**Cost.** None.
 
 **Review.** The reproduction and the test pass, and the generated condition of each of the 25 calls was read. `MPI_Isendrecv` and `MPI_Isendrecv_replace` with only their sending half
 idle, and a receive from any source, are still refused if they would fill a copy. An empty section works, and a message for a receive of count 0 is reported as truncated.

@@ -5,10 +5,13 @@ find_package(Python3 REQUIRED COMPONENTS Interpreter)
 find_program(GFORTRAN gfortran REQUIRED)
 
 set(include_folder ${CMAKE_BINARY_DIR}/include)
+set(tool_folder ${CMAKE_BINARY_DIR}/libexec)
+configure_file(inspect_sources.sh ${tool_folder}/inspect_fortran_sources COPYONLY)
 file(GLOB generator CONFIGURE_DEPENDS generator/*.py)
 add_custom_command(OUTPUT entry_points.cpp modules.f90 ${include_folder}/mpif.h
+                          ${tool_folder}/fortran_requests.txt
                    COMMAND Python3::Interpreter -B ${CMAKE_CURRENT_SOURCE_DIR}/generator/generate.py
-                           . ${include_folder}
+                           . ${include_folder} ${tool_folder}
                    DEPENDS ${generator} functions.txt ${PROJECT_SOURCE_DIR}/include/sluice_mpi/constants.h)
 add_custom_command(OUTPUT modules.o
                    BYPRODUCTS ${include_folder}/mpi.mod ${include_folder}/mpi_f08.mod
@@ -16,7 +19,8 @@ add_custom_command(OUTPUT modules.o
                    DEPENDS ${CMAKE_CURRENT_BINARY_DIR}/modules.f90)
 
 # These go into users' programs, so they get none of our options, such as a sanitizer's.
-set(stubs lib/sluice-packing-stubs.o)
+# The file is an object, which every linker takes whole. Its name makes it one of MPI's libraries.
+set(stubs lib/libsluice-stubs.a)
 add_custom_command(OUTPUT ${CMAKE_BINARY_DIR}/${stubs}
                    COMMAND ${CMAKE_C_COMPILER} -O2 -fPIC -c ${CMAKE_CURRENT_SOURCE_DIR}/packing_stubs.c -o ${stubs}
                    WORKING_DIRECTORY ${CMAKE_BINARY_DIR}

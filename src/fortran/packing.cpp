@@ -4,7 +4,6 @@
 #include <cstdlib>
 #include <cstring>
 
-#include "fortran/descriptor.h"
 #include "fortran/section_copies.h"
 
 namespace sluice::fortran {
@@ -48,14 +47,8 @@ std::optional<mpi::ArraySection> as_view_of_components(const Descriptor& array) 
 
 }  // namespace
 
-int watch_packed_buffers(const char* name, int code, const MPI_Request* request,
-                         std::initializer_list<const void*> buffers) {
-  if (code != MPI_SUCCESS) return code;
-  for (const void* buffer : buffers) {
-    PackedCopy* copy = buffer ? packed_copies.find(buffer) : nullptr;
-    if (copy) *copy = {buffer, name, mpi::MPII_Request_identify(*request)};
-  }
-  return code;
+void watch_if_packed(const void* buffer, const char* name, mpi::RequestIdentity request) {
+  if (PackedCopy* copy = packed_copies.find(buffer)) *copy = {buffer, name, request};
 }
 
 // NOLINTBEGIN(readability-identifier-naming,bugprone-reserved-identifier)
@@ -84,7 +77,8 @@ void* _gfortran_internal_pack(const Descriptor* array) {
 
 void _gfortran_internal_unpack(const Descriptor* array, const void* copy) {
   if (PackedCopy* entry = packed_copies.find(copy)) {
-    if (entry->given_to) mpi::MPII_Request_lose_buffer(entry->request, entry->given_to);
+    if (entry->given_to)
+      mpi::MPII_Request_lose_buffer(entry->request, entry->given_to, mpi::CopiedBack::kNotYet);
     *entry = {};
   }
   const auto view = as_view_of_components(*array);
@@ -94,7 +88,6 @@ void _gfortran_internal_unpack(const Descriptor* array, const void* copy) {
   });
 }
 
-// For packing_stubs.c, under names that libgfortran cannot take.
 [[gnu::alias("_gfortran_internal_pack")]] void* MPII_Fortran_pack(const Descriptor* array);
 [[gnu::alias("_gfortran_internal_unpack")]] void MPII_Fortran_unpack(const Descriptor* array,
                                                                      const void* copy);

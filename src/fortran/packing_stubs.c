@@ -1,4 +1,4 @@
-/* Goes into each Fortran program, by packing_stubs.ld. A linker script can only name code that is
+/* Goes into each Fortran program, for packing_stubs.ld. A linker script can only name code that is
    in the program itself, so these pass the calls on to packing.cpp. They are weak because a link
    may name a library twice, and retained because mold's --gc-sections overlooks the script. */
 void* MPII_Fortran_pack(const void* array);

@@ -40,13 +40,12 @@ foreach(name mpicxx mpic++ mpiCC)
   sluice_compiler_wrapper(${name} c++ cxx CXX)
 endforeach()
 
-# With mpif.h, one routine is called with buffers of many types. The second option lets
-# fortran/packing.h see the copies that the compiler makes of array sections.
-set(COMPILE_FLAGS "-fallow-argument-mismatch -fno-inline-arg-packing")
+# With mpif.h, one routine is called with buffers of many types.
+set(COMPILE_FLAGS -fallow-argument-mismatch)
 # The program must name libmpich itself, although it calls only libmpichfort. Otherwise a library
 # built against MPICH that comes first would load the system's. The option cannot be undone after
 # -lmpich, because CMake's FindMPI moves all -Wl options in front of the libraries.
-set(LIBRARIES "-Wl,--no-as-needed -lsluice-packing -lmpichfort -lmpich")
+set(LIBRARIES "-Wl,--no-as-needed -lsluice-packing -lsluice-stubs -lmpichfort -lmpich")
 foreach(name mpifort mpif90 mpif77)
   sluice_compiler_wrapper(${name} gfortran fc FC)
 endforeach()

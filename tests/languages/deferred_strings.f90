@@ -1,4 +1,5 @@
-! gfortran 12 copies this section rightly only in line, which our mpifort turns off.
+! gfortran 12 copies this section rightly only in line, so our mpifort must not turn that off
+! here, although it does in other files with nonblocking calls.
 program deferred_strings
   implicit none
   type survey
@@ -14,3 +15,9 @@ contains
     if (any(names /= ['bb', 'dd'])) error stop 'other elements were passed'
   end subroutine
 end program
+
+subroutine post(numbers, request)
+  include 'mpif.h'
+  integer :: numbers(4), request
+  call MPI_Irecv(numbers, 4, MPI_INTEGER, 0, 0, MPI_COMM_SELF, request, ierror)
+end subroutine

@@ -1,4 +1,4 @@
-! The compiler copies a component in line, so nothing shows MPI that its buffer is about to go.
+! The compiler copies a component in line, and on the stack, so only mpifort can see that.
 program receive_into_component
   include 'mpif.h'
   type point

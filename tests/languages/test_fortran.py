@@ -24,6 +24,17 @@ class FortranTest(JobTest):
     def assert_passes(self, *command, ranks=1):
         self.assertEqual(self.run_job(*command, ranks=ranks)["output"].count("all is well"), ranks)
 
+    def assert_is_not_compiled(self, message, source, *options):
+        result = subprocess.run([OURS, "-O2", "-c", HERE / source, *options], cwd=self.scratch,
+                                capture_output=True, text=True)
+        self.assertNotEqual(result.returncode, 0)
+        self.assertIn(message, result.stderr)
+
+    def assert_ends_for_a_lost_copy(self, call, *command, ranks=1):
+        job = subprocess.run(sluice_run(*command, ranks=ranks), capture_output=True, text=True, timeout=120)
+        self.assertNotEqual(job.returncode, 0)
+        self.assertRegex(job.stderr, f"{call}: the buffer was a copy of an array section.*rebuild")
+
 
 class Sections(FortranTest):
     def check(self, compiler, module, large_counts=False):
@@ -95,7 +106,6 @@ class Sections(FortranTest):
         library = subprocess.check_output(["gfortran", "-print-file-name=libmpichfort.so"], text=True)
         self.assert_passes(self.build(OURS, "send_from_view.f90", f"-L{Path(library.strip()).parent}"))
 
-    @open_bug("fortran-link-without-our-packing")
     def test_a_pointer_to_a_component_in_a_library_that_is_linked_without_mpi(self):
         code = self.build(OURS, "send_from_view.f90", "-fPIC", "-c", name="code.o")
         library = self.build("gfortran", code, "-shared", name="libcode.so")
@@ -114,17 +124,46 @@ class Sections(FortranTest):
     def test_a_section_of_a_pointer_to_a_component(self):
         self.assert_passes(self.build(OURS, "odd_arguments.f90"), "part_of_view")
 
-    @open_bug("fortran-compiler-hides-the-fault")
     def test_nonblocking_send_of_an_allocatable_result(self):
-        self.assert_passes(self.build(OURS, "odd_arguments.f90"), "allocated_row")
+        for compiler in OURS, MPICHS:
+            with self.subTest(compiler):
+                self.assert_ends_for_a_lost_copy("MPI_Issend", self.build(compiler, "odd_arguments.f90"), "allocated_row")
 
-    @open_bug("fortran-library-packing-of-deferred-strings")
     def test_a_strided_section_of_strings_of_deferred_length(self):
         self.assert_passes(self.build(OURS, "deferred_strings.f90"))
 
-    @open_bug("fortran-implicit-interface-loses-section")
     def test_nonblocking_receive_into_a_component_under_mpif_h(self):
-        self.assert_passes(self.build(OURS, "receive_into_component.f90"))
+        self.assert_is_not_compiled("in receive_into_component, argument 1 of MPI_IRECV is a copy",
+                                    "receive_into_component.f90")
+
+    def test_scalar_expressions(self):
+        for interface in "-DMPIF_H", "-DUSE_MPI", "-DUSE_MPI_F08":
+            with self.subTest(interface):
+                for compiler in OURS, MPICHS:
+                    self.assert_passes(self.build(compiler, "scalar_expressions.F90", interface))
+                self.assert_is_not_compiled("argument 1 of MPI_IALLREDUCE is a copy", "scalar_expressions.F90",
+                                            interface, "-DCOLLECTIVE")
+
+    @open_bug("fortran-implicit-interface-loses-section")
+    def test_nonblocking_under_mpif_h_without_our_wrapper(self):
+        compiler, *options = subprocess.check_output([OURS, "-show"], text=True).split()
+        self.assert_passes(self.build(compiler, "receive_into_face.F90", *options))
+
+    def test_copies_on_the_heap_are_seen_whoever_built_the_program(self):
+        for compiler, *options in (OURS,), (MPICHS,), (MPICHS, "-DUSE_MPI", "-lm", "-Wl,-z,now"):
+            program = self.build(compiler, "freed_buffers.F90", "-O2", *options)
+            for case, call in (("face", "MPI_Irecv"), ("component", "MPI_Irecv"), ("through_a_procedure", "MPI_Irecv"),
+                               ("sum", "MPI_Iallreduce"), ("gather", "MPI_Igatherv")):
+                with self.subTest(compiler=compiler, options=options, case=case):
+                    self.assert_ends_for_a_lost_copy(call, program, case, ranks=2)
+            self.assert_passes(program, "harmless", ranks=2)
+
+    def test_a_library_of_mpichs_that_is_loaded_later(self):
+        source = self.scratch / "without_init.f90"
+        source.write_text((HERE / "send_from_view.f90").read_text().replace("call MPI_Init(ierror)", ""))
+        library = self.build(MPICHS, source, "-shared", "-fPIC", name="libcode.so")
+        host = self.build(OURS, "late_library_host.c", "-w", name="host")
+        self.assert_passes(host, library)
 
     @open_bug("fortran-implicit-interface-loses-section")
     def test_nonblocking_under_mpichs_mpif_h(self):
@@ -134,9 +173,10 @@ class Sections(FortranTest):
     def test_nonblocking_under_mpichs_mpi_module(self):
         self.assert_passes(self.build(MPICHS, "receive_into_face.F90", "-DUSE_MPI"))
 
-    @open_bug("fortran-implicit-interface-loses-section")
     def test_pointer_to_a_component_under_mpichs_mpi_module(self):
-        self.assert_passes(self.build(MPICHS, "send_from_view.f90"))
+        for options in (), ("-lm", "-Wl,-z,now"), ("-no-pie", "-fno-plt", "-s"):
+            with self.subTest(options):
+                self.assert_passes(self.build(MPICHS, "send_from_view.f90", *options))
 
 
 class Answers(FortranTest):

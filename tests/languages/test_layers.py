@@ -6,7 +6,6 @@ import subprocess
 from pathlib import Path
 
 from job_test import BUILD, KIB, MIB, JobTest
-from open_bug import open_bug
 
 HERE = Path(__file__).parent
 MPIFORT = BUILD / "bin/mpifort"
@@ -70,11 +69,11 @@ class Fortran(LanguageTest):
         for arguments in ["-S.", "-Bb", f"-DMPI_Fortran_COMPILER={MPIFORT}"], ["--build", "b"]:
             subprocess.run(["cmake", *arguments], cwd=self.scratch, check=True)
 
-    @open_bug("fortran-script-breaks-mold")
     def test_mold_takes_our_libraries_by_their_paths_as_cmake_gives_them(self):
         if not shutil.which("ld.mold"):
             self.skipTest("it needs mold")
-        libraries = [BUILD / "lib" / name for name in ("libsluice-packing.a", "libmpichfort.so", "libmpich.so")]
+        libraries = [BUILD / "lib" / name for name in
+                     ("libsluice-packing.a", "libsluice-stubs.a", "libmpichfort.so", "libmpich.so")]
         subprocess.run(["gfortran", "-fuse-ld=mold", f"-I{BUILD}/include", HERE / "send_from_view.f90", *libraries],
                        cwd=self.scratch, check=True)
 

@@ -5,6 +5,7 @@ import itertools
 from table import BUFFERS, STRINGS, WIDE_INTEGERS, functions
 
 RESULTS = {"": "void", "nothing": "void", "int": "int", "address": "MPI_Aint", "real": "double"}
+SENDS_OF_SCALARS = ("MPI_Isend", "MPI_Issend", "MPI_Irsend", "MPI_Isendrecv")  # see scalar_copy.h
 
 
 def c_type(argument):
@@ -59,15 +60,40 @@ def extension_name(function):
     return f"MPIX_{function.name.split('_', 1)[1]}"
 
 
-def if_touched(function, buffer):
-    """The expression for a buffer's address, or null if the call's count or peers leave it alone."""
-    if buffer.kind != "message":
-        return buffer.name
+def message_conditions(function, buffer):
     count, _, *rest = function.arguments[function.arguments.index(buffer) + 1:]
     its_own = itertools.takewhile(lambda argument: argument.kind not in BUFFERS, rest)
     peers = [f"*{argument.name} != MPI_PROC_NULL" for argument in its_own
-             if argument.name in ("dest", "source")]
-    return f"*{count.name} != 0 && ({' || '.join(peers) or 'true'}) ? {buffer.name} : nullptr"
+             if argument.name in ("dest", "source", "root")]
+    return [f"*{count.name} != 0", f"({' || '.join(peers) or 'true'})"]
+
+
+def collective_conditions(function, buffer):
+    """In an order in which no argument is read that the call ignores."""
+    name, is_sent = function.name.lower(), buffer.name == "sendbuf"
+    yield f"c_buffer({buffer.name}) == {buffer.name}"
+    if any(argument.name == "root" for argument in function.arguments):
+        yield "is_root(*comm, *root)" if is_sent == ("scatter" in name) else "*root >= 0"
+    if "exscan" in name and not is_sent:
+        yield "own_rank(*comm) != 0"
+    blocks = "own_group_size(*comm)" if "reduce_scatter" in name else "peers(*comm)"
+    if "neighbor" in name:
+        blocks = f"{'destinations' if is_sent else 'sources'}(*comm)"
+        yield f"{blocks} != 0"
+    count = next(argument for argument in function.arguments[function.arguments.index(buffer):]
+                 if "count" in argument.name)
+    if not count.shape:
+        yield f"*{count.name} != 0"
+    elif "reduce_scatter" in name and not is_sent:
+        yield f"{count.name}[own_rank(*comm)] != 0"
+    else:
+        yield f"any_data({count.name}, {blocks})"
+
+
+def if_touched(function, buffer):
+    """The expression for a buffer's address, or null if the call leaves it alone on this rank."""
+    conditions = (message_conditions if buffer.kind == "message" else collective_conditions)(function, buffer)
+    return f"{' && '.join(conditions)} ? {buffer.name} : nullptr"
 
 
 def plain_body(function):
@@ -79,10 +105,16 @@ def plain_body(function):
         call = f"{extension_name(function)}()"
     else:
         call = f"{function.name}{'_c' if function.is_large else ''}({arguments})"
-    if function.keeps_buffers:
-        buffers = ", ".join(if_touched(function, buffer) for buffer in function.buffers)
-        call = f'watch_packed_buffers("{function.name}", {call}, request, {{{buffers}}})'
-    return finish(function, call)
+    if not function.keeps_buffers:
+        return f"forget_buffers();\n  {finish(function, call)}"
+    buffers = ", ".join(if_touched(function, buffer) for buffer in function.buffers)
+    before, if_made = [], [f'watch_buffers("{function.name}", *request, {{{buffers}}});']
+    if function.name in SENDS_OF_SCALARS:
+        buffer, count, datatype = (argument.name for argument in function.arguments[:3])
+        before.append(f"ScalarCopy scalar({buffer}, *{count} == 1 && *dest != MPI_PROC_NULL, *{datatype});")
+        if_made.append("scalar.give_to(*request);")
+    return "\n  ".join([*before, f"const int code = {call};",
+                        f"if (code == MPI_SUCCESS) {{ {' '.join(if_made)} }}", finish(function, "code")])
 
 
 def finish(function, call):
@@ -171,10 +203,26 @@ def predefined_callbacks():
         yield f"void {spelling}() {{}}"
 
 
+def request_table():
+    """For inspect_sources.sh. MPI_Ibsend is done with its buffer when it returns."""
+    lines = []
+    for function in functions():
+        if not function.keeps_buffers or function.name == "MPI_Ibsend":
+            continue
+        places = " ".join(str(function.arguments.index(buffer) + 1) for buffer in function.buffers)
+        scalars = "copies" if function.name in SENDS_OF_SCALARS else "keeps"
+        names = [function.f08_name(profiling) for profiling in (False, True)]
+        if function.in_old_interfaces:
+            names += [f"{prefix}{function.name}{end}" for prefix in ("", "P") for end in ("", "_fts")]
+        lines += [f"{name.lower()} {scalars} {places}\n" for name in names]
+    return "".join(lines)
+
+
 def source():
     return "\n".join([
         "// Generated from src/fortran/functions.txt.", "#include <bit>",
-        *(f'#include "fortran/{name}.h"' for name in ("arguments", "arrays", "by_hand", "packing")),
+        *(f'#include "fortran/{name}.h"' for name in
+          ("arguments", "arrays", "buffer_use", "by_hand", "freed_buffers", "scalar_copy")),
         '#pragma GCC diagnostic ignored "-Wunused-parameter"', "using namespace sluice::fortran;",
         "#pragma GCC visibility push(default)", 'extern "C" {',
         *(text for function in functions() for text in entry_points_of(function)),

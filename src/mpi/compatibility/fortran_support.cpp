@@ -66,8 +66,9 @@ TypeShape shape_in(const ArraySection& section, MPI_Count count, const Datatype&
 }
 
 constexpr std::string_view kLostBuffer =
-    "the buffer was a copy of an array section, which the compiler has discarded; pass a "
-    "contiguous array, or pass the section itself with `use mpi_f08` or `use mpi`";
+    "the buffer was a copy of an array section, which the compiler has discarded, or was "
+    "deallocated too soon; rebuild with a contiguous array, or pass the section itself with "
+    "`use mpi_f08` or Sluice's `use mpi`";
 
 // Keeps a persistent request from being started.
 class LostBuffer final : public BufferCopies {
@@ -115,22 +116,29 @@ int MPII_Type_create_section(const FortranCall* call, const ArraySection* sectio
 
 void MPII_Request_keep_copies(MPI_Request handle, BufferCopies* copies) {
   Call call("a nonblocking call", Call::CheckLater());
-  Request::from(call, handle).copies.reset(copies);
+  Request& request = Request::from(call, handle);
+  copies->earlier = std::move(request.copies);
+  request.copies.reset(copies);
 }
 
 RequestIdentity MPII_Request_identify(MPI_Request handle) {
   Call call("a nonblocking call", Call::CheckLater());
   const Request* request = Request::find(call, handle);
-  return {handle, request ? request->serial : 0};
+  return {handle, request ? request->serial : 0, request && request->done()};
 }
 
-void MPII_Request_lose_buffer(RequestIdentity identity, const char* name) {
+void MPII_Request_lose_buffer(RequestIdentity identity, const char* name, CopiedBack copied_back) {
   if (!is_running()) return;
   {
     Call call(name, Call::CheckLater());
     Request* request = Request::find(call, identity.handle);
     if (!request || request->serial != identity.serial) return;
-    if (!request->is_active || request->done()) {
+    if (request->datatype && request->datatype->shape().map.bytes() == 0) return;
+    // What has arrived since the call returned may have come too late to be copied back.
+    const bool is_in_time = copied_back == CopiedBack::kNotYet ||
+                            std::holds_alternative<SendRequest>(request->work) ||
+                            identity.was_done || request->was_seen_done;
+    if (!request->is_active || (request->done() && is_in_time)) {
       if (request->is_persistent && !request->copies) {
         request->copies = std::make_unique<LostBuffer>(name);
       }

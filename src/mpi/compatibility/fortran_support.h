@@ -53,7 +53,11 @@ struct FortranCall {
 struct RequestIdentity {
   MPI_Request handle;
   std::uint64_t serial;
+  bool was_done;  // when this was taken
 };
+
+// Whether the compiler has read its copy of a buffer, to put the data into the program's array.
+enum class CopiedBack : bool { kNotYet, kPerhaps };
 
 #pragma GCC visibility push(default)
 extern "C" {
@@ -73,7 +77,7 @@ RequestIdentity MPII_Request_identify(MPI_Request handle);
 
 // The buffer that `name` gave the request is about to be freed. If the request is pending, this
 // ends the job, since no call is left to return an error. A later MPI_Start fails.
-void MPII_Request_lose_buffer(RequestIdentity request, const char* name);
+void MPII_Request_lose_buffer(RequestIdentity request, const char* name, CopiedBack copied_back);
 
 // These are MPICH's, and are in language_layers.cpp.
 int MPII_Comm_set_attr(MPI_Comm comm, int key, void* value, ValueKind kind);

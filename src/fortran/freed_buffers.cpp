@@ -1,0 +1,51 @@
+#include "fortran/freed_buffers.h"
+
+#include <algorithm>
+#include <cstdlib>
+#include <span>
+
+#include "fortran/packing.h"
+
+namespace sluice::fortran {
+namespace {
+
+struct WatchedBuffer {
+  const void* address = nullptr;
+  const char* given_to = nullptr;
+  mpi::RequestIdentity request{};
+};
+
+// More than those of one call, since the copy may have been made for a procedure that makes
+// several.
+struct WatchedBuffers {
+  std::array<WatchedBuffer, 16> newest;
+  std::size_t added = 0;
+};
+
+thread_local WatchedBuffers watched;
+
+}  // namespace
+
+void watch_buffers(const char* name, MPI_Request request,
+                   std::initializer_list<const void*> buffers) {
+  const mpi::RequestIdentity identity = mpi::MPII_Request_identify(request);
+  for (const void* buffer : buffers) {
+    if (!buffer) continue;
+    watched.newest[watched.added++ % watched.newest.size()] = {buffer, name, identity};
+    watch_if_packed(buffer, name, identity);
+  }
+}
+
+void forget_buffers() { watched.added = 0; }
+
+void free_and_check(void* memory) {
+  const std::size_t count = std::min(watched.added, watched.newest.size());
+  for (WatchedBuffer& buffer : std::span(watched.newest).first(count)) {
+    if (!memory || buffer.address != memory) continue;
+    buffer.address = nullptr;
+    mpi::MPII_Request_lose_buffer(buffer.request, buffer.given_to, mpi::CopiedBack::kPerhaps);
+  }
+  std::free(memory);
+}
+
+}  // namespace sluice::fortran

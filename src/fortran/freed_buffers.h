@@ -1,0 +1,23 @@
+// The compiler frees its copy of an argument as soon as the call has returned, even if a request
+// still uses it. So the job ends if Fortran code frees the buffer of a request that the thread has
+// only just made. After any other call the program may know that the buffer is no longer needed,
+// as from a reply, and is left alone.
+#pragma once
+
+#include <mpi.h>
+
+#include <initializer_list>
+
+namespace sluice::fortran {
+
+// For each call that has made a request. A buffer that the request does not use is given as null.
+void watch_buffers(const char* name, MPI_Request request,
+                   std::initializer_list<const void*> buffers);
+
+// For each other call.
+void forget_buffers();
+
+// Takes the place of free() in the program's Fortran code. See rebinding.cpp.
+void free_and_check(void* memory);
+
+}  // namespace sluice::fortran

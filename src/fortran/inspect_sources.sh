@@ -1,0 +1,63 @@
+#!/bin/sh
+# mpifort gives this its compiler's command, before it runs that. Without an interface, a
+# nonblocking call cannot tell an array from the compiler's copy of one. A copy on the heap shows
+# when it is freed, but a small one is on the stack. So this reads the compiler's intermediate code:
+#
+# - If a request's buffer is always such a copy, as points%x is, it says so and fails.
+# - It prints the option that has gfortran's library copy sections, which is never on the stack.
+#   It does so only for sources with such calls, and not if they copy an array of strings, since
+#   gfortran 12 gives its library the wrong address for some of those.
+#
+# Each line of the table beside it has a call that makes a request, whether it copies or keeps a
+# scalar (see scalar_copy.h), and the places of its buffers.
+option=-fno-inline-arg-packing
+
+{ "$@" $option -w -fsyntax-only -fdump-tree-original=stdout </dev/null 2>/dev/null && echo "all read"; } |
+  LC_ALL=C awk -v option=$option '
+    # Those in brackets, and in such as MAX_EXPR <a, b>, do not divide arguments.
+    function without_inner_commas(text) {
+      gsub(/->/, ".", text)
+      while (gsub(/\([^()]*\)|\[[^][]*\]|<[^<>]*>/, " ", text)) continue
+      return text
+    }
+
+    NR == FNR { places[$1] = $0; next }
+    $0 == "all read" { is_complete = 1 }
+    /^[a-z]/ && / \(/ { procedure = $0; sub(/ \([^ ]*( .*)?$/, "", procedure); sub(/.* /, "", procedure) }
+
+    /^ *atmp\.[0-9]+\.data = \(void \* restrict\) &A\.[0-9]+;/ { on_stack[$1] = 1 }
+    /^ *(integer|real|complex|logical)\(kind=[0-9]+\) D\.[0-9]+;/ { sub(/;/, "", $2); is_number["&" $2] = 1 }
+    /^ *desc\.[0-9]+\.data = \(void \*[^)]*\) &D\.[0-9]+;/ { sub(/\.data/, "", $1); sub(/;/, "", $NF); describes["&" $1] = $NF }
+    /^ *struct array[0-9]+_(character|unknown)/ { sub(/;/, "", $NF); has_strings[$NF] = 1 }
+    /\.dtype = .*\.type=6}/ { sub(/\.dtype/, "", $1); has_strings[$1] = 1 }
+    $3 == "_gfortran_internal_pack" {
+      gsub(/[(&);]/, "", $4)
+      if (($4 ".data") in on_stack) on_stack[$1] = 1
+      if ($4 in has_strings) packs_strings = 1
+    }
+
+    $1 in places && /\);$/ {
+      if ($1 !~ /_f(08)?ts/) lacks_interface = 1
+      call = $1; sub(/_f(08)?ts.*/, "", call)
+      list = substr($0, index($0, "(") + 1)
+      split(without_inner_commas(substr(list, 1, length(list) - 2)), arguments, ",")
+      for (field = split(places[$1], row, " "); field > 2; field--) {
+        argument = arguments[row[field]]
+        gsub(/ /, "", argument)
+        if (argument in describes) argument = describes[argument]
+        if (argument in is_number && row[2] == "copies") continue
+        if (argument in on_stack || argument ~ /^&D\.[0-9]+$/) {
+          refusals = refusals "mpifort: in " procedure ", argument " row[field] " of " toupper(call) \
+            " is a copy that the compiler discards when the call returns, as it makes of points%x" \
+            " and of a + 1; pass a contiguous variable\n"
+        }
+      }
+    }
+    # The numbers in these names may come again in the next file.
+    /^}/ { split("", on_stack); split("", has_strings); split("", is_number); split("", describes) }
+
+    END {
+      if (!is_complete) exit  # the compiler will say why
+      if (refusals) { printf "%s", refusals > "/dev/stderr"; exit 1 }
+      if (lacks_interface && !packs_strings) print option
+    }' "$(dirname "$0")/fortran_requests.txt" -
