@@ -10,8 +10,8 @@ alone, and so did a rank its agent.
 counts as having beaten (`shm/sign_of_life.h`). An agent that finds that it has paused leaves out the time that it spent on the
 run queue. A stopped or frozen process is not runnable, so its limit is as before.
 
-This does not reach across machines, or across a PID namespace between a rank and its agent. That part is [still
-open](starved-agent-kills-job.md).
+This does not reach across machines, or across a PID namespace between a rank and its agent. That part has [a fix of its
+own](starved-agent-kills-job.md).
 
 **Test.** `test_a_rank_or_a_lone_agent_is_not_taken_for_stopped` in `tests/launch/test_starved.py`. It queues ranks and agents
 behind 40 rivals under a quota of 0.001 core, for 16 s, and then shows that a real stop is still fatal.

@@ -1,14 +1,21 @@
 # An agent that gets no processor is taken for lost by other machines
 
-**How it showed.** It is what remains of [cpu-quota-kills-job](cpu-quota-kills-job.md). In a job of several machines, an agent
-that waits for over 10.9 s for a processor ends the job with "machine M was silent". So does a starved agent that a
-rank cannot see in `/proc`, because that rank has a PID namespace of its own.
+**How it showed.** It is what remained of [cpu-quota-kills-job](cpu-quota-kills-job.md). In a job of several machines, an agent
+that waited for over 10.9 s for a processor ended the job with "machine M was silent". So did a starved agent that a
+rank could not see in `/proc`, because that rank had a PID namespace of its own.
 
 **Cause.** Only a process's own kernel knows that it is runnable, and a starved agent cannot say so.
 
-**Still open.** While it lasts, another machine cannot tell this from a stop. If the agent's own word could
-overturn [a verdict in hindsight](short-faults-add-up.md), up to 20 s would be survived. That has not been tried.
+**Fix.** It says so afterwards. For 5 s after it has waited a second or more, its pongs and greetings have a flag, and a peer that sees it drops
+[its case in hindsight](short-faults-add-up.md). The agent judges its own pause, less that wait. A rank that cannot see its agent waits for the links' deadline of 20 s.
 
-**Test.** `test_nor_is_an_agent_by_other_machines` in `tests/launch/test_starved.py`.
+A wait of over 20 s is still fatal. Until it ends, no other machine can tell it from a stop, and a stop must be reported within 30 s. The longest
+wait that we have measured under a real quota was 14 s.
 
-**Review.** Only read. Its test was run with the rest of its suite.
+**Test.** `test_nor_is_an_agent_by_other_machines` and `test_nor_by_ranks_that_cannot_see_it` in `tests/launch/test_starved.py`, and
+`LinkVerdict.AWaitForAProcessorIsOnlyDelayUntilTheDeadline`. The simulator draws no starvation.
+
+**Cost.** Pongs and greetings have a new flag. A cut of 11.5 to 20 s is survived if it heals within 5 s of such a wait. A rank in a PID namespace of its own may notice a
+stopped or dead agent only after 20 s, and not 11.
+
+**What failed on the way.** Nothing was tried and dropped.

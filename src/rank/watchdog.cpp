@@ -37,6 +37,13 @@ bool is_ancestor(pid_t process) {
   return process != 0 && ancestor == process;
 }
 
+// From a PID namespace of its own, a rank cannot see whether its agent only waits for a processor.
+// So it waits as long as other machines do. An agent that was stopped says so when it wakes.
+Duration longest_silence_of_agent(const shm::MachineFacts& facts) {
+  const SilenceLimit& limit = facts.job.silence_limit;
+  return os::birth_of(facts.agent_pid) == facts.agent_birth ? limit.with_slack() : limit.deadline();
+}
+
 std::string cause_of_loss(const Attachment& attachment, const std::string& how) {
   return fmt::format("the agent of machine {} {}; seen by rank {}", attachment.facts().node, how,
                      attachment.world_rank());
@@ -58,6 +65,7 @@ Watchdog::Watchdog(const Attachment& attachment, Engine& engine)
       engine_(engine),
       agent_is_parent_(getppid() == attachment.facts().agent_pid),
       agent_is_ancestor_(is_ancestor(attachment.facts().agent_pid)),
+      longest_silence_(longest_silence_of_agent(attachment.facts())),
       cause_of_death_(cause_of_loss(attachment, "has died")),
       cause_of_silence_(cause_of_loss(attachment, "has been silent for more than " +
                                                       attachment.facts().job.silence_limit.text())),
@@ -172,7 +180,7 @@ Watchdog::Loss Watchdog::look_at_agent(Time now) {
   agent_seen_at_ = shm::last_sign_of_life(
       agent_seen_at_, [&] { return attachment_.agent().heartbeat.load(); },
       [&] { return os::is_first_thread_runnable(facts.agent_pid, facts.agent_birth); });
-  if (now - agent_seen_at_ <= facts.job.silence_limit.with_slack()) {
+  if (now - agent_seen_at_ <= longest_silence_) {
     silence_counts_at_ = kNever;
   } else if (silence_counts_at_ == kNever) {
     silence_counts_at_ =

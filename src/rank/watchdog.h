@@ -46,6 +46,7 @@ class Watchdog {
   Engine& engine_;
   bool agent_is_parent_;
   bool agent_is_ancestor_;  // so its process id means the same to us
+  const Duration longest_silence_;  // of the agent
   const std::string cause_of_death_;
   const std::string cause_of_silence_;
   std::array<os::KeptDescriptor, 2> output_pipes_ = os::hold_output_pipes();

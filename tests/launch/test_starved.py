@@ -10,10 +10,10 @@ import unittest
 from pathlib import Path
 
 import processes
-from open_bug import open_bug
 from watched import OVER_THE_LIMIT, WATCHED, WRAPPER, WatchedTest
 
 RIVALS = 40  # each has its turn first, and a turn uses up the quota of a second or more
+CONTAINER = ("unshare", "--map-root-user", "--pid", "--fork", "--mount-proc")
 
 
 def make_cgroup():
@@ -89,7 +89,6 @@ class Starved(WatchedTest):
             self.assert_finished(run)
         self.assert_fatal(later[0], "rank 1 has been stopped")
 
-    @open_bug("starved-agent-kills-job")
     def test_nor_is_an_agent_by_other_machines(self):
         run, _, agent = self.start_running(options=("--local-nodes", 2))
         try:
@@ -100,3 +99,10 @@ class Starved(WatchedTest):
             while left := self.processes():
                 processes.send_signal(left, signal.SIGKILL)
                 time.sleep(0.1)
+
+    def test_nor_by_ranks_that_cannot_see_it(self):
+        run = self.start_watched(*CONTAINER, WATCHED, "running")
+        self.victim_of(run)
+        self.starve([run.pid])
+        self.go()
+        self.assert_finished(run)

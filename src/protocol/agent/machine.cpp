@@ -142,6 +142,10 @@ struct Machine::Parts final : LinkListener, Recovery::Traffic, StatusPoll::Subje
     lifecycle.on_link_lost(peer, what_happened, recovery_needs_it, now);
   }
 
+  Duration waited_for_processor_since(Time then) const override {
+    return ranks.waited_for_processor_since(then);
+  }
+
   void on_stop() override {
     ranks.set_stopped(true);
     if (broker) broker->begin_drain(ranks.read_clock());

@@ -27,6 +27,7 @@ struct Context {
   Congestion congestion{};
   Isolation isolation{config};
   Time last_datagram = Time::min();
+  Time last_starved = Time::min();  // when a long wait for a processor ended
   LinkCounters counters{};
   LinkGuests* guests = nullptr;
   std::uint64_t links_awake = 0;

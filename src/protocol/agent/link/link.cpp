@@ -177,12 +177,14 @@ Receipt Link::receipt(Time now) const {
   Receipt receipt = stream_.receipt(now);
   receipt.job_has_failed = context_.has_failed;
   receipt.link_is_lost = is_lost_;
+  receipt.was_starved = now < context_.last_starved + kLongestWait;
   return receipt;
 }
 
 // Returns whether it shows movement.
 bool Link::on_receipt(Receipt receipt, Time now) {
   if (receipt.sees_congestion) context_.congestion.on_peers_report(now);
+  if (receipt.was_starved) health_.on_peer_starved();
   if (receipt.job_has_failed || receipt.link_is_lost)
     health_.on_peer_failed(receipt.link_is_lost, now);
   return stream_.connection() && stream_.on_receipt(receipt, now);
@@ -391,10 +393,10 @@ void Link::judge(Time now) {
   }
 }
 
-void Link::on_own_pause(Duration length, Time now) {
+void Link::on_own_pause(Duration length, Duration stopped_for, Time now) {
   health_.on_own_pause(length, now);
   // The peer has given us up, unless it was stopped as well. The outcome must not depend on that.
-  if (stream_.watch() == LinkWatch::kAlways && is_up() && length >= context_.silence_limit()) {
+  if (stream_.watch() == LinkWatch::kAlways && is_up() && stopped_for >= context_.silence_limit()) {
     SLUICE_MARK("link: lost to our own pause");
     lose(fmt::format("was out of reach while this machine stood still for {:.1f} s",
                      in_seconds(length)),

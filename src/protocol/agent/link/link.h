@@ -76,7 +76,7 @@ class Link {
   void on_gone(Connection& connection, Time now);  // before the table forgets it
   void on_datagram(const Ping& datagram, Time now);
 
-  void on_own_pause(Duration length, Time now);
+  void on_own_pause(Duration length, Duration stopped_for, Time now);
   void advance(Time now);
   Time deadline() const;
 

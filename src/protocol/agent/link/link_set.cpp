@@ -39,7 +39,9 @@ struct LinkSet::Parts {
     SLUICE_MARK("link: woke from a pause");
     context.connections.on_own_pause(gap);
     context.isolation.on_own_pause(gap);
-    links.touch_all([&](link::Link& link) { link.on_own_pause(gap, now); });
+    const Duration starved = context.listener.waited_for_processor_since(now - gap);
+    if (starved >= link::kLeastStarvation) context.last_starved = now;
+    links.touch_all([&](link::Link& link) { link.on_own_pause(gap, gap - starved, now); });
   }
 
   void open(NodeId peer, LinkWatch watch, link::Need need) {

@@ -31,6 +31,8 @@ inline constexpr Duration kTimeToCatchUp = 250ms;
 // From the end of a long silence, and from the first sign of a peer's failure.
 inline constexpr Duration kParentsVerdictTakes = 1500ms;
 inline constexpr Duration kLastWordsTake = 3s;
+// A shorter wait for a processor cannot make a short fault look like a long one.
+inline constexpr Duration kLeastStarvation = 1s;
 // Under congestion, or once a stall has outlasted any short fault, a connection is left to TCP for
 // this much longer. Some kernels try shorter packets, but only after 3 to 5 s.
 inline constexpr Duration kLeftAlone = 6s;

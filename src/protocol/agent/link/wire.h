@@ -55,6 +55,8 @@ class LinkListener {
   // The peer has been silent, or has taken no data, past the limit. Reported once. The text follows
   // the peer's name, as in "was silent for 20.0 s".
   virtual void on_link_lost(NodeId peer, std::string_view what_happened, Time now) = 0;
+  // Asked when this machine wakes from a pause: how much of it was no stop, but a wait for a turn.
+  virtual Duration waited_for_processor_since(Time /*then*/) const { return {}; }
 };
 
 }  // namespace sluice

@@ -34,10 +34,11 @@ static_assert(sizeof(FrameHeader) == 32);
 // How much of a link's stream has reached the machine that says so.
 struct Receipt {
   std::uint32_t frames = 0;                // wraps around
-  std::uint32_t partly_received : 29 = 0;  // bytes of the next one's records
+  std::uint32_t partly_received : 28 = 0;  // bytes of the next one's records
   std::uint32_t sees_congestion : 1 = 0;
   std::uint32_t job_has_failed : 1 = 0;
   std::uint32_t link_is_lost : 1 = 0;
+  std::uint32_t was_starved : 1 = 0;  // it has just waited long for a processor
 };
 
 inline constexpr std::size_t kFrameOverhead = sizeof(FrameHeader) + kTagBytes;

@@ -66,6 +66,8 @@ class Health {
   void on_refused(Time dialed, Time now);
   // An answer or a hello says that the job has failed, or that the peer has given this link up.
   void on_peer_failed(bool for_this_link, Time now);
+  // Or that the peer has waited for a processor. Only it can tell that from a stop, so it judges.
+  void on_peer_starved() { hindsight_.dismiss(); }
 
   Time probe_due() const;
   void on_probe(Time now);

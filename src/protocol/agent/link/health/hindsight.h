@@ -27,6 +27,11 @@ class Hindsight {
   Time wants_answer_from() const { return case_ ? case_->decided_from : kNever; }
   bool is_open() const { return case_.has_value(); }
   void close();
+  // Also takes back a verdict that the same answer has just led to.
+  void dismiss() {
+    close();
+    fatal_silence_.reset();
+  }
   // The length of a silence that has been found fatal.
   std::optional<Duration> fatal_silence() const { return fatal_silence_; }
 

@@ -36,12 +36,14 @@ class RecordStream : public LinkListener {
       records = records.subspan(head.bytes);
     }
   }
+  Duration waited_for_processor_since(Time) const override { return starved_for; }
   void on_link_up(NodeId peer) override { came_up.push_back(peer); }
   void on_link_lost(NodeId, std::string_view what, Time) override { losses.emplace_back(what); }
 
   std::function<void(ConstBytes)> reader;  // if set, the records are some other layer's
   std::map<NodeId, std::uint32_t> sent;
   std::map<NodeId, std::uint32_t> received;
+  Duration starved_for{};  // in each pause
   std::size_t frames = 0;
   std::vector<NodeId> came_up;
   std::vector<std::string> losses;

@@ -55,6 +55,28 @@ TEST(LinkVerdict, AShortCutOfASurvivorDelaysTheNewsNoFurtherThanThirtySeconds) {
   }
 }
 
+TEST(LinkVerdict, AWaitForAProcessorIsOnlyDelayUntilTheDeadline) {
+  const auto is_fatal = [](Duration pause, Duration starved_for, bool passes_datagrams) {
+    FakeNetwork network;
+    network.passes_datagrams = passes_datagrams;
+    network.open_both(LinkWatch::kAlways);
+    network.run(1s);
+    network.b->records.starved_for = starved_for;
+    network.b->is_paused = true;
+    network.run(pause);
+    network.b->is_paused = false;
+    network.run(30s);
+    return network.lost_anything();
+  };
+  for (const bool passes_datagrams : {true, false}) {
+    EXPECT_FALSE(is_fatal(12s, 12s, passes_datagrams));
+    EXPECT_FALSE(is_fatal(19s, 19s, passes_datagrams));
+    EXPECT_FALSE(is_fatal(15s, 6s, passes_datagrams));
+    EXPECT_TRUE(is_fatal(15s, 3s, passes_datagrams)) << "it was stopped for the rest";
+    EXPECT_TRUE(is_fatal(21s, 21s, passes_datagrams));
+  }
+}
+
 TEST(LinkVerdict, ABusyLinkNeedsNoQuestionToKnowThatItsPeerLives) {
   FakeNetwork network;
   network.passes_datagrams = false;
