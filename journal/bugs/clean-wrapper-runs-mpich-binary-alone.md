@@ -11,16 +11,20 @@ loaded and finds no launcher, and [our own check](clean-wrapper-runs-ranks-alone
 launcher's variables (`launch/node/hidden_mpi_watch.h`). If that is a rank's own process, the job fails at once. Otherwise it
 fails when the rank ends without having joined the job, since until then the process may be a tool.
 
-**Still open.** A look misses a library that is linked statically, and a program that ends between two looks. Those are 5 ms
-apart at first, and 250 ms after 5 s, or up to 4 s with many `--local-nodes`. To see every process we would have to trace the
-ranks, which would lock debuggers out.
+MPICH may also be linked in statically. So another thread searches the program of each process without a launcher's variables for a name
+that MPICH always has (`launch/node/static_mpich.h`).
 
-**Test.** `test_the_systems_mpich_does_not_run_alone_when_a_wrapper_clears_the_environment` and the two after it in
-`tests/launch/test_other_mpi.py`. `test_nor_does_a_static_mpich_run_alone_there` is expected to fail.
+**Still open.** A look misses a program that ends between two looks. Those are 5 ms apart at first, and 250 ms after 5 s, or up to 4 s with many
+`--local-nodes`. A process that has ended shows neither its libraries nor its variables, and MPICH does nothing in a job of one rank that we could
+intercept. To see every process we would have to trace the ranks, which would lock debuggers out. To refuse each job whose command names an MPI program that
+then never joins would also refuse `ldd ./migrate`. A static Open MPI is not searched for, since Debian has none to test with.
+
+**Test.** `test_the_systems_mpich_does_not_run_alone_when_a_wrapper_clears_the_environment` and the four after it in
+`tests/launch/test_other_mpi.py`. `test_nor_does_one_that_ends_between_two_looks` is expected to fail.
 
 **Cost.** A program that is only linked against MPI and never calls it is refused behind such a wrapper too. The looks take
-up to a twentieth of a processor until the job has started.
+up to a twentieth of a processor until the job has started. Each program that runs behind such a wrapper until then is read once.
 
 **Review.** The reviewer reran the original reproduction, which no longer shows the bug, and the test. A program that is
 linked to MPICH and never calls it ran with `--library system` and an intact environment. Below `env -i` it was refused, as
-the cost above says.
+the cost above says. The search for a static MPICH came after that review.

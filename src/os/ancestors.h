@@ -13,7 +13,9 @@ std::vector<pid_t> ancestors_of(pid_t process);  // its parent first
 pid_t task_of(pid_t process, pid_t launcher);
 
 // Shows this process's descendants that it has called MPI_Init. The mark outlasts MPI_Finalize.
-void mark_as_rank();
+void mark_as_rank(pid_t agent);
 bool is_marked_as_rank(pid_t process);
+// Whether this process descends from a rank of this agent, and has been orphaned since.
+bool is_orphan_of_a_rank_of(pid_t agent);
 
 }  // namespace sluice::os

@@ -101,6 +101,12 @@ std::string name_of(pid_t process) {
   return name;
 }
 
+bool has_a_program_loaded(pid_t process) {
+  constexpr int kEndOfCodeField = 27;  // the kernel sets it after the variables; 1 if it is hidden
+  std::size_t end = 0;
+  return stat_from_field(process, kEndOfCodeField) >> end && end > 1;
+}
+
 std::size_t environment_bytes_of(pid_t process) {
   constexpr int kEnvironmentStartField = 50;
   std::size_t start = 0;

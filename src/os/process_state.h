@@ -32,6 +32,9 @@ inline bool is_dumping_core(pid_t process) {
 // Even another user can read it. Empty if there is no such process.
 std::string name_of(pid_t process);
 
+// False while it starts another program or exits, when it seems to have no variables.
+bool has_a_program_loaded(pid_t process);
+
 // Of the variables with which it was started. 0 if they are hidden from us.
 std::size_t environment_bytes_of(pid_t process);
 

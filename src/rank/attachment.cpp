@@ -73,7 +73,7 @@ Attachment::Attachment(Admission admission)
     throw std::runtime_error(
         "each rank can run one MPI program only; use one `sluice run` for each");
   }
-  os::mark_as_rank();
+  os::mark_as_rank(facts().agent_pid);
   // The library's threads, which start next, depend on all three.
   if (has_agent()) os::clock_lead = lead_over_agents_clock(*this);
   os::keep_threads_from_reserving_heaps();

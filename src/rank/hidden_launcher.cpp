@@ -42,7 +42,7 @@ bool may_be_one_of_several_ranks() {
   if (job_size_for(getpid()) == "1") return false;
   bool has_peers = false;
   for (const pid_t ancestor : os::ancestors_of(getpid())) {
-    if (is_launcher(ancestor)) return true;
+    if (is_launcher(ancestor)) return !os::is_orphan_of_a_rank_of(ancestor);
     if (os::is_marked_as_rank(ancestor)) return false;  // the rank has started a tool
     const std::optional<std::string> size = job_size_for(ancestor);
     if (!has_peers && size == "1") return false;

@@ -15,6 +15,8 @@
 #include <cstdio>
 #include <cstring>
 
+#include "redirect/static_tls.h"
+
 namespace {
 
 struct Library {
@@ -37,6 +39,15 @@ const char* replacement_for(const char* path) {
   return path;
 }
 
+// Null once the program is loaded, since its code may run from then on.
+char** arguments = nullptr;
+char** environment = nullptr;
+
+[[gnu::constructor]] void note_start(int /*count*/, char** words, char** variables) {
+  arguments = words;
+  environment = variables;
+}
+
 }  // namespace
 
 extern "C" {
@@ -55,6 +66,18 @@ extern "C" {
 [[gnu::visibility("default")]] char* la_objsearch(const char* name, uintptr_t* /*cookie*/,
                                                   unsigned int flag) {
   return const_cast<char*>(flag == LA_SER_ORIG ? replacement_for(name) : name);
+}
+
+[[gnu::visibility("default")]] unsigned int la_objopen(link_map* object, Lmid_t space,
+                                                       uintptr_t* /*cookie*/) {
+  if (arguments && space == LM_ID_BASE) {
+    sluice::redirect::make_room_for(object->l_name, arguments, environment);
+  }
+  return 0;  // no symbol is audited
+}
+
+[[gnu::visibility("default")]] void la_activity(uintptr_t* /*cookie*/, unsigned int flag) {
+  if (flag == LA_ACT_CONSISTENT) arguments = nullptr;
 }
 
 }  // extern "C"

@@ -78,9 +78,20 @@ class OtherMpi(LaunchTest):
         script = f"env -i SLEEP_BEFORE_INIT=1 {subject()} tool 0 2> /dev/null; {subject()} sum"
         self.assert_sums([self.start("-n", 2, "sh", "-c", script)], 2)
 
-    @open_bug("clean-wrapper-runs-mpich-binary-alone")
     def test_nor_does_a_static_mpich_run_alone_there(self):
-        self.assert_fatal(self.start("-n", 2, "env", "-i", self.built / "static", "sum"))
+        static = self.built / "static"
+        for command in (("env", "-i", static, "until", "never"),
+                        ("sh", "-c", f"env -i SLEEP_BEFORE_INIT=2 {static} tool 0; exit 0")):
+            self.assert_fatal(self.start("-n", 2, *command), "cleared the environment")
+
+    def test_other_programs_may_run_there_and_so_may_a_launcher(self):
+        self.assert_succeeds(self.start("-n", 2, "env", "-i", SLUICE, "run", "-n", 1, "/bin/sleep", 1))
+
+    @open_bug("clean-wrapper-runs-mpich-binary-alone")
+    def test_nor_does_one_that_ends_between_two_looks(self):
+        script = f"sleep 6; exec env -i {self.built}/static sum"
+        runs = [self.start("-n", 2, "sh", "-c", script) for _ in range(3)]
+        self.assertNotIn(0, [run.code for run in runs])
 
     def test_one_rank_of_another_mpi_among_ours(self):
         script = f"[ $SLUICE_RANK = 3 ] && exec {self.built}/open_mpi sum; exec {subject()} sum"
@@ -110,7 +121,6 @@ class OtherMpi(LaunchTest):
             self.assertEqual(run.lines(), ["2 5 8 11"] * 2)
         self.assertTrue((BUILD / "lib/libmpifort.so.12").samefile(BUILD / "lib/libmpichfort.so.12"))
 
-    @open_bug("recipe-breaks-large-static-tls")
     def test_the_recipe_lets_a_library_have_much_thread_local_storage(self):
         library, program = self.directory / "libroomy.so", self.directory / "roomy"
         subprocess.run(["cc", "-xc", "-", "-shared", "-fPIC", "-ftls-model=initial-exec", "-o", library],
@@ -118,6 +128,16 @@ class OtherMpi(LaunchTest):
         subprocess.run(["cc", "-xc", "-", "-xnone", library, "-o", program],
                        input=b"int first(void); int main(void) { return first(); }", check=True)
         self.assert_succeeds(self.start_by_the_recipe(program))
+
+    def test_but_it_never_starts_a_program_again_that_has_begun_to_run(self):
+        library = self.directory / "libroomy.so"
+        subprocess.run(["cc", "-xc", "-", "-shared", "-fPIC", "-ftls-model=initial-exec", "-o", library],
+                       input=b"__thread char room[8000]; int first(void) { return *room; }", check=True)
+        script = ("import contextlib, ctypes, os, sys; os.write(1, b'begun\\n')\n"
+                  "with contextlib.suppress(OSError): ctypes.CDLL(sys.argv[1])")
+        run = self.start_by_the_recipe(sys.executable, "-c", script, library)
+        self.assert_succeeds(run)
+        self.assertEqual(run.lines(), ["begun"] * 2)
 
     def test_our_own_library_does_not_run_alone_when_the_descriptors_are_closed_too(self):
         become = ("import os, sys; os.closerange(3, 4096); "
@@ -142,12 +162,18 @@ class OtherMpi(LaunchTest):
         self.assert_succeeds(run)
         self.assertEqual(run.lines(), ["rank 0 of 1: sum 0"] * 2)
 
-    @open_bug("orphaned-tool-refused")
     def test_so_does_one_that_it_puts_in_the_background(self):
         tool = f"sleep 1; env -i LD_LIBRARY_PATH={BUILD}/lib {subject()} sum; touch done"
         run = self.start("-n", 1, subject(), "system",
                          f"sh -c '({tool}) &'; until [ -e done ]; do sleep 0.05; done")
         self.assert_sums([run], 1)
+
+    def test_but_the_ranks_of_a_launcher_that_it_starts_do_not(self):
+        job = f"{SLUICE} run -n 2 --local-nodes 1 env -i LD_LIBRARY_PATH={BUILD}/lib {subject()} sum"
+        run = self.start("-n", 1, subject(), "system", f"! env -i PATH=$PATH {job}")
+        self.assertEqual(run.code, 0, run.err)
+        self.assertIn("cleared the environment", run.err)
+        self.assertEqual(run.lines("rank "), [])
 
     def test_programs_that_start_no_mpi_stay_legal(self):
         for runs in self.each_form(3, "hostname"):

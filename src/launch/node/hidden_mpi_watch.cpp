@@ -42,7 +42,7 @@ bool knows_of_a_launcher(pid_t process) {
 
 std::string cause_for(RankId rank, const std::string& program) {
   return fmt::format(
-      "something has cleared the environment of rank {}, so its program {} has loaded another MPI "
+      "something has cleared the environment of rank {}, so its program {} has another MPI "
       "library and would run alone; pass on LD_LIBRARY_PATH and the variables SLUICE_* and PMI_*",
       rank, program);
 }
@@ -64,9 +64,10 @@ std::optional<std::string> HiddenMpiWatch::look(const std::unordered_map<pid_t, 
   if (os::now() < next_look_) return std::nullopt;
   const Duration before = os::time_on_processor();
   for (const auto& [child, rank] : ranks) {
+    // A /proc from another PID namespace would show us strangers.
+    if (os::state_of(child).parent != getpid()) continue;
     for (const pid_t process : os::family_of(child)) {
-      // A /proc from another PID namespace would show us strangers.
-      if (!is_hidden_mpi(process) || os::state_of(child).parent != getpid()) continue;
+      if (!is_hidden_mpi(process, rank)) continue;
       if (process == child) return cause_for(rank, os::name_of(process));
       suspects_[rank] = os::name_of(process);
     }
@@ -81,18 +82,32 @@ std::optional<std::string> HiddenMpiWatch::look(const std::unordered_map<pid_t, 
 }
 
 std::optional<std::string> HiddenMpiWatch::blame(RankId rank) const {
-  const auto suspect = suspects_.find(rank);
-  return suspect == suspects_.end() ? std::nullopt
-                                    : std::optional(cause_for(rank, suspect->second));
+  if (suspects_.contains(rank)) return cause_for(rank, suspects_.at(rank));
+  if (!searches_.contains(rank)) return std::nullopt;
+  for (const auto& [program, search] : searches_.at(rank)) {
+    if (search.finds_it()) return cause_for(rank, std::filesystem::path(program).filename());
+  }
+  return std::nullopt;
 }
 
 // The size comes first, because the rest waits for the process's memory lock. The libraries come
 // last again, because a process seems to have no variables while it exits or starts another
 // program.
-bool HiddenMpiWatch::is_hidden_mpi(pid_t process) const {
-  return os::environment_bytes_of(process) < usual_environment_bytes_ &&
-         has_other_mpi_library(process) && !knows_of_a_launcher(process) &&
-         has_other_mpi_library(process);
+bool HiddenMpiWatch::is_hidden_mpi(pid_t process, RankId rank) {
+  if (os::environment_bytes_of(process) >= usual_environment_bytes_) return false;
+  if (!has_other_mpi_library(process)) return is_hidden_static_mpich(process, rank);
+  return !knows_of_a_launcher(process) && has_other_mpi_library(process);
+}
+
+bool HiddenMpiWatch::is_hidden_static_mpich(pid_t process, RankId rank) {
+  const std::string program = StaticMpichFinder::program_of(process);
+  // Each rank is our own program at first.
+  if (program.empty() || program == own_program_ || knows_of_a_launcher(process)) return false;
+  if (StaticMpichFinder::program_of(process) != program) return false;
+  const std::optional<StaticMpichFinder::Search> search = finder_.search(process, program);
+  if (!search) return false;
+  searches_[rank].emplace(program, *search);
+  return search->has_found_it();
 }
 
 bool HiddenMpiWatch::has_other_mpi_library(pid_t process) const {

@@ -2,17 +2,18 @@
 //
 // A wrapper such as `env -i` drops the trap's variables, and LD_LIBRARY_PATH with them. A program
 // built against MPICH then loads the system's, and runs as a job of one rank. No code of ours is in
-// that process, so until the job has started we look for it in /proc. That misses a program that is
-// linked statically, or that ends between two looks.
+// that process, so until the job has started we look for it in /proc. That misses a program that
+// ends between two looks.
 #pragma once
 
-#include <sys/types.h>
+#include <unistd.h>
 
 #include <map>
 #include <optional>
 #include <string>
 #include <unordered_map>
 
+#include "launch/node/static_mpich.h"
 #include "launch/process/program.h"
 #include "os/clock.h"
 
@@ -32,15 +33,20 @@ class HiddenMpiWatch {
   std::optional<std::string> blame(RankId rank) const;
 
  private:
-  bool is_hidden_mpi(pid_t process) const;
+  bool is_hidden_mpi(pid_t process, RankId rank);
+  bool is_hidden_static_mpich(pid_t process, RankId rank);
   bool has_other_mpi_library(pid_t process) const;
 
   const std::string own_libraries_;
+  const std::string own_program_ = StaticMpichFinder::program_of(getpid());
   const int share_of_time_;
   std::size_t usual_environment_bytes_ = 0;
   const Time began_ = os::now();
   Time next_look_;
   std::map<RankId, std::string> suspects_;  // their names
+  StaticMpichFinder finder_;
+  // By the program's path. It may have ended before the search does.
+  std::map<RankId, std::map<std::string, StaticMpichFinder::Search>> searches_;
 };
 
 }  // namespace sluice::launch
