@@ -458,3 +458,4 @@ The reviewer wrote neither the links nor these changes, and read every change to
 | FO5 | `nonblocking_send_of_an_allocatable_result` and `nonblocking_receive_into_a_component_under_mpif_h` were expected to fail, and asked for the data. The standard forbids both calls, so they now demand [an error that names the call](bugs/fortran-implicit-interface-loses-section.md), at run time and from `mpifort` | Not yet reviewed. |
 | ED3 | `test_nor_is_an_agent_by_other_machines` is [no longer expected to fail](bugs/starved-agent-kills-job.md). Only the mark is gone | Not yet reviewed. |
 | LN4 | In `test_other_mpi.py`, the tests of [a tool in the background](bugs/orphaned-tool-refused.md), of [thread-local storage](bugs/recipe-breaks-large-static-tls.md) and of [a static MPICH](bugs/clean-wrapper-runs-mpich-binary-alone.md) are no longer expected to fail. The last now has a program that lives long enough to be seen, also below a script, and demands the cause. Its short program has a new test, which is expected to fail | Not yet reviewed. |
+| LN5 | `test_a_program_outlives_its_filter_under_another_launcher` is [no longer expected to fail](bugs/dead-filter-kills-program-elsewhere.md). It sets a long grace, and also demands an exit code other than 0 | Not yet reviewed. |

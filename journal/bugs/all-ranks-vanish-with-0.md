@@ -10,6 +10,11 @@ if all ranks of a job with wrappers that hide their codes are killed at the same
 **Still open.** The agent could keep its connection in every job. But MPICH's `mpiexec` would then kill the survivors whenever an agent
 and its first rank are gone, and `srun` stops listening when its last task has exited.
 
+Three other ways were tried under MPICH's `mpiexec`, with a small client that finalizes PMI, exits with 0, and leaves a child behind as a rank leaves its agent. An abort on the same
+connection fails, since the launcher has closed it. SIGTERM to the launcher's proxy leaves the exit code at 0. SIGKILL gives 255, with a failed assertion of the launcher's. But a machine
+cannot know whether ranks elsewhere give a proper code, which that would replace, and Slurm's daemon is not ours to kill. The library could also define `_exit` itself. But it exports
+nothing that may clash with a program's names, and that would miss a program that loads it by `dlopen`, such as Python with its `os._exit`.
+
 **Test.** `test_ranks_that_all_vanish_with_0_cannot_hide_a_failure` in `tests/launch/test_hydra_ending.py`, which is expected to fail.
 
 **Review.** Only read. Its test was run with the rest of its suite.

@@ -8,8 +8,15 @@ or with `--library system`, the program's next line then kills it with SIGPIPE b
 **Cause.** The library forgives SIGPIPE only when `sluice run` has told it of a signal. Another launcher tells nothing, and
 the system's MPICH has no code of ours.
 
-**Still open.** Without that word, the library cannot tell this from a filter that has failed on a full disk. Forgiving both
-would let a job run for hours without its output. No fix was tried.
+**Fix.** Without that word, the library cannot tell this from a filter that has failed on a full disk, and forgiving both would let a job run for hours without its output. So under
+another launcher it forgives both, but only for the grace, and only if the program handles one of those signals (`rank/hosted/dead_filter.h`). A line says so, and the exit code is still that of SIGPIPE.
 
-**Test.** `test_a_program_on_the_systems_mpich_outlives_its_filter` and
-`test_a_program_outlives_its_filter_under_another_launcher` in `tests/launch/test_wrapped_signals.py` are expected to fail.
+**Still open** with `--library system`. The launcher could open a reading end of the pipe when it gets the signal, but the program may print before that. Holding one all the time would
+block a program for ever whose filter has failed, and starting the ranks with SIGPIPE ignored would change every pipeline in their scripts. Under another launcher, a program
+that leaves by `_exit(0)` within the grace keeps that code, since no code of ours runs then.
+
+**Test.** `test_a_program_outlives_its_filter_under_another_launcher` and the one after it, in `tests/launch/test_wrapped_signals.py`. There,
+`test_a_program_on_the_systems_mpich_outlives_its_filter` is expected to fail.
+
+**Cost.** Under another launcher every program has a handler for SIGPIPE. One that handles those signals and prints into `head` runs on for the grace. The `_exit(0)` above is new: such a program
+used to die before it had saved anything.

@@ -15,6 +15,9 @@ ends the job for them:
 - Under `srun`, the host's last task dies, or under PMIx a wrapped program does. Slurm stops listening when the last task has gone.
 - Before Linux 6.15, the program's parent collects it before the sentinel has read how it ended.
 
+No fix is possible for the first two from within the job. All that another host can see is that PMI's barrier has not opened, and it sees just that while a healthy rank
+reads its input before `MPI_Init`. Any limit that gives the error within 30 s therefore [ends such a job](slow-rank-kills-hosted-job.md).
+
 A `sluice-pmix` that alone is stopped, and a host whose `/proc` hides the launcher, are not watched either.
 
 **Test.** `Arriving` in `tests/launch/hosted.py`, and `tests/launch/test_hydra_arrival.py`. There,

@@ -17,4 +17,4 @@ to those who watch for stopped ranks, and put Sluice ahead of a profiler that th
 
 **Review.** The reviewer reran the original reproduction, which no longer shows the bug, and the test. Programs with OpenMP or
 AddressSanitizer run under the recipe. A Fortran program [kept MPICH's Fortran library](rpath-keeps-mpich-fortran.md), and libraries with
-much thread-local storage [cannot be loaded](recipe-breaks-large-static-tls.md).
+much thread-local storage [could not be loaded](recipe-breaks-large-static-tls.md).

@@ -17,7 +17,7 @@ stream (`rank/lost_filter.h`). Either loss makes the exit code 128 plus the sign
 
 **Cost.** A program that prints through a filter has a handler for SIGPIPE, and without a signal dies of it 1 s later than
 before. The shared memory has two more flags. Under other launchers and on the system's MPICH, a dead filter
-[still kills its program](dead-filter-kills-program-elsewhere.md).
+[still killed its program](dead-filter-kills-program-elsewhere.md).
 
 **Review.** The reviewer reran the original reproduction, which no longer shows the bug, and the test. A filter that was
 killed late [gave exit code 0, or still killed its program](killed-filter-exits-0.md), and one that had left by itself [is

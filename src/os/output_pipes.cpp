@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <poll.h>
 #include <sys/stat.h>
 
 #include <cstdlib>
@@ -46,6 +47,12 @@ std::array<KeptDescriptor, 2> hold_output_pipes() {
 
 bool prints_through_a_filter() {
   return leads_to_a_filter(STDOUT_FILENO) || leads_to_a_filter(STDERR_FILENO);
+}
+
+bool has_no_reader(int stream) {
+  pollfd state{.fd = stream};
+  poll(&state, 1, 0);
+  return (state.revents & (POLLERR | POLLHUP)) != 0;
 }
 
 }  // namespace sluice::os

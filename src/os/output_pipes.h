@@ -22,4 +22,7 @@ std::array<KeptDescriptor, 2> hold_output_pipes();
 // For the rank: whether its standard output or error is some other pipe, or a socket.
 bool prints_through_a_filter();
 
+// A signal handler may call this.
+bool has_no_reader(int stream);
+
 }  // namespace sluice::os

@@ -9,6 +9,7 @@
 
 #include "os/mapping.h"
 #include "os/output_pipes.h"
+#include "rank/hosted/dead_filter.h"
 
 namespace sluice {
 namespace {
@@ -26,14 +27,8 @@ std::atomic<std::uint64_t>* unread_pipes = nullptr;
 
 constexpr std::array kStreams{STDOUT_FILENO, STDERR_FILENO};
 
-bool has_no_reader(int stream) {
-  pollfd state{.fd = stream};
-  poll(&state, 1, 0);
-  return (state.revents & (POLLERR | POLLHUP)) != 0;
-}
-
 bool is_filter_lost_to_a_signal() {
-  if (guarded.load() != getpid() || std::ranges::none_of(kStreams, has_no_reader)) return false;
+  if (guarded.load() != getpid() || std::ranges::none_of(kStreams, os::has_no_reader)) return false;
   for (int look = 0; !was_signalled->load() && look < kLooksAtAgent; ++look) {
     poll(nullptr, 0, kMsBetweenLooks);
   }
@@ -57,7 +52,7 @@ void on_sigpipe(int /*unused*/) {
   if (guarded.load() != getpid() || !was_signalled->load()) return;
   for (std::size_t i = 0; i < kStreams.size(); ++i) {
     struct stat pipe {};
-    if (has_no_reader(kStreams[i]) && fstat(kStreams[i], &pipe) == 0) {
+    if (os::has_no_reader(kStreams[i]) && fstat(kStreams[i], &pipe) == 0) {
       unread_pipes[i].store(pipe.st_ino);
     }
   }
@@ -66,7 +61,11 @@ void on_sigpipe(int /*unused*/) {
 }  // namespace
 
 LostFilterGuard::LostFilterGuard(const Attachment& attachment) {
-  if (!attachment.has_agent() || attachment.agent_line() || !os::prints_through_a_filter()) return;
+  if (attachment.agent_line()) {
+    put_off_death_by_dead_filter(attachment.facts().grace);
+    return;
+  }
+  if (!attachment.has_agent() || !os::prints_through_a_filter()) return;
   was_signalled =
       static_cast<std::atomic<bool>*>(os::map_again_for_good(&attachment.agent().was_signalled));
   has_lost_a_filter =

@@ -96,15 +96,20 @@ class WrappedSignals(hydra.HydraTest):
         self.lose_filter_after_finalize(f"exec {subject()} save-late printing > >(cat)",
                                         "--library", "system")
 
-    @open_bug("dead-filter-kills-program-elsewhere")
-    def test_a_program_outlives_its_filter_under_another_launcher(self):
+    def lose_filter_under_another_launcher(self, grace):
         run = self.launch("aa", "bash", "-c", f"exec {subject()} save-late printing > >(cat)",
-                          env=hosted.LIBRARY)
+                          env={**hosted.LIBRARY, "SLUICE_GRACE": grace})
         run.wait_ready(2)
         os.kill(run.pid, signal.SIGUSR1)
         self.let_save_without("cat")
-        run.process.wait(60)
-        self.assertEqual(run.err.count("saved "), 2)
+        self.assertNotEqual(run.code, 0)
+        return run.err.count("saved ")
+
+    def test_a_program_outlives_its_filter_under_another_launcher(self):
+        self.assertEqual(self.lose_filter_under_another_launcher("600"), 2)
+
+    def test_but_there_only_for_the_grace(self):
+        self.assertEqual(self.lose_filter_under_another_launcher("0"), 0)
 
     def test_a_filter_that_has_left_by_itself_is_not_blamed_on_a_later_signal(self):
         run = self.start("-n", 1, "bash", "-c", f"{subject()} save-late | head -n 1")

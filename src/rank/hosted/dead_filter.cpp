@@ -1,0 +1,78 @@
+#include "rank/hosted/dead_filter.h"
+
+#include <unistd.h>
+
+#include <algorithm>
+#include <atomic>
+#include <csignal>
+#include <cstdlib>
+#include <string_view>
+#include <tuple>
+
+#include "os/clock.h"
+#include "os/exit_status.h"
+#include "os/output_pipes.h"
+
+namespace sluice {
+namespace {
+
+// A forked child may have made other pipes its standard streams, so it is not guarded.
+std::atomic<pid_t> guarded = 0;
+std::atomic<Duration> respite;
+std::atomic<Time> dies_at = kNever;
+
+bool is_handled(int signal) {
+  struct sigaction action {};
+  sigaction(signal, nullptr, &action);
+  return action.sa_handler != SIG_DFL && action.sa_handler != SIG_IGN;
+}
+
+bool may_be_writing_a_checkpoint() {
+  if (guarded.load() != getpid() ||
+      std::ranges::none_of(std::array{STDOUT_FILENO, STDERR_FILENO}, os::has_no_reader) ||
+      std::ranges::none_of(std::array{SIGTERM, SIGUSR1, SIGUSR2}, is_handled)) {
+    return false;
+  }
+  Time unset = kNever;
+  if (dies_at.compare_exchange_strong(unset, os::now() + respite.load())) {
+    // The program may leave by _exit(), whose code we cannot change.
+    constexpr std::string_view kLine = "sluice: a rank's output has no reader, and is being lost\n";
+    std::ignore = write(STDERR_FILENO, kLine.data(), kLine.size());
+  }
+  return os::now() < dies_at.load();
+}
+
+void on_sigpipe(int /*unused*/) {
+  const int error = errno;
+  if (!may_be_writing_a_checkpoint()) {
+    std::signal(SIGPIPE, SIG_DFL);
+    raise(SIGPIPE);
+  }
+  errno = error;
+}
+
+void correct_exit_code(int code, void* /*unused*/) {
+  if (guarded.load() != getpid()) return;
+  // The C library flushes the streams after this, when a loss could no longer be told.
+  if (dies_at.load() == kNever) {
+    guarded.store(0);
+  } else if (code % 256 == 0) {
+    std::exit(os::exit_code_for_signal(SIGPIPE));
+  }
+}
+
+// As early as can be, so that it runs after the program's handlers.
+[[gnu::constructor]] void register_handler() { on_exit(correct_exit_code, nullptr); }
+
+}  // namespace
+
+void put_off_death_by_dead_filter(Duration grace) {
+  struct sigaction action {};
+  sigaction(SIGPIPE, nullptr, &action);
+  if (action.sa_handler != SIG_DFL) return;
+  respite.store(grace);
+  guarded.store(getpid());
+  std::signal(SIGPIPE, on_sigpipe);
+}
+
+}  // namespace sluice
