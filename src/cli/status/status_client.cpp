@@ -113,7 +113,10 @@ std::optional<Json> ask_local_job(const std::string& job_id, StatusDetail detail
       inquiry.call(std::move(socket), kLocalKey);
     }
     if (!inquiry.wait(kGreetingTimeout)) continue;
-    if (next == nodes.size() || inquiry.status()) return inquiry.status();
+    if (std::optional<Json> status = inquiry.status()) return status;
+    if (next < nodes.size()) continue;
+    if (!find_local_jobs().contains(job_id)) return std::nullopt;
+    throw LaunchError("the job takes no calls just now; ask again");
   }
   throw LaunchError(fmt::format(
       "the agent of {} is silent; see whether it is stopped, or ask on another machine of the job",
@@ -123,11 +126,17 @@ std::optional<Json> ask_local_job(const std::string& job_id, StatusDetail detail
 std::optional<Json> ask_remote_job(const HostAndPort& address, const std::string& secret,
                                    StatusDetail detail) {
   const std::string where = fmt::format("{}:{}", address.host, address.port);
+  // Only a host that says that nobody listens at the port proves that the job is not there.
+  const auto no_answer = [&](int error, const std::string& reason) -> std::optional<Json> {
+    if (error == ECONNREFUSED) return std::nullopt;
+    throw LaunchError(
+        fmt::format("no job answers at {} ({}), though one may be running there", where, reason));
+  };
   Inquiry inquiry(detail);
   try {
     inquiry.call(start_connecting(resolve(address.host, address.port)), join_key(secret));
-  } catch (const std::system_error&) {
-    return std::nullopt;
+  } catch (const std::system_error& error) {
+    return no_answer(error.code().value(), error.code().message());
   }
   if (!inquiry.wait(kGreetingLimit)) {
     throw LaunchError(fmt::format(
@@ -137,7 +146,8 @@ std::optional<Json> ask_remote_job(const HostAndPort& address, const std::string
     throw LaunchError(fmt::format(
         "the job at {} has another secret; use its SLUICE_SECRET or --secret-file", where));
   }
-  return inquiry.status();
+  if (std::optional<Json> status = inquiry.status()) return status;
+  return no_answer(inquiry.closure().error, inquiry.closure().reason);
 }
 
 }  // namespace sluice::cli

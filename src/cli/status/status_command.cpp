@@ -60,12 +60,13 @@ void keep_watching(const Fetch& fetch, StatusDetail detail, const StatusOptions&
     std::this_thread::sleep_for(kRefreshInterval);
     try {
       const std::optional<Json> status = fetch(detail);
-      if (!status) return fmt::print(stderr, "sluice: the job has ended\n");
+      if (!status) break;
       print(*status, options);
     } catch (const LaunchError& error) {
-      fmt::print(stderr, "sluice: {}\n", error.what());
+      std::fprintf(stderr, "sluice: %s\n", error.what());
     }
   }
+  std::fputs("sluice: the job has ended\n", stderr);
 }
 
 }  // namespace

@@ -138,7 +138,9 @@ void SecureConnection::receive() {
   const ssize_t count = recv(socket_.get(), chunk, sizeof chunk, 0);
   if (count < 0 && (errno == EAGAIN || errno == EINTR)) return;
   if (count <= 0) {
-    closure_ = Closure{.reason = count == 0 ? "the connection was closed" : std::strerror(errno)};
+    const int error = count == 0 ? 0 : errno;
+    closure_ = Closure{.reason = error == 0 ? "the connection was closed" : std::strerror(error),
+                       .error = error};
     return;
   }
   if (hanging_up_) return;

@@ -34,6 +34,7 @@ class SecureConnection {
   struct Closure {
     bool wrong_key = false;
     std::string reason;
+    int error = 0;  // the socket's, if that was the reason
   };
   // These run from the loop, never from within a call here. Only on_closed may destroy this object.
   // If on_message throws Message::exception, the message counts as malformed and the connection

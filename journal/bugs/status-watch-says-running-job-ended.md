@@ -1,0 +1,17 @@
+# `sluice status --watch` said that a running job had ended
+
+**Found by.** A tester of the operator's tools, on the running system.
+
+**How it showed.** The watching host lost its link for 3 s. The command said that the job had ended, and exited with 0.
+
+**Cause.** Any connection that failed or closed without an answer was taken for the job's end.
+
+**Fix.** With `--join`, only a refused connection is. On the job's own host, only the disappearance of its sockets is. Anything else gives a
+line, and the watch goes on.
+
+**Test.** `tests/launch/test_watch.py`.
+
+**Cost.** A watch does not end by itself if machine 0's host is switched off as the job ends. A firewall that answers with a refusal still
+looks like the end.
+
+**What failed on the way.** Nothing.
