@@ -33,6 +33,11 @@ TEST(SameLaunch, AnyOtherDifferenceMakesAnotherLaunch) {
   EXPECT_FALSE(are_one_launch({"migrate", "5"}, {"migrate", ""}));
 }
 
+TEST(SameLaunch, AnArgumentThatEndsInTheOthersProgramMakesNoWrapper) {
+  EXPECT_FALSE(are_one_launch({"./stack", "results/migrate"}, {"./migrate"}));
+  EXPECT_FALSE(are_one_launch({"./migrate"}, {"./stack", "results/migrate"}));
+}
+
 TEST(SameLaunch, NumberedFoldersAreToldApartBelowEachMachinesOwn) {
   EXPECT_FALSE(are_one_launch({"/scratch/head/shot4/run"}, {"/scratch/n7/shot5/run"}));
   EXPECT_FALSE(are_one_launch({"shot9/head.site/run"}, {"shot10/n7.site/run"}));
