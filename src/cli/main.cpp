@@ -11,6 +11,7 @@
 #include "launch/hosted/hosted.h"
 #include "launch/option_values.h"
 #include "launch/process/program.h"
+#include "launch/process/signals.h"
 #include "launch/run.h"
 #include "pmi/meeting.h"
 
@@ -93,7 +94,9 @@ int main(int argc, char** argv) {
     sluice::cli::flush_output();
     return 0;
   } catch (const std::exception& error) {
-    fmt::print(stderr, "sluice: {}\n", error.what());
+    // The exit code must get through even if the line cannot, and fmt::print would throw.
+    sluice::launch::hold_write_signals();
+    std::fprintf(stderr, "sluice: %s\n", error.what());
     return sluice::launch::exit_code_for(error);
   }
 }

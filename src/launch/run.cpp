@@ -4,7 +4,9 @@
 #include <sodium.h>
 
 #include <csignal>
+#include <thread>
 
+#include "launch/allocation/lent_input.h"
 #include "launch/join/join.h"
 #include "launch/join/join_host.h"
 #include "launch/local_nodes/local_nodes.h"
@@ -23,6 +25,14 @@ constexpr std::size_t kLeastFileLimit = 17;
 
 bool is_machine_zero(const RunOptions& options) { return !options.join || options.join->self == 0; }
 
+// It goes on through any wait for a core dump, a filter or a file server.
+void send_pulses(const Console& console) {
+  while (true) {
+    std::this_thread::sleep_for(kSrunPulseInterval);
+    console.send_to_sruns_parent(SrunPacket::kPulse, "");
+  }
+}
+
 [[noreturn]] void run_with_console(const RunOptions& options, const std::vector<Program>& programs,
                                    const std::function<Ending(const Launch&)>& run) {
   const ReportDelivery report(is_machine_zero(options) ? options.report_path : "");
@@ -31,7 +41,14 @@ bool is_machine_zero(const RunOptions& options) { return !options.join || option
   hold_signals();
   Console console(options.is_below_srun);
   Ending ending;
+  std::optional<InputBorrower> input;
   try {
+    if (options.is_below_srun) std::thread(send_pulses, std::cref(console)).detach();
+    if (options.is_below_srun && is_machine_zero(options)) {
+      input.emplace([&console](std::size_t bytes) {
+        console.send_to_sruns_parent(SrunPacket::kInputRead, std::to_string(bytes));
+      });
+    }
     ending = run({for_job, programs, console});
   } catch (const std::exception& error) {
     ending = {.exit_code = kExitFailure, .cause = error.what()};
@@ -44,8 +61,12 @@ bool is_machine_zero(const RunOptions& options) { return !options.join || option
     ending.cause = kOutputWasLost;
   }
   report.finish(ending, console);
-  if (ending.exit_code == 0 && options.is_below_srun) {
-    do_last_errand(ending, [&console] { console.say_goodbye_to_srun(); });
+  if (options.is_below_srun) {
+    do_last_errand(ending, [&console, &input, code = ending.exit_code] {
+      if (input) input->report();
+      if (code == 0) return console.say_goodbye_to_srun();
+      console.send_to_sruns_parent(SrunPacket::kFailure, std::to_string(code));
+    });
   }
   _exit(ending.exit_code);
 }
@@ -68,6 +89,18 @@ bool is_machine_zero(const RunOptions& options) { return !options.join || option
   });
 }
 
+// A job of one machine needs the port of --join only for `sluice status`, and so can do without it.
+std::unique_ptr<JoinHost> open_port_for_status(const RunOptions& options, os::EventLoop& loop) try {
+  if (!options.join) return nullptr;
+  auto host = std::make_unique<JoinHost>(options, loop);
+  host->gather();
+  return host;
+} catch (const LaunchError& error) {
+  dprintf(STDERR_FILENO, "sluice: `sluice status --join` will not find this job: %s\n",
+          error.what());
+  return nullptr;
+}
+
 }  // namespace
 
 void prepare_process() {
@@ -79,6 +112,7 @@ void prepare_process() {
   }
   std::signal(SIGINT, SIG_DFL);  // a shell ignores it for background commands
   hold_user_signals();
+  hold_write_signals();
   if (const std::size_t limit = raise_file_limit(); limit < kLeastFileLimit) {
     throw LaunchError(
         fmt::format("`ulimit -n` allows {} open files, and sluice run needs at least {}; raise it",
@@ -101,20 +135,28 @@ AgentSetup only_machine(const RunOptions& options) {
   return setup;
 }
 
-void run_job(const RunOptions& options) {
+void run_job(const RunOptions& options) try {
   prepare_process();
   if (is_machine_zero(options)) check_report_and_metrics(options);
   const std::vector<Program> programs = find_programs(options);
 
   if (options.local_nodes) run_with_console(options, programs, run_local_nodes);
   os::EventLoop loop;
-  if (options.job.shape.nodes == 1)
-    run_this_machine(options, programs, only_machine(options), loop);
+  if (options.job.shape.nodes == 1) {
+    const std::unique_ptr<JoinHost> host = open_port_for_status(options, loop);
+    run_this_machine(options, programs, only_machine(options), loop, host.get());
+  }
   if (!is_machine_zero(options)) {
     run_this_machine(options, programs, join_as_guest(options, loop), loop);
   }
   JoinHost host(options, loop);  // stays on the loop for the whole job
   run_this_machine(options, programs, host.gather(), loop, &host);
+} catch (const std::exception& error) {
+  if (options.is_below_srun) {  // there is no console yet
+    write_all(STDERR_FILENO,
+              srun_packet(SrunPacket::kFailure, std::to_string(exit_code_for(error))));
+  }
+  throw;
 }
 
 }  // namespace sluice::launch

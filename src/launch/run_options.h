@@ -67,6 +67,8 @@ struct JoinOptions {
   std::vector<std::string> other_hosts;  // more addresses of machine 0, to be tried in turn
   bool is_by_invitation = false;         // through another launcher; the user gave no --join
   std::string job_name;                  // empty if the commands tell one job from another
+  // Keeps other steps out, but names no job, since a script may run many in one step.
+  std::string slurm_step;
 };
 
 // One of the job's programs, which MPI calls an application context. There are two in

@@ -56,7 +56,7 @@ void see_abort_announced(const Attachment& attachment, std::string_view what) {
   }
   if (!machine.claim_announcement()) return;
   const std::string cause = fmt::format("rank {} {}", attachment.world_rank(), what);
-  fmt::print(stderr, "sluice: {}\n", os::fatal_line(cause));
+  std::fprintf(stderr, "sluice: %s\n", os::fatal_line(cause).c_str());
 }
 
 }  // namespace sluice

@@ -50,6 +50,18 @@ class Slurm(hosted.Running, slurm.SlurmTest):
         self.assertEqual(crowded.code, 2)
         self.assertIn("--ntasks-per-node=1", crowded.err)
 
+    def test_different_launches_of_one_step_form_no_job(self):
+        def step(*options):
+            return self.srun("-N", 2, "sh", "-c", 'exec "$@" echo shot$SLURM_NODEID', "sh", SLUICE,
+                             "run", "-n", 2, "--join-timeout", 30, *options,
+                             env={"SLUICE_SECRET": SECRET})
+
+        mixed = step()
+        self.assertEqual((mixed.code, mixed.out), (1, ""))
+        self.assertIn("runs `echo shot1`", mixed.err)
+        named = step("--job-name", "one")
+        self.assertEqual((named.code, named.lines()), (0, ["shot0", "shot1"]))
+
     def test_a_batch_script_spreads_over_its_allocation(self):
         script = f"{BUILD}/bin/mpiexec -n 12 --report report.json {subject()} sum"
         run = self.start_command("salloc", "--quiet", "-N", 3, "-n", 12, "sh", "-c", script)

@@ -7,6 +7,7 @@ import signal
 import subprocess
 import time
 
+import processes
 import slurm
 from harness import subject, wait_until
 from job_test import SLUICE
@@ -136,3 +137,51 @@ class Allocation(slurm.SlurmTest):
     def test_the_report_does_not_replace_the_file_that_has_the_output(self):
         self.assert_refused(self.spread("-n", 3, "echo", "line", redirection="> report"),
                             "--report /dev/stdout")
+
+    def in_salloc(self, nodes, *command, **keywords):
+        return self.start_command("salloc", "--quiet", "-N", nodes, *command, **keywords)
+
+    def test_a_job_of_one_machine_runs_on_a_node(self):
+        for nodes, ranks in ((1, 2), (3, 1)):
+            run = self.in_salloc(nodes, SLUICE, "run", "-n", ranks, "printenv", "SLURMD_NODENAME")
+            self.assert_succeeds(run)
+            self.assertRegex(run.out, rf"\A(node\d+\n){{{ranks}}}\Z")
+
+    def test_a_file_of_hosts_for_srun_is_ignored(self):
+        (self.directory / "hosts").write_text("node08\nnode08\nnode09\nnode10\n")
+        run = self.in_salloc(3, "env", "SLURM_HOSTFILE=hosts", "SLURM_DISTRIBUTION=arbitrary", SLUICE,
+                             "run", "-n", 3, "printenv", "SLURMD_NODENAME")
+        self.assertEqual((run.code, run.lines()), (0, list(slurm.NODES.values())), run.err)
+
+    def test_input_that_rank_0_has_not_read_is_left_for_the_script(self):
+        (self.directory / "shots").write_text("1\n2\n3\n4\n")
+        idle = f"while read shot; do {SLUICE} run -n 2 sh -c 'echo $0' $shot; done"
+        reading = idle.replace("echo $0", 'read more; [ -z "$more" ] || echo $0+$more')
+        for loop, printed in ((idle, "1 1 2 2 3 3 4 4"), (reading, "1+2 3+4")):
+            for script in (f"{loop} < shots", f"cat shots | {loop}"):
+                with self.subTest(script):
+                    run = self.in_salloc(2, "sh", "-c", script)
+                    self.assert_succeeds(run)
+                    self.assertEqual(run.out.split(), printed.split())
+
+    def test_input_from_a_file_arrives_whole_at_any_length(self):
+        for length in (0, 1, 4096, 4097, 300000):
+            data = random.Random(length).randbytes(length)
+            (self.directory / "in").write_bytes(data)
+            self.assert_ends_with(self.spread("-n", 3, "cat", redirection="< in > out"), 0)
+            self.assertTrue((self.directory / "out").read_bytes() == data, length)
+
+    def test_a_killed_agent_gives_the_jobs_exit_code(self):
+        run = self.spread("-n", 3, "--grace", 1, subject(), "until", "stop")
+        os.kill(run.wait_ready(3)[2][1], signal.SIGKILL)
+        self.assert_ends_with(run, 1)
+
+    def test_a_killed_srun_is_named_in_a_line_and_in_the_report(self):
+        run = self.spread("-n", 3, subject(), "until", "stop")
+        run.wait_ready(3)
+        launcher = (self.directory / "pid").read_text().strip()
+        os.kill(next(pid for pid, name in self.processes().items()
+                     if name == "srun" and processes.status(pid)["PPid"] == launcher), signal.SIGKILL)
+        self.assert_ends_with(run, 1)
+        self.assert_fatal(run, "srun was killed by SIGKILL")
+        self.assertEqual(self.report()["fatal_error"], "srun was killed by SIGKILL")

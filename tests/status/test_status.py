@@ -79,6 +79,21 @@ class Status(SceneTest):
         self.flag("go")
         self.assertEqual((first.wait(PATIENCE), second.wait(PATIENCE)), (0, 0))
 
+    def start_one_machine(self):
+        """Returns the words for asking it."""
+        address = f"127.0.0.1:{free_port()}"
+        (self.scratch / "secret").write_text("the secret of this job")
+        self.start("compute", ranks=2, nodes=1, node_id=0, join=address, secret_file="secret")
+        return ["status", "--join", address, "--secret-file", self.scratch / "secret"]
+
+    def test_join_finds_a_job_of_one_machine(self):
+        question = self.start_one_machine()
+        self.assertIn("2 ranks on 1 machine", sluice(*question).stdout)
+        second = sluice("run", "-n", 1, "--nodes", 1, "--node-id", 0, *question[1:], "true")
+        self.assertEqual(second.returncode, 0)
+        self.assertIn("will not find this job", second.stderr)
+        self.finish()
+
     @unittest.skipUnless(os.geteuid() == 0, "only root can play another user")
     def test_another_user_is_not_answered(self):
         self.start("compute", ranks=2)

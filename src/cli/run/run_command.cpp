@@ -328,11 +328,11 @@ std::optional<RunOptions> parse_run_command(const RunRequest& request) {
   const std::string secret = take_secret_from_environment();
   const bool is_placed =
       values.nodes || values.node_id || values.join || values.local_nodes || request.stays_here;
-  if (const auto place = is_placed ? std::nullopt : place_in_slurm_step()) {
+  const std::optional<SlurmPlace> place = is_placed ? std::nullopt : place_in_slurm_step();
+  if (place) {
     values.nodes.text = place->nodes;
     values.node_id.text = place->node_id;
     values.join.text = place->join;
-    if (!values.job_name) values.job_name.text = place->job_name;
   }
   const Value& nodes = values.nodes ? values.nodes : values.local_nodes;
   const int allocated = is_placed ? 1 : nodes_to_spread_over();
@@ -344,9 +344,10 @@ std::optional<RunOptions> parse_run_command(const RunRequest& request) {
   std::vector<AppContext> applications = request.applications;
   if (applications.empty()) applications = read_programs(app, {program, arguments.end()}, values);
   RunOptions options = read_options(values, std::move(applications), secret);
+  if (place && !values.job_name) options.join->slurm_step = place->step;
   options.is_below_srun = take_srun_mark_from_environment();
   const int machines = machines_for(options.job.shape.ranks, available, request);
-  if (!nodes && machines > 1) {
+  if (!nodes && (machines > 1 || (!is_placed && is_outside_own_allocation()))) {
     spread_over_slurm_allocation(options, machines, hide_colons_from_srun(request.as_typed),
                                  secret);
   }

@@ -76,6 +76,11 @@ int nodes_to_spread_over() {
   return is_in_step() ? 1 : number_in("SLURM_JOB_NUM_NODES").value_or(1);
 }
 
+bool is_outside_own_allocation() {
+  // Slurm names the node to a batch script, and to a shell that it has started there.
+  return !is_in_step() && number_in("SLURM_JOB_NUM_NODES") && !std::getenv("SLURMD_NODENAME");
+}
+
 void spread_over_slurm_allocation(const launch::RunOptions& options, int nodes,
                                   const std::vector<std::string>& arguments,
                                   const std::string& secret) {

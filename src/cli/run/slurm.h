@@ -14,7 +14,7 @@ struct SlurmPlace {
   std::string nodes;
   std::string node_id;
   std::string join;
-  std::string job_name;
+  std::string step;  // "JOB.STEP"
 };
 
 // If srun has started this process on each of several nodes. Throws LaunchError.
@@ -22,6 +22,9 @@ std::optional<SlurmPlace> place_in_slurm_step();
 
 // In a batch script or salloc's shell, how many nodes the allocation has. Anywhere else, 1.
 int nodes_to_spread_over();
+
+// In salloc's shell, which by default stays on the host where salloc was typed.
+bool is_outside_own_allocation();
 
 // Has srun run `sluice` with these arguments on each of so many nodes, and ends with that job.
 [[noreturn]] void spread_over_slurm_allocation(const launch::RunOptions& options, int nodes,

@@ -2,12 +2,14 @@
 
 #include <fmt/format.h>
 #include <sys/prctl.h>
+#include <sys/wait.h>
 
 #include <csignal>
 #include <cstring>
 #include <deque>
 #include <filesystem>
 
+#include "launch/allocation/lent_input.h"
 #include "launch/allocation/srun_output.h"
 #include "launch/ending.h"
 #include "launch/process/errands.h"
@@ -118,9 +120,9 @@ class AllocationLauncher {
           {.on_interrupt = [this](int signal) { on_interrupt(signal); },
            .on_child_exited = [this](pid_t child, int status) { on_child_exited(child, status); },
            .on_user_signal = [this](int signal) { relay(signal); }});
-      while (!srun_code_) {
+      while (!srun_status_) {
         loop.run_once(to_relay_.empty() ? next_look_at_backlogs_ : os::now() + kLookEvery);
-        watch_backlogs();
+        look_at_backlogs();
         relay_next_signal();
         if (os::now() >= kill_at_) kill_job();
       }
@@ -154,9 +156,11 @@ class AllocationLauncher {
     Pipe error;
     // Outside our session srun would take a terminal's input even while we are in the background.
     const bool reads_terminal = isatty(STDIN_FILENO) != 0;
+    const bool lends_input = InputLender::can_lend();
     try {
-      srun_ = start_srun(command, {reads_terminal ? input.reader.get() : STDIN_FILENO,
-                                   output.writer.get(), error.writer.get()});
+      srun_ =
+          start_srun(command, {reads_terminal || lends_input ? input.reader.get() : STDIN_FILENO,
+                               output.writer.get(), error.writer.get()});
     } catch (const std::system_error& why) {
       throw LaunchError(
           fmt::format("cannot run srun to reach the allocation's {} nodes: {}; give --local-nodes "
@@ -164,6 +168,7 @@ class AllocationLauncher {
                       nodes_, why.what()));
     }
     if (reads_terminal) std::thread(copy_input, std::move(input.writer)).detach();
+    if (lends_input) std::thread(&InputLender::lend, &input_, std::move(input.writer)).detach();
     copy(output.reader.release(), STDOUT_FILENO, sinks_[0]);
     copy(error.reader.release(), STDERR_FILENO, error_sink_);
   }
@@ -192,9 +197,17 @@ class AllocationLauncher {
     std::thread(&Backlog::fill_from, &stream.backlog, pipe).detach();
     stream.copying.add([this, destination, &sink, &stream] {
       const auto on_trouble = [this](int error) { on_output_lost(std::strerror(error)); };
-      stream.complete_machines =
-          SrunOutput(destination, sink, greetings_, on_trouble).run(stream.backlog);
+      stream.complete_machines = SrunOutput(destination, sink, greetings_, on_trouble,
+                                            std::bind_front(&AllocationLauncher::on_news, this))
+                                     .run(stream.backlog);
     });
+  }
+
+  // On the thread that copies standard error.
+  void on_news(SrunPacket kind, int number) {
+    if (kind == SrunPacket::kInputRead) return input_.on_read(number);
+    if (kind == SrunPacket::kFailure) worst_code_ = std::max(worst_code_.load(), number);
+    has_news_ = true;
   }
 
   void on_output_lost(const std::string& why) {
@@ -204,7 +217,7 @@ class AllocationLauncher {
   }
 
   void on_child_exited(pid_t child, int wait_status) {
-    if (child == srun_) srun_code_ = os::exit_code_of(wait_status);
+    if (child == srun_) srun_status_ = wait_status;
     if (child == messenger_) messenger_ = 0;
     if (child != lookout_) return;
     lookout_ = 0;
@@ -250,13 +263,36 @@ class AllocationLauncher {
     if (messenger_ == 0) to_relay_.push_front(signal);
   }
 
-  // srun drops whatever we have not read a minute after its last task has exited. So once our
-  // reader has proved slow, another step, the lookout, waits for that moment. We then take all the
-  // rest into memory, which is no more than Slurm's buffers and sockets held.
-  void watch_backlogs() {
+  void look_at_backlogs() {
     if (os::now() < next_look_at_backlogs_) return;
     next_look_at_backlogs_ = os::now() + kLookAtBacklogsEvery;
     const bool is_held_up = streams_[0].backlog.is_full() || streams_[1].backlog.is_full();
+    watch_for_slow_reader(is_held_up);
+    watch_for_frozen_machines(is_held_up);
+  }
+
+  // Slurm sees nothing wrong with a frozen task, and srun would wait for ever. So once a machine
+  // has failed and left, we stay only as long as another sends pulses. Counting looks leaves out
+  // any time for which we were paused ourselves, and pulses may also be queued behind a slow
+  // reader.
+  void watch_for_frozen_machines(bool is_held_up) {
+    if (has_news_.exchange(false) || is_held_up) silent_for_ = {};
+    if (worst_code_ == 0 || error_sink_.is_writing() || has_killed_job_) return;
+    silent_for_ += kLookAtBacklogsEvery;
+    // A machine sends no pulses during the join.
+    const bool have_all_joined = std::ssize(greetings_.all()) >= nodes_;
+    if (silent_for_ < options_.job.silence_limit.with_slack() + options_.grace +
+                          (have_all_joined ? Duration{} : options_.start_timeout())) {
+      return;
+    }
+    has_given_up_machines_ = true;
+    kill_job();
+  }
+
+  // srun drops whatever we have not read a minute after its last task has exited. So once our
+  // reader has proved slow, another step, the lookout, waits for that moment. We then take all the
+  // rest into memory, which is no more than Slurm's buffers and sockets held.
+  void watch_for_slow_reader(bool is_held_up) {
     held_up_for_ = std::max(
         Duration{}, held_up_for_ + (is_held_up ? kLookAtBacklogsEvery : -kLookAtBacklogsEvery));
     if (held_up_for_ < kSlowReader || lookout_ != 0) return;
@@ -286,28 +322,55 @@ class AllocationLauncher {
     return true;
   }
 
+  void write_missing_report(const Ending& ending) const try {
+    const std::string& path = options_.report_path;
+    // A named pipe may have lost its reader with machine 0.
+    if (std::error_code missing; !descriptor_named(path) && std::filesystem::exists(path, missing))
+      return;
+    write_report(path, report_json({.job = options_.job,
+                                    .elapsed = os::now() - began_,
+                                    .exit_code = ending.exit_code,
+                                    .failure = JobFailure{0, ending.exit_code, ending.cause}}));
+  } catch (const LaunchError&) {
+    // The path may be meant for machine 0's host.
+  }
+
   int conclude() {
     for (const pid_t step : {messenger_, lookout_}) {
       if (step != 0) kill(step, SIGTERM);
     }
-    Ending ending{*srun_code_};
+    Ending ending{os::exit_code_of(*srun_status_)};
     ending.interrupted = is_user_waiting_ || (interrupted_by_ != 0 && ending.exit_code != 0);
     const bool has_copied_all = wait_for_output(ending.interrupted);
     // Without a lookout, srun may have dropped some.
     const bool is_whole = std::ranges::all_of(
         streams_, [this](const Stream& stream) { return stream.complete_machines == nodes_; });
     std::string line;
-    if (has_killed_job_) {
+    // srun's code is the highest of its tasks', which may be that of an agent that was killed.
+    if (worst_code_ != 0) ending.exit_code = worst_code_;
+    bool is_report_ours = false;
+    if (has_given_up_machines_) {
+      line =
+          "a machine was still silent after the job had failed, so srun has killed what was left";
+    } else if (has_killed_job_) {
       ending = {os::exit_code_for_signal(interrupted_by_), true,
                 interruption_cause(interrupted_by_)};
       line = os::fatal_line(ending.cause);
+    } else if (ending.exit_code != 0 && worst_code_ == 0 && interrupted_by_ == 0 &&
+               (!is_whole || WIFSIGNALED(*srun_status_))) {
+      // No machine has lived to give a cause.
+      ending.cause = "srun " + os::describe_exit(*srun_status_);
+      if (WIFSIGNALED(*srun_status_)) ending.exit_code = kExitFailure;
+      line = os::fatal_line(ending.cause);
+      is_report_ours = streams_[1].complete_machines == 0;
     } else if (ending.exit_code == 0 && (has_lost_output_ || !is_whole)) {
       ending = {kExitFailure, ending.interrupted || !has_copied_all, kOutputWasLost};
       if (!has_lost_output_) line = ending.cause;
     }
     // Machine 0 does not know if another has lost output, or a wrapper, after the job's end.
     if (ending.exit_code != 0 && !options_.report_path.empty()) {
-      do_last_errand(ending, [this, ending] {
+      do_last_errand(ending, [this, ending, is_report_ours] {
+        if (is_report_ours) write_missing_report(ending);
         correct_report(options_.report_path, ending.exit_code, ending.cause);
       });
     }
@@ -321,6 +384,8 @@ class AllocationLauncher {
 
   const RunOptions& options_;
   const int nodes_;
+  const Time began_ = os::now();
+  InputLender input_;
   std::array<LineSink, 2> sinks_;
   LineSink& error_sink_ = sinks_[output_and_error_are_one_file() ? 0 : 1];
   std::atomic<bool> has_lost_output_ = false;
@@ -328,7 +393,7 @@ class AllocationLauncher {
   std::array<Stream, 2> streams_;
 
   pid_t srun_ = 0;
-  std::optional<int> srun_code_;
+  std::optional<int> srun_status_;
   pid_t messenger_ = 0;  // one at a time, so that signals keep their order
   std::deque<int> to_relay_;
   Time greeted_by_ = kNever;  // a user signal waits for as long as the join takes
@@ -339,6 +404,10 @@ class AllocationLauncher {
   bool is_user_waiting_ = false;
   Time kill_at_ = kNever;  // in case no messenger gets through
   bool has_killed_job_ = false;
+  std::atomic<int> worst_code_ = 0;  // of the machines that have said that they fail
+  std::atomic<bool> has_news_ = false;
+  Duration silent_for_{};
+  bool has_given_up_machines_ = false;
 };
 
 }  // namespace
@@ -349,6 +418,10 @@ void run_in_allocation(const RunOptions& options, int nodes, const Command& argu
   // These would have srun write our packets somewhere else, or in another way.
   for (const char* name : {"SLURM_STDOUTMODE", "SLURM_STDERRMODE", "SLURM_UNBUFFEREDIO",
                            "SRUN_OUTPUT", "SRUN_ERROR"}) {
+    unsetenv(name);
+  }
+  // These place ranks, and would have srun start several of us on a node.
+  for (const char* name : {"SLURM_HOSTFILE", "SLURM_DISTRIBUTION", "SLURM_ARBITRARY_NODELIST"}) {
     unsetenv(name);
   }
   // Machine 0 does not share our output, so it would replace that file.

@@ -2,6 +2,8 @@
 
 #include <unistd.h>
 
+#include <charconv>
+
 #include "launch/output/forwarder.h"
 #include "os/clock.h"
 
@@ -27,7 +29,13 @@ int SrunOutput::run(Backlog& backlog) {
 
 void SrunOutput::on_packet(int machine, SrunPacket kind, std::string_view body) {
   if (kind == SrunPacket::kHello) return greetings_.add(body);
-  if (kind == SrunPacket::kGoodbye) ++goodbyes_;
+  if (kind == SrunPacket::kGoodbye) {
+    ++goodbyes_;
+  } else if (kind != SrunPacket::kText) {
+    int number = 0;
+    std::from_chars(body.data(), body.data() + body.size(), number);
+    return on_news_(kind, number);
+  }
   if (machine == 0) {
     write(machine, body);
     const bool was_open = std::exchange(has_open_line_, !body.empty() && !body.ends_with('\n'));

@@ -26,6 +26,7 @@ std::map<std::string, std::string> terms_of(const RunOptions& options) {
   const JobSettings& job = options.job;
   return {{kVersionTerm, fmt::format("{} (build {})", version(), build_id())},
           {"--job-name", options.join->job_name.empty() ? "unset" : options.join->job_name},
+          {"the Slurm step", options.join->slurm_step.empty() ? "unset" : options.join->slurm_step},
           {"-n", rank_counts_of(options)},
           {"--nodes", std::to_string(job.shape.nodes)},
           {"--pool", format_size(job.pool_bytes)},

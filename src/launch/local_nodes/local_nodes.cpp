@@ -89,8 +89,9 @@ class LocalLauncher {
              },
          .on_user_signal = [this](int signal) { pass_on(signal); }});
     board_.watch_failures(loop, [this](const JobFailure& failure) { on_failure(failure); });
-    while (is_waiting() && os::now() < countdown_.deadline()) {
-      loop.run_once(std::min(countdown_.deadline(), first_stop_limit()));
+    while (is_waiting() && (os::now() < countdown_.deadline() || is_only_output_left())) {
+      loop.run_once(
+          std::min(is_only_output_left() ? kNever : countdown_.deadline(), first_stop_limit()));
       const Time now = os::now();
       signals.poll();  // we may have been paused ourselves while an agent was continued
       give_up_stopped_agents(now);
@@ -119,6 +120,14 @@ class LocalLauncher {
 
   // A dead agent's ranks become our children, and get their grace like any others.
   bool is_waiting() const { return !agents_.empty() || (alarm_ && descendants_.any_left()); }
+
+  // The ranks have finished within their grace, which is no limit on a slow reader. An agent that
+  // is still here waits for that reader with a line of its own.
+  bool is_only_output_left() const {
+    return !failure_ && !alarm_ && !is_interrupted_again_ && interrupted_by_ == SIGTERM &&
+           std::ranges::all_of(agents_,
+                               [this](const auto& each) { return board_.has_ended(each.second); });
+  }
 
   void on_child_exited(pid_t child, int wait_status) {
     if (const auto agent = agents_.extract(child)) {
@@ -176,7 +185,8 @@ class LocalLauncher {
   }
 
   void on_interrupt(int signal) {
-    if (interrupted_by_ != 0) return countdown_.kill_within({});
+    is_interrupted_again_ = interrupted_by_ != 0;
+    if (is_interrupted_again_) return countdown_.kill_within({});
     interrupted_by_ = signal;
     descendants_.stop_sparing_core_dumps();
     pass_on(signal);
@@ -224,6 +234,7 @@ class LocalLauncher {
   std::optional<JobFailure> failure_;        // what we told the user
   int exit_code_ = 0;
   int interrupted_by_ = 0;
+  bool is_interrupted_again_ = false;
   Countdown countdown_;  // we have no other machine to tell, so we leave as soon as we have killed
 };
 

@@ -36,6 +36,11 @@ class Console {
   // True while text is on its way out, which with a slow reader is most of the time.
   bool is_writing() const { return std::ranges::any_of(sinks_, &LineSink::is_writing); }
 
+  // Only below srun. It may be called on any thread, and waits for the reader.
+  void send_to_sruns_parent(SrunPacket kind, std::string_view body) const {
+    error_sink_.write_packet(STDERR_FILENO, srun_packet(kind, body));
+  }
+
   // Call it when the ranks are gone. Waits until all is written; if the user has interrupted us, or
   // does so now, only briefly. The process must then end with _exit. Returns false if any output
   // was lost, which only the process that made this object can tell.

@@ -47,9 +47,21 @@ int LineSink::put(int fd, std::string_view text) const {
                          : write_all(fd, text);
 }
 
+void LineSink::lock() {
+  if (pthread_mutex_lock(&mutex_) == EOWNERDEAD) pthread_mutex_consistent(&mutex_);
+}
+
+void LineSink::write_packet(int fd, std::string_view packet) {
+  lock();
+  is_writing_ = true;  // text may be waiting behind it
+  write_all(fd, packet);
+  is_writing_ = false;
+  pthread_mutex_unlock(&mutex_);
+}
+
 int LineSink::write(int fd, Author author, std::string_view text) {
   if (text.empty()) return 0;
-  if (pthread_mutex_lock(&mutex_) == EOWNERDEAD) pthread_mutex_consistent(&mutex_);
+  lock();
   is_writing_ = true;
   if (unfinished_by_ != 0 && unfinished_by_ != author) put(fd, "\n");
   unfinished_by_ = author;  // in case we are killed part of the way

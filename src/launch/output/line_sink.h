@@ -29,8 +29,11 @@ class LineSink {
   bool is_writing() const { return is_writing_; }
   // From now on the text is wrapped for its way through srun; see srun_packets.h.
   void wrap_for_srun() { wraps_for_srun_ = true; }
+  // Puts a packet between those of the text. Blocks while the reader is slow.
+  void write_packet(int fd, std::string_view packet);
 
  private:
+  void lock();
   int put(int fd, std::string_view text) const;
 
   pthread_mutex_t mutex_;

@@ -13,13 +13,21 @@
 #include <string>
 #include <string_view>
 
+#include "base/types.h"
+
 namespace sluice::launch {
 
 enum class SrunPacket : char {
   kText = 'T',
   kHello = 'H',    // "NODE=PID": the process that now takes signals for this machine
   kGoodbye = 'G',  // nothing of this stream was lost on the way, if this arrives
+  // These three are sent on standard error alone.
+  kPulse = 'P',      // the machine's `sluice run` is not frozen
+  kFailure = 'F',    // the exit code, other than 0, with which it is about to end
+  kInputRead = 'I',  // how many bytes rank 0 has read; see allocation/lent_input.h
 };
+
+inline constexpr Duration kSrunPulseInterval = std::chrono::seconds(2);
 
 std::string srun_packet(SrunPacket kind, std::string_view body);
 

@@ -53,10 +53,15 @@ void hold_user_signals() {
   sigprocmask(SIG_BLOCK, &signals, nullptr);
 }
 
+void hold_write_signals() {
+  const sigset_t signals = set_of({SIGPIPE, SIGXFSZ});
+  sigprocmask(SIG_BLOCK, &signals, nullptr);
+}
+
 void hold_signals() {
   std::signal(SIGCHLD, SIG_DFL);  // ignored, it would take the children's exit codes with it
-  // With these two blocked, a write that would raise them fails with an error instead.
-  const sigset_t signals = set_of({SIGPIPE, SIGXFSZ}, watched_signals());
+  hold_write_signals();
+  const sigset_t signals = watched_signals();
   sigprocmask(SIG_BLOCK, &signals, nullptr);
 }
 

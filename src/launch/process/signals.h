@@ -15,6 +15,10 @@ int relayed_sigterm();
 // They wait for a SignalWatch.
 void hold_user_signals();
 
+// A write to a pipe without a reader, or beyond the limit on a file's size, then fails with an
+// error and does not end this process.
+void hold_write_signals();
+
 // From here on, the signals wait for a SignalWatch, in this process and in those that it forks.
 void hold_signals();
 

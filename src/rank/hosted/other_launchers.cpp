@@ -45,11 +45,11 @@ void refuse_unknown_protocols() {
   if (launcher == kUnknownProtocols.end() || pmi::number_in(launcher->size) == 1) return;
   std::fflush(nullptr);
   if (pmi::number_in(launcher->rank).value_or(0) == 0) {
-    fmt::print(stderr,
-               "sluice: cannot join a job started by {}; use srun --mpi=pmi2 or --mpi=pmix, "
-               "MPICH's mpiexec or "
-               "`sluice run`\n",
-               launcher->name);
+    std::fprintf(stderr,
+                 "sluice: cannot join a job started by %s; use srun --mpi=pmi2 or --mpi=pmix, "
+                 "MPICH's mpiexec or "
+                 "`sluice run`\n",
+                 launcher->name);
   } else {
     std::this_thread::sleep_for(std::chrono::seconds(2));  // an exit may get rank 0 killed
   }

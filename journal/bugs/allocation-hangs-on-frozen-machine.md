@@ -1,0 +1,22 @@
+# In an allocation, `sluice run` never ended after a machine had frozen
+
+**Found by.** A tester of the operator's tools, on the running system.
+
+**How it showed.** One node's `sluice run` was stopped. The other machines failed and left, but the `sluice run` of the batch script still
+held the allocation 400 s later. If that process was killed instead, the exit code was 137 and not 1.
+
+**Cause.** srun waits for all of its tasks, and its parent never learnt that the job had failed. It passed on srun's exit code, which is the
+highest of any task.
+
+**Fix.** Through srun's standard error each machine sends a pulse every 2 s, and its exit code if it fails. After a failure, srun's parent
+has srun kill the tasks when none has been heard for the silence limit and the grace together. Time for which our own reader holds the
+stream up does not count. The exit code is the highest that a machine has sent.
+
+**Test.** `tests/launch/test_slurm_frozen.py`, and `test_a_killed_agent_gives_the_jobs_exit_code` in
+`tests/launch/test_slurm_allocation.py`.
+
+**Cost.** A thread on each machine, and a few bytes from it every 2 s. By default the script goes on about 45 s after the freeze. A machine
+that freezes when the job has succeeded, or that is the job's only one, is still waited for, as any stopped command is.
+
+**What failed on the way.** A plain time limit after the failure, which srun's `--wait` offers, was not tried: it would cut short a core
+dump or a slow report.

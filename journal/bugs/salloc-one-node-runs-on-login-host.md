@@ -1,0 +1,16 @@
+# In salloc's shell, a job of one machine ran outside its allocation
+
+**Found by.** A tester of the operator's tools, on the running system.
+
+**How it showed.** After `salloc -N1`, or with `-n 1`, the ranks ran on the host of salloc's shell, without a word.
+
+**Cause.** srun was used only for several machines, as if the shell were always on a node.
+
+**Fix.** It is also used if Slurm has not named this host as a node, in `SLURMD_NODENAME`.
+
+**Test.** `test_a_job_of_one_machine_runs_on_a_node` in `tests/launch/test_slurm_allocation.py`.
+
+**Cost.** Such a job is now a step that takes its whole node, and rank 0's input is a pipe and not the terminal. `--local-nodes 1` gives the
+old behaviour.
+
+**What failed on the way.** Nothing.
