@@ -8,7 +8,12 @@
 **Cause.** In hindsight a machine leaves out only the time in which it reached none of its neighbours in the tree. One that has a neighbour in its
 own rack is never that alone, so its link to the other rack sees one fault of 13 s.
 
-**Still open.** No fix has been tried. A machine could also leave out the short silences of its other links. It would then forgive a long
-cut whenever any neighbour had a short fault meanwhile, which P6 forbids too.
+**Fix.** A link of the tree that has been cut for 1.5 to 10.9 s tells the whole job when that ends. A long silence leaves out such an outage if the two began or ended
+within a second of each other. The news must travel, since a machine whose children are all in the second rack sees nothing short itself. It needs no common clock: news
+that a cut has held up arrives just as that cut ends, and so coincides with it too.
 
-**Test.** `test_cuts_of_two_racks` in `tests/fault/test_verdict.py`, which `make test-verdict` runs. It is expected to fail.
+**Test.** `ShortCutsOfTwoRacksDoNotAddUp` and `AShortCutElsewhereDoesNotExcuseALongOneAroundIt` in `LinkVerdict`, and `test_cuts_of_two_racks` in `tests/fault/test_verdict.py`,
+which `make test-verdict` runs.
+
+**Cost.** A new record, `kOutage`. A fatal cut that heals is told 0.25 to 1 s later. One that begins or ends together with a short cut elsewhere is survived, since it leaves the
+same traces as two short cuts of racks.

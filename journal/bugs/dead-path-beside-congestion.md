@@ -6,17 +6,17 @@ packet for good. The error comes after 317 s.
 **Cause.** `Health::too_stalled_at` lets a crawl on any link of either machine excuse a stall, for up to five minutes. No
 question tests whether this path passes a long packet.
 
-**Fix.** A link that has stood still for 10.9 s during congestion probes its path with dials whose hello follows a packet of full size. It is lost
-once they have failed for another [13.9 s](probes-kill-after-short-fault.md), while the peer answered short questions. The probes use TCP, so they also find a path that passes only UDP,
-and work where UDP is blocked. [Behind a deep queue](dead-path-behind-a-deep-queue.md) none are made.
+**Fix.** A link that has stood still for 4 s during congestion probes its path with dials whose hello follows a packet of full size. It is lost
+once they have failed for [longer than a short fault](probes-kill-after-short-fault.md), although [there was room](shallow-congestion-kills.md) for them. The probes use TCP, so they also find a path that passes only UDP,
+and work where UDP is blocked. [Behind a queue that stays full](dead-path-behind-a-deep-queue.md) they show nothing.
 
 **Test.** `test_a_path_passes_no_data_while_another_is_congested` in `tests/fault/test_verdict.py`, and
 `CongestionDoesNotHideAPathThatDropsLongPackets`.
 
-**Cost.** A starved link sends a probe or a few every 11 s, and needs up to six more descriptors for them. A hello may follow padding.
+**Cost.** A starved link sends a probe or a few every 4 s, and needs up to six more descriptors for them. A hello may follow padding.
 
-**What failed on the way.** In one of 30,000 congested seeds, all 22 probes were lost on a sound path that dropped about a third of its packets. Each
-lost question now takes three probes off the count.
+**What failed on the way.** In one of 30,000 congested seeds, all 22 probes were lost on a sound path that dropped about a third of its packets. Such a
+loss now spoils the train too, so those probes do not count.
 
 **Review.** The reproduction passes. A tester's dead paths beside congestion were told after 22 to 27 s, also without
 UDP, with 5% loss, and with replayed probes. But the probes ended healthy jobs that the old rule had kept. Behind a

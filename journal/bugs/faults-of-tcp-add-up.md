@@ -7,8 +7,12 @@ does at `1c29f27`. So it does if only long packets are dropped. Two such faults 
 
 **Cause.** The peers answer pings throughout, so the deadline for a silence does not apply. A stall is fatal after 16.9 s.
 
-**Still open.** Two later limits were tried, and both let real jobs survive faults of 18.4 s or more. With 20 s, the link gives up 3 s after its last new
-connection, too soon for a kernel that tries shorter packets. With 22.9 s, a survivor that was itself cut off for 9.4 s had its error
-after 31 s, and 2 of 15,000 simulated jobs and three unit tests found it late. A fix must also change when a stalled link replaces its connection.
+**Fix, in part.** While no new connection has come up, TCP is simply silent, and the stall has the deadline of a silence, 20 s.
 
-**Test.** `test_two_machines_lose_tcp` in `tests/fault/test_verdict.py`, which `make test-verdict` runs. It is expected to fail.
+**Still open** for faults that drop only long packets. There new connections do come up, and the last must be left alone for 5 s, for a kernel that tries shorter packets. TCP's back-off
+then hides the end of the fault for longer than the deadline allows. A later limit of 22.9 s was tried: a survivor that was itself cut off for 9.4 s had its error
+after 31 s. Probing for the end of the fault was tried too, and broke the bound on a stalled link's dials. A long datagram in place of the probe has not been tried.
+
+**Test.** `test_two_machines_lose_tcp` in `tests/fault/test_verdict.py`, which `make test-verdict` runs. `test_two_machines_lose_long_packets` there is expected to fail.
+
+**Cost.** A path that passes UDP but no TCP is reported after 20 s, and not 16.9.

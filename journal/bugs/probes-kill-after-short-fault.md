@@ -7,12 +7,10 @@ ended with "took no data", just after the fault had healed. At `1c29f27` they ra
 
 **Cause.** Probes that had failed for 10.9 s were fatal. After a fault of 9.5 s that left 1.4 s, in which a probe had to cross the queue four times.
 
-**Fix.** They must fail for 3 s longer. And [none are made behind such a queue](shallow-congestion-kills.md), so those that fail there before
+**Fix.** Four failures must lie outside any fault of 10 s. And only probes [that had room](shallow-congestion-kills.md) count, so those that a full queue drops before
 or after the fault no longer add to it.
 
 **Test.** `LinkVerdict.ProbesThatFailForAShortFaultAndAFewSecondsMoreShowNothing`.
 
-**Cost.** A dead path beside congestion is reported after 25 s, and not 22.
-
-**Review.** The tester's reproduction passes. So do faults of 9.4 s that drop or refuse TCP, and one behind a shorter
+**Review** of an earlier form of the fix, in which probes had to fail for 13.9 s. The tester's reproduction passes. So do faults of 9.4 s that drop or refuse TCP, and one behind a shorter
 queue. A dead path beside congestion is now told after 25 s. The raised limit was not tried again.

@@ -35,15 +35,17 @@ class Simulated(JobTest):
         self.assertEqual(run.returncode, 0, run.stdout + run.stderr)
 
     def test_a_long_cut_beside_a_stall_is_fatal(self):
-        run = subprocess.run([BUILD / "tests" / "simulator", "--first", "75849", "--seeds", "1"],
+        for seed in 75849, 548401:
+            self.passes(seed)
+
+    @open_bug("long-cut-beside-a-stall-survived")
+    def test_a_long_cut_is_fatal_although_a_frame_comes_late(self):
+        self.passes(825284)
+
+    def passes(self, seed):
+        run = subprocess.run([BUILD / "tests" / "simulator", "--first", str(seed), "--seeds", "1"],
                              capture_output=True, text=True, timeout=200)
-
-        def passes(self):
-            self.assertEqual(run.returncode, 0, run.stdout + run.stderr)
-
-        # Any other failure of this seed is not the open bug.
-        is_known = "finished in spite of a fatal fault" in run.stdout + run.stderr
-        (open_bug("long-cut-beside-a-stall-survived")(passes) if is_known else passes)(self)
+        self.assertEqual(run.returncode, 0, run.stdout + run.stderr)
 
     def test_a_parent_does_not_wait_for_a_child_that_has_left(self):
         run = subprocess.run([BUILD / "tests" / "simulator", "--first", "356609", "--seeds", "1"],
@@ -197,15 +199,23 @@ class LongOverlaps(TrafficTest):
         self.assert_runs_on(job, 15)
         self.assert_ends_well(job)
 
-    @open_bug("cuts-of-two-racks-add-up")
     def test_cuts_of_two_racks(self):
         self.endure(6, (0, lambda: self.network.cut_rack([0, 1], 7)),
                     (6, lambda: self.network.cut_rack([2, 3], 7)))
 
-    @open_bug("faults-of-tcp-add-up")
     def test_two_machines_lose_tcp(self):
         self.endure(4, (0, lambda: self.network.cut_rack([0], 9, "tcp")),
                     (8.5, lambda: self.network.cut_rack([2], 9, "tcp")))
+
+    @open_bug("faults-of-tcp-add-up")
+    def test_two_machines_lose_long_packets(self):
+        self.network = Network(4)
+        job = self.start(self.network, "alltoall", 8000, 10**9)
+        job.flag("go")
+        self.assert_runs_on(job, 1)
+        follow((0, lambda: self.network.cut_rack([0], 9, longer_than=300)),
+               (8.5, lambda: self.network.cut_rack([2], 9, longer_than=300)))
+        self.assert_runs_on(job, 15)
 
     def test_a_short_grace_and_a_cut_of_the_only_witness(self):
         network = Network(4)
@@ -278,11 +288,9 @@ class LongCongestion(TrafficTest):
     def test_a_short_queue_that_holds_two_packets(self):
         self.alltoall_behind_a_short_queue(0.5, 4000, machines=16)
 
-    @open_bug("shallow-congestion-kills")
     def test_a_queue_of_one_packet(self):
         self.alltoall_behind_a_short_queue(0.5, 2000, machines=16)
 
-    @open_bug("congestion-elsewhere-forgives-a-cut")
     def test_a_long_cut_while_another_path_is_congested(self):
         network = Network(3, far_rack=[1])
         job = self.start(network, "streams", 2, 0, 60_000, 100_000, 4, 1, 4000, 100_000, ranks_each=2)

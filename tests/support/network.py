@@ -166,9 +166,10 @@ class Network:
             chain forward {{ ip saddr @cut{machine} drop; ip daddr @cut{machine} drop; }}
         }}""")
 
-    def cut_rack(self, rack, seconds, protocol=None):
+    def cut_rack(self, rack, seconds, protocol=None, longer_than=0):
         """Drops packets between these machines and the others, with a timer of its own."""
         name, only = f"rack{rack[0]}", f"meta l4proto {protocol}" if protocol else ""
+        only += f" ip length > {longer_than}"
         members = ", ".join(f"{address(machine)} timeout {seconds * 1000:.0f}ms" for machine in rack)
         self._nft(f"""table bridge faults {{
             set {name} {{ type ipv4_addr; flags timeout; elements = {{ {members} }} }}

@@ -118,6 +118,7 @@ struct Machine::Parts final : LinkListener, Recovery::Traffic, StatusPoll::Subje
       case RecordKind::kStagePassed:
       case RecordKind::kJobFailure:
       case RecordKind::kTermination:
+      case RecordKind::kOutage:
         return lifecycle.on_record(peer, header.kind, body, now);
       case RecordKind::kStatusDigest:
         return digests.on_record(peer, body);
@@ -141,6 +142,7 @@ struct Machine::Parts final : LinkListener, Recovery::Traffic, StatusPoll::Subje
     const bool recovery_needs_it = !recovery.is_idle() || recovery.may_be_awaited_by(peer);
     lifecycle.on_link_lost(peer, what_happened, recovery_needs_it, now);
   }
+  void on_outage(Duration length) override { lifecycle.spread_outage(length, config.self); }
 
   Duration waited_for_processor_since(Time then) const override {
     return ranks.waited_for_processor_since(then);

@@ -37,6 +37,7 @@ enum class RecordKind : std::uint32_t {
   kStatusReply,
   // Between parent and child in the tree, in either direction.
   kTermination,
+  kOutage,
   // From child to parent, after the last stage. Only its acknowledgement matters.
   kGoodbye,
   // Between machine 0 and every other, during a slow start. Likewise.

@@ -66,6 +66,11 @@ void Lifecycle::on_rank_exited(RankId rank, std::int32_t exit_code, std::string_
 
 void Lifecycle::on_record(NodeId from, RecordKind kind, ConstBytes body, Time now) {
   if (kind == RecordKind::kTermination) return begin_termination(from);
+  if (kind == RecordKind::kOutage) {
+    const Duration length(take_value<Duration::rep>(body));
+    if (links_.note_outage(length, now)) spread_outage(length, from);
+    return;
+  }
   if (kind == RecordKind::kStagePassed && stages_.current() == Stage::kFinalize &&
       (links_.is_judging() || held_pass_)) {
     tree_.require_parent(from);
@@ -92,9 +97,18 @@ void Lifecycle::begin_termination(NodeId from) {
   if (std::exchange(is_terminating_, true)) return;
   // Ranks need each other only between MPI_Init and MPI_Finalize.
   if (has_ended() || stages_.current() != Stage::kFinalize) return;
+  spread(RecordKind::kTermination, std::int32_t{0}, from);
+}
+
+void Lifecycle::spread_outage(Duration length, NodeId from) {
+  if (!has_ended()) spread(RecordKind::kOutage, length.count(), from);
+}
+
+template <class Body>
+void Lifecycle::spread(RecordKind kind, const Body& body, NodeId from) {
   RecordWriter writer(links_, config_.self);
   const auto tell = [&](NodeId peer) {
-    if (peer != from) writer.send(peer, RecordKind::kTermination, std::int32_t{0});
+    if (peer != from) writer.send(peer, kind, body);
   };
   if (!tree_.is_root()) tell(tree_.parent());
   for (const NodeId child : tree_.children()) tell(child);

@@ -45,6 +45,8 @@ class Lifecycle {
   void fail(std::string_view what, std::int32_t exit_code, Time now);
   // `from` is the neighbour that told us, or this machine.
   void begin_termination(NodeId from);
+  // Likewise, for a short fault that has just ended: see link/health/outages.h.
+  void spread_outage(Duration length, NodeId from);
   bool is_terminating() const { return is_terminating_; }
   // As the Machine's functions of these names.
   void hold_end() { ranks_await_end_ = is_end_held_ = true; }
@@ -81,6 +83,8 @@ class Lifecycle {
   void watch_ranks(Time now);
   void on_stage_passed(const StageSummary& job, Time now);
   void adopt(JobFailure failure, Time now);
+  template <class Body>
+  void spread(RecordKind kind, const Body& body, NodeId from);
   void send_failure(NodeId peer);
   bool is_in_tree(NodeId peer) const;
   bool awaits_news(NodeId peer) const;

@@ -4,6 +4,7 @@
 #include "protocol/agent/link/connecting/connection_table.h"
 #include "protocol/agent/link/health/congestion.h"
 #include "protocol/agent/link/health/isolation.h"
+#include "protocol/agent/link/health/outages.h"
 #include "protocol/agent/link/link_set.h"
 
 namespace sluice::link {
@@ -17,6 +18,7 @@ struct Context {
   Duration silence_limit() const { return config.silence_limit.with_slack(); }
   // So no firewall drops them all.
   bool has_had_a_datagram() const { return last_datagram != Time::min(); }
+  bool has_datagrams(Time now) const { return now < last_datagram + kLongestWait; }
 
   const LinkConfig config;
   Wire& wire;
@@ -26,8 +28,10 @@ struct Context {
   ConnectionTable connections{wire};
   Congestion congestion{};
   Isolation isolation{config};
+  Outages outages{config.silence_limit};
   Time last_datagram = Time::min();
   Time last_starved = Time::min();  // when a long wait for a processor ended
+  Time next_probe_turn{};
   LinkCounters counters{};
   LinkGuests* guests = nullptr;
   std::uint64_t links_awake = 0;

@@ -58,10 +58,8 @@ void Link::check_invariants() const {
 void Link::advance(Time now) {
   if (state_ == kClosed) return;
   health_.await(awaits(), stream_.watch(), now);
-  if (now >= probe_due()) {
-    health_.on_probe(now);
-    prober_.probe(now).link = this;
-  }
+  if (now >= probe_due()) probe(now);
+  health_.advance(now);
   judge(now);
   // A peer that asks may only have been kept waiting by us. Our frame then saves its connection.
   const bool answers_ping = pinger_.take_debt();
@@ -69,6 +67,7 @@ void Link::advance(Time now) {
   stream_.flush(now);
   // At the end of the turn, so that the receipt covers all that the turn has read.
   if (answers_ping) pinger_.pong(receipt(now));
+  pinger_.report_on_train(now);
 
   enter(next_state(now), now);
   pinger_.set_active(ping_due() != kNever);
@@ -87,7 +86,7 @@ Time Link::deadline() const {
   const Time doubt = state_ == kConnected && !is_lost_ ? health_.doubt_from() : kNever;
   const Time last_words = state_ == kConnected || state_ == kInDoubt ? last_words_due() : kNever;
   return std::min({doubt, last_words, rest_due(), ping_due(), dial_due(), trial_due(), probe_due(),
-                   loss_due(), stream_.deadline()});
+                   loss_due(), health_.verdict_due(), pinger_.report_due(), stream_.deadline()});
 }
 
 Awaits Link::awaits() const {
@@ -164,12 +163,16 @@ void Link::ask(Time now) {
 
 void Link::on_datagram(const Ping& datagram, Time now) {
   if (!pinger_.on_datagram(datagram, now)) return;
+  if (datagram.kind != Ping::kPong) {
+    return on_train_report({datagram.sent, datagram.kind == Ping::kRoom}, now);
+  }
   if (now - datagram.sent <= kMoment) dialer_.hurry();
   on_answer(datagram.receipt, {.asked = datagram.sent, .is_pong = true}, now);
 }
 
 void Link::look_back(Time now) {
-  if (is_up() && !is_lost_) health_.look_back(now);
+  if (is_up() && !is_lost_)
+    health_.look_back(std::max(pinger_.last_interval(), pinger_.interval()), now);
 }
 
 // The verdict travels in it too, since it may be all that the path still passes.
@@ -198,6 +201,36 @@ void Link::on_answer(Receipt receipt, Answer answer, Time now) {
   health_.await(awaits(), stream_.watch(), now);
 }
 
+// Probing.
+
+void Link::probe(Time now) {
+  if (!health_.begin_probe(now))
+    return test_for_room(stream_.connection(), health_.round_trip(), now);
+  Connection& probe = prober_.probe(now);
+  probe.link = this;
+  // If the probes fail at their very first packet, it is that one whose room matters.
+  if (now >= prober_.unanswered_since() + kMoment + health_.round_trip()) {
+    test_for_room(&probe, health_.round_trip(), now);
+  }
+}
+
+// A train that follows a probe's packet at once finds no room unless that packet did. Without
+// datagrams, only a prompt answer tells that the queue is empty.
+void Link::test_for_room(const Connection* connection, Duration round_trip, Time now) {
+  if (context_.has_datagrams(now)) {
+    const std::size_t bytes = connection ? context_.wire.packet_bytes(connection->id) : 0;
+    pinger_.send_train(std::min(bytes, kMostPaddingBytes), now);
+  } else if (round_trip <= kPromptRoundTrip) {
+    health_.on_probe_had_room(now);
+  }
+}
+
+void Link::on_train_report(TrainReport report, Time now) {
+  if (report.had_room) return health_.on_probe_had_room(report.train_sent);
+  SLUICE_MARK("link: a train found no room");
+  if (!stream_.keeps_being_spoilt()) context_.congestion.on_full_queue(now);
+}
+
 // Dialling.
 
 Time Link::connection_wanted_from() const {
@@ -205,6 +238,9 @@ Time Link::connection_wanted_from() const {
   if (state_ == kClosed || state_ == kQueued || state_ == kConnected) return kNever;
   if (is_lost_) return last_words_due();
   if (state_ == kInDoubt) {  // only to ask, in case datagrams are dropped
+    // The tree must know how long a silence really was, and here only a dial can tell.
+    const bool is_blind = !context_.has_had_a_datagram() && stream_.watch() == LinkWatch::kAlways;
+    if (is_blind && context_.congestion.last_sign() == Time::min()) return health_.doubt_from();
     const Duration pinging = kPingsBeforeDialling * pinger_.interval();
     const Time asked_from = std::max(health_.doubt_from(), pinger_.last_pong());
     const Time usual = asked_from + std::clamp(pinging, kMoment, kCongestedMoment);
@@ -246,6 +282,9 @@ void Link::on_reached(const Connection& dial, Time now) {
   first_contact_.on_path_found();
   look_back(now);
   if (is_up()) health_.on_reached(dial.dialed, now);
+  if (!dial.is_probe) return;
+  prober_.on_reached();
+  test_for_room(&dial, now - dial.dialed, now);
 }
 
 void Link::on_refused(const Connection& dial, Time now) {
@@ -321,7 +360,7 @@ void Link::on_bytes(ConstBytes bytes, Time now) {
   // The kernel of a stopped machine goes on sending its backlog, for minutes if it is congested.
   const bool are_evidence = news.had_fresh_frame || (news.had_frame && !health_.is_congested());
   if (are_evidence && (news.peer_is_alive || news.ours_have_moved)) {
-    health_.on_frame(news.had_fresh_frame, now);
+    health_.on_frame(news.had_fresh_frame, news.peer_is_deaf_now, now);
     first_contact_.on_heard();
   }
   health_.on_proof_of_life(news.peer_lived_at);

@@ -90,6 +90,9 @@ class Link {
   bool on_receipt(Receipt receipt, Time now);
   void on_answer(Receipt receipt, Answer answer, Time now);
   void ask(Time now);
+  void probe(Time now);
+  void test_for_room(const Connection* connection, Duration round_trip, Time now);
+  void on_train_report(TrainReport report, Time now);
   void drop_connection(Time now);
   bool needs_connection() const;
   void judge(Time now);

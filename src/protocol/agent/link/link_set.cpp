@@ -134,6 +134,10 @@ bool LinkSet::is_refused(NodeId peer) const {
 
 bool LinkSet::is_judging() const { return parts_->context.links_judging > 0; }
 
+bool LinkSet::note_outage(Duration length, Time now) {
+  return parts_->context.outages.note(length, now);
+}
+
 Bytes LinkSet::append(NodeId peer, std::size_t record_bytes) {
   link::Link& link = parts_->links.touch(peer);
   SLUICE_CHECK(link.state() != link::Link::State::kClosed && record_bytes > 0 &&

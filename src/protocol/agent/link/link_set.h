@@ -72,8 +72,10 @@ class LinkSet {
   // Whether the peer's machine refuses connections, as it does once its agent has gone.
   bool is_refused(NodeId peer) const;
   bool has_left(NodeId peer) const { return is_lost(peer) && is_refused(peer); }
-  // A long silence has just ended, and may yet be found fatal. That takes about a round trip.
+  // A long silence has just ended, and may yet be found fatal. That takes a second or two.
   bool is_judging() const;
+  // Another machine's link has just seen a short fault end. False if that is no news.
+  bool note_outage(Duration length, Time now);
   // Opens a link that may be released later. Unless open() has been called for it too, a released
   // link rests once it has been idle for a moment: it closes its connection. A record that is
   // appended to it at either end still arrives, after a new handshake.

@@ -28,8 +28,11 @@ inline constexpr Duration kMissedKeepAlive = kKeepAliveInterval + 3s;
 inline constexpr Duration kProofHolds = kCongestedMoment + kMoment;
 // For reading what has come during a pause, and for one round trip.
 inline constexpr Duration kTimeToCatchUp = 250ms;
+// A shorter silence may be a lost packet, or a peer that had to be dialled. See health/outages.h.
+inline constexpr Duration kShortestOutage = 1500ms;
 // From the end of a long silence, and from the first sign of a peer's failure.
-inline constexpr Duration kParentsVerdictTakes = 1500ms;
+inline constexpr Duration kOutageNewsTakes = 1s;
+inline constexpr Duration kParentsVerdictTakes = kOutageNewsTakes + 1500ms;
 inline constexpr Duration kLastWordsTake = 3s;
 // A shorter wait for a processor cannot make a short fault look like a long one.
 inline constexpr Duration kLeastStarvation = 1s;
@@ -44,15 +47,18 @@ inline constexpr Duration kQueuedRoundTrip = 100ms;
 // A sign of congestion holds for the first of these, and excuses a stall for the second.
 inline constexpr Duration kCongestionLasts = 1s;
 inline constexpr Duration kAfterCongestion = 20s;
-// That excuse ends once so many probes have failed in a row, for longer than a short fault and the
-// time that one needs afterwards. On a slow path none are made, and even there a dead path must not
-// be hidden for ever.
-inline constexpr Duration kTimeForAProbeToPass = 3s;
-inline constexpr Duration kSlowestProbedRoundTrip = 250ms;
-inline constexpr Duration kLeastQueueing = 10ms;  // that can be told from a busy host
-inline constexpr int kProbesThatShowADeadPath = 18;
-inline constexpr int kProbesThatALossExplains = 3;
+// Where no probe ever finds room, a dead path must still not be hidden for ever.
 inline constexpr Duration kLongestStarvation = 5min;
+
+// Probing: see connecting/prober.h and health/train.h.
+
+inline constexpr Duration kStallBeforeProbing = 4s;
+// A quicker answer has met no queue that could be told from a busy host.
+inline constexpr Duration kPromptRoundTrip = 10ms;
+// Behind a queue that is known to be full, a machine's links take turns to probe this often.
+inline constexpr Duration kProbeTurn = 2500ms;
+// From its first wagon to its report. It ends before the next train can come.
+inline constexpr Duration kLongestTrain = 400ms;
 
 // Asking: see health/pinger.h.
 

@@ -57,6 +57,9 @@ class LinkListener {
   virtual void on_link_lost(NodeId peer, std::string_view what_happened, Time now) = 0;
   // Asked when this machine wakes from a pause: how much of it was no stop, but a wait for a turn.
   virtual Duration waited_for_processor_since(Time /*then*/) const { return {}; }
+  // A short fault of a link of the tree has just ended. Every other machine should be told, and
+  // pass it to LinkSet::note_outage().
+  virtual void on_outage(Duration /*length*/) {}
 };
 
 }  // namespace sluice

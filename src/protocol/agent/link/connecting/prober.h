@@ -2,7 +2,7 @@
 //
 // A probe is a dial whose hello comes behind a packet of full size, and which is hung up once it is
 // welcomed. Congestion lets some probes through. A path that drops long packets, or all of TCP,
-// lets none.
+// lets none. Nor does a queue that is too full, so a failure counts only if there was room.
 #pragma once
 
 #include <vector>
@@ -22,10 +22,15 @@ class Prober {
     probe.is_probe = true;
     probe.transcript.hello.to = peer_;  // and its generation is 0, so it replaces nothing
     probes_.push_back(&probe);
+    unanswered_since_ = std::min(unanswered_since_, now);
     return probe;
   }
+  // Since when no probe has got as far as its long packet, or kNever.
+  Time unanswered_since() const { return unanswered_since_; }
+  void on_reached() { unanswered_since_ = kNever; }
   void stop() {
     while (!probes_.empty()) give_up_oldest();
+    unanswered_since_ = kNever;
   }
   void forget(Connection& probe) { std::erase(probes_, &probe); }
 
@@ -41,6 +46,7 @@ class Prober {
   ConnectionTable& connections_;
   NodeId peer_;
   std::vector<Connection*> probes_;  // oldest first
+  Time unanswered_since_ = kNever;
 };
 
 }  // namespace sluice::link

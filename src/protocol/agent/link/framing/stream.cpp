@@ -26,6 +26,8 @@ bool Stream::is_quiet() const {
          (!connection_ || (partly_received() == 0 && !more_follows_));
 }
 
+bool Stream::keeps_being_spoilt() const { return times_spoilt_ > kMostRestarts; }
+
 void Stream::attach(Connection& connection, ConstBytes last_words, Time now) {
   SLUICE_CHECK(!connection_ && ahead_.empty());
   connection_ = &connection;
@@ -65,7 +67,8 @@ bool Stream::on_frame(const FrameHeader& header, ConstBytes records, News& news,
   news.had_frame = true;
   news.had_fresh_frame |= !(header.flags & kMayHaveQueued);
   // After a cut in one direction, both ends then reach their limits at about the same time.
-  news.peer_is_alive |= !(header.flags & kHearsNothing);
+  news.peer_is_deaf_now = header.flags & kHearsNothing;
+  news.peer_is_alive |= !news.peer_is_deaf_now;
   if (!acknowledge(header.acknowledged, header.partly_received, news.ours_have_moved)) return false;
   if (std::exchange(awaits_opening_, false)) {
     news.lets_ours_go = true;

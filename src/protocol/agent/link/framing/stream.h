@@ -15,6 +15,7 @@ class Stream {
   // What some bytes from the connection have shown.
   struct News {
     bool peer_is_alive = false;  // an authentic frame, from a peer that hears us
+    bool peer_is_deaf_now = false;  // so says the last frame
     bool ours_have_moved = false;
     bool lets_ours_go = false;  // the opening for which they were waiting
     bool had_frame = false;
@@ -35,6 +36,8 @@ class Stream {
   bool is_written() const { return !connection_ || (!is_blocked_ && unacknowledged_bytes_ == 0); }
   // Nothing is on its way in either direction, as far as this end can tell.
   bool is_quiet() const;
+  // The same frame has come through corrupt again and again.
+  bool keeps_being_spoilt() const;
   bool is_backed_up() const { return connection_ && is_blocked_; }
 
   Connection* connection() const { return connection_; }

@@ -4,7 +4,8 @@
 // half a minute while short packets pass, just as if their path could carry no data. But others
 // crawl meanwhile, which they never do on such a path. So a machine notes when a frame crawls in on
 // any of its links, and says so to the peers that ask it. Answers that keep coming late are a sign
-// too, and show that the queue is deep. So are slow ones among which some are lost.
+// too, and show that the queue is deep. So are slow ones among which some are lost, and a train
+// that finds no room.
 #pragma once
 
 #include "base/check.h"

@@ -9,7 +9,8 @@ void Health::await(Awaits what, LinkWatch watch, Time now) {
     waiting_since_ = last_bytes_ = last_proof_ = now;
     refused_since_ = kNever;
     put_off_ = {};
-    probes_ = 0;
+    retried_at_ = kNever;
+    failed_probes_.clear();
     hindsight_.on_silence_begins(now);
   }
   if (watch != watch_ && watch == LinkWatch::kAlways) context_.isolation.add_neighbour(now);
@@ -28,6 +29,7 @@ void Health::await(Awaits what, LinkWatch watch, Time now) {
 
 void Health::on_new_connection(Time now) {
   note_question_put_off(now);
+  if (now >= stall_.reaches(kLeftAlone)) retried_at_ = std::min(retried_at_, now);
   waiting_since_ = last_bytes_ = now;
   are_unproven_ = false;
   frame_began_ = kNever;
@@ -40,6 +42,12 @@ void Health::on_bytes(bool end_a_frame, bool may_hide_a_frame, Time now) {
   if (frame_began_ <= now - kMoment && !is_spoilt_) {
     SLUICE_MARK("link: a frame crawled in");
     context_.congestion.on_crawl(now);
+    hindsight_.on_own_queue(now);
+  }
+  // A link that is kept busy asks seldom, but its machine is not cut off meanwhile.
+  if (may_hide_a_frame && watch_ == LinkWatch::kAlways && is_congested_ && !context_.is_starting &&
+      now < silence_.since() + kLongestWait) {
+    context_.isolation.on_bytes(round_trip(), now);
   }
   last_bytes_ = now;
   are_unproven_ = may_hide_a_frame;
@@ -48,7 +56,8 @@ void Health::on_bytes(bool end_a_frame, bool may_hide_a_frame, Time now) {
 
 void Health::on_moved(Time now) {
   waiting_since_ = now;
-  probes_ = 0;
+  retried_at_ = kNever;
+  failed_probes_.clear();
   if (stall_.is_counting()) stall_.restart(now);
 }
 
@@ -69,16 +78,19 @@ void Health::on_lost() {
 
 // Hearing the peer.
 
-void Health::look_back(Time now) {
+void Health::look_back(Duration between_questions, Time now) {
   if (is_idle() || now < context_.patient_until || context_.closing) return;
   const Time limit = silence_.reaches(context_.silence_limit());
-  if (now >= limit) hindsight_.look_back(silence_.since(), now - limit - question_put_off(), now);
+  if (now < limit) return;
+  hindsight_.look_back(silence_.since(), now - limit - question_put_off(), between_questions, now);
 }
 
 // A frame may have waited in the network since before its sender died. So it cannot end a silence
 // that only the job's start has forgiven. And the tree takes it for proof only if it waited neither
 // behind data nor in a cut: the kernel of a stopped machine goes on sending both.
-void Health::on_frame(bool is_fresh, Time now) {
+void Health::on_frame(bool is_fresh, bool is_outdated, Time now) {
+  // The frames behind it say that the peer has not heard us since, and not for our own pause.
+  if (is_outdated && woke_at_ <= silence_.since() && !is_congested_) return;
   if (is_idle() || now >= silence_.reaches(context_.config.silence_limit.deadline())) return;
   const bool is_on_time = now < std::max(silence_.since() + kCongestedMoment, woke_at_ + kMoment);
   if (is_fresh) on_proof_of_life(is_on_time ? now : silence_.since());
@@ -100,12 +112,9 @@ void Health::on_hello(bool shows_movement, Time now) {
 
 void Health::on_answer(Answer answer, Time now) {
   if (is_idle() && answer.is_pong) return;  // what it asked for has come meanwhile
-  if (answer.is_pong && answer.asked >= last_answer_ + kMoment + kCongestedPingInterval) {
-    on_sign_of_loss();  // the first ping went unanswered
-  }
   if (shows_full_queue(answer, now)) {
     context_.congestion.on_full_queue(now);
-    probes_ = std::min(probes_, 1);  // it may have dropped them all
+    failed_probes_.clear();  // it may have dropped them all
   }
   on_heard(now);
   last_answer_ = now;
@@ -126,13 +135,10 @@ bool Health::shows_full_queue(Answer answer, Time now) const {
 // network that is still opening its paths has no deep queue for being slow.
 void Health::time_answer(Answer answer, Time now) {
   const Duration length = now - answer.asked;
-  const bool has_pongs = now < context_.last_datagram + kLongestWait;
+  const bool has_pongs = context_.has_datagrams(now);
   if (length > kMoment && (may_be_cold() || (!answer.is_pong && has_pongs))) return;
-  if (length > kMoment && !answer.is_pong) on_sign_of_loss();
   round_trip_.measure(length, now);
-  if (length <= kSlowestProbedRoundTrip) last_quick_answer_ = now;
-  fastest_answer_ = std::min(fastest_answer_, length);
-  slowest_answer_ = std::max(slowest_answer_, length);
+  if (length > kQueuedRoundTrip) hindsight_.on_own_queue(now);
 }
 
 void Health::on_handshake(Time now) {
@@ -144,7 +150,11 @@ void Health::on_handshake(Time now) {
 // A long silence is for the first rule to judge, so it is not held against the path as well.
 void Health::on_heard(Time now) {
   if (is_idle()) return;
-  if (watch_ == LinkWatch::kAlways) context_.isolation.on_contact(now);
+  if (watch_ == LinkWatch::kAlways) {
+    context_.isolation.on_contact(now);
+    tell_of_outage(now);
+  }
+  reached_at_ = kNever;
   stall_.excuse(now - std::min(now, silence_.reaches(kCongestedMoment)));
   silence_.restart(now);
   put_off_ = {};
@@ -153,8 +163,17 @@ void Health::on_heard(Time now) {
   was_last_heard_by_hello_ = false;
 }
 
+// Only a fault of the network can have struck other machines too, so pauses are not told of.
+void Health::tell_of_outage(Time now) {
+  if (now < silence_.reaches(kShortestOutage) || context_.is_starting) return;
+  if (woke_at_ > silence_.since() || reached_at_ < now - kMoment) return;
+  const Duration length = silence_.length(now);
+  if (context_.outages.note(length, now)) context_.listener.on_outage(length);
+}
+
 // The peer may be paused, but this machine is not cut off.
 void Health::on_reached(Time dialed, Time now) {
+  reached_at_ = std::min(reached_at_, now);
   refused_since_ = kNever;
   if (watch_ == LinkWatch::kAlways) context_.isolation.on_contact(now);
   if (now - dialed > kMoment) time_answer({.asked = dialed, .is_pong = false}, now);
@@ -183,43 +202,52 @@ void Health::on_peer_failed(bool for_this_link, Time now) {
 
 // Probing.
 
-// Without congestion a stall needs no probes to be fatal. And behind a queue they show nothing,
-// since a full one may drop every long packet and still have room for short ones.
 Time Health::probing_from() const {
-  if (is_idle() || round_trip() > kSlowestProbedRoundTrip) return kNever;
-  const Time from = std::max(stall_.since(), probe_passed_) + kDefaultSilenceLimit;
-  return context_.congestion.was_lately(from) ? from : kNever;
+  const Time urgent = context_.is_starting ? context_.patient_until - kDefaultSilenceLimit : Time{};
+  return std::max(
+      {stall_.reaches(kStallBeforeProbing), probe_passed_ + kStallBeforeProbing, urgent});
 }
 
-// Each probe follows a quick answer, so that no cut or pause is why it fails.
+// If it meets no queue, or has just found room in it.
+bool Health::may_probe_out_of_turn() const {
+  return round_trip() <= kPromptRoundTrip ||
+         failed_probes_.last() + kLongestWait + round_trip() > last_probe_;
+}
+
+// Probes add to a queue, so the machine's links take turns, the longest waiter first.
 Time Health::probe_due() const {
-  const Time due = std::max({probing_from(), last_probe_ + kMoment, last_quick_answer_});
-  return due < last_quick_answer_ + kCongestedMoment ? due : kNever;
+  if (is_idle()) return kNever;
+  const Time ready = std::max(probing_from(), last_probe_ + std::max(kMoment, round_trip() / 2));
+  Time due = std::max(ready, last_answer_);
+  if (!context_.congestion.was_lately(due) || !may_probe_out_of_turn()) {
+    if (!context_.has_datagrams(last_answer_)) return kNever;  // so no train could show anything
+    const Time turn = context_.next_probe_turn;
+    due = std::max(due, turn - std::clamp((turn - ready) / 64, Duration{}, kMoment / 2));
+  }
+  const Time answered = std::max(last_answer_, failed_probes_.last());
+  return due < answered + kCongestedMoment + round_trip() ? due : kNever;
 }
 
-// A short queue may drop every probe and no ping. But all answers wait in it, and unlike those of a
-// distant peer they wait for different times.
-void Health::on_probe(Time now) {
-  if (probes_ >= kProbesThatShowADeadPath && fastest_answer_ > kLeastQueueing &&
-      slowest_answer_ - kLeastQueueing > fastest_answer_) {
-    probes_ = 0;
-  }
-  if (probes_++ == 0) {
-    first_probe_ = now;
-    fastest_answer_ = slowest_answer_ = round_trip();
+// Without congestion a stall needs no probes to be fatal, and a train is sent only to look for
+// some. The turns come faster then, and when the excuse that it gives has half run out.
+bool Health::begin_probe(Time now) {
+  const bool is_needed = context_.congestion.was_lately(now);
+  if (!is_needed || !may_probe_out_of_turn()) {
+    const bool is_sure = now < context_.congestion.last_sign() + kAfterCongestion / 2;
+    context_.next_probe_turn = now + (is_sure ? kProbeTurn : kMoment);
   }
   last_probe_ = now;
+  return is_needed;
 }
 
-// Where even short packets are lost, it takes many more probes to show that none can pass.
-void Health::on_sign_of_loss() {
-  if (is_probing()) probes_ = std::max(1, probes_ - kProbesThatALossExplains);
+void Health::on_probe_had_room(Time sent) {
+  if (sent > std::max(stall_.since(), probe_passed_)) failed_probes_.add(sent);
 }
 
 void Health::on_probe_passed(Time now) {
   SLUICE_MARK("link: a probe showed that a starved path carries data");
   probe_passed_ = now;
-  probes_ = 0;
+  failed_probes_.clear();
 }
 
 // Asking.
@@ -229,7 +257,8 @@ Time Health::suspect_from() const {
 }
 
 Duration Health::handshake_time(Time now) const {
-  if (context_.congestion.calls_for_thrift(now) && now < suspect_from() && !is_probing()) {
+  if (context_.congestion.calls_for_thrift(now) && now < suspect_from() &&
+      !failed_probes_.show_a_fault()) {
     return std::clamp(2 * round_trip(), kCongestedMoment, kLongestWait);
   }
   const Duration least = context_.congestion.is_present(now) ? 2 * kMoment : Duration{};
@@ -251,8 +280,7 @@ Time Health::doubt_from() const {
   if (is_idle()) return waited_in_vain_from();
   const Duration proof_lasts = are_unproven_ || is_congested_ ? kLongestWait : kCongestedMoment;
   return std::min({waited_in_vain_from(), last_proof_ + proof_lasts, round_trip_.unsure_from(),
-                   hindsight_.wants_answer_from(),
-                   std::max(probing_from(), last_answer_ + kMoment)});
+                   hindsight_.wants_answer_from()});
 }
 
 // Both directions count, since the first answer after a cut tells of bytes that arrived just before
@@ -298,19 +326,21 @@ Time Health::out_of_patience_at() const {
 
 Time Health::too_stalled_at() const {
   if (is_idle()) return kNever;
-  const Duration length = context_.silence_limit() + kLeftAlone;
-  Time usual = stall_.reaches(length);
-  if (probes_ > kProbesThatShowADeadPath &&
-      last_probe_ - first_probe_ >= context_.silence_limit() + kTimeForAProbeToPass) {
-    return once_awake(std::max(usual, last_probe_));
-  }
+  const SilenceLimit& limit = context_.config.silence_limit;
+  const Duration length = limit.with_slack() + kLeftAlone;
+  const Time latest = stall_.since() + length + kMostExcusedStall;
+  // Until a new connection has had its chance, TCP is just silent, which may be two short faults.
+  const Time deadline = std::min(stall_.reaches(limit.deadline()), latest);
+  const Time had_chance = retried_at_ == kNever ? kNever : retried_at_ + 2 * kMoment;
+  Time usual = std::clamp(had_chance, stall_.reaches(length), deadline);
+  if (failed_probes_.outlast(limit.chosen)) return once_awake(usual);
   // If the peer has fallen silent well before then, it may be a short fault that is to blame.
-  if (silence_.since() + kLongestWait < usual) usual = stall_.since() + length + kMostExcusedStall;
-  const Time limit = std::clamp(context_.congestion.last_sign() + kAfterCongestion, usual,
-                                usual + kLongestStarvation);
+  if (silence_.since() + kLongestWait < usual) usual = latest;
+  const Time excused = std::clamp(context_.congestion.last_sign() + kAfterCongestion, usual,
+                                  usual + kLongestStarvation);
   // Congestion that has ended during a silence is for the first rule to judge.
-  if (limit > usual && silence_.since() + kLongestWait < limit) return kNever;
-  return once_awake(limit);
+  if (excused > usual && silence_.since() + kLongestWait < excused) return kNever;
+  return once_awake(excused);
 }
 
 }  // namespace sluice::link

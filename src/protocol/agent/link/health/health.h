@@ -9,12 +9,14 @@
 // for two such moments, in either direction. On a congested network a moment is longer.
 //
 // Does the path carry data? Not if new connections stand still too. But congestion looks the same,
-// so while there are signs of it, only probes that fail show that: see connecting/prober.h.
+// so while there are signs of it, only probes that fail although they had room show that: see
+// connecting/prober.h and train.h.
 #pragma once
 
 #include <optional>
 
 #include "protocol/agent/link/context.h"
+#include "protocol/agent/link/health/failed_probes.h"
 #include "protocol/agent/link/health/hindsight.h"
 #include "protocol/agent/link/health/round_trip.h"
 #include "protocol/agent/link/health/silence.h"
@@ -54,9 +56,10 @@ class Health {
   bool has_own_patience() const { return patient_until_ != kNever; }
 
   // Comes before anything else is made of what has come from the peer's machine.
-  void look_back(Time now);
+  void look_back(Duration between_questions, Time now);
+  void advance(Time now) { hindsight_.advance(now); }
   // The ways in which a peer is heard.
-  void on_frame(bool is_fresh, Time now);
+  void on_frame(bool is_fresh, bool is_outdated, Time now);
   void on_hello(bool shows_movement, Time now);
   void on_answer(Answer answer, Time now);
   void on_handshake(Time now);
@@ -70,14 +73,18 @@ class Health {
   void on_peer_starved() { hindsight_.dismiss(); }
 
   Time probe_due() const;
-  void on_probe(Time now);
+  // False if a train alone will do.
+  bool begin_probe(Time now);
+  // The path had room then. So the probe has failed, or the connection has, unless it passes yet.
+  void on_probe_had_room(Time sent);
   void on_probe_passed(Time now);
-  bool is_probing() const { return probes_ > 0; }
+  bool is_probing() const { return last_probe_ > std::max(stall_.since(), probe_passed_); }
 
   bool is_idle() const { return awaits_ == Awaits::kKeepAlives; }
   bool is_congested() const { return is_congested_; }
   bool is_refused() const { return refused_since_ != kNever; }
   bool is_judging() const { return hindsight_.is_open(); }
+  Time verdict_due() const { return hindsight_.verdict_due(); }
   // When the silence passes the limit.
   Time suspect_from() const;
   Duration round_trip() const { return round_trip_.length(); }
@@ -103,13 +110,14 @@ class Health {
   Duration moment() const { return is_congested_ ? kCongestedMoment : kMoment; }
   bool may_be_cold() const { return context_.is_starting && !has_own_patience(); }
   void on_heard(Time now);
+  void tell_of_outage(Time now);
   bool shows_full_queue(Answer answer, Time now) const;
   void time_answer(Answer answer, Time now);
   Time waited_in_vain_from() const;
   Duration question_put_off() const;
   void note_question_put_off(Time now);
-  void on_sign_of_loss();
   Time probing_from() const;
+  bool may_probe_out_of_turn() const;
   Time once_awake(Time deadline, Time own_patience = kNever) const;
 
   Context& context_;
@@ -125,6 +133,7 @@ class Health {
   Time last_proof_{};  // it was certainly alive then, however long the evidence took to come
   Time last_answer_{};
   Duration put_off_ = {};  // its question, in this silence, by bytes that came before the last
+  Time reached_at_ = kNever;  // its kernel, for the first time in this silence
   bool was_last_heard_by_hello_ = false;
   Hindsight hindsight_;
   RoundTrip round_trip_;
@@ -135,19 +144,16 @@ class Health {
   // The connection. A stall goes on from one connection to the next.
   Silence stall_{kMostExcusedStall};
   Time waiting_since_{};  // for this one to move
+  Time retried_at_ = kNever;  // the first new connection after the stall had grown long
   Time last_bytes_{};
   bool are_unproven_ = false;  // those bytes: they may be old, or anybody's
   bool is_spoilt_ = false;
   Time frame_began_ = kNever;  // the one that those bytes left unfinished
 
   // The path.
-  Time last_quick_answer_ = Time::min();
-  Time probe_passed_ = Time::min();
-  int probes_ = 0;  // since then and in this stall, less those that mere loss may explain
-  Time first_probe_{};
-  Duration fastest_answer_{};  // since then
-  Duration slowest_answer_{};
   Time last_probe_ = Time::min();
+  Time probe_passed_ = Time::min();
+  FailedProbes failed_probes_;  // since then, and in this stall
 };
 
 }  // namespace sluice::link

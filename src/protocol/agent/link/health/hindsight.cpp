@@ -10,16 +10,31 @@ Duration Hindsight::explained(Time now) const {
   return std::max(totals.brief - isolation_then_.brief, Duration{});
 }
 
-void Hindsight::look_back(Time silent_since, Duration overdue, Time now) {
-  // A machine that asks seldom does not know when the path came back.
-  if (case_ || overdue < Duration{} || context_.congestion.calls_for_thrift(now)) return;
-  const Duration excess = overdue - explained(now);
-  const bool is_ours = excess >= Duration{};
+bool Hindsight::had_own_queue(Time silent_since) const {
+  return last_own_queue_ + kRoundTripLifetime >= silent_since;
+}
+
+void Hindsight::look_back(Time silent_since, Duration overdue, Duration between_questions,
+                          Time now) {
+  // A machine that asks seldom knows only roughly when the path came back.
+  const bool asks_seldom = context_.congestion.calls_for_thrift(now);
+  if (asks_seldom) overdue -= between_questions;
+  if (case_ || overdue < Duration{} || (asks_seldom && had_own_queue(silent_since))) return;
+  const bool is_ours = overdue >= explained(now);
   if (!is_ours) SLUICE_MARK("link: a long silence may have been two faults");
   if (!is_ours && !context_.isolation.is_for_parent_to_judge()) return;
-  case_ = {silent_since, now - silent_since, excess, is_ours ? now : now + kParentsVerdictTakes,
-           context_.congestion.last_sign()};
+  case_ = {.silent_since = silent_since,
+           .length = now - silent_since,
+           .overdue = overdue,
+           .explained = explained(now),
+           .decided_from = is_ours ? now : now + kParentsVerdictTakes,
+           .last_sign_of_congestion = context_.congestion.last_sign(),
+           .asked_seldom = asks_seldom};
   ++context_.links_judging;
+}
+
+Time Hindsight::wants_answer_from() const {
+  return case_ && case_->verdict_due == kNever ? case_->decided_from : kNever;
 }
 
 // Dials are too few, and too often lost, to time a fault on a congested network. Even elsewhere
@@ -28,13 +43,32 @@ void Hindsight::decide(bool by_datagram, Duration round_trip, Time now) {
   if (now < wants_answer_from()) return;
   const Time last_sign = std::max(context_.congestion.last_deep_queue(),
                                   by_datagram ? Time::min() : case_->last_sign_of_congestion);
-  if (last_sign + kRoundTripLifetime >= case_->silent_since) {
+  const bool is_congested =
+      case_->asked_seldom || last_sign + kRoundTripLifetime >= case_->silent_since;
+  const bool is_own_path_clear =
+      by_datagram && round_trip <= kPromptRoundTrip && !had_own_queue(case_->silent_since);
+  if (is_congested && !is_own_path_clear) {
     if (!by_datagram && now < case_->decided_from + kMoment) return;  // a pong may yet come
     SLUICE_MARK("link: congestion may have drawn a silence out");
-  } else if (case_->excess >= round_trip * (by_datagram ? 1 : 6)) {
-    fatal_silence_ = case_->length;
+    return close();
   }
-  if (!fatal_silence_) close();
+  case_->overdue -= round_trip * (by_datagram ? 1 : 6);
+  if (case_->overdue < case_->explained) return close();
+  // A cut of just 11.5 s is told within half a second of its end.
+  const Duration wait = std::clamp(case_->overdue / 2, kMoment / 2, kOutageNewsTakes);
+  const bool has_witnesses = context_.config.nodes > 2;
+  case_->verdict_due = has_witnesses ? case_->decided_from + wait : now;
+}
+
+void Hindsight::advance(Time now) {
+  if (now < verdict_due()) return;
+  const Time since = case_->silent_since;
+  if (case_->overdue < context_.outages.explain(since, since + case_->length)) {
+    SLUICE_MARK("link: a long silence began or ended with a short fault elsewhere");
+    return close();
+  }
+  fatal_silence_ = case_->length;
+  case_->verdict_due = case_->decided_from = kNever;
 }
 
 void Hindsight::close() {

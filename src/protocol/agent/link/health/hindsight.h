@@ -18,13 +18,19 @@ class Hindsight {
   // explains.
   Duration explained(Time now) const;
 
+  // An answer was slow, or a frame crawled in, on this very link.
+  void on_own_queue(Time now) { last_own_queue_ = now; }
+
   // Something has come from the peer. `overdue` is by how much the silence exceeds the limit.
-  void look_back(Time silent_since, Duration overdue, Time now);
+  void look_back(Time silent_since, Duration overdue, Duration between_questions, Time now);
   // An answer has come that was prompt, or that showed a deep queue.
   void decide(bool by_datagram, Duration round_trip, Time now);
 
   // From then on the link should ask, so that the case can be decided; or kNever.
-  Time wants_answer_from() const { return case_ ? case_->decided_from : kNever; }
+  Time wants_answer_from() const;
+  // A case that looks fatal waits until then for news of other faults; or kNever.
+  Time verdict_due() const { return case_ ? case_->verdict_due : kNever; }
+  void advance(Time now);
   bool is_open() const { return case_.has_value(); }
   void close();
   // Also takes back a verdict that the same answer has just led to.
@@ -39,13 +45,19 @@ class Hindsight {
   struct Case {
     Time silent_since;
     Duration length;
-    Duration excess;  // unexplained; if negative, the link only waits for its parent's verdict
+    Duration overdue;
+    Duration explained;  // if that is more, the link only waits for its parent's verdict
     Time decided_from;
-    Time last_sign_of_congestion;  // before it ended, since a frame that was cut in two looks like
-                                   // one
+    // Before it ended, since a frame that was cut in two looks like one.
+    Time last_sign_of_congestion;
+    bool asked_seldom;
+    Time verdict_due = kNever;
   };
 
+  bool had_own_queue(Time silent_since) const;
+
   Context& context_;
+  Time last_own_queue_ = Time::min();
   Isolation::Totals isolation_then_;
   std::optional<Case> case_;
   std::optional<Duration> fatal_silence_;

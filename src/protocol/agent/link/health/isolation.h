@@ -20,6 +20,12 @@ class Isolation {
   void on_contact(Time now) {
     ended_ = totals(now);
     last_contact_ = now;
+    queued_ = {};
+  }
+  // Bytes go on leaving a queue after a cut has begun, so a spell may be longer by `queued`.
+  void on_bytes(Duration queued, Time now) {
+    on_contact(now);
+    queued_ = queued;
   }
   void on_own_pause(Duration length) { last_contact_ += length; }
 
@@ -32,7 +38,10 @@ class Isolation {
     const Duration spell = now - last_contact_;
     if (neighbours_ == 0 || spell <= kMoment) return ended_;
     const bool is_brief = spell < config_.silence_limit.with_slack();
-    return {ended_.all + spell, ended_.brief + (is_brief ? spell : Duration{})};
+    // A moment may be a lost packet, and on a congested path a few may.
+    const Duration asked_in_vain =
+        spell - kMoment + (spell < kShortestOutage ? Duration{} : queued_);
+    return {ended_.all + asked_in_vain, ended_.brief + (is_brief ? asked_in_vain : Duration{})};
   }
 
   // A leaf of the tree cannot tell its own fault from its parent's. The parent can, if it has
@@ -43,6 +52,7 @@ class Isolation {
   const LinkConfig& config_;
   int neighbours_ = 0;
   Time last_contact_{};
+  Duration queued_{};
   Totals ended_;
 };
 

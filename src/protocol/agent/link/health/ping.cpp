@@ -2,6 +2,7 @@
 
 #include <sodium.h>
 
+#include <algorithm>
 #include <cstddef>
 
 namespace sluice::link {
@@ -10,7 +11,8 @@ std::optional<Ping> Ping::parse(ConstBytes datagram) {
   Ping ping;
   if (datagram.size() != sizeof ping) return std::nullopt;
   std::memcpy(&ping, datagram.data(), sizeof ping);
-  return ping.kind == kPing || ping.kind == kPong ? std::optional(ping) : std::nullopt;
+  constexpr std::array kKinds{kPing, kPong, kWagon, kRoom, kNoRoom};
+  return std::ranges::find(kKinds, ping.kind) != kKinds.end() ? std::optional(ping) : std::nullopt;
 }
 
 // Keyed BLAKE2b. The incarnations are not on the wire, but with them in the tag a datagram is good

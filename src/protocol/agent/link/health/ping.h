@@ -9,10 +9,13 @@
 
 namespace sluice::link {
 
-// A ping, or the pong that answers it.
+// A ping or the pong that answers it; or a wagon of a train or the report on that: see train.h.
 struct Ping {
   static constexpr std::array<char, 4> kPing{'s', 'l', 'P', '?'};
   static constexpr std::array<char, 4> kPong{'s', 'l', 'P', '!'};
+  static constexpr std::array<char, 4> kWagon{'s', 'l', 'T', '?'};
+  static constexpr std::array<char, 4> kRoom{'s', 'l', 'T', '+'};
+  static constexpr std::array<char, 4> kNoRoom{'s', 'l', 'T', '-'};
 
   // Who may have sent a datagram, and to whom.
   struct Ends {
@@ -32,7 +35,7 @@ struct Ping {
   // On the clock of the machine that pings. A pong repeats it, which shows that the pong is fresh
   // and how long the round trip took.
   Time sent{};
-  Receipt receipt{};  // in a pong
+  Receipt receipt{};  // in a pong; a wagon has its Wagon in `frames`
   FrameTag tag{};
 };
 static_assert(sizeof(Ping) == 40);

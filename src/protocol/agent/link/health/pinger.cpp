@@ -33,12 +33,28 @@ Duration Pinger::interval() const {
 }
 
 void Pinger::ping(Time now) {
+  last_interval_ = interval();
   last_turn_ = now;
   send({.kind = Ping::kPing, .sent = now});
 }
 
 void Pinger::pong(Receipt receipt) {
   send({.kind = Ping::kPong, .sent = peers_last_ping_, .receipt = receipt});
+}
+
+void Pinger::send_train(std::size_t packet_bytes, Time now) {
+  const std::uint16_t needed = wagons_as_long_as(packet_bytes);
+  const std::size_t length = train_length(needed);
+  SLUICE_CHECK(length <= kMostWagons);
+  for (Wagon wagon{0, needed}; wagon.place < length; ++wagon.place) {
+    send({.kind = Ping::kWagon, .sent = now, .receipt = {std::bit_cast<std::uint32_t>(wagon)}});
+  }
+}
+
+void Pinger::report_on_train(Time now) {
+  if (const std::optional<TrainReport> report = trains_.take_report(now)) {
+    send({.kind = report->had_room ? Ping::kRoom : Ping::kNoRoom, .sent = report->train_sent});
+  }
 }
 
 void Pinger::send(Ping datagram) {
@@ -56,6 +72,13 @@ bool Pinger::on_datagram(const Ping& datagram, Time now) {
     owes_pong_ |= datagram.sent > peers_last_ping_;
     peers_last_ping_ = std::max(peers_last_ping_, datagram.sent);
     return false;
+  }
+  if (datagram.kind == Ping::kWagon) {
+    trains_.on_wagon(datagram.sent, std::bit_cast<Wagon>(datagram.receipt.frames), now);
+    return false;
+  }
+  if (datagram.kind != Ping::kPong) {
+    return datagram.sent > std::exchange(last_reported_, std::max(last_reported_, datagram.sent));
   }
   // A pong proves no more than that the peer was alive at its ping, so saving it up gains nothing.
   if (datagram.sent <= last_answered_ || datagram.sent > now) return false;

@@ -1,10 +1,11 @@
-// One link's pings and pongs: how fast it may ask, and which datagrams it believes.
+// One link's pings, pongs and trains: how fast it may ask, and which datagrams it believes.
 #pragma once
 
 #include <optional>
 
 #include "protocol/agent/link/health/health.h"
 #include "protocol/agent/link/health/ping.h"
+#include "protocol/agent/link/health/train.h"
 
 namespace sluice::link {
 
@@ -20,6 +21,7 @@ class Pinger {
   // Asking. The links that are active share the machine's rate.
   void set_active(bool is_active);
   Duration interval() const;
+  Duration last_interval() const { return last_interval_; }
   Time next_turn() const { return last_turn_ + interval(); }
   bool has_asked_long() const;
   // Datagrams pass, behind a deep queue.
@@ -28,7 +30,11 @@ class Pinger {
   void ping(Time now);
   void skip_turn(Time now) { last_turn_ = now; }
 
-  // True for a pong that is authentic and fresh. A ping that is both is owed a pong.
+  void send_train(std::size_t packet_bytes, Time now);
+  Time report_due() const { return trains_.report_due(); }
+  void report_on_train(Time now);
+
+  // True for a pong or a report that is authentic and fresh. A ping that is both is owed a pong.
   bool on_datagram(const Ping& datagram, Time now);
   // Whether one was owed. The caller may send it, or decide not to.
   bool take_debt() { return std::exchange(owes_pong_, false); }
@@ -43,10 +49,13 @@ class Pinger {
   std::optional<std::uint64_t> peers_incarnation_;
   bool is_active_ = false;
   Time last_turn_{};
+  Duration last_interval_{};
   Time last_answered_{};  // the latest ping that has had a pong
   Time last_pong_{};
   Time peers_last_ping_ = Time::min();  // on its own clock
   bool owes_pong_ = false;
+  TrainCounter trains_;
+  Time last_reported_{};  // the latest of our trains that the peer has reported on
 };
 
 }  // namespace sluice::link

@@ -88,6 +88,20 @@ void ColdNetwork::reset_connections(NodeId a, NodeId b) {
   }
 }
 
+void ColdNetwork::cut_rack(NodeId first, NodeId last, Duration length) {
+  rack_cuts_.push_back({first, last, now + length});
+}
+
+bool ColdNetwork::is_cut(const Host& a, const Host& b) const {
+  const auto separates = [&](const RackCut& cut) {
+    const auto holds = [&](const Host& host) {
+      return host.self >= cut.first && host.self <= cut.last;
+    };
+    return now < cut.until && holds(a) != holds(b);
+  };
+  return now < std::max(a.cut_until, b.cut_until) || std::ranges::any_of(rack_cuts_, separates);
+}
+
 void ColdNetwork::run(Duration length) {
   for (const Time until = now + length; now < until; now += kTick) {
     for (const Packet& packet : std::exchange(arriving_, {})) packet();
@@ -145,7 +159,7 @@ void ColdNetwork::work_on_paths() {
       ++paths_opened;
     }
     path.warm_until = now + kColdAfter;
-    if (now < std::max(a.cut_until, b.cut_until)) return false;
+    if (is_cut(a, b)) return false;
     std::ranges::move(std::exchange(path.waiting, {}), std::back_inserter(arriving_));
     return true;
   });

@@ -62,6 +62,8 @@ class ColdNetwork {
   // Silently drops the connections between two machines, as a firewall that forgets them does.
   void forget_connections(NodeId a, NodeId b);
   void reset_connections(NodeId a, NodeId b);
+  // The machines from `first` to `last` then reach only each other.
+  void cut_rack(NodeId first, NodeId last, Duration length);
 
   void run(Duration length);
   // Until every machine has started or failed, or the time is up.
@@ -94,6 +96,13 @@ class ColdNetwork {
     bool is_forgotten = false;
   };
 
+  struct RackCut {
+    NodeId first;
+    NodeId last;
+    Time until;
+  };
+
+  bool is_cut(const Host& a, const Host& b) const;
   void send(NodeId from, NodeId to, Packet packet);
   void work_on_paths();
   void on_syn(ConnectionId id, NodeId from, NodeId to);
@@ -103,6 +112,7 @@ class ColdNetwork {
   void on_closed(ConnectionId id);
 
   std::mt19937_64 random_;
+  std::vector<RackCut> rack_cuts_;
   std::map<Pair, Path> paths_;
   std::set<Pair> delayed_;  // the paths on which packets wait
   std::vector<Packet> arriving_;

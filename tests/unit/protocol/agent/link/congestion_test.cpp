@@ -176,12 +176,16 @@ TEST_P(SlowLink, APathThatSpoilsEveryLongFrameIsNoCongestion) {
   EXPECT_EQ(a->records.losses.size(), 1u);
 }
 
+// The next test has a queue that may be what drops them. Here a train finds room, or without
+// datagrams the answers are prompt.
 TEST_P(SlowLink, CongestionDoesNotHideAPathThatDropsLongPackets) {
   connect_slowly(LinkWatch::kWhileInUse);
   window = 400;
+  has_room_for_bursts = true;
+  if (!passes_datagrams) delay = 4ms;
   a->drops_long_writes_until = now + 1h;
   a->send(8000);
-  for (int record = 0; record < 30; ++record) b->send(kMaxRecordBytes);
+  for (int record = 0; record < 90; ++record) b->send(kMaxRecordBytes);
   run(29s);
   EXPECT_EQ(a->records.losses.size(), 1u);
 }
@@ -189,7 +193,6 @@ TEST_P(SlowLink, CongestionDoesNotHideAPathThatDropsLongPackets) {
 TEST_P(SlowLink, CongestionThatNeverEndsDoesNotHideADeadPathForEver) {
   connect_slowly(LinkWatch::kWhileInUse);
   window = 400;
-  a->spares_probes = true;
   a->drops_long_writes_until = now + 1h;
   a->send(8000);
   for (int record = 0; record < 30; ++record) b->send(kMaxRecordBytes);
@@ -220,7 +223,6 @@ TEST_P(SlowLink, ABacklogThatOutlivesItsSenderIsNoSignOfLife) {
 TEST_P(SlowLink, AStallIsNoFailureWhileDataCrawls) {
   connect_slowly(LinkWatch::kWhileInUse);
   window = 400;
-  a->spares_probes = true;
   a->drops_long_writes_until = now + 1h;
   a->send(8000);
   for (int record = 0; record < 4; ++record) b->send(kMaxRecordBytes);

@@ -41,6 +41,9 @@ void FakeNetwork::Host::send_datagram(NodeId peer, ConstBytes datagram) {
   Blob bytes(datagram.begin(), datagram.end());
   if (network.tamper_with_datagram) network.tamper_with_datagram(self, bytes);
   if (is_cut || !network.passes_datagrams) return;
+  if (std::exchange(burst_at, network.now) != network.now) burst_bytes = 0;
+  const bool is_full = network.now < network.full_until_ && !network.has_room_for_bursts;
+  if ((burst_bytes += bytes.size()) > network.window && is_full) return;
   network.datagrams_[peer].push_back({Event::Kind::kBytes, network.now + network.delay, bytes});
 }
 
@@ -159,6 +162,7 @@ void FakeNetwork::deliver(ConnectionId id, const Event& event) {
         writer.in_flight -= event.window_used;
         if (std::exchange(writer.wants_writable, false)) {
           writer.events.push_front({Event::Kind::kWritable, now});
+          full_until_ = now + 2 * delay;
         }
       }
       const std::size_t split = random() % (event.bytes.size() + 1);

@@ -44,6 +44,8 @@ class FakeNetwork {
     std::size_t dials = 0;
     std::size_t writes = 0;
     std::size_t datagrams = 0;
+    Time burst_at{};
+    std::size_t burst_bytes = 0;  // of the datagrams that it has sent at that instant
   };
 
   explicit FakeNetwork(std::uint64_t counter_origin = 0, unsigned seed = 1);
@@ -68,6 +70,8 @@ class FakeNetwork {
   // Sees, and may change, each write. `position` is its place in that connection's stream.
   std::function<void(NodeId from, std::size_t position, Blob& bytes)> tamper;
   bool passes_datagrams = true;
+  // If not, a burst of datagrams is cut to the window too, while data is crawling through that.
+  bool has_room_for_bursts = false;
   // Sees, and may change, each datagram.
   std::function<void(NodeId from, Blob& bytes)> tamper_with_datagram;
   std::mt19937 random;
@@ -102,6 +106,7 @@ class FakeNetwork {
   std::map<ConnectionId, End> ends_;
   std::deque<Event> datagrams_[2];  // by receiver
   ConnectionId next_id_ = 2;
+  Time full_until_{};
 
  public:
   std::unique_ptr<Host> a;  // machine 0

@@ -13,7 +13,7 @@ using namespace std::chrono_literals;
 constexpr std::pair<NodeId, NodeId> kNeighbours[] = {{0, 1}, {1, 0}, {1, 17}, {17, 1}};
 
 struct RunningJob : ColdNetwork {
-  RunningJob() : ColdNetwork(20) {
+  explicit RunningJob(std::int32_t machines = 20) : ColdNetwork(machines) {
     call_init_everywhere();
     run(25s);
     SLUICE_CHECK(count_started() == hosts.size());
@@ -31,6 +31,31 @@ TEST(LinkVerdict, ShortCutsOfTwoNeighboursDoNotAddUp) {
       EXPECT_EQ(job.count_failed(), 0u) << first << ", " << second << ", " << in_seconds(lag);
     }
   }
+}
+
+// Machines 17 to 32 are all the children of machine 1, so that one sees just one long silence. Only
+// machine 2 sees a short one.
+TEST(LinkVerdict, ShortCutsOfTwoRacksDoNotAddUp) {
+  constexpr std::pair<NodeId, NodeId> kTop{0, 16}, kBelow{17, 32};
+  for (const auto& [first, second] : {std::pair(kTop, kBelow), std::pair(kBelow, kTop)}) {
+    for (const Duration lag : {2s, 5s, 9s}) {
+      RunningJob job(36);
+      job.cut_rack(first.first, first.second, 9500ms);
+      job.run(lag);
+      job.cut_rack(second.first, second.second, 9500ms);
+      job.run(40s);
+      EXPECT_EQ(job.count_failed(), 0u) << first.first << ", " << in_seconds(lag);
+    }
+  }
+}
+
+TEST(LinkVerdict, AShortCutElsewhereDoesNotExcuseALongOneAroundIt) {
+  RunningJob job;
+  job.hosts[17].cut_until = job.now + 13s;
+  job.run(3s);
+  job.hosts[5].cut_until = job.now + 7s;
+  job.run(12s);
+  EXPECT_EQ(job.count_failed(), job.hosts.size());
 }
 
 TEST(LinkVerdict, OneCutThatIsAsLongIsFatalOnceItHeals) {
@@ -106,6 +131,12 @@ TEST(LinkVerdict, ARoundTripOfTwelveSecondsIsOnlyDelayAndCostsFewQuestions) {
   EXPECT_LE(network.a->datagrams - datagrams, 100u * 10);
 }
 
+// Machine 0's records stand still for `fault`, while its short packets pass.
+void drop_long_packets(FakeNetwork& network, Duration fault) {
+  network.a->drops_long_writes_until = network.now + fault;
+  network.a->send(8000);
+}
+
 TEST(LinkVerdict, ItReachesAPeerEvenIfItsReasonCannot) {
   for (const bool passes_datagrams : {false, true}) {
     FakeNetwork network;
@@ -117,12 +148,6 @@ TEST(LinkVerdict, ItReachesAPeerEvenIfItsReasonCannot) {
     network.run(5s);
     EXPECT_EQ(network.b->records.losses.size(), 1u) << passes_datagrams;
   }
-}
-
-// Machine 0's records stand still for `fault`, while its short packets pass.
-void drop_long_packets(FakeNetwork& network, Duration fault) {
-  network.a->drops_long_writes_until = network.now + fault;
-  network.a->send(8000);
 }
 
 TEST(LinkVerdict, AFullQueueThatPassesOnlyShortPacketsIsOnlyDelay) {
@@ -149,6 +174,35 @@ void congest(FakeNetwork& network, Duration one_way) {
   network.delay = one_way;
   for (int record = 0; record < 30; ++record) network.b->send(kMaxRecordBytes);
   drop_long_packets(network, 1h);
+}
+
+TEST(LinkVerdict, ADeadPathIsFoundBehindADeepQueueThatHasRoom) {
+  for (const Duration one_way : {200ms, 500ms, 1000ms}) {
+    FakeNetwork network;
+    network.has_room_for_bursts = true;
+    congest(network, one_way);
+    network.run(27s);
+    EXPECT_EQ(network.a->records.losses.size(), 1u) << in_seconds(one_way);
+  }
+}
+
+// No frame crawls in and no answer is slow, so only a train can show this queue.
+TEST(LinkVerdict, AQueueWithNoRoomForALongPacketIsOnlyDelay) {
+  FakeNetwork network;
+  network.open_both(LinkWatch::kAlways);
+  network.run(1s);
+  network.delay = 15ms;
+  const Time until = network.now + 60s;
+  network.tamper_with_datagram = [&](NodeId from, Blob& bytes) {
+    if (network.now < until && from == 0 && network.a->burst_at == network.now &&
+        network.a->burst_bytes > 600) {
+      bytes.clear();
+    }
+  };
+  drop_long_packets(network, 60s);
+  network.run(80s);
+  EXPECT_FALSE(network.lost_anything());
+  EXPECT_TRUE(network.b->got_all_from(*network.a));
 }
 
 TEST(LinkVerdict, ProbesThatFailBehindAQueueShowNothing) {
