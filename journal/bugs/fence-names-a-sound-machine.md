@@ -4,16 +4,18 @@
 recoveries named two machines, where P3 allows one. No message was harmed.
 
 **Cause.** Each of the two roots decides by itself, so that either can while the other is frozen. If they do not hear each other in
-time, they may fence different machines, and the report names both. In all five cases, one root had fenced the other.
+time, they may fence different machines, and the report named both. In all five cases, one root had fenced the other.
 
-**Still open.** The job has gone on without the machines of the earlier decision only, but nothing tells which that was. Three ways
-were weighed on paper, and none was built.
+**Fix.** The job has gone on without the machines of the earlier decision only, so the report now keeps only that one. The records that time a recovery
+already place each event between two bounds on machine 0's clock, and now carry both bounds of the second root's decision. If those cannot tell, machine 0's
+decision counts as the earlier, provided that it was at most 10 ms later. On a slower network [both may remain](two-fences-on-a-slow-network.md).
+The recovery itself is unchanged.
 
-- Report the decision that most machines followed. If that is the later one, the report leaves out a machine that the job really
-  went on without, which is worse than naming one too many.
-- Compare the times of the two decisions. Both roots decide 25 ms after their stops, which can be less than a round trip apart, and
-  the machines' clocks are compared only to within a round trip. This would make the bug rarer, and counters that have been
-  published would have to fall again.
-- Let the roots agree. A frozen root would then hold the job, which the second root is there to prevent.
+**Test.** `test_roots_that_cannot_hear_each_other_name_one_machine` in `tests/fault/test_fence.py`, and `RecoveryLog.OnlyTheEarlierDecisionCounts`. The simulator
+checks the reported decision against the true order. In 20,000 seeds the roots differed in 1,608, and both decisions stayed in the report in 3.
 
-**Test.** `test_roots_that_cannot_hear_each_other_name_one_machine` in `tests/fault/test_fence.py` forces the case.
+**Cost.** A timing reply is 16 bytes longer for each recovery. Where the decisions were closer than a round trip, the one that is reported may be the later by that much, and by
+10 ms at most. Until a recovery has been timed, `sluice status` counts both decisions' names, so its sums can fall. The metrics' counters give the highest value so far.
+
+**What failed on the way.** Two other ways were weighed, and not built. Reporting the decision that most machines followed can leave out a machine that the job really went on
+without. And if the roots had to agree, a frozen root would hold the job, which the second root is there to prevent.

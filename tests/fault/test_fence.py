@@ -9,7 +9,6 @@ from signal import SIGCONT, SIGKILL, SIGSTOP
 from check_record import ERROR_DEADLINE_S
 from job_test import JobTest
 from network import Network
-from open_bug import open_bug
 from puppet_job import POOL, SEND_LIMIT, PuppetJob
 
 # With 64 machines the grid is 8 by 8, and a recovery may fence one machine or link. The collector is
@@ -234,7 +233,6 @@ class OnTheNetwork(FenceTest):
         else:
             self.assertEqual(first["fenced_links"], [link])
 
-    @open_bug("fence-names-a-sound-machine")
     def test_roots_that_cannot_hear_each_other_name_one_machine(self):
         self.network.cut([0], FREEZE_S, others=[4])
         self.job.order_burst()

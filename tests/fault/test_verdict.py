@@ -47,6 +47,12 @@ class Simulated(JobTest):
                              capture_output=True, text=True, timeout=200)
         self.assertEqual(run.returncode, 0, run.stdout + run.stderr)
 
+    @open_bug("two-fences-on-a-slow-network")
+    def test_a_recovery_names_one_fence_under_congestion(self):
+        run = subprocess.run([BUILD / "tests" / "simulator", "--only-congestion", "--seeds", "400",
+                              "--jobs", "1", "--marks"], capture_output=True, text=True, timeout=200)
+        self.assertTrue("the log kept both roots' decisions  (NEVER REACHED)" in run.stdout)
+
     def test_a_parent_does_not_wait_for_a_child_that_has_left(self):
         run = subprocess.run([BUILD / "tests" / "simulator", "--first", "356609", "--seeds", "1"],
                              capture_output=True, text=True, timeout=200)

@@ -36,8 +36,9 @@ std::string metrics_text(const Report& so_far) {
   add("recovery_max_seconds", in_seconds(log.time.longest), "The longest recovery");
   add("strict_recovery_max_seconds", in_seconds(log.strict_time.longest),
       "The longest recovery, counting frozen machines");
-  add("machines_fenced_total", log.machines_fenced, "Machines that a recovery did not wait for");
-  add("links_fenced_total", log.links_fenced, "Links that a recovery did not wait for");
+  add("machines_fenced_total", log.peak_machines_fenced,
+      "Machines that a recovery did not wait for");
+  add("links_fenced_total", log.peak_links_fenced, "Links that a recovery did not wait for");
   add("quiesced_seconds_total", in_seconds(log.quiesced), "Time that recoveries stopped the job");
   add("held_seconds_total", in_seconds(Duration(ranks.held_ns)), "Most time one rank held senders");
   add("overflow_episodes_total", ranks.overflow_episodes, "Times that a pool overflowed");

@@ -95,6 +95,7 @@ void RecoveryCheck::on_resume(NodeId node) {
   if (std::ranges::find(recovery.fences, fence) == recovery.fences.end()) {
     check_claim(recovery, fence, node);
     recovery.fences.push_back(fence);
+    recovery.first_resumes.push_back(now);
     if (recovery.fences.size() == 2) SLUICE_MARK("sim: the roots chose different fences");
     SIM_EXPECT(recovery.fences.size() <= 2, "P3: machine {} resumed with a third fence", node);
   }
@@ -206,7 +207,12 @@ void RecoveryCheck::check_record(const RecoveryRecord& record, std::size_t numbe
   SIM_EXPECT(record.strict_total() >= strict_time,
              "P3: recovery {} strictly took {} ms, but was reported as {} ms", number,
              in_ms(strict_time), in_ms(record.strict_total()));
-  SIM_EXPECT(std::ranges::is_permutation(record.decisions, recovery.fences),
+  const bool names_the_first = record.decisions == std::vector{recovery.fences.front()};
+  const bool names_one_as_early =
+      record.decisions == std::vector{recovery.fences.back()} &&
+      recovery.first_resumes.back() - recovery.first_resumes.front() <= kSimultaneous;
+  SIM_EXPECT(names_the_first || names_one_as_early ||
+                 std::ranges::is_permutation(record.decisions, recovery.fences),
              "P3: recovery {} does not name what it fenced", number);
 }
 

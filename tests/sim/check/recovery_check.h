@@ -40,6 +40,7 @@ class RecoveryCheck {
     // By machine, once it has stopped: how many packets it had sent to each other machine.
     std::vector<std::vector<std::uint64_t>> sent_at_stop;
     std::vector<Fence> fences;  // with which machines have resumed: one for each root at most
+    std::vector<Instant> first_resumes;  // with each of those
     NodeId stopped = 0;
     NodeId resumed = 0;
     bool fenced_an_overflow = false;

@@ -125,7 +125,7 @@ void Recovery::on_resume_record(NodeId from, ConstBytes body, Time now) {
   require_of_peer((from == fan_ins_[0].superior() || from == fan_ins_[1].superior()) &&
                       epoch <= expected && fence.size() <= limits_.largest_fence(job_),
                   "resume out of turn");
-  // The two roots may have decided at once, with different fences. The log names both.
+  // The two roots may have decided at once, with different fences. The log needs both.
   if (self_ == 0 && from == fan_ins_[0].superior()) {
     other_root_epochs_ended_ = epoch;
     log_.add_fence(epoch, fence);
@@ -213,6 +213,7 @@ void Recovery::gather_and_decide(Time now) {
     if (!fence->machines.empty()) SLUICE_MARK("recovery: a machine was fenced");
     if (!fence->links.empty()) SLUICE_MARK("recovery: a link was fenced");
     events_.decided = now;
+    (self_ == 0 ? events_.first_root_decided : events_.second_root_decided) = now;
     resumes_.push_back(std::move(*fence));
   }
 }

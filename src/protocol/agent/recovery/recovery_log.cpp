@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "base/mark.h"
+
 namespace sluice {
 namespace {
 
@@ -59,16 +61,34 @@ void RecoveryLog::add_fence(std::uint64_t epoch, const Fence& fence) {
   for (const NodeId node : fence.machines) {
     if (!known.has_machine(node)) ++times_fenced_[node];
   }
-  links_fenced_ += union_of(decisions).links.size() - known.links.size();
+  const Fence all = union_of(decisions);
+  machines_fenced_ += all.machines.size() - known.machines.size();
+  links_fenced_ += all.links.size() - known.links.size();
+  peak_machines_fenced_ = std::max(peak_machines_fenced_, machines_fenced_);
+  peak_links_fenced_ = std::max(peak_links_fenced_, links_fenced_);
   largest_fence_ = std::max<std::uint64_t>(largest_fence_, fence.size());
 }
 
-void RecoveryLog::add(RecoveryRecord record) {
+void RecoveryLog::keep_only(std::size_t root, std::vector<Fence>& decisions) {
+  SLUICE_MARK("recovery: the later of two decisions was struck from the log");
+  const Fence all = union_of(decisions);
+  const Fence kept = decisions.at(root);
+  for (const NodeId node : all.machines) {
+    if (!kept.has_machine(node) && --times_fenced_[node] == 0) times_fenced_.erase(node);
+  }
+  machines_fenced_ -= all.machines.size() - kept.machines.size();
+  links_fenced_ -= all.links.size() - kept.links.size();
+  decisions = {kept};
+}
+
+void RecoveryLog::add(RecoveryRecord record, std::optional<std::size_t> earlier_root) {
   ++count_;
   if (!unconfirmed_.empty()) {
     record.decisions = std::move(unconfirmed_.front());
     unconfirmed_.pop_front();
   }
+  if (record.decisions.size() == 2 && earlier_root) keep_only(*earlier_root, record.decisions);
+  if (record.decisions.size() == 2) SLUICE_MARK("recovery: the log kept both roots' decisions");
   times_.add(record.total());
   strict_times_.add(record.strict_total());
   quiesced_ += record.drain + record.resume;
@@ -88,12 +108,12 @@ RecoveryFigures RecoveryLog::figures() const {
                           .strict_time = strict_times_.figures(),
                           .quiesced = quiesced_,
                           .unconfirmed = unconfirmed_.size(),
+                          .machines_fenced = machines_fenced_,
                           .links_fenced = links_fenced_,
+                          .peak_machines_fenced = peak_machines_fenced_,
+                          .peak_links_fenced = peak_links_fenced_,
                           .largest_fence = largest_fence_};
-  for (const auto& [node, times] : times_fenced_) {
-    figures.machines_fenced += times;
-    figures.most_fenced.add({node, times});
-  }
+  for (const auto& [node, times] : times_fenced_) figures.most_fenced.add({node, times});
   return figures;
 }
 

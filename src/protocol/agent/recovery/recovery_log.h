@@ -12,6 +12,10 @@ namespace sluice {
 
 inline constexpr Duration kRecoveryBudget = std::chrono::milliseconds(100);
 
+// Two roots' decisions that are no further apart count as made at once. Timing a recovery asks
+// again until a round trip is as short.
+inline constexpr Duration kSimultaneous = std::chrono::milliseconds(10);
+
 // The longest single delay that any machine measured during a recovery.
 struct Stall {
   enum class Kind : std::int32_t {
@@ -42,7 +46,8 @@ struct RecoveryRecord {
   Duration last_machine_stall{};  // how late its own timer was at the worst
   std::int64_t machines_excused = 0;
   Stall stall;
-  // The fence of each decision to resume. There are two only if the roots decided differently.
+  // The fence of the first decision to resume. There are two only if the roots decided differently,
+  // and it is not known which was first.
   std::vector<Fence> decisions;
 
   Fence fence() const { return union_of(decisions); }
@@ -67,6 +72,9 @@ struct RecoveryFigures {
   std::uint64_t unconfirmed = 0;
   std::uint64_t machines_fenced = 0;  // summed over recoveries
   std::uint64_t links_fenced = 0;
+  // Those two fall when a decision turns out to have been the later one. These never do.
+  std::uint64_t peak_machines_fenced = 0;
+  std::uint64_t peak_links_fenced = 0;
   std::uint64_t largest_fence = 0;  // the most machines and links that one root left out at once
   TopRanks most_fenced;             // machines, in the place of ranks
 };
@@ -107,8 +115,11 @@ class RecoveryLog {
   static constexpr std::size_t kKept = 1024;
 
   // A recovery's fence is known when it ends, and its times only later. Epochs count from 1.
+  // If the roots' fences differ, the first root's comes first.
   void add_fence(std::uint64_t epoch, const Fence& fence);
-  void add(RecoveryRecord record);
+  // The job went on at the earlier decision, so it has waited for whatever only the later one
+  // names.
+  void add(RecoveryRecord record, std::optional<std::size_t> earlier_root = {});
 
   std::uint64_t count() const { return count_; }
   const std::deque<RecoveryRecord>& latest() const { return latest_; }
@@ -119,13 +130,18 @@ class RecoveryLog {
   RecoveryAccount account() const { return {figures(), {latest_.begin(), latest_.end()}, slow_}; }
 
  private:
+  void keep_only(std::size_t root, std::vector<Fence>& decisions);
+
   std::uint64_t count_ = 0;
   TimeHistogram times_;
   TimeHistogram strict_times_;
   Duration quiesced_{};
   std::deque<std::vector<Fence>> unconfirmed_;  // the decisions of the epochs after `count_`
   std::map<NodeId, std::uint64_t> times_fenced_;
+  std::uint64_t machines_fenced_ = 0;
   std::uint64_t links_fenced_ = 0;
+  std::uint64_t peak_machines_fenced_ = 0;
+  std::uint64_t peak_links_fenced_ = 0;
   std::uint64_t largest_fence_ = 0;
   std::deque<RecoveryRecord> latest_;
   std::vector<RecoveryRecord> slow_;

@@ -20,15 +20,17 @@ bool is_worth_asking_again(int answers, Duration uncertainty, Duration best_roun
   return (answers < 3 && uncertainty > 1ms) || (answers < 8 && best_round_trip > 10ms);
 }
 
+constexpr std::array kLowerBounds{&RecoveryEvents::began, &RecoveryEvents::second_root_decided};
 constexpr std::array kUpperBounds{&RecoveryEvents::root_stopped, &RecoveryEvents::decided,
-                                  &RecoveryEvents::resumed, &RecoveryEvents::strictly_resumed};
+                                  &RecoveryEvents::first_root_decided, &RecoveryEvents::resumed,
+                                  &RecoveryEvents::strictly_resumed};
 
 // On the wire, the moment of the answer is zero, and so all others are negative.
 RecoveryEvents counted_from(Time now, RecoveryEvents events) {
   const auto count = [&](Time& moment) {
     if (moment != kNever) moment = Time(std::min(moment - now, Duration{}));
   };
-  count(events.began);
+  for (const auto bound : kLowerBounds) count(events.*bound);
   for (const auto bound : kUpperBounds) count(events.*bound);
   return events;
 }
@@ -41,14 +43,14 @@ RecoveryEvents placed_between(Time earliest, Time latest, RecoveryEvents events)
     const Duration age = Time{} - moment;
     moment = answered - age + slack_sign * (age / kClockRateTolerance);
   };
-  place(events.began, earliest, -1);
+  for (const auto bound : kLowerBounds) place(events.*bound, earliest, -1);
   for (const auto bound : kUpperBounds) place(events.*bound, latest, +1);
   return events;
 }
 
 // Two answers about the same events are both true.
 void tighten(RecoveryEvents& bounds, const RecoveryEvents& other) {
-  bounds.began = std::max(bounds.began, other.began);
+  for (const auto bound : kLowerBounds) bounds.*bound = std::max(bounds.*bound, other.*bound);
   for (const auto bound : kUpperBounds) bounds.*bound = std::min(bounds.*bound, other.*bound);
 }
 
@@ -61,6 +63,7 @@ void merge(RecoveryEvents& events, const RecoveryEvents& other) {
       other.first_rank >= 0 && (events.first_rank < 0 || other.began < events.began);
   if (names_earlier_rank) events.first_rank = other.first_rank;
   events.began = std::min(events.began, other.began);
+  events.second_root_decided = std::min(events.second_root_decided, other.second_root_decided);
   events.root_stopped = std::min(events.root_stopped, other.root_stopped);
   events.decided = std::min(events.decided, other.decided);
   if (is_later(other.resumed, events.resumed)) {
@@ -73,6 +76,13 @@ void merge(RecoveryEvents& events, const RecoveryEvents& other) {
   }
   events.machines_excused += other.machines_excused;
   events.stall.keep_weightier(other.stall);
+}
+
+// The first root is this machine, so its time is exact. Of the other's we know two bounds.
+std::optional<std::size_t> earlier_root_of(const RecoveryEvents& events) {
+  if (events.decided < events.first_root_decided) return 1;
+  if (events.first_root_decided - kSimultaneous <= events.second_root_decided) return 0;
+  return std::nullopt;
 }
 
 // The phases only divide the time up, so their borders may be moved to fit.
@@ -174,7 +184,8 @@ void RecoveryTiming::advance(std::uint64_t loggable, Time now) {
   }
   if (!tree_.is_root()) return answer(now);
   while (passed_on_ < std::min(newest_complete(), loggable)) {
-    log_.add(record_of(entry(++passed_on_).events, job_started_));
+    const RecoveryEvents& events = entry(++passed_on_).events;
+    log_.add(record_of(events, job_started_), earlier_root_of(events));
   }
   forget_through(passed_on_);
 }

@@ -22,9 +22,9 @@ namespace sluice {
 
 // One recovery as some machines saw it. A moment that none of them saw is kNever.
 struct RecoveryEvents {
-  Time began = kNever;         // the first rejection; never too late, unlike the others
+  Time began = kNever;         // the first rejection; never too late, unlike most others
   Time root_stopped = kNever;  // the earlier root
-  Time decided = kNever;
+  Time decided = kNever;       // the earlier root
   Time resumed = kNever;  // the last machine that is not excused
   Time strictly_resumed = kNever;
   RankId first_rank = -1;  // whose rejection that was
@@ -32,6 +32,8 @@ struct RecoveryEvents {
   Duration last_machine_stall{};
   std::int64_t machines_excused = 0;
   Stall stall;
+  Time first_root_decided = kNever;
+  Time second_root_decided = kNever;  // never too late, like `began`
 };
 
 class RecoveryTiming {

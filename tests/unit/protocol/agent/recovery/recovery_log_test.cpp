@@ -91,6 +91,19 @@ TEST(RecoveryLog, AFenceIsNamedBeforeItsRecoveryHasBeenTimed) {
   EXPECT_EQ(log.latest().back().fence(), (Fence{{7, 9}, {{1, 2}}}));
 }
 
+TEST(RecoveryLog, OnlyTheEarlierDecisionCounts) {
+  const Fence first{.machines = {7}, .links = {{1, 2}}}, second{.machines = {0}};
+  RecoveryLog log;
+  for (const Fence& fence : {first, second}) log.add_fence(1, fence);
+  log.add({}, 1);
+  EXPECT_EQ(log.latest()[0].decisions, std::vector{second});
+  const RecoveryFigures figures = log.figures();
+  EXPECT_EQ(figures.machines_fenced, 1u);
+  EXPECT_EQ(figures.links_fenced, 0u);
+  EXPECT_EQ(figures.most_fenced.entries().size(), 1u);
+  EXPECT_EQ(figures.peak_machines_fenced, 2u) << "a counter of the metrics must not fall";
+}
+
 TEST(RecoveryLog, TheRootsDecisionsAreKeptApartIfTheyDiffer) {
   const Fence one{.machines = {7}}, other{.links = {{1, 2}}};
   RecoveryLog log;
