@@ -9,9 +9,12 @@
 **Fix.** A guest first sends its version alone, in a form that `1c29f27` can read too. Missing fields are no error, and the version includes
 [the build's id](package-replaced-mixes-builds.md).
 
-**Test.** `Join.TheVersionNamesTheBuild` and `Join.AnApplicationWithOtherFieldsStillGivesItsVersion`.
+**Test.** `Join.TheVersionNamesTheBuild`, `Join.AnApplicationWithOtherFieldsStillGivesItsVersion` and `Join.AGuestsFirstMessageGivesItsVersion`.
 
 **Cost.** The join's first message has changed.
 
 **Review.** The reproduction passes. Under MPICH's mpiexec, two hosts whose builds differed only in their id named both versions, either way round.
 With `1c29f27` on one host the job failed at once, but the line spoke only of a key that the launcher lacked. It now asks about versions too. srun was not tried.
+
+Another reviewer undid the fix. The first test then failed for want of the id, and the second on a missing field. No other test of `Join` or `launch.series` needed the guest's first
+message, so that reviewer wrote the third, which fails without it.

@@ -15,3 +15,5 @@ of a false error about its arguments, or hung.
 
 **Review.** The reproduction passes. Under MPICH's mpiexec and Open MPI's mpirun, two ranks of one host got different libraries: this one and
 `1c29f27`, or this one and a copy with another id, in both orders. All eight jobs failed within 2 s, with "different versions".
+
+Another reviewer put the old constant back. The test then failed, since the job ran on the other library and exited with 0.

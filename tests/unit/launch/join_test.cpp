@@ -54,6 +54,28 @@ TEST_F(Join, AnApplicationWithOtherFieldsStillGivesItsVersion) {
   EXPECT_EQ(other.get<Application>().terms.at(kVersionTerm), "99.0");
 }
 
+// Machine 0 of another version may understand nothing that follows it.
+TEST_F(Join, AGuestsFirstMessageGivesItsVersion) {
+  const RunOptions options = options_of(1);
+  const Applicant applicant(options);
+  std::vector<Message> messages;
+  bool closed = false;
+  Door door(loop_, listen_on(applicant.join_address), applicant.key, 1,
+            {[&](Door::Caller caller, const Message& message) {
+               messages.push_back(message);
+               door.connection(caller).send({{kRefusalKey, "no"}});
+             },
+             [&](Door::Caller) { closed = true; }});
+  auto guest = std::async([&] {
+    os::EventLoop loop;
+    return join_as_guest(options, loop);
+  });
+  while (!closed) loop_.run_once(kNever);
+  EXPECT_ANY_THROW(guest.get());
+  EXPECT_EQ(messages.at(0).at("terms"),
+            Message({{kVersionTerm, applicant.application.terms.at(kVersionTerm)}}));
+}
+
 TEST_F(Join, AnotherVersionIsNamedBeforeAnyOtherDifference) {
   const RunOptions host_options = options_of(0);
   const RunOptions guest_options = options_of(1);
