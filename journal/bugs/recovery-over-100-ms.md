@@ -5,10 +5,37 @@ of one virtual host of 32 cores, it depends on how much processor time that host
 recoveries in an incast and 14 of 200 in a storm were over, and the longest took 171 ms. When it lost 27%, 41 of 99 and 113 of
 206 were over, and the longest took 305 ms.
 
-**Cause.** Not known. On one host 31 agents share each core, and a recovery waits for nearly all of them. Whether the slow ones
-also wait for something of ours, such as a timer or another recovery, has not been found out.
+**Cause.** On one host, the slow recoveries wait for a processor. We ran both cases as 100 nodes on 3 cores, which is as crowded, with a prefill of 57 MiB. For that
+trial each agent logged every record of a recovery, and the kernel's count of its time on the run queue at each sleep and waking. From the last resume
+we followed the records back to the first rejection. In the storm, 23 of 106 recoveries were reported as over 100 ms, and the longest as 135 ms. By the
+host's own clock 21 were, and their time went as follows.
 
-**Still open.** No fix has been tried. A pass on one host would not prove the promise on 1,000 machines.
+| The agent that the recovery was waiting for | Share |
+|---|---|
+| had been preempted, and waited for a core | 80.6% |
+| had been woken, and waited for a core | 13.5% |
+| ran | 5.4% |
+| slept until a timer, such as the drain's 8 ms | 0.4% |
+| slept although the record had been sent | 0.1% |
 
-**Test.** `make test-100-ms` runs `tests/e2e/recovery_time.py`, which needs 32 idle cores. The form for real machines is in
+Such a recovery takes 2 ms of processor time from each agent, which includes the data that it reads and relays meanwhile. With 33 agents on a
+core that alone makes 69 ms, and the ranks want the same cores. With 50 nodes on those cores the median fell from 86 to 46 ms, and 1 of 75 was over. In the incast
+none of 60 was over. With a core for each of 1,000 [simulated machines](../../docs/scale-limits.md), an incast's recovery takes 15 to 17 ms.
+
+- **No wake-up was lost.** Of 49,530 records in those 21 recoveries, none lay for over 2 ms while its receiver slept.
+- **Nothing waited for a retransmission,** for the same reason. The trace does show such waits. With 0.5% of TCP's packets dropped, records lay for up to 43 ms, the incast's median rose
+  from 24 to 45 ms, and the longest of 100 took 63 ms. Before Linux 6.15 a link cannot lower TCP's timeout of 200 ms, so a lossy network may break the promise there. That was not tried.
+- **One recovery can follow another.** A machine that overflows, and is fenced before it has said so, needs the next recovery, whose time counts from that rejection. This happened
+  in 2 of the 21, and in 4 of 6 in a shorter run. But in each of them that machine was running or waiting for a core all the while, and never slept for the earlier resume.
+  The next recovery must hear from it, so starting that one sooner would not end it sooner.
+
+This does not explain the 1,000 virtual machines, each of which had a core for one agent and its ranks. [What is known of those](../second-thousand.md#the-slow-recoveries-are-slow-after-the-decision)
+points to stalls of their hosts.
+
+**Still open.** We found no fault of ours to fix. A pass on one host would not prove the promise on 1,000 machines.
+
+**Test.** `make test-100-ms` runs `tests/e2e/recovery_time.py`, which needs 32 idle cores, or 3 with `TEST_NODES=100`. The form for real machines is in
 `bench/scale`.
+
+**What failed on the way.** The agent asks for time slices of 0.5 ms, and is mostly preempted in the middle of a turn, so we tried longer ones. The storm's median was 68 and 102 ms in
+two runs with 0.5 ms, 82 and 109 with 3 ms, and 108 and 88 with 10 ms. That is no gain that this host could show.

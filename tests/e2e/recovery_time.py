@@ -1,7 +1,7 @@
 """P3's 100 ms, with the incast and the storm of bench/scale as 1,000 nodes of this host.
 
-`make test-100-ms` runs it. It needs 32 idle cores; TEST_NODES asks for a smaller job, which only
-tries the test itself. A pass on one host would not prove the promise on 1,000 machines."""
+`make test-100-ms` runs it. It needs 32 idle cores; TEST_NODES asks for a smaller job, such as
+100 on 3 cores. A pass on one host would not prove the promise on 1,000 machines."""
 
 import json
 import os
@@ -15,8 +15,9 @@ from open_bug import open_bug
 FULL_NODES, FULL_RANKS, CORES = 1000, 4096, 32
 NODES = int(os.environ.get("TEST_NODES", FULL_NODES))
 RANKS = NODES * FULL_RANKS // FULL_NODES
-# What the job's own messages must add for an overflow is less in a smaller job.
-PREFILL_KIB = (64 << 10) - (8 << 10) * NODES // FULL_NODES
+# What the job's own messages must add for an overflow is less in a smaller job. But the prefill
+# must fit with its headers, or the whole job is one overflow.
+PREFILL_KIB = (57 << 10) - (1 << 10) * NODES // FULL_NODES
 
 
 def processor_ticks():
