@@ -92,7 +92,7 @@ def fragments_are_joined(stage):
             time.sleep(1)
             return counted()[1] / (time.time() - began) > 600_000
 
-    stage.wait_until(is_a_busy_second, "no shortcut stayed open for long datagrams")
+    stage.wait_until(is_a_busy_second, "no shortcut stayed open, or the host is too busy to tell")
 
 
 def in_fragments(wire, *actions, job=CROWDED, fatal=False):
