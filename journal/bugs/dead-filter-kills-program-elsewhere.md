@@ -20,3 +20,5 @@ that leaves by `_exit(0)` within the grace keeps that code, since no code of our
 
 **Cost.** Under another launcher every program has a handler for SIGPIPE. One that handles those signals and prints into `head` runs on for the grace. The `_exit(0)` above is new: such a program
 used to die before it had saved anything.
+
+**What failed on the way.** The test first sent its signal to MPICH's `mpiexec`. That launcher then exited with 0 in most runs although its ranks had not, also when they ran on MPICH itself.

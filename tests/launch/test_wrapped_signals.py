@@ -100,7 +100,9 @@ class WrappedSignals(hydra.HydraTest):
         run = self.launch("aa", "bash", "-c", f"exec {subject()} save-late printing > >(cat)",
                           env={**hosted.LIBRARY, "SLUICE_GRACE": grace})
         run.wait_ready(2)
-        os.kill(run.pid, signal.SIGUSR1)
+        # As mpiexec would. Once it has passed a signal on itself, it often loses the exit codes.
+        for line in run.lines("ready "):
+            os.killpg(int(line.split()[2]), signal.SIGUSR1)
         self.let_save_without("cat")
         self.assertNotEqual(run.code, 0)
         return run.err.count("saved ")
