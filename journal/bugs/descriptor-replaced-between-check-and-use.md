@@ -21,9 +21,14 @@ not possible where the kernel refuses such a table. It was not built.
 **Cost.** None that we could measure: a datagram takes 4.3 to 4.6 µs from rank to rank with the note and without.
 On a kernel without `CONFIG_CHECKPOINT_RESTORE`, waking the agent takes a timer's interrupt.
 
-**What failed on the way.** Two ideas fell to reasoning. A second check after the use cannot tell a replacement before it from a harmless one
+**What failed on the way.** We moved our numbers from near 1,000 to near 16,000. That only narrows the race, and only where `ulimit -n` is so high. And it brought a worse bug. A program that closes the
+first 1,024 numbers then takes libfabric's descriptors and leaves ours, by which we notice that. The provider went on, and harmed the program's files, in
+`descriptors_closed_in_the_middle_of_a_message` on both providers. So it was undone.
+
+Other ideas fell to reasoning. A second check after the use cannot tell a replacement before it from a harmless one
 after it, and the harmless one is the likelier, since a thread is often preempted as it wakes another. Numbers above the soft limit on
-open files do not exist where that is also the hard limit, and programs with a thousand files usually raise it so far. The registered files of io_uring would cover
+open files do not exist where that is also the hard limit, and programs with a thousand files usually raise it so far. To reach them we would
+also have to raise the limit for a moment, which could undo a change by another thread of the program. The registered files of io_uring would cover
 receives, but many containers and sites turn io_uring off, and a socket has a number until it is registered. That was not built either.
 
 **Review.** Of the bell: its test passes, and so does the test that drops its wake-ups. Beyond that it was only read. The reviewer then wrote the guard on sends.

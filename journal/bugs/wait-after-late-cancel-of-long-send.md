@@ -13,8 +13,16 @@ length, and complete the send. For a synchronous send the standard asks both tha
 before `MPI_Mrecv` has begun. We let it return, since the message has been matched.
 
 **Still open.** If the copy does not fit under the send limit, the wait lasts until it does, or until `MPI_Mrecv`. No
-fix is possible within the promises: the data must be kept somewhere, and a send is to block rather than exceed that
-limit.
+fix is possible within the promises. Once the wait has returned, the program may overwrite its buffer, and `MPI_Mrecv` must still get the data. So a copy must exist by then.
+
+| Where the copy could be | Why not |
+|---|---|
+| At the sender, on the heap, in a file or in the pages of a forked child | Each is an unacknowledged copy, and a send is to block rather than exceed the limit on those. A program can have any number of such sends. |
+| At the receiver | Its pool is fixed, and may be smaller than the message. The buffer of `MPI_Mrecv` is not known yet. |
+| Nowhere, because the cancel succeeds | The receiver has the handle, so `MPI_Mrecv` would have to fail in a correct program. |
+| Nowhere, because the probe waits until a copy fits | A matched probe would never see a message that is longer than both limits. |
+
+The standard wants this wait to return, and the promise on memory wants it to block. We keep the promise, since a wait loses nothing.
 
 **Test.** `e2e.requests.Requests.cancel_long_send_too_late`, with messages in the pool and held ones.
 `cancel_send_beyond_the_limit_too_late` is expected to fail.

@@ -13,7 +13,7 @@ import time
 from unittest import mock
 
 import processes
-from job_test import BUILD, HYDRA, KIB, MIB, SOURCE, JobTest, sluice_run
+from job_test import BUILD, HYDRA, KIB, MIB, SANITIZED, SOURCE, JobTest, sluice_run
 from open_bug import open_bug
 
 sys.path.append(str(SOURCE / "tests" / "fault"))
@@ -215,13 +215,17 @@ class Strangers(LibfabricTest):
         with environment(SLUICE_BULK="libfabric:sockets"):
             self.run_beside_idle_callers()
 
+    def assert_little_growth(self):
+        if not SANITIZED:  # a sanitizer holds on to what the program has freed
+            self.assertLess(int((self.scratch / "growth0").read_text()) * KIB, 16 * MIB)
+
     def check_that_messages_take_no_memory(self, port, kind):
         stranger = [BUILD / "tests" / "libfabric_stranger", os.environ["SLUICE_BULK"].split(":")[1]]
         # The provider turns away a caller whose buffers have another size than its own.
         with environment(FI_OFI_RXM_BUFFER_SIZE="256"):
             self.run_beside(lambda ports: subprocess.run([*stranger, ports[port], kind], check=True,
                                                          timeout=60))
-        self.assertLess(int((self.scratch / "growth0").read_text()) * KIB, 16 * MIB)
+        self.assert_little_growth()
 
     @for_each_provider
     def test_a_strangers_messages_take_no_memory(self):
@@ -258,7 +262,7 @@ class Strangers(LibfabricTest):
                 contextlib.ExitStack() as callers:
             handshake = record_handshake()
             self.run_beside(call, descriptors)
-        self.assertLess(int((self.scratch / "growth0").read_text()) * KIB, 16 * MIB)
+        self.assert_little_growth()
 
 
 class Pace(LibfabricTest):

@@ -8,7 +8,6 @@ import subprocess
 import unittest
 
 from job_test import BUILD, SANITIZED, SLUICE, SOURCE, scratch_folder
-from open_bug import open_bug
 
 HEADERS = SOURCE / "include/sluice_mpi"
 LIBRARY = BUILD / "lib/libmpich.so.12"
