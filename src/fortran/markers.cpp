@@ -2,12 +2,16 @@
 // that was built against MPICH has copies of its own. The dynamic linker makes one of all copies
 // that can see each other, but libraries that dlopen() loads one by one cannot. So this library
 // makes itself visible to all that come later, which then use the blocks below. Whatever first
-// loaded it may have had a copy that took precedence, so each marker has two possible addresses.
+// loaded it may have had a copy that took precedence, so each marker has two possible addresses
+// for each way in which compilers spell a block's name.
 #include "fortran/markers.h"
 
 #include <dlfcn.h>
 
-#include <initializer_list>
+#include <bit>
+#include <iterator>
+
+#include "fortran/object_file.h"
 
 namespace sluice::fortran {
 
@@ -23,18 +27,23 @@ struct SecondBlock {
 };
 
 // As initialised data, a block also replaces the copy of whatever is linked with this library.
-#define SLUICE_COMMON_BLOCK(Type, name)                                                      \
-  [[gnu::visibility("default"), gnu::section(".data"), gnu::aligned(64)]] Type name##_ = {}; \
-  [[gnu::visibility("hidden"), gnu::alias(#name "_")]] extern Type own_##name;               \
-  /* Volatile, or the compiler would take the two for one. */                                \
-  static Type* const volatile copies_of_##name[] = {&name##_, &own_##name};
+#define SLUICE_SPELLING(Type, name)                                                       \
+  [[gnu::visibility("default"), gnu::section(".data"), gnu::aligned(64)]] Type name = {}; \
+  [[gnu::visibility("hidden"), gnu::alias(#name)]] extern Type own_##name;
+#define SLUICE_COMMON_BLOCK(Type, name, NAME)                                       \
+  SLUICE_SPELLING(Type, name##_)                                                    \
+  SLUICE_SPELLING(Type, name)                                                       \
+  SLUICE_SPELLING(Type, NAME)                                                       \
+  /* Volatile, or the compiler would take two for one. */                           \
+  static Type* volatile copies_of_##name[] = {&name##_,    &own_##name##_, &(name), \
+                                              &own_##name, &(NAME),        &own_##NAME};
 
 // NOLINTBEGIN(readability-identifier-naming,bugprone-reserved-identifier,modernize-avoid-c-arrays)
 extern "C" {
-SLUICE_COMMON_BLOCK(FirstBlock, mpipriv1)
-SLUICE_COMMON_BLOCK(SecondBlock, mpipriv2)
-SLUICE_COMMON_BLOCK(int, mpifcmb5)
-SLUICE_COMMON_BLOCK(int, mpifcmb9)
+SLUICE_COMMON_BLOCK(FirstBlock, mpipriv1, MPIPRIV1)
+SLUICE_COMMON_BLOCK(SecondBlock, mpipriv2, MPIPRIV2)
+SLUICE_COMMON_BLOCK(int, mpifcmb5, MPIFCMB5)
+SLUICE_COMMON_BLOCK(int, mpifcmb9, MPIFCMB9)
 
 // Those of mpi_f08 are variables of a module, which its users do not copy.
 #pragma GCC visibility push(default)
@@ -73,6 +82,21 @@ namespace {
 
 }  // namespace
 
+// The linker exports a program's block only if a library has that name too, which MPICH's has not.
+// Its address takes the place that the exported one would have had.
+void find_markers_without_underscores(std::uintptr_t base) {
+  const auto variables = variables_in("/proc/self/exe");
+  const auto find = [&]<class Block>(const char* name, Block* volatile& copy) {
+    const auto found = variables.find(name);
+    if (found != variables.end()) copy = std::bit_cast<Block*>(base + found->second);
+  };
+  constexpr int kWithoutUnderscore = 2;
+  find("mpipriv1", copies_of_mpipriv1[kWithoutUnderscore]);
+  find("mpipriv2", copies_of_mpipriv2[kWithoutUnderscore]);
+  find("mpifcmb5", copies_of_mpifcmb5[kWithoutUnderscore]);
+  find("mpifcmb9", copies_of_mpifcmb9[kWithoutUnderscore]);
+}
+
 void* c_buffer(void* address) {
   for (const FirstBlock* block : copies_of_mpipriv1) {
     if (address == &block->bottom) return MPI_BOTTOM;
@@ -83,7 +107,7 @@ void* c_buffer(void* address) {
 }
 
 MPI_Status* c_status(MPI_Status* address) {
-  for (const int copy : {0, 1}) {
+  for (std::size_t copy = 0; copy < std::size(copies_of_mpipriv1); ++copy) {
     if (address == &copies_of_mpipriv1[copy]->status_ignore ||
         address == &copies_of_mpipriv2[copy]->statuses_ignore) {
       return MPI_STATUS_IGNORE;
@@ -95,7 +119,7 @@ MPI_Status* c_status(MPI_Status* address) {
 }
 
 int* c_weights(int* address) {
-  for (const int copy : {0, 1}) {
+  for (std::size_t copy = 0; copy < std::size(copies_of_mpipriv1); ++copy) {
     if (address == copies_of_mpifcmb5[copy]) return MPI_UNWEIGHTED;
     if (address == copies_of_mpifcmb9[copy]) return MPI_WEIGHTS_EMPTY;
   }

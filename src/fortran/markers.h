@@ -4,10 +4,15 @@
 
 #include <mpi.h>
 
+#include <cstdint>
+
 namespace sluice::fortran {
 
 void* c_buffer(void* address);
 MPI_Status* c_status(MPI_Status* address);
 int* c_weights(int* address);
+
+// For a program, loaded at `base`, whose compiler adds no underscore to names.
+void find_markers_without_underscores(std::uintptr_t base);
 
 }  // namespace sluice::fortran

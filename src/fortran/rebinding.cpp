@@ -13,8 +13,9 @@
 #include <string_view>
 #include <vector>
 
-#include "fortran/compiler_version.h"
 #include "fortran/freed_buffers.h"
+#include "fortran/markers.h"
+#include "fortran/object_file.h"
 #include "fortran/packing.h"
 
 namespace sluice::fortran {
@@ -50,6 +51,12 @@ class LoadedFile {
   bool imports(std::string_view prefix) const {
     return std::ranges::any_of(imports_,
                                [&](const Import& each) { return each.name.starts_with(prefix); });
+  }
+
+  bool omits_underscores() const {
+    return std::ranges::any_of(imports_, [](const Import& each) {
+      return each.name.starts_with("mpi_") && !each.name.ends_with('_');
+    });
   }
 
   template <class Function>
@@ -114,6 +121,9 @@ void rebind(const dl_phdr_info& loaded) {
   const LoadedFile file(loaded);
   if (!file.imports("mpi_") && !file.imports("pmpi_")) return;
   file.rebind("free", free_and_check);
+  if (!*loaded.dlpi_name && file.omits_underscores()) {
+    find_markers_without_underscores(loaded.dlpi_addr);
+  }
   // Our packing reads a descriptor's span, and older compilers have not been shown to set that.
   constexpr int kFirstWithSpans = 11;
   const char* const path = *loaded.dlpi_name ? loaded.dlpi_name : "/proc/self/exe";

@@ -198,6 +198,16 @@ class Answers(FortranTest):
             with self.subTest(compiler):
                 self.assert_passes(self.build(compiler, "uneven_alltoallw.f90"), ranks=4)
 
+    def test_the_markers_under_each_spelling_of_names(self):
+        for spelling in "-funderscoring", "-fno-underscoring", "-fsecond-underscore":
+            for compiler, interface in (OURS, "-DMODULE"), (OURS, "-DHEADER"), (MPICHS, "-DHEADER"):
+                with self.subTest(spelling=spelling, compiler=compiler, interface=interface):
+                    self.assert_passes(self.build(compiler, "markers.F90", spelling, interface), ranks=2)
+
+    @open_bug("fortran-no-underscoring-loses-in-place")
+    def test_the_markers_of_a_stripped_program_of_mpichs(self):
+        self.assert_passes(self.build(MPICHS, "markers.F90", "-fno-underscoring", "-s"), ranks=2)
+
     def test_markers_in_libraries_that_are_loaded_one_by_one(self):
         ours, mpichs = ([self.build(compiler, "plugin.f90", "-shared", "-fPIC", name=f"{name}{copy}.so")
                          for copy in (1, 2)] for name, compiler in (("ours", OURS), ("mpichs", MPICHS)))

@@ -175,7 +175,8 @@ def entry_points_of(function):
     if function.in_old_interfaces:
         yield from definition(function, old_names(function.name), plain_body(function))
         if function.keeps_buffers:  # through the old name, which a profiling tool may have taken
-            yield from definition(function, [f"{old_name}fts_"], descriptor_body(function, old_name), True)
+            names = [f"{old_name}fts{end}" for end in ("_", "", "__")]
+            yield from definition(function, names, descriptor_body(function, old_name), True)
     if not function.in_f08:
         return
     names = [f"{function.f08_name(profiling).lower()}_" for profiling in (False, True)]

@@ -1,4 +1,4 @@
-#include "fortran/compiler_version.h"
+#include "fortran/object_file.h"
 
 #include <elf.h>
 
@@ -40,20 +40,41 @@ int oldest_signature(std::ifstream& file, const Elf64_Shdr& comments) {
   return oldest;
 }
 
+Elf64_Shdr section_at(std::ifstream& file, std::uint64_t index) {
+  const auto header = read_at<Elf64_Ehdr>(file, 0);
+  return read_at<Elf64_Shdr>(file, header.e_shoff + index * sizeof(Elf64_Shdr));
+}
+
+// An empty one if there is none.
+Elf64_Shdr section_named(std::ifstream& file, std::string_view name) {
+  const auto header = read_at<Elf64_Ehdr>(file, 0);
+  const std::uint64_t names = section_at(file, header.e_shstrndx).sh_offset;
+  for (std::uint64_t index = 0; index < header.e_shnum; ++index) {
+    const Elf64_Shdr each = section_at(file, index);
+    if (text_at(file, names + each.sh_name) == name) return each;
+  }
+  return {};
+}
+
 }  // namespace
 
 int oldest_gcc_in(const char* path) {
   std::ifstream file(path, std::ios::binary);
-  const auto header = read_at<Elf64_Ehdr>(file, 0);
-  const auto section = [&](std::uint64_t index) {
-    return read_at<Elf64_Shdr>(file, header.e_shoff + index * sizeof(Elf64_Shdr));
-  };
-  const std::uint64_t names = section(header.e_shstrndx).sh_offset;
-  for (std::uint64_t index = 0; index < header.e_shnum; ++index) {
-    const Elf64_Shdr each = section(index);
-    if (text_at(file, names + each.sh_name) == ".comment") return oldest_signature(file, each);
+  return oldest_signature(file, section_named(file, ".comment"));
+}
+
+std::map<std::string, std::uint64_t> variables_in(const char* path) {
+  std::ifstream file(path, std::ios::binary);
+  const Elf64_Shdr symbols = section_named(file, ".symtab");
+  const std::uint64_t names = section_at(file, symbols.sh_link).sh_offset;
+  std::map<std::string, std::uint64_t> variables;
+  for (std::uint64_t offset = 0; offset < symbols.sh_size && file; offset += sizeof(Elf64_Sym)) {
+    const auto symbol = read_at<Elf64_Sym>(file, symbols.sh_offset + offset);
+    if (symbol.st_info == ELF64_ST_INFO(STB_GLOBAL, STT_OBJECT) && symbol.st_shndx != SHN_UNDEF) {
+      variables.emplace(text_at(file, names + symbol.st_name), symbol.st_value);
+    }
   }
-  return 0;
+  return variables;
 }
 
 }  // namespace sluice::fortran

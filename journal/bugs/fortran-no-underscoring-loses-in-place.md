@@ -1,0 +1,18 @@
+# With `-fno-underscoring`, `MPI_IN_PLACE` was taken for data
+
+**Found by.** A tester of the clients and connectors, on the running system.
+
+**How it showed.** A program with `mpif.h` that was built with `-fno-underscoring` linked and ran. Its `MPI_Allreduce` in place gave 0 for 3, and the job
+exited with 0. `1c29f27` and MPICH do the same.
+
+**Cause.** The library has each function under four spellings, but knew the common blocks that hold the markers under only one.
+
+**Fix.** It defines and recognises the blocks without an underscore and in capitals too. A program that was linked with MPICH does not export such blocks, so they are
+looked up in its file's table of symbols.
+
+**Still open** if that program has been stripped. Its blocks then have no name anywhere, and the marker is an address like any other. Refusing every such program would
+end those that use no marker, which are the only ones that ever worked on MPICH.
+
+**Test.** `test_the_markers_under_each_spelling_of_names` in `tests/languages/test_fortran.py`. `test_the_markers_of_a_stripped_program_of_mpichs` there is expected to fail.
+
+**Cost.** Up to eight more comparisons for each buffer and status.
