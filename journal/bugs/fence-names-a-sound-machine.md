@@ -17,5 +17,6 @@ checks the reported decision against the true order. In 20,000 seeds the roots d
 **Cost.** A timing reply is 16 bytes longer for each recovery. Where the decisions were closer than a round trip, the one that is reported may be the later by that much, and by
 10 ms at most. Until a recovery has been timed, `sluice status` counts both decisions' names, so its sums can fall. The metrics' counters give the highest value so far.
 
-**What failed on the way.** Two other ways were weighed, and not built. Reporting the decision that most machines followed can leave out a machine that the job really went on
+**What failed on the way.** A root first gave its decision the time at which its turn had begun, so one that was frozen in between passed for the earlier. The simulator
+found that, and the root now reads the clock afresh. Two other ways were weighed, and not built. Reporting the decision that most machines followed can leave out a machine that the job really went on
 without. And if the roots had to agree, a frozen root would hold the job, which the second root is there to prevent.

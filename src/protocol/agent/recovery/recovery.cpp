@@ -212,8 +212,8 @@ void Recovery::gather_and_decide(Time now) {
   if (std::optional<Fence> fence = find_fence(evidence, job_.shape.nodes, self_, most)) {
     if (!fence->machines.empty()) SLUICE_MARK("recovery: a machine was fenced");
     if (!fence->links.empty()) SLUICE_MARK("recovery: a link was fenced");
-    events_.decided = now;
-    (self_ == 0 ? events_.first_root_decided : events_.second_root_decided) = now;
+    events_.decided = traffic_.read_clock();  // `now` may be from before a freeze
+    (self_ == 0 ? events_.first_root_decided : events_.second_root_decided) = events_.decided;
     resumes_.push_back(std::move(*fence));
   }
 }
