@@ -453,7 +453,6 @@ The reviewer wrote neither the links nor these changes, and read every change to
 | LN3 | Four tests of [filters](bugs/filter-fails-unnoticed.md) are no longer expected to fail. Those with a stuck filter or another descriptor now start the program only when the filter is there. The step without MPI lives for 2 s after the signal instead of 0.3 s, and `head` has ended 3 s before the signal instead of just before it, since the launcher's looks take time. No assertion changed | Not yet reviewed. |
 | ED2 | `test_a_machine_loses_power_before_all_links_are_up` is [no longer expected to fail](bugs/lost-before-links-are-up.md). The simulator's machines have joined, and it shortens the start's timeout only for a single path that never opens. `ColdNetwork` can begin with the join's paths open, which no old test does | Not yet reviewed. |
 | MP3 | `test_a_rank_that_starts_its_cryptography_does_not_crash` is [no longer expected to fail](bugs/openssl-crashes-without-memory.md). It runs two ranks and not four, so that two cores are enough to reach the bug, and also demands that a job which fails names the lack of memory | Not yet reviewed. |
-| MP4 | `test_a_strangers_messages_take_no_memory` is [no longer expected to fail](bugs/stranger-on-the-fabric.md), and runs on each provider. Its assertion is the same | Not yet reviewed. |
 | FO4 | Four tests are no longer expected to fail, with the same assertions: `a_pointer_to_a_component_in_a_library_that_is_linked_without_mpi`, `a_strided_section_of_strings_of_deferred_length` (whose program gained a nonblocking call), `pointer_to_a_component_under_mpichs_mpi_module` (with two more sets of options) and the one for mold (which names the new `libsluice-stubs.a`) | Not yet reviewed. |
 | FO5 | `nonblocking_send_of_an_allocatable_result` and `nonblocking_receive_into_a_component_under_mpif_h` were expected to fail, and asked for the data. The standard forbids both calls, so they now demand [an error that names the call](bugs/fortran-implicit-interface-loses-section.md), at run time and from `mpifort` | Not yet reviewed. |
 | ED3 | `test_nor_is_an_agent_by_other_machines` is [no longer expected to fail](bugs/starved-agent-kills-job.md). Only the mark is gone | Not yet reviewed. |
