@@ -46,6 +46,23 @@ static void an_array_may_have_no_rows(void) {
   }
 }
 
+static void an_empty_subarray_may_start_beyond_the_array(void) {
+  const int orders[] = {MPI_ORDER_C, MPI_ORDER_FORTRAN};
+  int cells[5 * 3] = {0}, bytes;
+  MPI_Aint lower, extent;
+  MPI_Datatype type;
+  for (int i = 0; i < LENGTH(orders); ++i) {
+    MPI_Type_create_subarray(2, (int[]){5, 3}, (int[]){0, 2}, (int[]){6, 1}, orders[i], MPI_INT,
+                             &type);
+    MPI_Type_commit(&type);
+    MPI_Type_size(type, &bytes);
+    MPI_Type_get_extent(type, &lower, &extent);
+    CHECK(bytes == 0 && lower == 0 && extent == sizeof cells);
+    MPI_Bcast(cells, 1, type, 0, WORLD);
+    MPI_Type_free(&type);
+  }
+}
+
 static void a_colour_may_be_negative(void) {
   MPI_Comm part;
   int members;
@@ -82,6 +99,7 @@ int main(void) {
   start_test(MPI_THREAD_SINGLE);
   RUN(a_graph_may_list_missing_neighbours);
   RUN(an_array_may_have_no_rows);
+  RUN(an_empty_subarray_may_start_beyond_the_array);
   RUN(a_colour_may_be_negative);
   RUN(a_message_of_no_items_needs_no_datatype);
   RUN(the_last_code_has_a_class);

@@ -100,11 +100,17 @@ TypeShape subarray_shape(Arguments& arguments, const Datatype& item) {
   std::vector<ArraySlice> slices;
   for (int axis = 0; axis < dimensions; ++axis) {
     const MPI_Aint size = sizes.count();
-    const ArraySlice slice{size, arguments.count(), lengths.count(), size};
-    if (size < 0 || slice.start < 0 || slice.length < 0 || slice.length > size - slice.start) {
+    slices.push_back({size, arguments.count(), lengths.count(), size});
+  }
+  // An empty subarray may start anywhere, as a rank's does when the rows run out before its turn.
+  const bool is_empty = std::ranges::count(slices, 0, &ArraySlice::length) > 0;
+  for (int axis = 0; axis < dimensions; ++axis) {
+    ArraySlice& slice = slices[axis];
+    if (slice.size < 0 || slice.start < 0 || slice.length < 0 ||
+        (!is_empty && slice.length > slice.size - slice.start)) {
       fail(MPI_ERR_ARG, "the subarray is not inside the array in dimension {}", axis);
     }
-    slices.push_back(slice);
+    if (is_empty) slice.start = slice.length = 0;
   }
   return array_in_order(arguments.integer(), item, std::move(slices));
 }

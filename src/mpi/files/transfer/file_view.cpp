@@ -18,7 +18,7 @@ std::string checked_representation(std::string_view given) {
   return name;
 }
 
-// The error class is MPICH's.
+// MPICH gives this error class for the views that it refuses.
 void check_order(const Datatype& layout, const char* role, bool is_writable) {
   const TypeMap::Order order = layout.shape().map.order();
   if (layout.true_lower_bound() < 0) fail(MPI_ERR_IO, "the {} has a negative displacement", role);
