@@ -6,6 +6,8 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <array>
+#include <cctype>
 #include <fstream>
 #include <tuple>
 
@@ -13,6 +15,11 @@
 
 namespace sluice::os {
 namespace {
+
+constexpr std::array kParentsOfRanks{
+    "sluice",          "sluice-agent",    "mpiexec",        "mpirun",  "mpiexec.sluice",
+    "mpirun.sluice",   "hydra_pmi_proxy", "mpirun.openmpi", "orterun", "orted",
+    "mpiexec.openmpi", "prterun",         "prted"};
 
 constexpr const char* kMark = "mark-of-a-sluice-rank";
 
@@ -30,6 +37,21 @@ std::vector<pid_t> ancestors_of(pid_t process) {
   std::vector<pid_t> ancestors;
   while ((process = state_of(process).parent) != 0) ancestors.push_back(process);
   return ancestors;
+}
+
+bool is_launcher(pid_t process) {
+  const std::string name = name_of(process);
+  if (name != "slurmstepd") return std::ranges::count(kParentsOfRanks, name) > 0;
+  // Its title is "slurmstepd: [12.0]" for srun's tasks, and "[12.batch]" for a script.
+  std::string title;
+  std::getline(std::ifstream(fmt::format("/proc/{}/cmdline", process)), title, ']');
+  return !title.empty() && std::isdigit(static_cast<unsigned char>(title.back())) != 0;
+}
+
+pid_t nearest_known_launcher() {
+  const std::vector<pid_t> ancestors = ancestors_of(getpid());
+  const auto found = std::ranges::find_if(ancestors, is_launcher);
+  return found == ancestors.end() ? 0 : *found;
 }
 
 pid_t task_of(pid_t process, pid_t launcher) {
@@ -66,6 +88,12 @@ bool is_marked_as_rank(pid_t process) {
     if (line.find(kMark) != std::string::npos) return true;
   }
   return false;
+}
+
+bool is_tool_of_a_rank(pid_t launcher) {
+  std::vector<pid_t> ancestors = ancestors_of(getpid());
+  ancestors.erase(std::ranges::find(ancestors, launcher), ancestors.end());
+  return std::ranges::any_of(ancestors, is_marked_as_rank);
 }
 
 }  // namespace sluice::os

@@ -30,17 +30,6 @@ std::optional<int> number_of(std::string_view text) {
   return number;
 }
 
-// Launchers give each task one end of a socket pair that they have made.
-bool could_be_a_launchers(int socket) {
-  const auto option = [socket](int name) {
-    int value = 0;
-    socklen_t length = sizeof value;
-    return getsockopt(socket, SOL_SOCKET, name, &value, &length) == 0 ? value : -1;
-  };
-  return option(SO_TYPE) == SOCK_STREAM && option(SO_DOMAIN) == AF_UNIX &&
-         os::peer_of(socket).pid != getpid();
-}
-
 bool send_line(int socket, const std::string& line) {
   return TEMP_FAILURE_RETRY(send(socket, line.data(), line.size(), MSG_NOSIGNAL)) ==
          std::ssize(line);
@@ -51,6 +40,16 @@ bool send_line(int socket, const std::string& line) {
 std::optional<int> number_in(const char* variable) {
   const char* text = std::getenv(variable);
   return text ? number_of(text) : std::nullopt;
+}
+
+bool could_be_a_launchers(int socket) {
+  const auto option = [socket](int name) {
+    int value = 0;
+    socklen_t length = sizeof value;
+    return getsockopt(socket, SOL_SOCKET, name, &value, &length) == 0 ? value : -1;
+  };
+  return option(SO_TYPE) == SOCK_STREAM && option(SO_DOMAIN) == AF_UNIX &&
+         os::peer_of(socket).pid != getpid();
 }
 
 std::string field(const std::string& line, std::string_view name) {

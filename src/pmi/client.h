@@ -23,6 +23,9 @@ inline constexpr std::string_view kBridgeFailure = "cmd=failure ";
 // Nothing if the variable is not set to a number.
 std::optional<int> number_in(const char* variable);
 
+// Launchers give each task one end of a socket pair that they have made.
+bool could_be_a_launchers(int socket);
+
 // The value in a line's " NAME=VALUE", or an empty string.
 std::string field(const std::string& line, std::string_view name);
 

@@ -42,12 +42,13 @@ shm::Segment map_segment(int fd) {
 }  // namespace
 
 Attachment Attachment::from_environment() {
-  if (std::getenv(shm::kRankVariable)) {
+  const Launcher nearest = nearest_launcher();
+  if (nearest == Launcher::kSluiceRun) {
     pmi::application_number = pmi::number_in(pmi::kApplicationVariable).value_or(0);
     return Attachment({number_in(shm::kRankVariable), inherited(shm::kSegmentVariable),
                        inherited(shm::kAgentBellVariable)});
   }
-  if (auto admission = join_other_launcher()) return Attachment(std::move(*admission));
+  if (auto admission = join_other_launcher(nearest)) return Attachment(std::move(*admission));
   if (os::has_inherited_shared_memory()) {  // running alone would give answers that look right
     throw std::runtime_error(
         "something between `sluice run` and the program has cleared the environment; keep the "

@@ -1,35 +1,17 @@
 #include "rank/hidden_launcher.h"
 
-#include <fmt/format.h>
 #include <unistd.h>
 
-#include <algorithm>
 #include <array>
-#include <cctype>
 
 #include "os/ancestors.h"
 #include "os/process_environment.h"
-#include "os/process_state.h"
 
 namespace sluice {
 namespace {
 
 // An mpiexec may itself run in a step of Slurm's, so that comes last.
 constexpr std::array kSizeVariables{"PMI_SIZE", "OMPI_COMM_WORLD_SIZE", "SLURM_STEP_NUM_TASKS"};
-
-constexpr std::array kParentsOfRanks{
-    "sluice",          "sluice-agent",    "mpiexec",        "mpirun",  "mpiexec.sluice",
-    "mpirun.sluice",   "hydra_pmi_proxy", "mpirun.openmpi", "orterun", "orted",
-    "mpiexec.openmpi", "prterun",         "prted"};
-
-bool is_launcher(pid_t process) {
-  const std::string name = os::name_of(process);
-  if (name != "slurmstepd") return std::ranges::count(kParentsOfRanks, name) > 0;
-  // Its title is "slurmstepd: [12.0]" for srun's tasks, and "[12.batch]" for a script.
-  std::string title;
-  std::getline(std::ifstream(fmt::format("/proc/{}/cmdline", process)), title, ']');
-  return !title.empty() && std::isdigit(static_cast<unsigned char>(title.back())) != 0;
-}
 
 std::optional<std::string> job_size_for(pid_t process) {
   for (const char* name : kSizeVariables) {
@@ -42,7 +24,7 @@ bool may_be_one_of_several_ranks() {
   if (job_size_for(getpid()) == "1") return false;
   bool has_peers = false;
   for (const pid_t ancestor : os::ancestors_of(getpid())) {
-    if (is_launcher(ancestor)) return !os::is_orphan_of_a_rank_of(ancestor);
+    if (os::is_launcher(ancestor)) return !os::is_orphan_of_a_rank_of(ancestor);
     if (os::is_marked_as_rank(ancestor)) return false;  // the rank has started a tool
     const std::optional<std::string> size = job_size_for(ancestor);
     if (!has_peers && size == "1") return false;

@@ -6,7 +6,7 @@ import time
 from pathlib import Path
 
 import hosted
-from harness import subject, wait_until
+from harness import subject, sums, wait_until
 from hosted import LIBRARY, Running
 
 
@@ -32,6 +32,20 @@ class Pmix(hosted.Hosted):
         wait_until(lambda: "sluice-pmix" not in self.processes().values(), "the bridges to end")
         (self.directory / "stop").touch()
         self.assert_sums([run], 4)
+
+    def test_the_tools_of_ranks_are_refused_and_the_job_goes_on(self):
+        run = self.job("aab", "system", f"! {subject()} sum")
+        self.assertEqual((run.code, run.lines("rank ")), (0, []), run.err)
+        self.assertEqual(run.err.count("one MPI program only"), 3)
+
+    def test_a_second_program_is_refused(self):
+        run = self.launch("aab", "sh", "-c", f"{subject()} sum && ! {subject()} sum", env=LIBRARY)
+        self.assertEqual((run.code, run.lines("rank ")), (0, sums(3)), run.err)
+        self.assertEqual(run.err.count("one MPI program only"), 3)
+
+    def test_unless_the_job_has_one_task(self):
+        run = self.launch("a", "sh", "-c", f"{subject()} sum && {subject()} sum", env=LIBRARY)
+        self.assertEqual((run.code, run.lines("rank ")), (0, sums(1) * 2), run.err)
 
     def test_a_rank_that_is_killed_ends_the_job(self):
         run = self.job("abab", "until", "never")

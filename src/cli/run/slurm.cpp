@@ -8,6 +8,8 @@
 #include "launch/allocation/allocation.h"
 #include "launch/net/keys.h"
 #include "launch/run_options.h"
+#include "os/ancestors.h"
+#include "os/process_state.h"
 #include "pmi/client.h"
 
 namespace sluice::cli {
@@ -17,6 +19,13 @@ using pmi::number_in;
 
 // salloc's shell may be a step too, with a number beyond those of real steps.
 bool is_in_step() { return number_in("SLURM_STEP_ID") && number_in("SLURM_STEP_NUM_TASKS"); }
+
+// Then we are not one of the step's own tasks, though we have their variables.
+bool is_task_of_a_launcher_in_the_step() {
+  if (!number_in("MPI_LOCALRANKID") && !number_in("OMPI_COMM_WORLD_RANK")) return false;
+  const pid_t launcher = os::nearest_known_launcher();
+  return launcher != 0 && os::name_of(launcher) != "slurmstepd";
+}
 
 // Slurm's name for a node need not be a host name.
 std::string address_of(const std::string& node) {
@@ -60,7 +69,8 @@ std::string first_host_in(std::string_view list) {
 std::optional<SlurmPlace> place_in_slurm_step() {
   const int nodes = number_in("SLURM_STEP_NUM_NODES").value_or(1);
   const char* const list = std::getenv("SLURM_STEP_NODELIST");
-  if (!is_in_step() || nodes == 1 || !list) return std::nullopt;
+  if (!is_in_step() || nodes == 1 || !list || is_task_of_a_launcher_in_the_step())
+    return std::nullopt;
   if (number_in("SLURM_STEP_NUM_TASKS") != nodes) {
     launch::refuse_usage(
         "each node needs one `sluice run`; give srun --ntasks-per-node=1, or give --local-nodes 1 "

@@ -36,13 +36,14 @@ fs::path own_executable() {
   return file.parent_path().parent_path() / "bin" / "sluice";
 }
 
-// What is preloaded, such as a profiler, is meant for the program.
+// What is preloaded, such as a profiler, is meant for the program. So is its socket to a
+// launcher, which may be an outer one.
 std::vector<std::string> environment_with(const std::vector<std::string>& own) {
   std::vector<std::string> entries = own;
   for (char** entry = environ; *entry != nullptr; ++entry) {
     const std::string prefix = std::string(*entry, std::strcspn(*entry, "=")) + "=";
     const auto replaces_it = [&](const std::string& each) { return each.starts_with(prefix); };
-    if (prefix != "LD_PRELOAD=" && std::ranges::none_of(own, replaces_it)) {
+    if (prefix != "LD_PRELOAD=" && prefix != "PMI_FD=" && std::ranges::none_of(own, replaces_it)) {
       entries.emplace_back(*entry);
     }
   }

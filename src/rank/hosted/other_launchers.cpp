@@ -14,6 +14,7 @@
 #include "pmi/meeting.h"
 #include "pmi/placement.h"
 #include "rank/hosted/helper_processes.h"
+#include "rank/hosted/pmix_claim.h"
 #include "rank/hosted/pmix_launcher.h"
 #include "rank/hosted/sentinel_line.h"
 #include "rank/output_streams.h"
@@ -137,13 +138,19 @@ Admission meet_agent(pmi::Client& launcher) {
 
 }  // namespace
 
-std::optional<Admission> join_other_launcher() {
-  const bool speaks_pmi = std::getenv(pmi::kSocketVariable) != nullptr;
-  if (!speaks_pmi && !has_pmix_launcher()) {
+std::optional<Admission> join_other_launcher(Launcher nearest) {
+  if (nearest == Launcher::kNone) {
     refuse_unknown_protocols();
     return std::nullopt;
   }
+  if (nearest == Launcher::kUnusable) {
+    throw std::runtime_error(
+        "the program's launcher runs inside another job, and serves neither PMI_FD nor PMIx; use "
+        "srun --mpi=pmi2 or --mpi=pmix, MPICH's mpiexec without -pmi-port, or `sluice run`");
+  }
+  const bool speaks_pmi = nearest == Launcher::kPmi;
   const Dismissal on_early_error;
+  if (!speaks_pmi) claim_pmix_task();
   pmi::Client launcher =
       speaks_pmi ? pmi::Client() : pmi::Client(start_pmix_bridge(), find_pmix_launcher());
   try {

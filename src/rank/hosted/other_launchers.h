@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "rank/hosted/agent_line.h"
+#include "rank/nearest_launcher.h"
 
 namespace sluice {
 
@@ -20,6 +21,6 @@ struct Admission {
 
 // Nothing if this process is on its own. If it is part of a job that Sluice cannot join, it ends,
 // and one of the job's processes says why.
-std::optional<Admission> join_other_launcher();
+std::optional<Admission> join_other_launcher(Launcher nearest);
 
 }  // namespace sluice

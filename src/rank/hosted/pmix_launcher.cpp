@@ -4,12 +4,11 @@
 #include <unistd.h>
 
 #include "os/process_environment.h"
+#include "os/process_state.h"
 #include "pmi/meeting.h"
 
 namespace sluice {
 namespace {
-
-constexpr const char* kNamespaceVariable = "PMIX_NAMESPACE";
 
 pid_t parent_of(pid_t process) {
   constexpr std::string_view kParent = "PPid:";
@@ -24,15 +23,23 @@ bool belongs_to_our_task(pid_t process) {
   const auto shares = [process](const char* name) {
     return os::variable_of(process, name) == std::getenv(name);
   };
-  return shares(kNamespaceVariable) && shares(pmi::kPmixRankVariable);
+  return shares(kPmixNamespaceVariable) && shares(pmi::kPmixRankVariable);
 }
 
 }  // namespace
 
 bool has_pmix_launcher() {
-  const char* name = std::getenv(kNamespaceVariable);
+  const char* name = std::getenv(kPmixNamespaceVariable);
   return name != nullptr && pmi::number_in(pmi::kPmixRankVariable) &&
          !std::string_view(name).starts_with(pmi::kPosedNamespacePrefix);
+}
+
+// Slurm's namespaces are "slurm.pmix.JOB.STEP".
+bool has_srun_passed_on_pmix() {
+  const std::optional<int> step = pmi::number_in("SLURM_STEP_ID");
+  if (!step || os::name_of(find_pmix_launcher()) != "slurmstepd") return false;
+  const std::string_view name = std::getenv(kPmixNamespaceVariable);
+  return !name.starts_with("slurm") || !name.ends_with(fmt::format(".{}", *step));
 }
 
 pid_t find_pmix_launcher() {

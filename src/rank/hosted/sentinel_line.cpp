@@ -2,7 +2,6 @@
 
 #include <sys/socket.h>
 
-#include <algorithm>
 #include <cstring>
 
 #include "os/ancestors.h"
@@ -13,7 +12,7 @@
 #include "rank/hosted/helper_processes.h"
 #include "rank/hosted/linkage.h"
 #include "rank/hosted/pmix_launcher.h"
-#include "shm/segment.h"
+#include "rank/nearest_launcher.h"
 
 namespace sluice {
 namespace {
@@ -27,19 +26,16 @@ bool is_only_preloaded() {
   return preloaded && std::strstr(preloaded, "libmpi") && !is_linked_to_program();
 }
 
-// It has the launcher's variables too, and may stop or fail as it likes.
-bool is_tool_of_a_rank(pid_t launcher) {
-  std::vector<pid_t> ancestors = os::ancestors_of(getpid());
-  ancestors.erase(std::ranges::find(ancestors, launcher), ancestors.end());
-  return std::ranges::any_of(ancestors, os::is_marked_as_rank);
-}
-
 [[gnu::constructor]] void post_sentinel() try {
-  if (std::getenv(shm::kRankVariable)) return;
-  const std::optional<int> socket = pmi::number_in(pmi::kSocketVariable);
-  if ((!socket && !has_pmix_launcher()) || is_only_preloaded()) return;
+  if (!std::getenv(pmi::kSocketVariable) && !has_pmix_launcher()) return;
+  if (is_only_preloaded()) return;
+  const Launcher nearest = nearest_launcher();
+  const std::optional<int> socket =
+      nearest == Launcher::kPmi ? pmi::number_in(pmi::kSocketVariable) : std::nullopt;
+  if (!socket && nearest != Launcher::kPmix) return;
   const pid_t launcher = socket ? os::peer_of(*socket).pid : find_pmix_launcher();
-  if (os::task_of(getpid(), launcher) == 0 || is_tool_of_a_rank(launcher)) return;
+  // A tool has the launcher's variables too, and may stop or fail as it likes.
+  if (os::task_of(getpid(), launcher) == 0 || os::is_tool_of_a_rank(launcher)) return;
   if (socket && os::wait_for_input(*socket, os::now())) return;  // the task's MPI program is over
   line = new os::KeptDescriptor(start_sentinel(launcher, socket));
 } catch (const std::exception&) {  // MPI_Init will meet the same trouble, and can report it

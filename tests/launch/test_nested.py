@@ -1,0 +1,36 @@
+"""Launchers below each other. A program belongs to the nearest."""
+
+import shlex
+
+from harness import LaunchTest, subject, sums
+from nested import MPIEXEC, MPIRUN, SLUICE_RUN, Nested
+
+
+class OneHost(Nested, LaunchTest):
+    def test_below_sluice_run(self):
+        for inner in (MPIEXEC, MPIRUN, SLUICE_RUN):
+            with self.subTest(inner):
+                self.assert_separate_jobs(SLUICE_RUN, inner)
+
+    def test_below_mpiexec(self):
+        for inner in (MPIEXEC, MPIRUN, SLUICE_RUN):
+            with self.subTest(inner):
+                self.assert_separate_jobs(MPIEXEC, inner)
+
+    def test_below_mpirun(self):
+        """It refuses to run below itself."""
+        for inner in (MPIEXEC, SLUICE_RUN):
+            with self.subTest(inner):
+                self.assert_separate_jobs(MPIRUN, inner)
+
+    def test_a_rank_may_launch_a_job(self):
+        for inner in (MPIEXEC, MPIRUN):
+            with self.subTest(inner):
+                job = shlex.join([*inner, "-n", "3", subject(), "sum"])
+                run = self.start("-n", 2, subject(), "system", job)
+                self.assertEqual((run.code, run.lines("rank ")), (0, sorted(sums(3) * 2)), run.err)
+
+    def test_the_tasks_of_a_launcher_that_cannot_be_joined_do_not_join_the_outer_one(self):
+        for outer in (SLUICE_RUN, MPIEXEC, MPIRUN):
+            with self.subTest(outer):
+                self.assert_no_job(outer, (*MPIEXEC, "-pmi-port"))

@@ -1,0 +1,32 @@
+"""srun above and below other launchers."""
+
+import slurm
+from harness import SECRET
+from nested import MPIEXEC, MPIRUN, SLUICE_RUN, Nested
+
+
+def srun(protocol, nodes=1):
+    return ("srun", "--quiet", "--overlap", f"--nodes={nodes}", f"--mpi={protocol}")
+
+
+class Slurm(Nested, slurm.SlurmTest):
+    def test_srun_below_others(self):
+        for outer in (SLUICE_RUN, MPIEXEC, MPIRUN):
+            for protocol in ("pmi2", "pmix"):
+                with self.subTest(outer=outer, protocol=protocol):
+                    self.assert_separate_jobs(outer, srun(protocol))
+
+    def test_others_below_srun(self):
+        for protocol in ("pmi2", "pmix"):
+            for inner in (SLUICE_RUN, MPIEXEC):
+                with self.subTest(protocol=protocol, inner=inner):
+                    self.assert_separate_jobs(srun(protocol), inner)
+
+    def test_an_srun_that_cannot_be_joined_does_not_lead_to_the_outer_launcher(self):
+        for outer in (MPIRUN, srun("pmix")):
+            with self.subTest(outer):
+                self.assert_no_job(outer, srun("none"))
+
+    def test_sluice_run_below_itself_does_not_take_the_steps_nodes_for_its_own(self):
+        with_secret = ("env", f"SLUICE_SECRET={SECRET}", *SLUICE_RUN)
+        self.assert_separate_jobs((*srun("none", nodes=2), *with_secret), with_secret)
