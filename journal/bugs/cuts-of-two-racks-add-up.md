@@ -12,7 +12,10 @@ own rack is never that alone, so its link to the other rack sees one fault of 13
 within a second of each other. The news must travel, since a machine whose children are all in the second rack sees nothing short itself. It needs no common clock: news
 that a cut has held up arrives just as that cut ends, and so coincides with it too.
 
-**Test.** `ShortCutsOfTwoRacksDoNotAddUp` and `AShortCutElsewhereDoesNotExcuseALongOneAroundIt` in `LinkVerdict`, and `test_cuts_of_two_racks` in `tests/fault/test_verdict.py`,
+A link outside the tree counts its silence from when it sends, and a congested one from when it last asked. For those, any outage that was under way at the start counts.
+A tester found both cases, which the first form of the fix had missed.
+
+**Test.** The two `ShortCutsOfTwoRacksDoNotAddUp` tests and `AShortCutElsewhereDoesNotExcuseALongOneAroundIt` in `LinkVerdict`, and `test_cuts_of_two_racks` in `tests/fault/test_verdict.py`,
 which `make test-verdict` runs.
 
 **Cost.** A new record, `kOutage`. A fatal cut that heals is told 0.25 to 1 s later. One that begins or ends together with a short cut elsewhere is survived, since it leaves the

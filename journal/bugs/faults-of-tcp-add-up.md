@@ -9,7 +9,7 @@ does at `1c29f27`. So it does if only long packets are dropped. Two such faults 
 
 **Fix, in part.** While no new connection has come up, TCP is simply silent, and the stall has the deadline of a silence, 20 s.
 
-**Still open** for faults that drop only long packets. There new connections do come up, and the last must be left alone for 5 s, for a kernel that tries shorter packets. TCP's back-off
+**Still open** if either fault drops only long packets. There new connections do come up, and the last must be left alone for 5 s, for a kernel that tries shorter packets. TCP's back-off
 then hides the end of the fault for longer than the deadline allows. A later limit of 22.9 s was tried: a survivor that was itself cut off for 9.4 s had its error
 after 31 s. Probing for the end of the fault was tried too, and broke the bound on a stalled link's dials. A long datagram in place of the probe has not been tried.
 

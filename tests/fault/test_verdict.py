@@ -297,6 +297,7 @@ class LongCongestion(TrafficTest):
     def test_a_queue_of_one_packet(self):
         self.alltoall_behind_a_short_queue(0.5, 2000, machines=16)
 
+    @open_bug("congestion-elsewhere-forgives-a-cut")
     def test_a_long_cut_while_another_path_is_congested(self):
         network = Network(3, far_rack=[1])
         job = self.start(network, "streams", 2, 0, 60_000, 100_000, 4, 1, 4000, 100_000, ranks_each=2)

@@ -32,6 +32,7 @@ struct Context {
   Time last_datagram = Time::min();
   Time last_starved = Time::min();  // when a long wait for a processor ended
   Time next_probe_turn{};
+  Time out_of_turn_until{};  // one link probes without waiting for turns
   LinkCounters counters{};
   LinkGuests* guests = nullptr;
   std::uint64_t links_awake = 0;

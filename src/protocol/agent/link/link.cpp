@@ -171,8 +171,7 @@ void Link::on_datagram(const Ping& datagram, Time now) {
 }
 
 void Link::look_back(Time now) {
-  if (is_up() && !is_lost_)
-    health_.look_back(std::max(pinger_.last_interval(), pinger_.interval()), now);
+  if (is_up() && !is_lost_) health_.look_back(now);
 }
 
 // The verdict travels in it too, since it may be all that the path still passes.
@@ -204,29 +203,33 @@ void Link::on_answer(Receipt receipt, Answer answer, Time now) {
 // Probing.
 
 void Link::probe(Time now) {
-  if (!health_.begin_probe(now))
-    return test_for_room(stream_.connection(), health_.round_trip(), now);
+  if (!health_.begin_probe(now)) return send_train(stream_.connection(), now);
   Connection& probe = prober_.probe(now);
   probe.link = this;
   // If the probes fail at their very first packet, it is that one whose room matters.
-  if (now >= prober_.unanswered_since() + kMoment + health_.round_trip()) {
-    test_for_room(&probe, health_.round_trip(), now);
+  if (now >= prober_.unanswered_since() + kMoment + health_.tcp_round_trip()) {
+    test_for_room(probe, health_.round_trip(), now);
   }
 }
 
-// A train that follows a probe's packet at once finds no room unless that packet did. Without
-// datagrams, only a prompt answer tells that the queue is empty.
-void Link::test_for_room(const Connection* connection, Duration round_trip, Time now) {
-  if (context_.has_datagrams(now)) {
-    const std::size_t bytes = connection ? context_.wire.packet_bytes(connection->id) : 0;
-    pinger_.send_train(std::min(bytes, kMostPaddingBytes), now);
-  } else if (round_trip <= kPromptRoundTrip) {
-    health_.on_probe_had_room(now);
+// A train that follows a probe's packet at once finds no room unless that packet did. An answer can
+// also be too quick for any queue, and then it is a firewall that cuts trains short.
+void Link::test_for_room(const Connection& probe, Duration round_trip, Time now) {
+  const bool has_datagrams = context_.has_datagrams(now);
+  if (round_trip <= (has_datagrams ? kUnqueuedRoundTrip : kPromptRoundTrip)) {
+    health_.on_probe_met_no_queue(now);
+  } else if (has_datagrams) {
+    send_train(&probe, now);
   }
+}
+
+void Link::send_train(const Connection* connection, Time now) {
+  const std::size_t bytes = connection ? context_.wire.packet_bytes(connection->id) : 0;
+  pinger_.send_train(std::min(bytes, kMostPaddingBytes), now);
 }
 
 void Link::on_train_report(TrainReport report, Time now) {
-  if (report.had_room) return health_.on_probe_had_room(report.train_sent);
+  if (report.had_room) return health_.on_train_had_room(report.train_sent);
   SLUICE_MARK("link: a train found no room");
   if (!stream_.keeps_being_spoilt()) context_.congestion.on_full_queue(now);
 }
@@ -284,7 +287,7 @@ void Link::on_reached(const Connection& dial, Time now) {
   if (is_up()) health_.on_reached(dial.dialed, now);
   if (!dial.is_probe) return;
   prober_.on_reached();
-  test_for_room(&dial, now - dial.dialed, now);
+  test_for_room(dial, now - dial.dialed, now);
 }
 
 void Link::on_refused(const Connection& dial, Time now) {

@@ -91,7 +91,8 @@ class Link {
   void on_answer(Receipt receipt, Answer answer, Time now);
   void ask(Time now);
   void probe(Time now);
-  void test_for_room(const Connection* connection, Duration round_trip, Time now);
+  void test_for_room(const Connection& probe, Duration round_trip, Time now);
+  void send_train(const Connection* connection, Time now);
   void on_train_report(TrainReport report, Time now);
   void drop_connection(Time now);
   bool needs_connection() const;

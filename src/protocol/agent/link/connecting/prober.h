@@ -16,8 +16,8 @@ class Prober {
   Prober(ConnectionTable& connections, NodeId peer) : connections_(connections), peer_(peer) {}
 
   Connection& probe(Time now) {
-    // The last few stay, so that TCP can repeat their packets.
-    while (probes_.size() >= (connections_.is_crowded() ? 2 : kMostAtOnce)) give_up_oldest();
+    // The last few stay, so that TCP can repeat their packets, and the oldest, for a deep queue.
+    while (probes_.size() >= (connections_.is_crowded() ? 2 : kMostAtOnce)) give_up(*probes_[1]);
     Connection& probe = connections_.dial(peer_, now);
     probe.is_probe = true;
     probe.transcript.hello.to = peer_;  // and its generation is 0, so it replaces nothing
@@ -29,7 +29,7 @@ class Prober {
   Time unanswered_since() const { return unanswered_since_; }
   void on_reached() { unanswered_since_ = kNever; }
   void stop() {
-    while (!probes_.empty()) give_up_oldest();
+    while (!probes_.empty()) give_up(*probes_.back());
     unanswered_since_ = kNever;
   }
   void forget(Connection& probe) { std::erase(probes_, &probe); }
@@ -37,10 +37,9 @@ class Prober {
  private:
   static constexpr std::size_t kMostAtOnce = 6;
 
-  void give_up_oldest() {
-    Connection& oldest = *probes_.front();
-    forget(oldest);
-    connections_.close(oldest);
+  void give_up(Connection& probe) {
+    forget(probe);
+    connections_.close(probe);
   }
 
   ConnectionTable& connections_;

@@ -18,6 +18,7 @@ class Congestion {
   void on_crawl(Time now) { last_crawl_ = last_sign_ = now; }
   void on_peers_report(Time now) { last_sign_ = now; }
   void on_full_queue(Time now) { last_sign_ = now; }
+  void on_tcp_queue(Time now) { last_tcp_queue_ = last_sign_ = now; }  // see tcp_queue.h
   void on_deep_queue(Time now) { last_deep_queue_ = last_sign_ = now; }
   // A link's answers have begun to come late, or no longer do.
   void on_link_late(Time now) {
@@ -29,6 +30,7 @@ class Congestion {
   bool is_to_be_reported(Time now) const { return now < last_crawl_ + kCongestionLasts; }
   bool is_present(Time now) const { return now < last_sign_ + kCongestionLasts; }
   bool was_lately(Time now) const { return now < last_sign_ + kAfterCongestion; }
+  bool had_tcp_queue(Time now) const { return now < last_tcp_queue_ + kAfterCongestion; }
   Time last_sign() const { return last_sign_; }
   Time last_deep_queue() const { return last_deep_queue_; }
   // The machine's own questions may be what fills the queue, so all its links ask far less often.
@@ -38,6 +40,7 @@ class Congestion {
   Time last_crawl_ = Time::min();
   Time last_sign_ = Time::min();
   Time last_deep_queue_ = Time::min();
+  Time last_tcp_queue_ = Time::min();
   int links_late_ = 0;
   Time late_since_{};
 };

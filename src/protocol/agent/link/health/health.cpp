@@ -9,8 +9,7 @@ void Health::await(Awaits what, LinkWatch watch, Time now) {
     waiting_since_ = last_bytes_ = last_proof_ = now;
     refused_since_ = kNever;
     put_off_ = {};
-    retried_at_ = kNever;
-    failed_probes_.clear();
+    forget_stall();
     hindsight_.on_silence_begins(now);
   }
   if (watch != watch_ && watch == LinkWatch::kAlways) context_.isolation.add_neighbour(now);
@@ -42,12 +41,8 @@ void Health::on_bytes(bool end_a_frame, bool may_hide_a_frame, Time now) {
   if (frame_began_ <= now - kMoment && !is_spoilt_) {
     SLUICE_MARK("link: a frame crawled in");
     context_.congestion.on_crawl(now);
-    hindsight_.on_own_queue(now);
-  }
-  // A link that is kept busy asks seldom, but its machine is not cut off meanwhile.
-  if (may_hide_a_frame && watch_ == LinkWatch::kAlways && is_congested_ && !context_.is_starting &&
-      now < silence_.since() + kLongestWait) {
-    context_.isolation.on_bytes(round_trip(), now);
+    // What leaves so slow a path may have been sent before this machine was cut off.
+    if (frame_began_ <= now - kLongestWait) context_.congestion.on_deep_queue(now);
   }
   last_bytes_ = now;
   are_unproven_ = may_hide_a_frame;
@@ -56,9 +51,14 @@ void Health::on_bytes(bool end_a_frame, bool may_hide_a_frame, Time now) {
 
 void Health::on_moved(Time now) {
   waiting_since_ = now;
+  forget_stall();
+  if (stall_.is_counting()) stall_.restart(now);
+}
+
+void Health::forget_stall() {
   retried_at_ = kNever;
   failed_probes_.clear();
-  if (stall_.is_counting()) stall_.restart(now);
+  tcp_queue_.forget();
 }
 
 void Health::on_own_pause(Duration length, Time now) {
@@ -78,11 +78,11 @@ void Health::on_lost() {
 
 // Hearing the peer.
 
-void Health::look_back(Duration between_questions, Time now) {
+void Health::look_back(Time now) {
   if (is_idle() || now < context_.patient_until || context_.closing) return;
   const Time limit = silence_.reaches(context_.silence_limit());
   if (now < limit) return;
-  hindsight_.look_back(silence_.since(), now - limit - question_put_off(), between_questions, now);
+  hindsight_.look_back(silence_.since(), now - limit - question_put_off(), watch_, now);
 }
 
 // A frame may have waited in the network since before its sender died. So it cannot end a silence
@@ -138,7 +138,6 @@ void Health::time_answer(Answer answer, Time now) {
   const bool has_pongs = context_.has_datagrams(now);
   if (length > kMoment && (may_be_cold() || (!answer.is_pong && has_pongs))) return;
   round_trip_.measure(length, now);
-  if (length > kQueuedRoundTrip) hindsight_.on_own_queue(now);
 }
 
 void Health::on_handshake(Time now) {
@@ -167,7 +166,12 @@ void Health::on_heard(Time now) {
 void Health::tell_of_outage(Time now) {
   if (now < silence_.reaches(kShortestOutage) || context_.is_starting) return;
   if (woke_at_ > silence_.since() || reached_at_ < now - kMoment) return;
-  const Duration length = silence_.length(now);
+  // A congested link may have stopped counting its peer's frames some seconds before the fault.
+  const Duration whole = silence_.length(now);
+  const Duration least =
+      whole - (is_congested_ ? std::max(question_put_off(), Duration{}) : Duration{});
+  if (least < kShortestOutage) return;
+  const Duration length = std::clamp(context_.config.silence_limit.chosen, least, whole);
   if (context_.outages.note(length, now)) context_.listener.on_outage(length);
 }
 
@@ -177,6 +181,14 @@ void Health::on_reached(Time dialed, Time now) {
   refused_since_ = kNever;
   if (watch_ == LinkWatch::kAlways) context_.isolation.on_contact(now);
   if (now - dialed > kMoment) time_answer({.asked = dialed, .is_pong = false}, now);
+  if (tcp_queue_.on_reached(dialed, round_trip(), now)) return;
+  // A dial that has waited for a cut or a pause to end shows no queue.
+  const bool had_pongs = context_.has_datagrams(now) && now < last_answer_ + kLongestWait;
+  if (!had_pongs || woke_at_ > dialed || now < stall_.reaches(kStallBeforeProbing)) return;
+  tcp_queue_.on_slow_dial(dialed, now);
+  if (tcp_queue_.round_trip() == Duration{}) return;
+  context_.congestion.on_tcp_queue(now);
+  failed_probes_.clear();
 }
 
 // Neither a queue nor a pause explains refusals, so they need no time beyond the limit.
@@ -208,23 +220,27 @@ Time Health::probing_from() const {
       {stall_.reaches(kStallBeforeProbing), probe_passed_ + kStallBeforeProbing, urgent});
 }
 
-// If it meets no queue, or has just found room in it.
-bool Health::may_probe_out_of_turn() const {
-  return round_trip() <= kPromptRoundTrip ||
+// If it meets no queue, or has just found room in it. One link that does so is enough for a
+// verdict, and the trains of many could starve TCP by themselves.
+bool Health::may_probe_out_of_turn(Time now) const {
+  if (now < context_.out_of_turn_until && context_.out_of_turn_until != out_of_turn_until_)
+    return false;
+  return tcp_round_trip() <= kPromptRoundTrip ||
          failed_probes_.last() + kLongestWait + round_trip() > last_probe_;
 }
 
 // Probes add to a queue, so the machine's links take turns, the longest waiter first.
 Time Health::probe_due() const {
   if (is_idle()) return kNever;
-  const Time ready = std::max(probing_from(), last_probe_ + std::max(kMoment, round_trip() / 2));
+  const Time ready =
+      std::max(probing_from(), last_probe_ + std::max(kMoment, tcp_round_trip() / 2));
   Time due = std::max(ready, last_answer_);
-  if (!context_.congestion.was_lately(due) || !may_probe_out_of_turn()) {
+  if (!context_.congestion.was_lately(due) || !may_probe_out_of_turn(due)) {
     if (!context_.has_datagrams(last_answer_)) return kNever;  // so no train could show anything
     const Time turn = context_.next_probe_turn;
     due = std::max(due, turn - std::clamp((turn - ready) / 64, Duration{}, kMoment / 2));
   }
-  const Time answered = std::max(last_answer_, failed_probes_.last());
+  const Time answered = std::max(last_answer_, last_train_through_);
   return due < answered + kCongestedMoment + round_trip() ? due : kNever;
 }
 
@@ -232,7 +248,9 @@ Time Health::probe_due() const {
 // some. The turns come faster then, and when the excuse that it gives has half run out.
 bool Health::begin_probe(Time now) {
   const bool is_needed = context_.congestion.was_lately(now);
-  if (!is_needed || !may_probe_out_of_turn()) {
+  if (is_needed && may_probe_out_of_turn(now)) {
+    context_.out_of_turn_until = out_of_turn_until_ = now + 2 * kMoment + tcp_round_trip() / 2;
+  } else {
     const bool is_sure = now < context_.congestion.last_sign() + kAfterCongestion / 2;
     context_.next_probe_turn = now + (is_sure ? kProbeTurn : kMoment);
   }
@@ -240,7 +258,18 @@ bool Health::begin_probe(Time now) {
   return is_needed;
 }
 
-void Health::on_probe_had_room(Time sent) {
+// A kernel answers for a peer that is paused, and then that may be why the probe fails.
+void Health::on_probe_met_no_queue(Time now) {
+  if (now < last_answer_ + 3 * kMoment) count_as_failed(now);
+}
+
+void Health::on_train_had_room(Time sent) {
+  last_train_through_ = sent;
+  count_as_failed(sent);
+}
+
+void Health::count_as_failed(Time sent) {
+  if (context_.congestion.had_tcp_queue(sent) && !tcp_queue_.was_quick_before(sent)) return;
   if (sent > std::max(stall_.since(), probe_passed_)) failed_probes_.add(sent);
 }
 
@@ -262,7 +291,7 @@ Duration Health::handshake_time(Time now) const {
     return std::clamp(2 * round_trip(), kCongestedMoment, kLongestWait);
   }
   const Duration least = context_.congestion.is_present(now) ? 2 * kMoment : Duration{};
-  return std::clamp(2 * round_trip(), least, kCongestedMoment);
+  return std::clamp(2 * tcp_round_trip(), least, kCongestedMoment);
 }
 
 Time Health::waited_in_vain_from() const {
@@ -279,8 +308,11 @@ Time Health::waited_in_vain_from() const {
 Time Health::doubt_from() const {
   if (is_idle()) return waited_in_vain_from();
   const Duration proof_lasts = are_unproven_ || is_congested_ ? kLongestWait : kCongestedMoment;
+  const Time for_probes = std::max(probing_from(), last_answer_ + kMoment);
+  const bool probes_fast =
+      round_trip() <= kPromptRoundTrip && context_.congestion.was_lately(for_probes);
   return std::min({waited_in_vain_from(), last_proof_ + proof_lasts, round_trip_.unsure_from(),
-                   hindsight_.wants_answer_from()});
+                   probes_fast ? for_probes : kNever, hindsight_.wants_answer_from()});
 }
 
 // Both directions count, since the first answer after a cut tells of bytes that arrived just before

@@ -20,6 +20,7 @@
 #include "protocol/agent/link/health/hindsight.h"
 #include "protocol/agent/link/health/round_trip.h"
 #include "protocol/agent/link/health/silence.h"
+#include "protocol/agent/link/health/tcp_queue.h"
 #include "protocol/agent/link/timers.h"
 
 namespace sluice::link {
@@ -56,7 +57,7 @@ class Health {
   bool has_own_patience() const { return patient_until_ != kNever; }
 
   // Comes before anything else is made of what has come from the peer's machine.
-  void look_back(Duration between_questions, Time now);
+  void look_back(Time now);
   void advance(Time now) { hindsight_.advance(now); }
   // The ways in which a peer is heard.
   void on_frame(bool is_fresh, bool is_outdated, Time now);
@@ -76,7 +77,8 @@ class Health {
   // False if a train alone will do.
   bool begin_probe(Time now);
   // The path had room then. So the probe has failed, or the connection has, unless it passes yet.
-  void on_probe_had_room(Time sent);
+  void on_probe_met_no_queue(Time now);
+  void on_train_had_room(Time sent);
   void on_probe_passed(Time now);
   bool is_probing() const { return last_probe_ > std::max(stall_.since(), probe_passed_); }
 
@@ -88,6 +90,7 @@ class Health {
   // When the silence passes the limit.
   Time suspect_from() const;
   Duration round_trip() const { return round_trip_.length(); }
+  Duration tcp_round_trip() const { return std::max(round_trip(), tcp_queue_.round_trip()); }
   // A guess.
   Duration handshake_time(Time now) const;
   // From then on the link should ask its peer.
@@ -109,6 +112,7 @@ class Health {
  private:
   Duration moment() const { return is_congested_ ? kCongestedMoment : kMoment; }
   bool may_be_cold() const { return context_.is_starting && !has_own_patience(); }
+  void forget_stall();
   void on_heard(Time now);
   void tell_of_outage(Time now);
   bool shows_full_queue(Answer answer, Time now) const;
@@ -117,7 +121,8 @@ class Health {
   Duration question_put_off() const;
   void note_question_put_off(Time now);
   Time probing_from() const;
-  bool may_probe_out_of_turn() const;
+  bool may_probe_out_of_turn(Time now) const;
+  void count_as_failed(Time sent);
   Time once_awake(Time deadline, Time own_patience = kNever) const;
 
   Context& context_;
@@ -151,7 +156,10 @@ class Health {
   Time frame_began_ = kNever;  // the one that those bytes left unfinished
 
   // The path.
+  TcpQueue tcp_queue_;  // in this stall
   Time last_probe_ = Time::min();
+  Time out_of_turn_until_{};  // the machine's is the same while this link has that right
+  Time last_train_through_ = Time::min();
   Time probe_passed_ = Time::min();
   FailedProbes failed_probes_;  // since then, and in this stall
 };

@@ -10,16 +10,9 @@ Duration Hindsight::explained(Time now) const {
   return std::max(totals.brief - isolation_then_.brief, Duration{});
 }
 
-bool Hindsight::had_own_queue(Time silent_since) const {
-  return last_own_queue_ + kRoundTripLifetime >= silent_since;
-}
-
-void Hindsight::look_back(Time silent_since, Duration overdue, Duration between_questions,
-                          Time now) {
-  // A machine that asks seldom knows only roughly when the path came back.
-  const bool asks_seldom = context_.congestion.calls_for_thrift(now);
-  if (asks_seldom) overdue -= between_questions;
-  if (case_ || overdue < Duration{} || (asks_seldom && had_own_queue(silent_since))) return;
+void Hindsight::look_back(Time silent_since, Duration overdue, LinkWatch watch, Time now) {
+  // A machine that asks seldom does not know when the path came back.
+  if (case_ || overdue < Duration{} || context_.congestion.calls_for_thrift(now)) return;
   const bool is_ours = overdue >= explained(now);
   if (!is_ours) SLUICE_MARK("link: a long silence may have been two faults");
   if (!is_ours && !context_.isolation.is_for_parent_to_judge()) return;
@@ -29,7 +22,7 @@ void Hindsight::look_back(Time silent_since, Duration overdue, Duration between_
            .explained = explained(now),
            .decided_from = is_ours ? now : now + kParentsVerdictTakes,
            .last_sign_of_congestion = context_.congestion.last_sign(),
-           .asked_seldom = asks_seldom};
+           .watch = watch};
   ++context_.links_judging;
 }
 
@@ -43,11 +36,7 @@ void Hindsight::decide(bool by_datagram, Duration round_trip, Time now) {
   if (now < wants_answer_from()) return;
   const Time last_sign = std::max(context_.congestion.last_deep_queue(),
                                   by_datagram ? Time::min() : case_->last_sign_of_congestion);
-  const bool is_congested =
-      case_->asked_seldom || last_sign + kRoundTripLifetime >= case_->silent_since;
-  const bool is_own_path_clear =
-      by_datagram && round_trip <= kPromptRoundTrip && !had_own_queue(case_->silent_since);
-  if (is_congested && !is_own_path_clear) {
+  if (last_sign + kRoundTripLifetime >= case_->silent_since) {
     if (!by_datagram && now < case_->decided_from + kMoment) return;  // a pong may yet come
     SLUICE_MARK("link: congestion may have drawn a silence out");
     return close();
@@ -63,7 +52,15 @@ void Hindsight::decide(bool by_datagram, Duration round_trip, Time now) {
 void Hindsight::advance(Time now) {
   if (now < verdict_due()) return;
   const Time since = case_->silent_since;
-  if (case_->overdue < context_.outages.explain(since, since + case_->length)) {
+  // When the fault began is known only to a link of the tree. A link outside the tree counts
+  // from when it sent, and a congested one from when it last asked.
+  Outages::Silence silence{since, since + case_->length, since, since};
+  if (case_->watch != LinkWatch::kAlways) silence.earliest_fault = Time::min();
+  if (case_->last_sign_of_congestion + kAfterCongestion >= since) {
+    silence.earliest_fault = Time::min();
+    silence.latest_fault = since + kLongestWait;
+  }
+  if (case_->overdue < context_.outages.explain(silence)) {
     SLUICE_MARK("link: a long silence began or ended with a short fault elsewhere");
     return close();
   }

@@ -18,11 +18,8 @@ class Hindsight {
   // explains.
   Duration explained(Time now) const;
 
-  // An answer was slow, or a frame crawled in, on this very link.
-  void on_own_queue(Time now) { last_own_queue_ = now; }
-
   // Something has come from the peer. `overdue` is by how much the silence exceeds the limit.
-  void look_back(Time silent_since, Duration overdue, Duration between_questions, Time now);
+  void look_back(Time silent_since, Duration overdue, LinkWatch watch, Time now);
   // An answer has come that was prompt, or that showed a deep queue.
   void decide(bool by_datagram, Duration round_trip, Time now);
 
@@ -50,14 +47,11 @@ class Hindsight {
     Time decided_from;
     // Before it ended, since a frame that was cut in two looks like one.
     Time last_sign_of_congestion;
-    bool asked_seldom;
+    LinkWatch watch;
     Time verdict_due = kNever;
   };
 
-  bool had_own_queue(Time silent_since) const;
-
   Context& context_;
-  Time last_own_queue_ = Time::min();
   Isolation::Totals isolation_then_;
   std::optional<Case> case_;
   std::optional<Duration> fatal_silence_;

@@ -20,12 +20,6 @@ class Isolation {
   void on_contact(Time now) {
     ended_ = totals(now);
     last_contact_ = now;
-    queued_ = {};
-  }
-  // Bytes go on leaving a queue after a cut has begun, so a spell may be longer by `queued`.
-  void on_bytes(Duration queued, Time now) {
-    on_contact(now);
-    queued_ = queued;
   }
   void on_own_pause(Duration length) { last_contact_ += length; }
 
@@ -38,9 +32,7 @@ class Isolation {
     const Duration spell = now - last_contact_;
     if (neighbours_ == 0 || spell <= kMoment) return ended_;
     const bool is_brief = spell < config_.silence_limit.with_slack();
-    // A moment may be a lost packet, and on a congested path a few may.
-    const Duration asked_in_vain =
-        spell - kMoment + (spell < kShortestOutage ? Duration{} : queued_);
+    const Duration asked_in_vain = spell - kMoment;  // until then it may have been a lost packet
     return {ended_.all + asked_in_vain, ended_.brief + (is_brief ? asked_in_vain : Duration{})};
   }
 
@@ -52,7 +44,6 @@ class Isolation {
   const LinkConfig& config_;
   int neighbours_ = 0;
   Time last_contact_{};
-  Duration queued_{};
   Totals ended_;
 };
 

@@ -29,13 +29,21 @@ class Outages {
     return true;
   }
 
-  // How much of this silence was one of them.
-  Duration explain(Time began, Time ended) const {
+  struct Silence {
+    Time began;
+    Time ended;
+    Time earliest_fault;  // its fault began between these two
+    Time latest_fault;
+  };
+  // How much of it was one of them.
+  Duration explain(const Silence& silence) const {
     Duration longest{};
     for (const Outage& outage : seen_) {
-      const bool coincides = abs(outage.ended - outage.length - began) <= kOutageNewsTakes ||
-                             abs(outage.ended - ended) <= kOutageNewsTakes;
-      if (coincides) longest = std::max(longest, outage.length - kMoment);
+      const Time began = outage.ended - outage.length;
+      const bool began_together = began + kOutageNewsTakes >= silence.earliest_fault &&
+                                  began - kOutageNewsTakes <= silence.latest_fault;
+      if (!began_together && abs(outage.ended - silence.ended) > kOutageNewsTakes) continue;
+      longest = std::max(longest, outage.ended - std::max(began, silence.began) - kMoment);
     }
     return longest;
   }

@@ -33,7 +33,6 @@ Duration Pinger::interval() const {
 }
 
 void Pinger::ping(Time now) {
-  last_interval_ = interval();
   last_turn_ = now;
   send({.kind = Ping::kPing, .sent = now});
 }

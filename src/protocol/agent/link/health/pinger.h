@@ -21,7 +21,6 @@ class Pinger {
   // Asking. The links that are active share the machine's rate.
   void set_active(bool is_active);
   Duration interval() const;
-  Duration last_interval() const { return last_interval_; }
   Time next_turn() const { return last_turn_ + interval(); }
   bool has_asked_long() const;
   // Datagrams pass, behind a deep queue.
@@ -49,7 +48,6 @@ class Pinger {
   std::optional<std::uint64_t> peers_incarnation_;
   bool is_active_ = false;
   Time last_turn_{};
-  Duration last_interval_{};
   Time last_answered_{};  // the latest ping that has had a pong
   Time last_pong_{};
   Time peers_last_ping_ = Time::min();  // on its own clock

@@ -44,7 +44,8 @@ void FakeNetwork::Host::send_datagram(NodeId peer, ConstBytes datagram) {
   if (std::exchange(burst_at, network.now) != network.now) burst_bytes = 0;
   const bool is_full = network.now < network.full_until_ && !network.has_room_for_bursts;
   if ((burst_bytes += bytes.size()) > network.window && is_full) return;
-  network.datagrams_[peer].push_back({Event::Kind::kBytes, network.now + network.delay, bytes});
+  const Time arrival = network.now + network.datagram_delay.value_or(network.delay);
+  network.datagrams_[peer].push_back({Event::Kind::kBytes, arrival, bytes});
 }
 
 void FakeNetwork::Host::close(ConnectionId id) {

@@ -70,6 +70,7 @@ class FakeNetwork {
   // Sees, and may change, each write. `position` is its place in that connection's stream.
   std::function<void(NodeId from, std::size_t position, Blob& bytes)> tamper;
   bool passes_datagrams = true;
+  std::optional<Duration> datagram_delay;  // if they have a queue of their own
   // If not, a burst of datagrams is cut to the window too, while data is crawling through that.
   bool has_room_for_bursts = false;
   // Sees, and may change, each datagram.

@@ -49,6 +49,24 @@ TEST(LinkVerdict, ShortCutsOfTwoRacksDoNotAddUp) {
   }
 }
 
+TEST(LinkVerdict, ShortCutsOfTwoRacksDoNotAddUpForALinkThatBeginsToWaitInTheFirst) {
+  FakeNetwork network;
+  LinkConfig config = FakeNetwork::config_of(0);
+  config.nodes = 5;
+  network.restart(config);
+  network.open_both(LinkWatch::kWhileInUse);
+  network.run(1s);
+  network.a->is_cut = network.b->is_cut = true;
+  network.run(3s);
+  network.a->send(100);
+  network.run(6500ms);
+  network.a->links.note_outage(9500ms, network.now);
+  network.run(7s);
+  network.a->is_cut = network.b->is_cut = false;
+  network.run(10s);
+  EXPECT_FALSE(network.lost_anything());
+}
+
 TEST(LinkVerdict, AShortCutElsewhereDoesNotExcuseALongOneAroundIt) {
   RunningJob job;
   job.hosts[17].cut_until = job.now + 13s;
@@ -115,6 +133,24 @@ TEST(LinkVerdict, ABusyLinkNeedsNoQuestionToKnowThatItsPeerLives) {
   }
   EXPECT_FALSE(network.lost_anything());
   EXPECT_EQ(network.a->dials + network.b->dials, dials);
+}
+
+TEST(LinkVerdict, NoFaultIsTimedAfterAFrameHasTakenFiveSeconds) {
+  FakeNetwork network;
+  network.open_both(LinkWatch::kAlways);
+  network.run(1s);
+  network.window = 8;
+  network.b->send(kMaxRecordBytes);
+  network.run(9s);
+  network.window = kMiB;
+  network.run(2s);
+  network.a->is_cut = network.b->is_cut = true;
+  network.run(13s);
+  network.a->is_cut = network.b->is_cut = false;
+  network.run(2s);
+  // Only machine 0 has seen that frame, so machine 1 may give up.
+  const auto is_own_verdict = [](const auto& loss) { return loss.find("silent") != loss.npos; };
+  EXPECT_FALSE(std::ranges::any_of(network.a->records.losses, is_own_verdict));
 }
 
 TEST(LinkVerdict, ARoundTripOfTwelveSecondsIsOnlyDelayAndCostsFewQuestions) {
@@ -203,6 +239,53 @@ TEST(LinkVerdict, AQueueWithNoRoomForALongPacketIsOnlyDelay) {
   network.run(80s);
   EXPECT_FALSE(network.lost_anything());
   EXPECT_TRUE(network.b->got_all_from(*network.a));
+}
+
+TEST(LinkVerdict, AQueueThatHoldsOnlyTcpIsOnlyDelay) {
+  for (const Duration one_way : {200ms, 800ms, 1600ms, 3000ms}) {
+    FakeNetwork network;
+    network.open_both(LinkWatch::kAlways);
+    network.run(1s);
+    network.datagram_delay = 1ms;
+    network.delay = one_way;
+    drop_long_packets(network, 60s);
+    network.run(60s);
+    EXPECT_FALSE(network.lost_anything()) << in_seconds(one_way);
+  }
+}
+
+TEST(LinkVerdict, AFirewallThatCutsTrainsShortDoesNotHideADeadPath) {
+  FakeNetwork network;
+  network.delay = 200us;
+  network.open_both(LinkWatch::kAlways);
+  network.run(1s);
+  network.tamper_with_datagram = [&](NodeId, Blob& bytes) {
+    if (network.a->burst_at == network.now && network.a->burst_bytes > 400) bytes.clear();
+  };
+  drop_long_packets(network, 1h);
+  network.run(21s);
+  EXPECT_EQ(network.a->records.losses.size(), 1u);
+}
+
+TEST(LinkVerdict, ProbesDoNotFailForThePeersPause) {
+  for (const bool passes_datagrams : {false, true}) {
+    FakeNetwork network;
+    network.passes_datagrams = passes_datagrams;
+    network.open_both(LinkWatch::kAlways);
+    network.run(1s);
+    network.window = 20;
+    network.b->send(30'000);
+    network.run(1s);  // it crawls in
+    network.window = kMiB;
+    network.delay = 500us;
+    drop_long_packets(network, 9500ms);
+    network.run(9s);
+    network.b->is_paused = true;
+    network.run(9500ms);
+    network.b->is_paused = false;
+    network.run(10s);
+    EXPECT_FALSE(network.lost_anything()) << passes_datagrams;
+  }
 }
 
 TEST(LinkVerdict, ProbesThatFailBehindAQueueShowNothing) {

@@ -1,0 +1,14 @@
+# Bytes that left a deep queue hid a machine's own cut
+
+**Found by.** A tester who tried to break a fix of [congestion-elsewhere-forgives-a-cut](congestion-elsewhere-forgives-a-cut.md).
+
+**How it showed.** Machine 1 streamed to machine 0 over 64 kbit/s, behind a queue of 7.5 s. Machine 2 was cut off for 9.4 s, and from 2 s on machine 0 was. The job
+ended with "was silent for 11.6 s" in 3 of 5 runs, and in 1 of 6 once that fix was undone.
+
+**Cause.** The queue went on delivering, so machine 0 did not notice that it was cut off. No late answer had yet shown that the queue was deep.
+
+**Fix.** A frame that takes over 5 s to come in shows a deep queue too, behind which no fault is timed.
+
+**Test.** `LinkVerdict.NoFaultIsTimedAfterAFrameHasTakenFiveSeconds`.
+
+**Cost.** On so slow a path a cut of 11.5 to 20 s that heals is survived.

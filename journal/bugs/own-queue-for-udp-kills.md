@@ -1,0 +1,16 @@
+# Congestion ended a healthy job where UDP has a queue of its own
+
+**Found by.** A tester who tried to break the fix of [shallow-congestion-kills](shallow-congestion-kills.md).
+
+**How it showed.** 12 machines ran an all-to-all over 500 kbit/s, on a cable that served UDP first. With no fault, the job ended with "took no data" in 4 of 4 runs, and in 2 of 4 at `1c29f27`.
+
+**Cause.** Pongs were prompt and trains found room, so every probe counted as failed, and was given up before it could cross TCP's queue. The trains of many links then starved TCP altogether.
+
+**Fix.** Dials that keep taking far longer than pongs are a sign of congestion, and after one only links whose dials are quick count their probes. The oldest probe stays. And only one link of
+a machine probes out of turn. The job then ran on in 12 of 12 runs.
+
+**Test.** `LinkVerdict.AQueueThatHoldsOnlyTcpIsOnlyDelay`. It has one link, so the limit on a machine's links was shown only by the tester's jobs.
+
+**Cost.** Beside such a queue, a path that drops all of TCP is [found late](dead-path-behind-a-deep-queue.md).
+
+**What failed on the way.** Without the limit on a machine's links, 3 of 9 jobs still ended.
