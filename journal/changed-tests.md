@@ -464,3 +464,4 @@ The reviewer wrote neither the links nor these changes, and read every change to
 | RS1 | `recovery_time.py` with `TEST_NODES` prefills at most 57 MiB. It had prefilled 63.2 MiB on 100 nodes, which overflowed the pool by itself, so the jobs had 1 and 6 recoveries. On 1,000 nodes it is 56 MiB as before. And one complaint of `tests/audit/fragments.py` has other words; its check is the same | Not yet reviewed. |
 | LN5 | `test_a_program_outlives_its_filter_under_another_launcher` is [no longer expected to fail](bugs/dead-filter-kills-program-elsewhere.md). It sets a long grace, and also demands an exit code other than 0. For that it signals each rank's process group itself, since MPICH's `mpiexec` often exits with 0 after passing a signal on, on MPICH too | Not yet reviewed. |
 | MP4 | `test_a_strangers_messages_take_no_memory` is [no longer expected to fail](bugs/stranger-on-the-fabric.md), and runs on each provider. Its assertion is the same. Under a sanitizer, which holds on to freed memory, it only demands that the job succeeds | Not yet reviewed. |
+| WW1 | A wrapper on some machines [now needs `--job-name`](bugs/series-command-passes-for-wrapper.md). `SameLaunch.AMachineMayHaveAWrapper` became `WhatSeemsAWrapperMayBeAStepOfASeries`, which demands a refusal. In `test_series.py`, `test_each_machine_may_have_another_wrapper` gives a name, and the test of a long command is now `test_a_command_may_be_long`, without a wrapper | Not yet reviewed. |

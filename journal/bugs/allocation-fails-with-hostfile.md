@@ -13,3 +13,5 @@
 **Cost.** The ranks do not see those variables.
 
 **What failed on the way.** Nothing.
+
+**Review.** The test passes. Beyond that the change was only read.

@@ -15,3 +15,7 @@ have been read. Only those are then taken. When all have been, the rest flows fr
 **Cost.** Input is copied twice more. If rank 0 reads the whole loan and then stops early, more input is used up than on one machine.
 
 **What failed on the way.** Nothing.
+
+**Review.** The tests pass. 20 MiB arrived unchanged from a file and from pipes. When rank 0 read 1 to 4,095 bytes, the script got exactly the rest,
+also after a failed job. Closed and write-only input and files of `/proc` did no harm. But lines that reached a pipe late were [still
+swallowed](allocation-swallows-late-input.md), and the fix [made the input wait for the output's reader](lent-input-waits-for-the-reader.md).

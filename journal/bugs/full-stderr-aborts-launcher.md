@@ -14,3 +14,6 @@ SIGPIPE either.
 **Cost.** None.
 
 **What failed on the way.** Nothing.
+
+**Review.** The reproduction and the test pass. With both streams on a full disk, errors of `run`, `status`, `report` and `check` and an unknown
+command exited with 1 or 2. A rank's last words were only read.

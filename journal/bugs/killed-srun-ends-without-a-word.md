@@ -14,3 +14,6 @@ there is none. The exit code is 1 if a signal has killed srun.
 **Cost.** That report is written on the host of srun's parent, which need not be machine 0.
 
 **What failed on the way.** Nothing.
+
+**Review.** The test passes. After `scancel -s KILL` of the step there was a job-fatal line and a report, both with srun's code of 137. The ranks' own
+job-fatal line came too, so that one event gave two causes.

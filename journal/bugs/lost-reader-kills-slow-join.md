@@ -14,3 +14,6 @@ job never ran.
 **Cost.** None.
 
 **What failed on the way.** Nothing.
+
+**Review.** The reproduction and the test pass. The ranks had no signal blocked or ignored, on either library, with `--local-nodes`, and in
+allocations of one and three nodes. `yes | head -1` in a rank still ended with SIGPIPE.

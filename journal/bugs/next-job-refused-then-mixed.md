@@ -12,7 +12,7 @@ the same `--job-name`. Launches that [differ only in variables, directories or i
 
 **Test.** `Series` in `tests/launch/test_series.py`, and `SameLaunch` among the unit tests.
 
-**Cost.** The join's messages have changed. Commands that differ on purpose, other than in a wrapper,
+**Cost.** The join's messages have changed. Commands that differ on purpose
 now need `--job-name`. Under `--library system` there is no poll, so a latecomer learns of its mistake only
 at its timeout.
 

@@ -10,7 +10,11 @@
 
 **Test.** `test_a_job_of_one_machine_runs_on_a_node` in `tests/launch/test_slurm_allocation.py`.
 
-**Cost.** Such a job is now a step that takes its whole node, and rank 0's input is a pipe and not the terminal. `--local-nodes 1` gives the
+**Cost.** Such a job is now a step, and rank 0's input is a pipe and not the terminal. `--local-nodes 1` gives the
 old behaviour.
 
 **What failed on the way.** Nothing.
+
+**Review.** The reproduction and the test pass. After `salloc -N1`, `mpiexec`, `sluice check` and a job of two programs ran, and five kinds of failure
+gave the right code and report. But two such jobs [no longer ran side by side](one-machine-jobs-wait-for-each-other.md). As in any job through srun,
+an argument such as `<(...)` now names no file.

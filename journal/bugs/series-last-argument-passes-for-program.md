@@ -8,10 +8,12 @@ others' first. The sum was wrong, and all exited with 0.
 **Cause.** Two allowances added up. `./stack` passed for a wrapper, and `results/migrate` for the same program in another folder.
 
 **Fix.** The second allowance went with [series-in-folders-mixes](series-in-folders-mixes.md). `./stack ./migrate`, which ends in the
-other's whole command word for word, still passes for a wrapper, since nothing tells it from `nice ./migrate`.
+other's whole command word for word, still passed for a wrapper until [that allowance went too](series-command-passes-for-wrapper.md).
 
 **Test.** `SameLaunch.AnArgumentThatEndsInTheOthersProgramMakesNoWrapper` in `tests/unit/launch/same_launch_test.cpp`.
 
 **Cost.** None beyond that of the other fix.
 
 **What failed on the way.** Nothing.
+
+**Review.** The reproduction passes. `echo true` on one machine and `true` on another still formed a job, as the author had foreseen.

@@ -8,7 +8,7 @@ the others' shot 0. That job exited with 0.
 **Cause.** A machine was allowed its own number or host name where machine 0 had its own. But `shot0` on machine 0 and `shot1` on machine 1
 are also the words of a series in which machine 1 is a job ahead.
 
-**Fix.** Commands must agree word for word, apart from a wrapper in front. Machines whose commands differ on purpose say so with `--job-name`.
+**Fix.** Commands must agree word for word, at first [apart from a wrapper in front](series-command-passes-for-wrapper.md). Machines whose commands differ on purpose say so with `--job-name`.
 
 **Test.** The three tests with "as_far_as" in their names, in `tests/launch/test_series.py`, and `SameLaunch` among the unit tests.
 

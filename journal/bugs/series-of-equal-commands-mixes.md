@@ -3,7 +3,7 @@
 **Found by.** The author of the fix of [next-job-refused-then-mixed](next-job-refused-then-mixed.md), from which it is left over.
 
 **How it showed.** Machine 0 ran with `SHOT=7` in its environment, and machine 1, as if it were a job ahead, with `SHOT=8`. They formed one job, which
-exited with 0. Working directories, input and the words of a wrapper that machine 0 lacks are not compared either.
+exited with 0. Working directories and input are not compared either.
 
 **Cause.** Nothing that `sluice run` is told says which job is meant.
 

@@ -17,3 +17,6 @@ that wait.
 **Cost.** None.
 
 **What failed on the way.** Nothing.
+
+**Review.** The reproduction and the tests pass. Every line arrived behind a reader that stalled for 14 s, also when SIGUSR1 came during the wait. An
+agent that was stopped during the wait failed the job, and did not hang it.

@@ -16,3 +16,5 @@ launches of one step have the same numbers.
 commands](series-of-equal-commands-mixes.md) can still mix.
 
 **What failed on the way.** Nothing.
+
+**Review.** The reproduction and the test pass. Beyond that the change was only read.

@@ -13,3 +13,6 @@
 **Cost.** Such a job now holds the port.
 
 **What failed on the way.** Nothing.
+
+**Review.** The reproduction and the test pass. `--watch --join` followed such a job to its end. Three of them ran in turn on one port, and one ran
+with a host name that does not resolve.

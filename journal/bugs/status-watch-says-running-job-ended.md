@@ -15,3 +15,6 @@ line, and the watch goes on.
 looks like the end.
 
 **What failed on the way.** Nothing.
+
+**Review.** The reproduction and the test pass. Watches of a job of one machine, with `--join` and without, ended with the job and exited with 0. No
+other fault of the network was tried.

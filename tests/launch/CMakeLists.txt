@@ -27,6 +27,6 @@ if(SLUICE_SANITIZE)
   set_tests_properties(launch.scale launch.system_library launch.slurm
                        launch.slurm_silence launch.slurm_start launch.slurm_allocation
                        launch.slurm_ending launch.slurm_pmix_ending launch.slurm_arrival
-                       launch.slurm_pmix launch.slurm_frozen launch.slurm_nested
+                       launch.slurm_pmix launch.slurm_frozen launch.slurm_nested launch.slurm_input
                        PROPERTIES DISABLED TRUE)
 endif()

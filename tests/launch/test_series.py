@@ -109,13 +109,17 @@ class Series(LaunchTest):
         self.assertNotEqual(run.code, 0)
         self.assertIn("different versions", run.err)
 
-    def test_a_machine_may_have_a_wrapper_before_a_long_command(self):
-        command = (subject(), "sum", "x" * 20000)
-        self.assert_sums([self.node(0, *command), self.node(1, "env", "A=b", *command)], 2)
+    def test_a_command_that_ends_in_the_others_is_another_launch(self):
+        for run in [self.node(0, "echo", "true"), self.node(1, "true")]:
+            self.assert_refused(run, "`echo true`", "`true`", "--job-name")
+
+    def test_a_command_may_be_long(self):
+        self.assert_sums([self.node(node, subject(), "sum", "x" * 20000) for node in range(2)], 2)
 
     def test_each_machine_may_have_another_wrapper(self):
         wrappers = enumerate(([], ["env", "A=b"], ["nice"]))
-        self.assert_sums([self.node(node, *words, subject(), "sum", nodes=3) for node, words in wrappers], 3)
+        self.assert_sums([self.node(node, "--job-name", "one", *words, subject(), "sum", nodes=3)
+                          for node, words in wrappers], 3)
 
     def test_a_name_stands_for_the_commands(self):
         self.assert_sums([self.node(node, "--job-name", "first", subject(), "sum", word)

@@ -1,12 +1,14 @@
-"""In an allocation, `sluice run` gives up a frozen machine after a failure, but no busy one."""
+"""In an allocation, `sluice run` gives up a frozen machine after another has left, but no busy one."""
 
 import os
 import signal
 import time
 
+import processes
 import slurm
 from harness import subject, wait_until
 from job_test import SLUICE
+from open_bug import open_bug
 
 
 class Frozen(slurm.SlurmTest):
@@ -20,6 +22,42 @@ class Frozen(slurm.SlurmTest):
         self.assertEqual(run.code, 1, run.err)
         self.assertIn("srun has killed what was left", run.err)
         wait_until(lambda: not self.processes(), "the job to end")
+
+    def leave_machine_0_behind(self):
+        """The job succeeds, and machine 0 waits for its report's reader. Returns its process too."""
+        os.mkfifo(self.directory / "report")
+        run = self.spread("--report", "report", subject(), "until", "stop")
+        agents = [agent for _, (_, agent) in sorted(run.wait_ready(3).items())]
+        (self.directory / "stop").touch()
+        wait_until(lambda: not set(agents[1:]) & set(self.processes()), "the others to leave")
+        return run, agents[0]
+
+    def test_nor_does_one_that_freezes_when_the_ranks_have_finished(self):
+        run, agent = self.leave_machine_0_behind()
+        os.kill(agent, signal.SIGSTOP)
+        self.assertEqual(run.code, 1, run.err)
+        self.assertIn("a machine fell silent", run.err)
+        wait_until(lambda: not self.processes(), "the job to end")
+
+    def test_a_machine_that_is_still_at_work_after_a_success_is_waited_for(self):
+        run, _ = self.leave_machine_0_behind()
+        time.sleep(16)
+        self.assertIsNone(run.process.poll(), run.err)
+        self.assertIn('"exit_code": 0', (self.directory / "report").read_text())
+        self.assert_succeeds(run)
+
+    @open_bug("allocation-waits-for-its-only-machine")
+    def test_nor_does_the_only_machine_of_a_job(self):
+        run = self.start_command("salloc", "--quiet", "-N", 1, SLUICE, "run", "-n", 1, "--grace", 1,
+                                 subject(), "until", "stop")
+        agent = run.wait_ready(1)[0][1]
+        os.kill(agent, signal.SIGSTOP)
+        try:
+            self.assertEqual(run.process.wait(30), 1)
+        finally:
+            processes.send_signal([agent], signal.SIGKILL)
+            run.process.wait()
+            wait_until(lambda: not self.processes(), "the job to end")
 
     def test_a_machine_that_is_still_at_work_is_waited_for(self):
         """Machine 0 waits for its report's reader, as it might for a core dump."""

@@ -4,6 +4,7 @@
 #include <sys/prctl.h>
 #include <sys/wait.h>
 
+#include <charconv>
 #include <csignal>
 #include <cstring>
 #include <deque>
@@ -150,6 +151,8 @@ class AllocationLauncher {
                     "--kill-on-bad-exit=0",
                     "--wait=0",  // a machine may still wait for filters when the others have ended
                     std::filesystem::read_symlink("/proc/self/exe")};
+    // Jobs of one machine run side by side, as they do from a shell that is on the node.
+    if (nodes_ == 1) command.insert(command.begin() + 1, "--overlap");
     command.insert(command.end(), arguments.begin(), arguments.end());
     Pipe input;
     Pipe output;
@@ -194,19 +197,28 @@ class AllocationLauncher {
 
   void copy(int pipe, int destination, LineSink& sink) {
     Stream& stream = streams_.at(destination - STDOUT_FILENO);
-    std::thread(&Backlog::fill_from, &stream.backlog, pipe).detach();
+    std::thread([this, pipe, destination, &stream] {
+      SrunPacketReader news(std::bind_front(&AllocationLauncher::on_packet_arrived, this));
+      stream.backlog.fill_from(pipe, [&](std::string_view bytes) {
+        if (destination == STDERR_FILENO) news.take(bytes);
+      });
+    }).detach();
     stream.copying.add([this, destination, &sink, &stream] {
       const auto on_trouble = [this](int error) { on_output_lost(std::strerror(error)); };
-      stream.complete_machines = SrunOutput(destination, sink, greetings_, on_trouble,
-                                            std::bind_front(&AllocationLauncher::on_news, this))
-                                     .run(stream.backlog);
+      stream.complete_machines =
+          SrunOutput(destination, sink, greetings_, on_trouble).run(stream.backlog);
     });
   }
 
-  // On the thread that copies standard error.
-  void on_news(SrunPacket kind, int number) {
+  // On the thread that reads standard error from srun. That is ahead of our own reader, who may not
+  // begin before we have taken all its input.
+  void on_packet_arrived(int /*machine*/, SrunPacket kind, std::string_view body) {
+    if (kind == SrunPacket::kText) return;
+    int number = 0;
+    std::from_chars(body.data(), body.data() + body.size(), number);
     if (kind == SrunPacket::kInputRead) return input_.on_read(number);
     if (kind == SrunPacket::kFailure) worst_code_ = std::max(worst_code_.load(), number);
+    if (kind == SrunPacket::kFailure || kind == SrunPacket::kGoodbye) has_a_machine_left_ = true;
     has_news_ = true;
   }
 
@@ -272,12 +284,12 @@ class AllocationLauncher {
   }
 
   // Slurm sees nothing wrong with a frozen task, and srun would wait for ever. So once a machine
-  // has failed and left, we stay only as long as another sends pulses. Counting looks leaves out
+  // has left, we stay only as long as another sends pulses. Counting looks leaves out
   // any time for which we were paused ourselves, and pulses may also be queued behind a slow
   // reader.
   void watch_for_frozen_machines(bool is_held_up) {
     if (has_news_.exchange(false) || is_held_up) silent_for_ = {};
-    if (worst_code_ == 0 || error_sink_.is_writing() || has_killed_job_) return;
+    if (!has_a_machine_left_ || has_killed_job_) return;
     silent_for_ += kLookAtBacklogsEvery;
     // A machine sends no pulses during the join.
     const bool have_all_joined = std::ssize(greetings_.all()) >= nodes_;
@@ -349,9 +361,16 @@ class AllocationLauncher {
     // srun's code is the highest of its tasks', which may be that of an agent that was killed.
     if (worst_code_ != 0) ending.exit_code = worst_code_;
     bool is_report_ours = false;
-    if (has_given_up_machines_) {
+    if (has_given_up_machines_ && worst_code_ != 0) {
       line =
           "a machine was still silent after the job had failed, so srun has killed what was left";
+    } else if (has_given_up_machines_ && is_whole && !has_lost_output_) {
+      ending.exit_code = 0;  // every machine had done all its work
+    } else if (has_given_up_machines_) {
+      ending.exit_code = kExitFailure;
+      line = ending.cause =
+          "the ranks have finished, but a machine fell silent and srun has killed it, so output "
+          "may be lost";
     } else if (has_killed_job_) {
       ending = {os::exit_code_for_signal(interrupted_by_), true,
                 interruption_cause(interrupted_by_)};
@@ -405,6 +424,7 @@ class AllocationLauncher {
   Time kill_at_ = kNever;  // in case no messenger gets through
   bool has_killed_job_ = false;
   std::atomic<int> worst_code_ = 0;  // of the machines that have said that they fail
+  std::atomic<bool> has_a_machine_left_ = false;
   std::atomic<bool> has_news_ = false;
   Duration silent_for_{};
   bool has_given_up_machines_ = false;

@@ -8,11 +8,12 @@
 
 namespace sluice::launch {
 
-void Backlog::fill_from(int pipe) {
+void Backlog::fill_from(int pipe, const std::function<void(std::string_view)>& on_arrival) {
   std::vector<char> chunk(64 * kKiB);
   while (true) {
     const ssize_t count = read(pipe, chunk.data(), chunk.size());
     if (count < 0 && errno == EINTR) continue;
+    if (count > 0) on_arrival({chunk.data(), static_cast<std::size_t>(count)});
     std::unique_lock lock(mutex_);
     if (count > 0) {
       chunks_.emplace_back(chunk.data(), count);

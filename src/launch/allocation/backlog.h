@@ -3,6 +3,7 @@
 
 #include <condition_variable>
 #include <deque>
+#include <functional>
 #include <mutex>
 #include <optional>
 #include <string>
@@ -15,8 +16,8 @@ namespace sluice::launch {
 // ranks, until that limit is lifted.
 class Backlog {
  public:
-  // Returns at the pipe's end.
-  void fill_from(int pipe);
+  // Returns at the pipe's end. `on_arrival` sees each chunk before it is queued.
+  void fill_from(int pipe, const std::function<void(std::string_view)>& on_arrival);
   // Nothing at the end, and an empty text if the deadline comes first.
   std::optional<std::string> take(Time deadline);
 

@@ -59,7 +59,7 @@ mode_t kind_of_input() {
 }
 
 // Waits for input, and returns a copy of its beginning. Empty if there is none to be had that way.
-std::string_view peek_at_input(Loan& room) {
+std::string_view peek_at_input(std::span<char> room) {
   wait_for(STDIN_FILENO, POLLIN);
   ssize_t count = 0;
   if (const mode_t kind = kind_of_input(); kind == S_IFREG) {
@@ -81,12 +81,15 @@ bool InputLender::can_lend() {
 
 void InputLender::lend(const os::FileDescriptor& pipe) {
   Loan room;
-  const std::string_view loan = peek_at_input(room);
-  std::unique_lock lock(mutex_);
-  lent_ = loan.size();
-  if (write_all(pipe.get(), loan) != 0) return;
-  changed_.wait(lock, [this] { return taken_ == lent_; });
-  lock.unlock();
+  // A pipe may get its input a line at a time, so the loan may come in parts.
+  while (lent_ < kLongestLoan) {
+    const std::string_view part = peek_at_input(std::span(room).subspan(lent_));
+    if (part.empty()) break;
+    std::unique_lock lock(mutex_);
+    lent_ += part.size();
+    if (write_all(pipe.get(), part) != 0) return;
+    changed_.wait(lock, [this] { return taken_ == lent_; });
+  }
   copy_the_rest(STDIN_FILENO, pipe.get());
 }
 

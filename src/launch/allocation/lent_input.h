@@ -2,7 +2,7 @@
 //
 // srun reads all the input that it can get, whether or not rank 0 wants any. In a loop such as
 // `while read shot; do sluice run ...; done < shots` it would swallow the rest of the list. So the
-// first bytes are only lent: srun gets a copy, and they leave our input as machine 0 reports that
+// first 4 KiB are only lent: srun gets a copy, and they leave our input as machine 0 reports that
 // rank 0 has read them. Once it has read them all, the rest flows freely.
 #pragma once
 

@@ -2,8 +2,6 @@
 
 #include <unistd.h>
 
-#include <charconv>
-
 #include "launch/output/forwarder.h"
 #include "os/clock.h"
 
@@ -32,9 +30,7 @@ void SrunOutput::on_packet(int machine, SrunPacket kind, std::string_view body) 
   if (kind == SrunPacket::kGoodbye) {
     ++goodbyes_;
   } else if (kind != SrunPacket::kText) {
-    int number = 0;
-    std::from_chars(body.data(), body.data() + body.size(), number);
-    return on_news_(kind, number);
+    return;  // srun's parent has seen it as it arrived
   }
   if (machine == 0) {
     write(machine, body);

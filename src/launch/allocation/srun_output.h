@@ -35,16 +35,12 @@ class Greetings {
 class SrunOutput {
  public:
   using TroubleHandler = std::function<void(int error)>;
-  // For pulses, failures and reports on the input, with the packet's number if it has one.
-  using NewsHandler = std::function<void(SrunPacket kind, int number)>;
 
-  SrunOutput(int destination, LineSink& sink, Greetings& greetings, TroubleHandler on_trouble,
-             NewsHandler on_news)
+  SrunOutput(int destination, LineSink& sink, Greetings& greetings, TroubleHandler on_trouble)
       : destination_(destination),
         sink_(sink),
         greetings_(greetings),
-        on_trouble_(std::move(on_trouble)),
-        on_news_(std::move(on_news)) {}
+        on_trouble_(std::move(on_trouble)) {}
 
   // Returns at the stream's end, with the number of machines whose output is known to be complete.
   int run(Backlog& backlog);
@@ -58,7 +54,6 @@ class SrunOutput {
   LineSink& sink_;
   Greetings& greetings_;
   const TroubleHandler on_trouble_;
-  const NewsHandler on_news_;
   int goodbyes_ = 0;
 
   // Machine 0 shows rank 0's unfinished line, since that may be a prompt. As in the forwarder, the

@@ -8,9 +8,8 @@
 
 namespace sluice::launch {
 
-// Compares their programs and arguments word for word, except that one of them may have a wrapper
-// such as gdb in front. Any other difference, even a folder or a machine's own number, is also how
-// the jobs of some series differ.
+// Compares their programs and arguments word for word. Any difference, even a folder, a machine's
+// own number or what seems a wrapper in front, is also how the jobs of some series differ.
 bool run_the_same_commands(const Application& one, const Application& other);
 
 }  // namespace sluice::launch

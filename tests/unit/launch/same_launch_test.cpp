@@ -12,10 +12,10 @@ bool are_one_launch(const Command& on_zero, const Command& on_twelve) {
                                {.commands = {on_twelve}, .node = 12, .host_name = "n7.site"});
 }
 
-TEST(SameLaunch, AMachineMayHaveAWrapper) {
+TEST(SameLaunch, WhatSeemsAWrapperMayBeAStepOfASeries) {
   EXPECT_TRUE(are_one_launch({"./migrate", "", "12"}, {"./migrate", "", "12"}));
-  EXPECT_TRUE(are_one_launch({"./migrate", "5"}, {"gdb", "--args", "./migrate", "5"}));
-  EXPECT_TRUE(are_one_launch({"gdb", "--args", "./migrate", "5"}, {"./migrate", "5"}));
+  EXPECT_FALSE(are_one_launch({"./migrate"}, {"./stack", "./migrate"}));
+  EXPECT_FALSE(are_one_launch({"env", "SHOT=8", "./migrate", "5"}, {"./migrate", "5"}));
 }
 
 TEST(SameLaunch, WhatSeemsAMachinesOwnMayBeAStepOfASeries) {
