@@ -15,6 +15,7 @@ Likewise, a `sluice run` below another launcher in a Slurm step of several nodes
 
 **Cost.** Each rank reads its ancestors' names in `/proc` as it starts.
 
-**What failed on the way.** Nothing. But an `srun` below another launcher inherits variables that make `pmi::is_srun()` false, so its job
-goes without what Sluice does for srun alone, such as holding a wrapper after a failure. And `srun --mpi=none` below `sluice run` or a PMI
-launcher is still refused with the line about a closed descriptor.
+**What failed on the way.** At first an `srun` below another launcher was not known as one, because of the variables that it inherits. A wrapper
+could then hide its job's failure, so `pmi::is_srun()` now looks at the launcher's name first. Two lines remain inexact: `srun --mpi=none` below
+`sluice run` or a PMI launcher is refused with the one about a closed descriptor, and a task that is lost while an inner PMIx job starts may be
+named by the outer `PMI_RANK`.

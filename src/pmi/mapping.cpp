@@ -5,6 +5,7 @@
 #include <map>
 
 #include "os/host_name.h"
+#include "os/process_state.h"
 #include "pmi/placement.h"
 
 namespace sluice::pmi {
@@ -21,11 +22,11 @@ std::optional<std::string> launchers_mapping(Client& launcher) {
   std::optional<std::string> mapping = launcher.find("PMI_process_mapping");
   if (!mapping || !mapping->starts_with("(vector,")) return std::nullopt;
   const std::int32_t nodes = Placement(*mapping, launcher.size()).shape.nodes;
-  return !is_srun() || nodes == number_in("SLURM_STEP_NUM_NODES") ? mapping : std::nullopt;
+  return !is_srun(launcher) || nodes == number_in("SLURM_STEP_NUM_NODES") ? mapping : std::nullopt;
 }
 
-std::string own_place() {
-  if (is_srun()) return std::to_string(number_in("SLURM_NODEID").value_or(0));
+std::string own_place(const Client& launcher) {
+  if (is_srun(launcher)) return std::to_string(number_in("SLURM_NODEID").value_or(0));
   return os::host_name();
 }
 
@@ -45,15 +46,17 @@ std::string gather_mapping(Client& launcher) {
 
 }  // namespace
 
-// An mpiexec may itself run in a step of Slurm's, whose variables then say nothing of ours.
-bool is_srun() {
+// An mpiexec may itself run in a step of Slurm's, whose variables then say nothing of ours. And
+// an srun may run in a task of an mpiexec, so the launcher's name comes first, if we can see it.
+bool is_srun(const Client& launcher) {
+  if (os::name_of(launcher.process()) == "slurmstepd") return true;
   return number_in("SLURM_STEP_NUM_NODES") && !number_in("MPI_LOCALRANKID") &&
          !number_in("OMPI_COMM_WORLD_RANK");
 }
 
 std::string find_mapping(Client& launcher) {
   if (auto mapping = launchers_mapping(launcher)) return *mapping;
-  launcher.put(place_key(launcher.rank()), own_place());
+  launcher.put(place_key(launcher.rank()), own_place(launcher));
   launcher.barrier(arrival_timeout());
   if (launcher.rank() == 0) {
     const std::string mapping = gather_mapping(launcher);

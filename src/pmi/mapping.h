@@ -11,6 +11,6 @@ namespace sluice::pmi {
 // tell each other.
 std::string find_mapping(Client& launcher);
 
-bool is_srun();  // whether the launcher is Slurm's
+bool is_srun(const Client& launcher);
 
 }  // namespace sluice::pmi

@@ -1,7 +1,7 @@
 """srun above and below other launchers."""
 
 import slurm
-from harness import SECRET
+from harness import SECRET, subject, wait_until
 from nested import MPIEXEC, MPIRUN, SLUICE_RUN, Nested
 
 
@@ -15,6 +15,14 @@ class Slurm(Nested, slurm.SlurmTest):
             for protocol in ("pmi2", "pmix"):
                 with self.subTest(outer=outer, protocol=protocol):
                     self.assert_separate_jobs(outer, srun(protocol))
+
+    def test_a_wrapper_cannot_hide_a_failure_from_an_srun_below_another_launcher(self):
+        for protocol in ("pmi2", "pmix"):
+            with self.subTest(protocol):
+                run = self.start("-n", 1, *srun(protocol), "-n", 2, "sh", "-c",
+                                 f"{subject()} abort 7; true", env={"SLUICE_GRACE": "2"})
+                self.assertNotEqual(run.code, 0, run.err)
+                wait_until(lambda: not self.processes(), "the job to end")
 
     def test_others_below_srun(self):
         for protocol in ("pmi2", "pmix"):

@@ -60,7 +60,7 @@ void ExitGuard::on_success() {
 void ExitGuard::on_failure(int exit_code) {
   exit_code_ = shell_exit_code(exit_code);
   grace_ends_at_ = os::now() + options_.grace;
-  if (pmi::is_srun()) hold_a_wrapper();
+  if (pmi::is_srun(launcher_)) hold_a_wrapper();
 }
 
 // Other launchers listen for as long as we hold the ranks' output. Slurm does only while one of
@@ -98,7 +98,8 @@ void ExitGuard::see_failure_through() {
 // We hold the ranks' output open, and a filter that reads it waits for its end.
 void ExitGuard::let_filters_finish() const {
   const std::multimap<std::string, int> launchers = pipes_of(launcher_.process());
-  if (launchers.empty() && !pmi::is_srun()) return;  // we cannot tell which keep it listening
+  if (launchers.empty() && !pmi::is_srun(launcher_))
+    return;  // we cannot tell which keep it listening
   const os::FileDescriptor nothing(open("/dev/null", O_WRONLY | O_CLOEXEC));
   for (const auto& [pipe, fd] : pipes_of(getpid())) {
     if (!launchers.contains(pipe)) dup2(nothing.get(), fd);
