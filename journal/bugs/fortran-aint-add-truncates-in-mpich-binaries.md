@@ -18,3 +18,6 @@ only 6 of 12 calls that gfortran compiled. And no reading of the program, howeve
   which is legal and must give the lower half.
 - A program that loses the upper half can still be right. `MPI_Aint_diff(MPI_Aint_add(base, 8), base)` gave 8 for a base of
   5,000,000,000, and such displacements are what the two functions are for.
+
+**Review.** Only read. The argument holds: the library gets the same call from a right program and a wrong one, and the upper half
+is lost in the program's own code.

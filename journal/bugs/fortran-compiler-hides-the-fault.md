@@ -25,9 +25,15 @@ for a wrong call and for a right one that must get other elements.
 
 A section of strings likewise gets the address of the array's first string, as a section that really begins there does. So no
 check at run time can refuse the one and let the other through. Nor can `mpifort`: the code for `view(2:)` is right for any
-pointer that is not to a component, and what it points to is known only at run time. The cure is a mended compiler.
+pointer that is not to a component, and what it points to is known only at run time. It does
+[refuse an associate name](fortran-associate-name-loses-its-stride.md) whose first stride is a constant. The cure is a mended compiler.
 
 **Test.** `nonblocking_send_of_an_allocatable_result` in `languages.fortran.Sections`, and
 `a_section_of_a_pointer_to_a_component`, which is expected to fail.
 
 **Cost.** None of its own.
+
+**Review.** The test of the result passes. The argument holds for the library, and for `mpifort` as to `view(2:)`; that was judged
+by reading. It did not hold for [an associate name with a constant stride](fortran-associate-name-loses-its-stride.md). For other
+strides a refusal would also strike programs whose stride is 1 when they run. A section of strings of deferred length can be seen
+in the intermediate code too, but no refusal of it has been tried.

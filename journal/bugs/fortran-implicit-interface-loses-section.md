@@ -20,7 +20,8 @@ gfortran 12 fills that copy wrongly from such a pointer, for any subroutine and 
   stack.
 
 **Still open** for a copy on the stack in optimised code that our `mpifort` did not compile itself, and for a strided section in
-[a file that copies strings](fortran-library-packing-of-deferred-strings.md). gfortran puts a copy there if its size is a
+[a file that copies strings](fortran-library-packing-of-deferred-strings.md) or is read from a pipe other than standard input. It
+is also open for a component or an expression that is passed to a procedure of the program's, which makes the request. gfortran puts a copy there if its size is a
 constant of up to 64 KiB, and at any size under `-Ofast`. The copy is then a local array like any other. Its address is all that
 we get, and no function is called to make, read or discard it. A legal program that receives into a local array makes the same
 call.
@@ -32,7 +33,7 @@ program. gfortran 11 passed the comparison of 49 programs that 12 did. No older 
 
 **Test.** In `languages.fortran.Sections`: `copies_on_the_heap_are_seen_whoever_built_the_program`, which also frees buffers in
 ways that must stay harmless, `pointer_to_a_component_under_mpichs_mpi_module` and
-`nonblocking_receive_into_a_component_under_mpif_h`. Three are expected to fail: `nonblocking_under_mpichs_mpif_h`,
+`nonblocking_receive_into_a_component_under_mpif_h`. Four are expected to fail: `a_component_that_is_passed_to_a_procedure`, `nonblocking_under_mpichs_mpif_h`,
 `nonblocking_under_mpichs_mpi_module` and `nonblocking_under_mpif_h_without_our_wrapper`.
 
 **Cost.** A Fortran call that makes a request takes the runtime's lock once more. A receive, a send and their wait took about
@@ -50,3 +51,13 @@ FindMPI too.
 
 A plugin for GCC could see all of these copies, but loads only into the very build of the compiler that it was made for. It was
 not tried.
+
+**Review.** A tester compiled 61 kinds of buffer in each interface. `mpifort` refused only real copies on the stack, though among
+them are a named constant of a derived type and `points(1:1)%x`. It also refuses a call of the program's own procedure with an MPI
+name. With 27 sets of options, among them `-MD`, `-J`, `-S`, `-flto`, `-fopenmp` and `-fcoarray`, it left as many lines of output
+as `gfortran` did, apart from `-save-temps` and `-time`. A program that frees and reallocates buffers around requests was not
+ended: with threads, jemalloc, ASan, `-pg`, `-no-pie`, `-z now` or lld, built with either wrapper, or loaded with `dlopen`. Five
+of ScaLAPACK's test programs and a parallel write with HDF5's Fortran interface passed. Found were [sources that escape the
+inspection](fortran-sources-escape-inspection.md) and [a crash with two allocators](fortran-free-goes-to-another-allocator.md).
+The argument that nothing can be done holds for binaries with a copy on the stack. For FindMPI it shows only that three attempts
+failed. The pointer in a binary with a static `libgfortran` or no `.comment` was not tried.

@@ -10,7 +10,7 @@ makes none when it copies in line, and `mpifort` turned that off in every file.
 
 **Fix.** `-fno-inline-arg-packing` is no longer among the options that `mpifort` always adds, or shows to build systems. It
 first has the compiler print its intermediate code (`src/fortran/inspect_sources.sh`). It adds the option only if the sources
-make a request without an interface, and have the library copy no array of strings. All other code is compiled as `gfortran`
+have the library copy sections, and none of them is an array of strings. All other code is compiled as `gfortran`
 would. Copies on the heap are [seen without the option](fortran-implicit-interface-loses-section.md).
 
 **Test.** `languages.fortran.Sections.a_strided_section_of_strings_of_deferred_length`. By hand, 49 programs that pass
@@ -24,3 +24,7 @@ options, as FindMPI does. The standard forbids that call, whereas the programs t
 
 **What failed on the way.** Our packing cannot mend the section: the descriptor has the wrong address and nothing else to tell
 it by.
+
+**Review.** The 70 programs of gfortran's own test suite that call its packing were built at `-O2`, with `gfortran` and with
+`mpifort` beside a nonblocking call. Each ended with the same exit code in both, apart from one that neither built. But the fix
+[lost sections whose request is made in another file](fortran-section-lost-through-another-file.md).

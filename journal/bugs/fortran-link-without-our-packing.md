@@ -23,3 +23,6 @@ its later libraries are not changed.
 
 **What failed on the way.** At first each call of MPI looked for new libraries. That is too late for a library's first call,
 whose argument is packed already.
+
+**Review.** The tests pass. A library of MPICH's was loaded, used and unloaded three times in one process, also with jemalloc or
+with `RTLD_DEEPBIND`. With both at once it [crashed](fortran-free-goes-to-another-allocator.md).

@@ -16,3 +16,7 @@ end those that use no marker, which are the only ones that ever worked on MPICH.
 **Test.** `test_the_markers_under_each_spelling_of_names` in `tests/languages/test_fortran.py`. `test_the_markers_of_a_stripped_program_of_mpichs` there is expected to fail.
 
 **Cost.** Up to eight more comparisons for each buffer and status.
+
+**Review.** The reproduction passes. The markers were right with both wrappers under gold and lld, with `-no-pie`, hidden
+visibility and `--gc-sections`, with the module, and in a shared library. They were [missed under `-flto` and under the
+loader](fortran-markers-missed-in-the-symbol-table.md). The argument about stripped programs holds; it was only read.

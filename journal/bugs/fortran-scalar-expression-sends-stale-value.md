@@ -10,7 +10,7 @@ at once.
 **Cause.** The compiler keeps the value on the stack, only until the call returns. Beyond the send limit, or in a synchronous
 send, Sluice reads the buffer later. In all three interfaces the argument looks like a variable.
 
-**Fix.** A nonblocking send of one value of a predefined datatype sends a copy, which the request owns. Our `mpifort` refuses to
+**Fix.** A nonblocking send of [up to 32 bytes](fortran-short-expression-sends-stale-value.md) sends a copy, which the request owns. Our `mpifort` refuses to
 compile any other request on a scalar expression. In code that it did not compile, those others [stay
 unseen](fortran-implicit-interface-loses-section.md).
 
@@ -18,3 +18,7 @@ unseen](fortran-implicit-interface-loses-section.md).
 
 **Cost.** One allocation of 48 bytes and about 60 ns for each such send. A named constant of a derived type is refused too,
 since the compiler copies it to the stack.
+
+**Review.** 27 kinds of expression were compiled in each interface, and sends were freed with `MPI_Request_free` from several
+threads. A number that is sent as bytes, and any string, [still sent a later
+value](fortran-short-expression-sends-stale-value.md).

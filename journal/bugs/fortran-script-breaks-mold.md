@@ -22,3 +22,5 @@ and ran.
 **Review.** This was of the first part of the fix. The reproduction passes, and so does the test with mold installed. A pointer to a component was sent rightly with GNU ld, gold, lld and mold: with a static `libgfortran`, with `-rdynamic`,
 with `--gc-sections` and `--as-needed`, from a shared library, and with `-flto` except under lld, which cannot link GCC's objects of that kind. No program exported the two names.
 Nothing was found. FindMPI was not tried.
+
+The second part was only read, since mold was not installed. The tests with the other linkers pass.

@@ -9,3 +9,6 @@
 **Fix.** They have all three that gfortran can make. [The markers](fortran-no-underscoring-loses-in-place.md) were mended with them, or the error would have become a wrong answer.
 
 **Test.** `test_the_markers_under_each_spelling_of_names` in `tests/languages/test_fortran.py`.
+
+**Review.** The reproduction passes, and the module links and runs with `-fno-underscoring`. `mpi_f08` links with neither that nor
+`-fsecond-underscore`, as with MPICH, which is a clear error.

@@ -1,7 +1,7 @@
 #include "fortran/freed_buffers.h"
 
 #include <algorithm>
-#include <cstdlib>
+#include <atomic>
 #include <span>
 
 #include "fortran/packing.h"
@@ -23,6 +23,7 @@ struct WatchedBuffers {
 };
 
 thread_local WatchedBuffers watched;
+std::atomic<Free*> replaced_free = nullptr;
 
 }  // namespace
 
@@ -38,6 +39,11 @@ void watch_buffers(const char* name, MPI_Request request,
 
 void forget_buffers() { watched.added = 0; }
 
+bool can_stand_in_for(Free* function) {
+  Free* first = nullptr;
+  return function && (replaced_free.compare_exchange_strong(first, function) || first == function);
+}
+
 void free_and_check(void* memory) {
   const std::size_t count = std::min(watched.added, watched.newest.size());
   for (WatchedBuffer& buffer : std::span(watched.newest).first(count)) {
@@ -45,7 +51,7 @@ void free_and_check(void* memory) {
     buffer.address = nullptr;
     mpi::MPII_Request_lose_buffer(buffer.request, buffer.given_to, mpi::CopiedBack::kPerhaps);
   }
-  std::free(memory);
+  replaced_free.load()(memory);
 }
 
 }  // namespace sluice::fortran

@@ -17,6 +17,13 @@ void watch_buffers(const char* name, MPI_Request request,
 // For each other call.
 void forget_buffers();
 
+using Free = void(void*);
+
+// A library that was loaded with RTLD_DEEPBIND may have another allocator than the program. So
+// free_and_check() passes memory on to the first function that is given here, and replaces no
+// other.
+bool can_stand_in_for(Free* function);
+
 // Takes the place of free() in the program's Fortran code. See rebinding.cpp.
 void free_and_check(void* memory);
 

@@ -5,14 +5,16 @@
 #
 # - If a request's buffer is always such a copy, as points%x is, it says so and fails.
 # - It prints the option that has gfortran's library copy sections, which is never on the stack.
-#   It does so only for sources with such calls, and not if they copy an array of strings, since
-#   gfortran 12 gives its library the wrong address for some of those.
+#   The request may be made in another file, so it does that for all sources that copy sections.
+#   It does not if they copy an array of strings, since gfortran 12 gives its library the wrong
+#   address for some of those.
+# - It fails if an associate name with a constant stride goes to MPI as if it were contiguous.
 #
 # Each line of the table beside it has a call that makes a request, whether it copies or keeps a
-# scalar (see scalar_copy.h), and the places of its buffers.
+# short buffer (see scalar_copy.h), and the places of its buffers.
 option=-fno-inline-arg-packing
 
-{ "$@" $option -w -fsyntax-only -fdump-tree-original=stdout </dev/null 2>/dev/null && echo "all read"; } |
+{ "$@" $option -w -fsyntax-only -fdump-tree-original-uid=stdout 2>/dev/null && echo "all read"; } |
   LC_ALL=C awk -v option=$option '
     # Those in brackets, and in such as MAX_EXPR <a, b>, do not divide arguments.
     function without_inner_commas(text) {
@@ -21,15 +23,45 @@ option=-fno-inline-arg-packing
       return text
     }
 
+    # A temporary has nothing but its number for a name, and keeps it.
+    function without_numbers(text) {
+      gsub(/[^a-z0-9_)]D\./, "&@", text)
+      gsub(/D\.[0-9]+/, "", text)
+      gsub(/D\.@/, "D.", text)
+      return text
+    }
+
     NR == FNR { places[$1] = $0; next }
     $0 == "all read" { is_complete = 1 }
+
+    # Each name ends in a number such as D.12, which tells it from others of its spelling. Pointers
+    # get strides too, but are never passed by their bare address.
+    $1 ~ /^[a-z][a-z0-9_]*D\.[0-9]+\.dimD\.[0-9]+\[0\]\./ {
+      if ($1 ~ /ubound/) has_one_element = $3 == "1;"
+      if ($1 ~ /stride/ && $3 ~ /^-?[0-9]+;$/ && $3 != "1;" && !has_one_element)
+        strided[substr($1, 1, index($1, ".dimD.") - 1)] = 1
+    }
+    $1 ~ /^p?mpi_[a-z0-9_]+D\.[0-9]+$/ && $1 !~ /address|sizeof|sync_reg/ {
+      for (name in strided) if ($0 ~ " " name "[.]dataD[.][0-9]+,") {
+        refusals = refusals "mpifort: in " procedure ", " toupper(without_numbers($1)) \
+          " would get other elements than those of " without_numbers(name) \
+          ", since the compiler ignores the stride of an associate name; pass the section itself\n"
+      }
+    }
+
+    { $0 = without_numbers($0) }
     /^[a-z]/ && / \(/ { procedure = $0; sub(/ \([^ ]*( .*)?$/, "", procedure); sub(/.* /, "", procedure) }
 
     /^ *atmp\.[0-9]+\.data = \(void \* restrict\) &A\.[0-9]+;/ { on_stack[$1] = 1 }
-    /^ *(integer|real|complex|logical)\(kind=[0-9]+\) D\.[0-9]+;/ { sub(/;/, "", $2); is_number["&" $2] = 1 }
-    /^ *desc\.[0-9]+\.data = \(void \*[^)]*\) &D\.[0-9]+;/ { sub(/\.data/, "", $1); sub(/;/, "", $NF); describes["&" $1] = $NF }
+    /^ *(integer|real|complex|logical)\(kind=[0-9]+\) D\.[0-9]+;/ { sub(/;/, "", $2); is_short["&" $2] = 1 }
+    /^ *character\(kind=[14]\) (char\.[0-9]+|str\.[0-9]+\[[0-9]+\]);/ {
+      split($2, parts, /[][;]/)
+      if (parts[2] * substr($1, length($1) - 1, 1) <= 32) is_short["&" parts[1]] = 1
+    }
+    /^ *desc\.[0-9]+\.data = \(void \*[^)]*\) &(D|str|char)\.[0-9]+;/ { sub(/\.data/, "", $1); sub(/;/, "", $NF); describes["&" $1] = $NF }
     /^ *struct array[0-9]+_(character|unknown)/ { sub(/;/, "", $NF); has_strings[$NF] = 1 }
     /\.dtype = .*\.type=6}/ { sub(/\.dtype/, "", $1); has_strings[$1] = 1 }
+    /_gfortran_internal_pack / { packs = 1 }
     $3 == "_gfortran_internal_pack" {
       gsub(/[(&);]/, "", $4)
       if (($4 ".data") in on_stack) on_stack[$1] = 1
@@ -37,7 +69,6 @@ option=-fno-inline-arg-packing
     }
 
     $1 in places && /\);$/ {
-      if ($1 !~ /_f(08)?ts/) lacks_interface = 1
       call = $1; sub(/_f(08)?ts.*/, "", call)
       list = substr($0, index($0, "(") + 1)
       split(without_inner_commas(substr(list, 1, length(list) - 2)), arguments, ",")
@@ -45,8 +76,8 @@ option=-fno-inline-arg-packing
         argument = arguments[row[field]]
         gsub(/ /, "", argument)
         if (argument in describes) argument = describes[argument]
-        if (argument in is_number && row[2] == "copies") continue
-        if (argument in on_stack || argument ~ /^&D\.[0-9]+$/) {
+        if (argument in is_short && row[2] == "copies") continue
+        if (argument in on_stack || argument ~ /^&(D|str|char)\.[0-9]+$/) {
           refusals = refusals "mpifort: in " procedure ", argument " row[field] " of " toupper(call) \
             " is a copy that the compiler discards when the call returns, as it makes of points%x" \
             " and of a + 1; pass a contiguous variable\n"
@@ -54,10 +85,11 @@ option=-fno-inline-arg-packing
       }
     }
     # The numbers in these names may come again in the next file.
-    /^}/ { split("", on_stack); split("", has_strings); split("", is_number); split("", describes) }
+    /^}/ { split("", on_stack); split("", has_strings); split("", is_short); split("", describes) }
+    /^}/ { split("", strided) }
 
     END {
       if (!is_complete) exit  # the compiler will say why
       if (refusals) { printf "%s", refusals > "/dev/stderr"; exit 1 }
-      if (lacks_interface && !packs_strings) print option
+      if (packs && !packs_strings) print option
     }' "$(dirname "$0")/fortran_requests.txt" -

@@ -84,8 +84,8 @@ namespace {
 
 // The linker exports a program's block only if a library has that name too, which MPICH's has not.
 // Its address takes the place that the exported one would have had.
-void find_markers_without_underscores(std::uintptr_t base) {
-  const auto variables = variables_in("/proc/self/exe");
+void find_markers_without_underscores(const char* path, std::uintptr_t base) {
+  const auto variables = variables_in(path);
   const auto find = [&]<class Block>(const char* name, Block* volatile& copy) {
     const auto found = variables.find(name);
     if (found != variables.end()) copy = std::bit_cast<Block*>(base + found->second);

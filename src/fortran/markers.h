@@ -13,6 +13,6 @@ MPI_Status* c_status(MPI_Status* address);
 int* c_weights(int* address);
 
 // For a program, loaded at `base`, whose compiler adds no underscore to names.
-void find_markers_without_underscores(std::uintptr_t base);
+void find_markers_without_underscores(const char* path, std::uintptr_t base);
 
 }  // namespace sluice::fortran

@@ -70,7 +70,7 @@ std::map<std::string, std::uint64_t> variables_in(const char* path) {
   std::map<std::string, std::uint64_t> variables;
   for (std::uint64_t offset = 0; offset < symbols.sh_size && file; offset += sizeof(Elf64_Sym)) {
     const auto symbol = read_at<Elf64_Sym>(file, symbols.sh_offset + offset);
-    if (symbol.st_info == ELF64_ST_INFO(STB_GLOBAL, STT_OBJECT) && symbol.st_shndx != SHN_UNDEF) {
+    if (ELF64_ST_TYPE(symbol.st_info) == STT_OBJECT && symbol.st_shndx != SHN_UNDEF) {
       variables.emplace(text_at(file, names + symbol.st_name), symbol.st_value);
     }
   }

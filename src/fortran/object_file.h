@@ -11,7 +11,8 @@ namespace sluice::fortran {
 // GCC signs each object, and the linker gathers the signatures in the section ".comment".
 int oldest_gcc_in(const char* path);
 
-// Where its global variables lie from its base, exported or not. A stripped file does not say.
+// Where its variables lie from its base, even those that -flto has made local. A stripped file does
+// not say.
 std::map<std::string, std::uint64_t> variables_in(const char* path);
 
 }  // namespace sluice::fortran

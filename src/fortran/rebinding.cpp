@@ -4,6 +4,7 @@
 // call MPI's Fortran names are changed.
 #include <dlfcn.h>
 #include <link.h>
+#include <sys/auxv.h>
 #include <sys/mman.h>
 #include <unistd.h>
 
@@ -57,6 +58,15 @@ class LoadedFile {
     return std::ranges::any_of(imports_, [](const Import& each) {
       return each.name.starts_with("mpi_") && !each.name.ends_with('_');
     });
+  }
+
+  // Null if it imports none. Only a first call fills a slot that is bound lazily.
+  Free* bound_free() const {
+    const auto found = std::ranges::find(imports_, "free", &Import::name);
+    if (found == imports_.end()) return nullptr;
+    const std::atomic_ref slot(*reinterpret_cast<Free**>(found->slot));
+    slot.load()(nullptr);
+    return slot.load();
   }
 
   template <class Function>
@@ -115,18 +125,24 @@ class LoadedFile {
   std::uintptr_t read_only_end_ = 0;
   std::vector<Import> imports_;
 };
+
+// If the loader was run by its own name, the kernel takes that for the program.
+const char* program_path() {
+  return getauxval(AT_BASE) != 0 ? "/proc/self/exe"
+                                 : reinterpret_cast<const char*>(getauxval(AT_EXECFN));
+}
 // NOLINTEND(performance-no-int-to-ptr)
 
 void rebind(const dl_phdr_info& loaded) {
   const LoadedFile file(loaded);
   if (!file.imports("mpi_") && !file.imports("pmpi_")) return;
-  file.rebind("free", free_and_check);
+  if (can_stand_in_for(file.bound_free())) file.rebind("free", free_and_check);
+  const char* const path = *loaded.dlpi_name ? loaded.dlpi_name : program_path();
   if (!*loaded.dlpi_name && file.omits_underscores()) {
-    find_markers_without_underscores(loaded.dlpi_addr);
+    find_markers_without_underscores(path, loaded.dlpi_addr);
   }
   // Our packing reads a descriptor's span, and older compilers have not been shown to set that.
   constexpr int kFirstWithSpans = 11;
-  const char* const path = *loaded.dlpi_name ? loaded.dlpi_name : "/proc/self/exe";
   if (file.imports("_gfortran_internal_pack") && oldest_gcc_in(path) >= kFirstWithSpans) {
     file.rebind("_gfortran_internal_pack", MPII_Fortran_pack);
     file.rebind("_gfortran_internal_unpack", MPII_Fortran_unpack);

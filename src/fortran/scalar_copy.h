@@ -1,6 +1,6 @@
 // The compiler keeps a scalar expression, as in MPI_Isend(rank + 1, ...), on the stack until the
-// call returns. No interface can tell it from a variable. So a nonblocking send of one value of a
-// predefined datatype sends a copy.
+// call returns. No interface can tell it from a variable. So a nonblocking send of no more bytes
+// than the widest number has sends a copy, whatever count and datatype describe them.
 #pragma once
 
 #include "fortran/section_copies.h"
@@ -10,7 +10,7 @@ namespace sluice::fortran {
 class ScalarCopy {
  public:
   // If it makes a copy, `buffer` is then the copy's address.
-  ScalarCopy(void*& buffer, bool sends_one_value, MPI_Datatype type);
+  ScalarCopy(void*& buffer, MPI_Count count, MPI_Datatype type);
   void give_to(MPI_Request request);
 
  private:

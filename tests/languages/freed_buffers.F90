@@ -46,7 +46,7 @@ contains
   end subroutine
 
   subroutine harmless()
-    integer :: requests(6), empty
+    integer :: requests(6), empty, long(16)
     integer, allocatable :: unused(:)
     integer, save :: results(8, 3)
     requests = MPI_REQUEST_NULL
@@ -68,16 +68,16 @@ contains
       call replace(unused)
       ! The reply shows that the send is over.
       call MPI_Send(got, 0, MPI_INTEGER, 1, 1, world, error)
-      call MPI_Issend(unused, 8, MPI_INTEGER, 1, 3, world, requests(6), error)
+      call MPI_Issend(rows, 16, MPI_INTEGER, 1, 3, world, requests(6), error)
       call MPI_Recv(nothing, 0, MPI_INTEGER, 1, 4, world, MPI_STATUS_IGNORE, error)
-      call replace(unused)
+      call replace_rows()
       call MPI_Type_free(empty, error)
     else
       call MPI_Iexscan(spare, results(1, 3), 4, MPI_INTEGER, MPI_SUM, world, requests(3), error)
       call MPI_Ialltoallv(spare, [4, 0], starts, MPI_INTEGER, results(1, 2), [0, 0], starts, MPI_INTEGER, world, &
                           requests(4), error)
       call MPI_Send(got, 0, MPI_INTEGER, 0, 2, world, error)
-      call MPI_Recv(got, 8, MPI_INTEGER, 0, 3, world, MPI_STATUS_IGNORE, error)
+      call MPI_Recv(long, 16, MPI_INTEGER, 0, 3, world, MPI_STATUS_IGNORE, error)
       call MPI_Send(got, 0, MPI_INTEGER, 0, 4, world, error)
     end if
     call MPI_Waitall(6, requests, MPI_STATUSES_IGNORE, error)

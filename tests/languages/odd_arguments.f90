@@ -19,6 +19,11 @@ contains
     row = rows(2, :)
   end function
 
+  function long_row() result(row)
+    integer, allocatable :: row(:)
+    allocate (row(16), source=1)
+  end function
+
   subroutine send_part_of_view()
     call MPI_Issend(view(2:), 4, MPI_INTEGER, 0, 0, MPI_COMM_SELF, request)
   end subroutine
@@ -40,6 +45,8 @@ program odd_arguments
     call MPI_Issend(row_below_zero(), 4, MPI_INTEGER, 0, 0, MPI_COMM_SELF, request)
   case ('allocated_row')
     call MPI_Issend(allocated_row(), 4, MPI_INTEGER, 0, 0, MPI_COMM_SELF, request)
+  case ('long_row')
+    call MPI_Issend(long_row(), 16, MPI_INTEGER, 0, 0, MPI_COMM_SELF, request)
   case ('part_of_view')
     call send_part_of_view()
   case ('address_of_component')

@@ -8,7 +8,11 @@ program receive_into_face
   integer :: cube(4, 4, 4), request, error, i
   call MPI_Init(error)
   cube = 0
+#ifdef THROUGH_A_PROCEDURE
+  call post(cube(2, :, :), request)
+#else
   call MPI_Irecv(cube(2, :, :), 16, MPI_INTEGER, 0, 0, MPI_COMM_SELF, request, error)
+#endif
   call MPI_Send([(i, i = 1, 16)], 16, MPI_INTEGER, 0, 0, MPI_COMM_SELF, error)
   call MPI_Wait(request, MPI_STATUS_IGNORE, error)
   if (any([cube(2, :, :)] /= [(i, i = 1, 16)])) error stop 'the message is lost'

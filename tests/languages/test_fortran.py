@@ -127,7 +127,9 @@ class Sections(FortranTest):
     def test_nonblocking_send_of_an_allocatable_result(self):
         for compiler in OURS, MPICHS:
             with self.subTest(compiler):
-                self.assert_ends_for_a_lost_copy("MPI_Issend", self.build(compiler, "odd_arguments.f90"), "allocated_row")
+                program = self.build(compiler, "odd_arguments.f90")
+                self.assert_passes(program, "allocated_row")
+                self.assert_ends_for_a_lost_copy("MPI_Issend", program, "long_row")
 
     def test_a_strided_section_of_strings_of_deferred_length(self):
         self.assert_passes(self.build(OURS, "deferred_strings.f90"))
@@ -135,6 +137,55 @@ class Sections(FortranTest):
     def test_nonblocking_receive_into_a_component_under_mpif_h(self):
         self.assert_is_not_compiled("in receive_into_component, argument 1 of MPI_IRECV is a copy",
                                     "receive_into_component.f90")
+
+    def test_a_face_that_is_passed_to_a_procedure_in_another_file(self):
+        halo = self.build(OURS, "halo.f90", "-c", name="halo.o")
+        program = self.build(OURS, "receive_into_face.F90", "-O2", "-DUSE_MPI", "-DTHROUGH_A_PROCEDURE", halo)
+        self.assert_ends_for_a_lost_copy("MPI_Irecv", program)
+
+    @open_bug("fortran-implicit-interface-loses-section")
+    def test_a_component_that_is_passed_to_a_procedure(self):
+        halo = self.build(OURS, "halo.f90", "-c", name="halo.o")
+        program = self.build(OURS, "component_through_a_procedure.f90", halo)
+        self.assert_ends_for_a_lost_copy("MPI_Irecv", program)
+
+    def test_sources_are_inspected_however_they_are_named(self):
+        text = (HERE / "receive_into_component.f90").read_text()
+        (self.scratch / "code.txt").write_text(text)
+        (self.scratch / "arguments").write_text(f"'{HERE}/receive_into_component.f90'")
+        for words in "@arguments", "-x f95 code.txt", "-xf95 -", "-x f95 /dev/stdin":
+            with self.subTest(words):
+                result = subprocess.run([OURS, "-c", "-ffree-form", *words.split()], input=text,
+                                        cwd=self.scratch, capture_output=True, text=True)
+                self.assertNotEqual(result.returncode, 0)
+                self.assertIn("argument 1 of MPI_IRECV is a copy", result.stderr)
+
+    def test_a_source_that_can_be_read_only_once_is_still_compiled(self):
+        for words in '- <"$1"', '<(cat "$1")':
+            with self.subTest(words):
+                subprocess.run(["bash", "-c", f'"$0" -o program -ffree-form -x f95 {words}', OURS,
+                                HERE / "send_from_view.f90"], cwd=self.scratch, check=True)
+                self.assert_passes(self.scratch / "program")
+
+    def test_short_expressions_of_any_datatype(self):
+        for interface in "-DMPIF_H", "-DUSE_MPI", "-DUSE_MPI_F08":
+            with self.subTest(interface):
+                self.assert_passes(self.build(OURS, "short_expressions.F90", interface, "-DPREFIX='a'"))
+                self.assert_is_not_compiled("argument 1 of MPI_ISSEND is a copy", "short_expressions.F90",
+                                            interface, f"-DPREFIX='{'a' * 32}'")
+
+    def test_an_associate_name_with_a_constant_stride(self):
+        self.assert_passes(self.build(OURS, "associate_names.F90"))
+        self.assert_is_not_compiled("MPI_ALLREDUCE would get other elements than those of line",
+                                    "associate_names.F90", "-DSTRIDED")
+
+    def test_a_library_keeps_its_own_allocator(self):
+        allocator = self.build("gcc", "other_allocator.c", "-shared", "-fPIC", name="libother.so")
+        host = self.build(OURS, "late_library_host.c", "-w", name="host")
+        for binding in "lazy", "now":
+            with self.subTest(binding):
+                library = self.build(MPICHS, "deep_library.f90", "-shared", "-fPIC", f"-Wl,-z,{binding}", name="libcode.so")
+                self.assert_passes(shutil.which("env"), f"LD_PRELOAD={allocator}", host, library, "deep")
 
     def test_scalar_expressions(self):
         for interface in "-DMPIF_H", "-DUSE_MPI", "-DUSE_MPI_F08":
@@ -203,6 +254,14 @@ class Answers(FortranTest):
             for compiler, interface in (OURS, "-DMODULE"), (OURS, "-DHEADER"), (MPICHS, "-DHEADER"):
                 with self.subTest(spelling=spelling, compiler=compiler, interface=interface):
                     self.assert_passes(self.build(compiler, "markers.F90", spelling, interface), ranks=2)
+
+    def test_the_markers_of_a_program_of_mpichs_that_is_optimised_whole(self):
+        self.assert_passes(self.build(MPICHS, "markers.F90", "-fno-underscoring", "-flto"), ranks=2)
+
+    def test_the_markers_of_a_program_that_is_started_through_the_loader(self):
+        program = self.build(MPICHS, "markers.F90", "-fno-underscoring")
+        loader = re.search(r"interpreter: (.*)]", subprocess.check_output(["readelf", "-l", program], text=True))[1]
+        self.assert_passes(loader, program, ranks=2)
 
     @open_bug("fortran-no-underscoring-loses-in-place")
     def test_the_markers_of_a_stripped_program_of_mpichs(self):

@@ -111,7 +111,7 @@ def plain_body(function):
     before, if_made = [], [f'watch_buffers("{function.name}", *request, {{{buffers}}});']
     if function.name in SENDS_OF_SCALARS:
         buffer, count, datatype = (argument.name for argument in function.arguments[:3])
-        before.append(f"ScalarCopy scalar({buffer}, *{count} == 1 && *dest != MPI_PROC_NULL, *{datatype});")
+        before.append(f"ScalarCopy scalar({buffer}, *dest == MPI_PROC_NULL ? 0 : *{count}, *{datatype});")
         if_made.append("scalar.give_to(*request);")
     return "\n  ".join([*before, f"const int code = {call};",
                         f"if (code == MPI_SUCCESS) {{ {' '.join(if_made)} }}", finish(function, "code")])

@@ -114,6 +114,11 @@ int MPII_Type_create_section(const FortranCall* call, const ArraySection* sectio
   });
 }
 
+std::uint64_t MPII_Type_dense_size(MPI_Datatype handle) {
+  const Datatype* type = Datatype::find_created(handle);
+  return type && type->is_contiguous() && type->true_lower_bound() == 0 ? type->size() : 0;
+}
+
 void MPII_Request_keep_copies(MPI_Request handle, BufferCopies* copies) {
   Call call("a nonblocking call", Call::CheckLater());
   Request& request = Request::from(call, handle);

@@ -70,6 +70,10 @@ int MPII_Refuse(const FortranCall* call, int error_class, const char* why);
 int MPII_Type_create_section(const FortranCall* call, const ArraySection* section, MPI_Count count,
                              MPI_Datatype type, MPI_Datatype* made);
 
+// The size of a datatype that was created, if an array of it is one run of bytes from the buffer's
+// address. It is 0 for any other handle.
+std::uint64_t MPII_Type_dense_size(MPI_Datatype handle);
+
 // The request, which has just been made, owns them from now on.
 void MPII_Request_keep_copies(MPI_Request handle, BufferCopies* copies);
 

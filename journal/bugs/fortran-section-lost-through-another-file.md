@@ -1,0 +1,16 @@
+# A section was lost in silence if its request was made in another file
+
+**Found by.** A tester who tried to break the fix of
+[fortran-library-packing-of-deferred-strings](fortran-library-packing-of-deferred-strings.md).
+
+**How it showed.** `call post(cube(2,:,:), request)`, with the `MPI_Irecv` in a file of its own, left the face as it was. Our
+`mpifort -O2` had compiled both files. Before that fix the job had ended with an error.
+
+**Cause.** `mpifort` added `-fno-inline-arg-packing` only for sources that name a nonblocking call. But the copy is made in the
+caller's file.
+
+**Fix.** It adds the option for all sources that copy sections, unless they copy arrays of strings.
+
+**Test.** `languages.fortran.Sections.a_face_that_is_passed_to_a_procedure_in_another_file`.
+
+**Cost.** [About 6 ns](fortran-packed-copies.md) in each call that may have to copy an array, again in all files.

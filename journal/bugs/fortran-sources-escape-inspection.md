@@ -1,0 +1,18 @@
+# mpifort did not inspect sources that it did not know by their names
+
+**Found by.** A tester who tried to break the fix of
+[fortran-implicit-interface-loses-section](fortran-implicit-interface-loses-section.md).
+
+**How it showed.** A nonblocking receive into a face lost its message in silence if the source was named in a response file, came
+on standard input, or had its language from `-x`.
+
+**Cause.** The wrapper looked only for Fortran's suffixes among its arguments.
+
+**Fix.** A response file or `-x` with a kind of Fortran starts the inspection too. Standard input is kept in a temporary file, so
+that it can be read twice. A source that is another pipe, such as `<(generator)`, is compiled [without
+inspection](fortran-implicit-interface-loses-section.md), which would use it up.
+
+**Test.** `sources_are_inspected_however_they_are_named` and `a_source_that_can_be_read_only_once_is_still_compiled` in
+`languages.fortran.Sections`. The second guards the fix, and passes without it.
+
+**Cost.** A link with a response file starts the compiler's driver once more.

@@ -1,0 +1,32 @@
+! Without an interface, gfortran 12 passes an associate name as if it were contiguous.
+program associate_names
+  use mpi
+  integer :: rows(4, 4), got(4), error, i
+  integer, allocatable :: line(:)
+  integer(MPI_ADDRESS_KIND) :: address
+  call MPI_Init(error)
+  rows = reshape([(i, i = 1, 16)], shape(rows))
+  line = rows(:, 3)
+  associate (line => rows(1, :), column => rows(:, 2), one => rows(1, 2:2))
+#ifdef STRIDED
+    call MPI_Allreduce(line, got, 4, MPI_INTEGER, MPI_SUM, MPI_COMM_SELF, error)
+#endif
+    call MPI_Get_address(line, address, error)
+    call MPI_Allreduce(one, got, 1, MPI_INTEGER, MPI_SUM, MPI_COMM_SELF, error)
+    call MPI_Allreduce(column, got, 4, MPI_INTEGER, MPI_SUM, MPI_COMM_SELF, error)
+    if (any(got /= column)) error stop 'other elements were sent'
+    block
+      integer, allocatable :: line(:)
+      call fill(line)
+      call MPI_Bcast(line, 4, MPI_INTEGER, 0, MPI_COMM_SELF, error)
+    end block
+  end associate
+  call MPI_Bcast(line, 4, MPI_INTEGER, 0, MPI_COMM_SELF, error)
+  call MPI_Finalize(error)
+  print *, 'all is well'
+contains
+  subroutine fill(array)
+    integer, allocatable :: array(:)
+    array = got
+  end subroutine
+end program
