@@ -45,7 +45,7 @@ class Watchdog {
   const Attachment& attachment_;
   Engine& engine_;
   bool agent_is_parent_;
-  bool agent_is_ancestor_;  // so its process id means the same to us
+  bool agent_is_ancestor_;          // so its process id means the same to us
   const Duration longest_silence_;  // of the agent
   const std::string cause_of_death_;
   const std::string cause_of_silence_;

@@ -14,7 +14,7 @@ class Stream {
  public:
   // What some bytes from the connection have shown.
   struct News {
-    bool peer_is_alive = false;  // an authentic frame, from a peer that hears us
+    bool peer_is_alive = false;     // an authentic frame, from a peer that hears us
     bool peer_is_deaf_now = false;  // so says the last frame
     bool ours_have_moved = false;
     bool lets_ours_go = false;  // the opening for which they were waiting

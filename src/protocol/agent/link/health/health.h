@@ -137,7 +137,7 @@ class Health {
   Silence silence_{SilenceLimit::kOff};
   Time last_proof_{};  // it was certainly alive then, however long the evidence took to come
   Time last_answer_{};
-  Duration put_off_ = {};  // its question, in this silence, by bytes that came before the last
+  Duration put_off_ = {};     // its question, in this silence, by bytes that came before the last
   Time reached_at_ = kNever;  // its kernel, for the first time in this silence
   bool was_last_heard_by_hello_ = false;
   Hindsight hindsight_;
@@ -148,7 +148,7 @@ class Health {
 
   // The connection. A stall goes on from one connection to the next.
   Silence stall_{kMostExcusedStall};
-  Time waiting_since_{};  // for this one to move
+  Time waiting_since_{};      // for this one to move
   Time retried_at_ = kNever;  // the first new connection after the stall had grown long
   Time last_bytes_{};
   bool are_unproven_ = false;  // those bytes: they may be old, or anybody's
