@@ -239,6 +239,14 @@ class OnTheNetwork(FenceTest):
         first, *_ = self.assert_ends_right(self.job)
         self.assertLessEqual(len(fenced(first)) + len(first["fenced_links"]), 1)
 
+    def test_a_machine_that_is_cut_off_is_blamed_for_its_late_resume(self):
+        cut_at = time.monotonic()
+        self.network.cut([self.SENDER], PATIENCE_S)
+        self.job.order_burst()
+        self.assert_goes_on(self.job, cut_at, [self.SENDER])
+        first, *_ = self.assert_ends_right(self.job)
+        self.assertEqual(first["stall"]["machine"], self.SENDER)
+
     def test_a_fenced_machine_is_killed(self):
         """No launcher is left to see it die, so the others must find out over the network."""
         self.fence(self.job, self.SENDER)

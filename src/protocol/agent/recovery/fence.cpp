@@ -30,12 +30,13 @@ void drop_links_of_fenced_machines(Fence& fence) {
 
 // A machine that freezes just after it has reported is not silent. It shows only as many undrained
 // links that have one end in common, and it is better to name that machine than all of those.
-void name_machines_for_their_links(Fence& fence, const Evidence& evidence, NodeId root,
-                                   std::size_t most) {
+void name_machines_for_their_links(Fence& fence, const Evidence& evidence,
+                                   const MachineSet& latecomers, NodeId root, std::size_t most) {
   while (fence.machines.size() < most) {
     std::map<NodeId, int> links_at;
     for (const LinkName& link : fence.links) {
       for (const NodeId end : {link.from, link.to}) {
+        if (latecomers.contains(end == link.from ? link.to : link.from)) continue;
         if (end != root && !evidence.overflowed.contains(end)) ++links_at[end];
       }
     }
@@ -112,8 +113,19 @@ Evidence Evidence::take(ConstBytes& bytes, std::int32_t nodes) {
   return evidence;
 }
 
-std::optional<Fence> find_fence(const Evidence& evidence, std::int32_t nodes, NodeId root,
-                                std::size_t most) {
+MachineSet Latecomers::update(const MachineSet& confirmed, Time late_until, Time now) {
+  const auto nodes = static_cast<NodeId>(late_until_.size());
+  MachineSet latecomers(nodes);
+  for (NodeId node = 0; node < nodes; ++node) {
+    if (!confirmed.contains(node)) continue;
+    late_until_[node] = std::min(late_until_[node], late_until);
+    if (now < late_until_[node]) latecomers.add(node);
+  }
+  return latecomers;
+}
+
+std::optional<Fence> find_fence(const Evidence& evidence, const MachineSet& latecomers,
+                                std::int32_t nodes, NodeId root, std::size_t most) {
   // Until an overflowed machine has been heard from, it might be among the silent ones.
   if (evidence.overflowed.empty()) most = 0;
   Fence fence;
@@ -127,7 +139,7 @@ std::optional<Fence> find_fence(const Evidence& evidence, std::int32_t nodes, No
     fence.links.push_back(undrained.link);
   sort_without_repeats(fence.links);
   drop_links_of_fenced_machines(fence);
-  name_machines_for_their_links(fence, evidence, root, most);
+  name_machines_for_their_links(fence, evidence, latecomers, root, most);
   if (fence.size() > most) return {};
   return fence;
 }

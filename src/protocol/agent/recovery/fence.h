@@ -62,10 +62,23 @@ struct Evidence {
   static Evidence take(ConstBytes& bytes, std::int32_t nodes);
 };
 
+// Machines that were silent until a root could have fenced them, and have only just confirmed.
+// Their peers have not had the time to report that their links with them have drained.
+class Latecomers {
+ public:
+  explicit Latecomers(std::int32_t nodes) : late_until_(nodes, kNever) {}
+
+  // Those who are new in `confirmed` are latecomers until `late_until`.
+  MachineSet update(const MachineSet& confirmed, Time late_until, Time now);
+
+ private:
+  std::vector<Time> late_until_;
+};
+
 // A fence of at most `most` names that covers all that the evidence leaves in doubt; an empty one
 // if nothing is in doubt. It includes neither a machine that has overflowed nor the `root` that
-// decides.
-std::optional<Fence> find_fence(const Evidence& evidence, std::int32_t nodes, NodeId root,
-                                std::size_t most);
+// decides. No machine is named for its links with `latecomers`.
+std::optional<Fence> find_fence(const Evidence& evidence, const MachineSet& latecomers,
+                                std::int32_t nodes, NodeId root, std::size_t most);
 
 }  // namespace sluice

@@ -154,6 +154,7 @@ void Recovery::stop(Time now) {
   freeze_watch_.set_stopped(true);
   own_stall_ = freeze_watch_.freeze_just_ended();
   events_ = {.root_stopped = as_root() ? now : kNever};
+  if (as_root()) latecomers_ = Latecomers(job_.shape.nodes);
   drain_.begin(epoch_);
   for (FanIn& fan_in : fan_ins_) fan_in.begin(epoch_, now);
   for (const NodeId follower : followers_) {
@@ -207,9 +208,12 @@ void Recovery::gather_and_decide(Time now) {
   if (other_root_report_ && other_root_report_->body.epoch == epoch_) {
     evidence.merge(other_root_report_->evidence);
   }
-  const std::size_t most =
-      now >= stopped_at_ + limits_.fence_timeout ? limits_.largest_fence(job_) : 0;
-  if (std::optional<Fence> fence = find_fence(evidence, job_.shape.nodes, self_, most)) {
+  const bool may_fence = now >= stopped_at_ + limits_.fence_timeout;
+  const std::size_t most = may_fence ? limits_.largest_fence(job_) : 0;
+  // This needs no deadline, since a stopped machine wakes every few milliseconds.
+  const MachineSet late =
+      latecomers_.update(evidence.confirmed, may_fence ? now + limits_.fence_timeout : now, now);
+  if (std::optional<Fence> fence = find_fence(evidence, late, job_.shape.nodes, self_, most)) {
     if (!fence->machines.empty()) SLUICE_MARK("recovery: a machine was fenced");
     if (!fence->links.empty()) SLUICE_MARK("recovery: a link was fenced");
     events_.decided = traffic_.read_clock();  // `now` may be from before a freeze

@@ -117,6 +117,7 @@ class Recovery {
   std::vector<Overflow> overflows_;  // of its own ranks, not yet recovered
   std::optional<DrainReport> other_root_report_;
   std::uint64_t other_root_epochs_ended_ = 0;
+  Latecomers latecomers_{0};  // only a root has any
 
   Time stopped_at_{};
   Duration own_stall_{};  // the latest that its timer has been since the stop

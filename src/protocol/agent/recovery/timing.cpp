@@ -103,6 +103,12 @@ RecoveryRecord record_of(const RecoveryEvents& events, Time job_started) {
           .stall = events.stall};
 }
 
+// Nobody waits for a machine that is cut off and fenced, so nobody measures its delay.
+void blame_a_late_resume(RecoveryRecord& record) {
+  if (record.resume < record.alert + record.drain) return;
+  record.stall.keep_weightier({Stall::Kind::kLink, record.last_machine, record.resume});
+}
+
 }  // namespace
 
 RecoveryTiming::RecoveryTiming(const Tree& tree, NodeId self, LinkSet& links, RecoveryLog& log,
@@ -185,7 +191,9 @@ void RecoveryTiming::advance(std::uint64_t loggable, Time now) {
   if (!tree_.is_root()) return answer(now);
   while (passed_on_ < std::min(newest_complete(), loggable)) {
     const RecoveryEvents& events = entry(++passed_on_).events;
-    log_.add(record_of(events, job_started_), earlier_root_of(events));
+    RecoveryRecord record = record_of(events, job_started_);
+    if (!children_.empty()) blame_a_late_resume(record);
+    log_.add(std::move(record), earlier_root_of(events));
   }
   forget_through(passed_on_);
 }

@@ -23,7 +23,7 @@ Evidence with_undrained(Evidence evidence, const std::vector<LinkName>& links) {
 }
 
 std::optional<Fence> fence_of(const Evidence& evidence, std::size_t most) {
-  return find_fence(evidence, kNodes, 0, most);
+  return find_fence(evidence, MachineSet(kNodes), kNodes, 0, most);
 }
 
 TEST(Fence, CompleteEvidenceNeedsNone) { EXPECT_EQ(fence_of(all_confirmed_but({}), 0), Fence{}); }
@@ -46,6 +46,22 @@ TEST(Fence, LinksOfASilentMachineCostNothingMore) {
 
 TEST(Fence, AMachineThatFrozeAfterItsReportIsNamedForItsLinks) {
   EXPECT_EQ(fence_of(with_undrained(all_confirmed_but({}), {{1, 5}, {2, 5}}), 1), Fence{{5}});
+}
+
+TEST(Fence, NobodyIsNamedForItsLinksWithMachinesThatHaveJustWoken) {
+  const std::vector<LinkName> links{{4, 5}, {4, 6}};
+  constexpr Duration kLate = std::chrono::milliseconds(25);
+  Latecomers latecomers(kNodes);
+  latecomers.update(all_confirmed_but({5, 6}).confirmed, Time{}, Time{});
+  const auto fence_at = [&](Time now) {
+    const Evidence evidence = with_undrained(all_confirmed_but({}), links);
+    return find_fence(evidence, latecomers.update(evidence.confirmed, now + kLate, now), kNodes, 0,
+                      1);
+  };
+  const Time woken = Time{} + std::chrono::seconds(3);
+  EXPECT_FALSE(fence_at(woken));
+  EXPECT_FALSE(fence_at(woken + kLate / 2));
+  EXPECT_EQ(fence_at(woken + kLate), Fence{{4}}) << "by now it is silent itself";
 }
 
 TEST(Fence, AnOverflowedMachineIsNeverFenced) {
