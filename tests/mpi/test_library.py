@@ -8,6 +8,7 @@ import subprocess
 import unittest
 
 from job_test import BUILD, SANITIZED, SLUICE, SOURCE, scratch_folder
+from open_bug import open_bug
 
 HEADERS = SOURCE / "include/sluice_mpi"
 LIBRARY = BUILD / "lib/libmpich.so.12"
@@ -152,6 +153,11 @@ class Files(InFolder):
     def test_ranges_may_add_up_to_more_than_64_bits_hold(self):
         sluice_run(8, self.PROGRAM, "far-apart", self.folder / "file")
 
+    @open_bug("label-refused-after-the-open")
+    def test_a_removed_count_costs_no_record_if_its_label_was_refused(self):
+        sluice_run(4, BUILD / "tests/file_faults_pointers", "remove_a_count_that_has_no_label",
+                   env={**os.environ, "TMPDIR": str(self.folder)})
+
     def test_a_crash_fails_a_collective_write_and_nothing_is_written(self):
         for case in "crash", "crash-nonblocking":
             result = sluice_run(4, "--local-nodes", "2", self.PROGRAM, case, self.folder / case,
@@ -252,6 +258,14 @@ class CollectivesWithoutMemory(unittest.TestCase):
     def test_long_ones_run_in_the_reserve(self):
         self.run_case("long")
 
+    def test_none_is_refused_for_a_full_heap(self):
+        self.run_case("full-heap")
+
+    def test_the_default_handler_needs_no_memory(self):
+        result = self.run_case("fatal", check=False)
+        self.assertEqual(result.returncode, 1, result.stderr)
+        self.assertIn("MPI_ERR_NO_MEM", result.stderr)
+
     def test_a_blocking_one_that_was_refused_can_be_repeated(self):
         self.run_case("blocking")
 
@@ -327,6 +341,9 @@ class CollectivesWithoutMemory(unittest.TestCase):
 
     def test_nor_does_one_whose_program_has_loaded_openssl(self):
         self.check_that_none_crashes("datagrams-with-openssl", range(0, 150, 6))
+
+    def test_nor_does_one_whose_c_library_finds_no_memory(self):
+        self.check_that_none_crashes("datagrams-with-openssl-calloc", range(4))
 
 
 class Endings(unittest.TestCase):

@@ -3,6 +3,7 @@
 // it.
 #pragma once
 
+#include "mpi/collectives/spare_memory.h"
 #include "mpi/entry.h"
 #include "mpi/objects/communicator/communicator.h"
 #include "mpi/objects/info.h"
@@ -57,11 +58,21 @@ template <class Body>
 void record_call(const char* name, Communicator& communicator, CallKind kind, const Body& body) {
   CallHistory& history = communicator.collectives.history;
   history.on_call(name, kind);
-  try {
-    body();
-  } catch (const std::exception& error) {
-    if (is_lack_of_memory(error)) history.on_no_memory(name, kind);
-    throw;
+  // A constructor allocates after the ranks have agreed, when it is too late to start again.
+  if (kind == CallKind::kConstructor) give_up_spare_memory();
+  for (bool is_first_attempt = true;; is_first_attempt = false) {
+    try {
+      body();
+      return keep_spare_memory();
+    } catch (const std::exception& error) {
+      const bool lacks_memory = is_lack_of_memory(error);
+      const bool may_start_again =
+          is_first_attempt && kind != CallKind::kConstructor && history.has_open_call();
+      if (lacks_memory && may_start_again && give_up_spare_memory()) continue;
+      if (lacks_memory) history.on_no_memory(name, kind);
+      keep_spare_memory();
+      throw;
+    }
   }
 }
 

@@ -9,6 +9,7 @@
 #include <ctime>
 #include <thread>
 
+#include "mpi/collectives/spare_memory.h"
 #include "mpi/entry.h"
 #include "mpi/files/open_file.h"
 #include "mpi/objects/communicator/communicator.h"
@@ -34,6 +35,7 @@ void initialize(int thread_level) {
   Communicator::create_world(runtime().rank(), order.empty()
                                                    ? Group::create(0, 1, runtime().shape().ranks)
                                                    : Group::of(order));
+  keep_spare_memory();
   this_process.stage = Stage::kRunning;
   check_job();
 }

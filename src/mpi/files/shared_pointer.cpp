@@ -57,8 +57,13 @@ void SharedPointer::open_counts(const char* call) {
     if (!counts_.was_opened()) counts_.open(O_CREAT);
     with_count(call, [&](std::uint64_t) {
       if (ranks_ == 1 || counts_.size() > 0) return;
-      has_set_label_ = has_set_label_ || file_.try_to_add_label(label_);
-      if (!has_set_label_) fail_as_lost();
+      if (!has_set_label_) {
+        // Since the open, the file may have become read-only or run out of room for labels. That
+        // must not fail a sound program, and the close still notices a second count.
+        const DiskFile::Label label = file_.add_label(label_);
+        if (label == DiskFile::Label::kWasThere) fail_as_lost();
+        has_set_label_ = label == DiskFile::Label::kAdded;
+      }
       counts_.resize(sizeof(std::uint64_t));
     });
   }

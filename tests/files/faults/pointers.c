@@ -116,6 +116,43 @@ static void no_count_is_made_anew_beside_another_opening(void) {
   CHECK(holds("data", "ab"));
 }
 
+/* On ext4 their labels do not all fit. */
+static void many_openings_of_one_file_each_have_a_pointer(void) {
+  MPI_File openings[100];
+  for (int index = 0; index < 100; ++index) {
+    open_file("data");
+    openings[index] = file;
+  }
+  for (int index = 0; index < 100; ++index) {
+    file = openings[index];
+    append_in_turn(0, 3);
+  }
+  for (int index = 0; index < 100; ++index) SUCCEEDS(MPI_File_close(&openings[index]));
+  CHECK(holds("data", "abcd") && !is_labelled());
+}
+
+static void append_without_a_label(void) {
+  open_file("data");
+  faults.has_no_extended_attributes = 1;
+  append_in_turn(0, 1);
+}
+
+static void a_label_that_is_refused_after_the_open_fails_no_call(void) {
+  append_without_a_label();
+  append_in_turn(2, 3);
+  SUCCEEDS(MPI_File_close(&file));
+  CHECK(holds("data", "abcd"));
+}
+
+/* An open bug, which tests/mpi/test_library.py runs. */
+static void remove_a_count_that_has_no_label(void) {
+  append_without_a_label();
+  remove_the_hidden_files(1);
+  if (rank == 3) append("x");
+  MPI_File_close(&file);
+  CHECK(strncmp(text_of("data"), "ab", 2) == 0);
+}
+
 static void open_to_read(const char* text) {
   if (rank == 0) make_file("data", text);
   SUCCEEDS(try_to_open("data", MPI_MODE_RDONLY, NULL, NULL));
@@ -444,6 +481,8 @@ int main(int count, char** arguments) {
   CASE(no_count_is_made_anew_without_extended_attributes);
   CASE(no_count_is_made_anew_beside_another_opening);
   CASE(no_count_is_made_anew_for_readers);
+  CASE(many_openings_of_one_file_each_have_a_pointer);
+  CASE(a_label_that_is_refused_after_the_open_fails_no_call);
   CASE(readers_whose_locks_are_not_shared_get_no_record_twice);
   CASE(readers_with_folders_of_their_own_get_no_record_twice);
   CASE(a_client_that_caches_in_spite_of_locks_loses_no_record);
@@ -460,5 +499,6 @@ int main(int count, char** arguments) {
   CASE(what_is_no_retry_goes_to_the_shared_pointer);
   CASE(no_room_for_the_count_moves_no_pointer);
   CASE(a_failed_write_undoes_no_later_move);
+  OPEN_BUG(remove_a_count_that_has_no_label);
   return 2;
 }

@@ -1,17 +1,21 @@
 /* Collectives while rank 1 finds no memory. The argument names the case. */
 #include <dlfcn.h>
+#include <errno.h>
+#include <sys/resource.h>
 
 #include "../collective_helpers.h"
 
 enum { kLong = 700000, kHugeElement = 16 << 20, kShortRank = 1 };
 
 static _Atomic int has_no_scratch;
+static _Thread_local int callocs_before_failure = -1;
 static _Thread_local int mallocs_before_failure = -1;
 static _Thread_local int mallocs_before_none_is_left = -1;
 
 /* A sanitizer needs its own allocator, and does not run this. */
 #if !defined(__SANITIZE_ADDRESS__) && !defined(__SANITIZE_THREAD__)
 void* __libc_malloc(size_t bytes);
+void* __libc_calloc(size_t count, size_t bytes);
 void* __libc_memalign(size_t alignment, size_t bytes);
 
 __attribute__((visibility("default"))) void* malloc(size_t bytes) {
@@ -19,6 +23,15 @@ __attribute__((visibility("default"))) void* malloc(size_t bytes) {
   if (mallocs_before_none_is_left == 0) return NULL;
   if (mallocs_before_none_is_left > 0) --mallocs_before_none_is_left;
   return __libc_malloc(bytes);
+}
+
+/* The C library's own records come from here. */
+__attribute__((visibility("default"))) void* calloc(size_t count, size_t bytes) {
+  if (callocs_before_failure >= 0 && callocs_before_failure-- == 0) {
+    errno = ENOMEM;
+    return NULL;
+  }
+  return __libc_calloc(count, bytes);
 }
 
 /* Frames and scratch space come from here. */
@@ -49,12 +62,12 @@ static void long_ones(void) {
    more. It counts the refusals, and the others stay in step by having a bad count as often. */
 static void start_broadcast(int persistent, int* value, MPI_Request* request, int* refusals) {
   for (int allowed = 0;; ++allowed) {
-    if (rank == kShortRank) mallocs_before_failure = allowed;
+    if (rank == kShortRank) mallocs_before_none_is_left = allowed;
     const int count = rank != kShortRank && allowed < *refusals ? -1 : 1;
     const int code = persistent
                          ? MPI_Bcast_init(value, count, MPI_INT, 0, WORLD, MPI_INFO_NULL, request)
                          : MPI_Ibcast(value, count, MPI_INT, 0, WORLD, request);
-    mallocs_before_failure = -1;
+    mallocs_before_none_is_left = -1;
     CHECK(allowed > 0 || code != MPI_SUCCESS);
     if (rank == kShortRank) *refusals = allowed;
     if (code == MPI_SUCCESS) return;
@@ -105,9 +118,9 @@ static void blocking_repeated(void) {
   }
   for (int round = 0; round < 2; ++round) {
     for (;; ++refusals) {
-      if (rank == kShortRank && round == 0) mallocs_before_failure = refusals;
+      if (rank == kShortRank && round == 0) mallocs_before_none_is_left = refusals;
       code = MPI_Gatherv(&round, 1, MPI_INT, all, counts, places, MPI_INT, 3, WORLD);
-      mallocs_before_failure = -1;
+      mallocs_before_none_is_left = -1;
       if (class_of(code) != MPI_ERR_NO_MEM) break;
     }
     CHECK(code == MPI_SUCCESS && (rank != 3 || all[kShortRank] == round));
@@ -121,9 +134,9 @@ static void skipped(void) {
   for (int round = 0; round < 2; ++round) {
     int value = rank == 0 ? round : -1;
     MPI_Request request;
-    if (rank == kShortRank && round == 0) mallocs_before_failure = 0;
+    if (rank == kShortRank && round == 0) mallocs_before_none_is_left = 0;
     int code = MPI_Ibcast(&value, 1, MPI_INT, 0, WORLD, &request);
-    mallocs_before_failure = -1;
+    mallocs_before_none_is_left = -1;
     if (code == MPI_SUCCESS) code = MPI_Wait(&request, MPI_STATUS_IGNORE);
     CHECK(code != MPI_SUCCESS || value == round);
     if (rank == kShortRank) CHECK_CLASS(round == 0 ? MPI_ERR_NO_MEM : MPI_ERR_OTHER, code);
@@ -138,6 +151,57 @@ static void skipped_constructor(void) {
     CHECK_CLASS(MPI_ERR_NO_MEM, MPI_Comm_split(WORLD, 0, 0, &made));
   }
   CHECK_CLASS(MPI_ERR_OTHER, MPI_Comm_split(WORLD, 0, 0, &made));
+}
+
+/* The heap cannot grow, and has no block left. Returns a list of the last ones. */
+static void* fill_the_heap(struct rlimit* usual) {
+  void* blocks = NULL;
+  getrlimit(RLIMIT_DATA, usual);
+  setrlimit(RLIMIT_DATA, &(struct rlimit){4096, usual->rlim_max});
+  for (size_t bytes = 4096; bytes >= sizeof blocks; bytes -= 8) {
+    for (void** block; (block = malloc(bytes)); blocks = block) *block = blocks;
+  }
+  return blocks;
+}
+
+static void empty_the_heap(const struct rlimit* usual, void* blocks) {
+  setrlimit(RLIMIT_DATA, usual);
+  while (blocks) {
+    void* const next = *(void**)blocks;
+    free(blocks);
+    blocks = next;
+  }
+}
+
+/* One rank's refusal could not be made good, so a full heap is no reason for one. */
+static void full_heap(void) {
+  /* Channels are made on first use, and are not what is tested here. */
+  for (int step = 1; step < size; ++step) {
+    MPI_Sendrecv(NULL, 0, MPI_INT, (rank + step) % size, 0, NULL, 0, MPI_INT,
+                 (rank + size - step) % size, 0, WORLD, MPI_STATUS_IGNORE);
+  }
+  for (int round = 0; round < 3; ++round) {
+    struct rlimit usual;
+    void* const blocks = rank == kShortRank ? fill_the_heap(&usual) : NULL;
+    tell_the_others(NULL, 0);
+    hear_from_the_short_rank(NULL, 0);
+    int value = rank == 0 ? round : -1;
+    MPI_Request request = MPI_REQUEST_NULL;
+    MPI_Comm made;
+    if (round == 0) MPI_Bcast(&value, 1, MPI_INT, 0, WORLD);
+    if (round == 1) MPI_Ibcast(&value, 1, MPI_INT, 0, WORLD, &request);
+    if (round == 2) MPI_Comm_dup(WORLD, &made);
+    if (rank == kShortRank) empty_the_heap(&usual, blocks);
+    if (round == 2) MPI_Bcast(&value, 1, MPI_INT, 0, made);
+    MPI_Wait(&request, MPI_STATUS_IGNORE);
+    CHECK(value == round);
+    MPI_Barrier(WORLD);
+  }
+}
+
+static void fatal_refusal(void) {
+  if (rank == kShortRank) mallocs_before_none_is_left = 0;
+  MPI_Barrier(WORLD);
 }
 
 static void keep_right(void* in, void* in_out, int* count, MPI_Datatype* type) {
@@ -258,21 +322,23 @@ static void hears_of_failure(void) {
 }
 
 /* A rank that has sent a few messages to another machine sets up datagrams of its own. */
-static int first_datagrams(int loads_openssl, int allowed) {
+static int first_datagrams(int loads_openssl, int* before_failure, int allowed) {
   if (loads_openssl) dlopen("libcrypto.so.3", RTLD_NOW);
   MPI_Init(NULL, NULL);
   MPI_Comm_rank(WORLD, &rank);
-  if (rank == kShortRank) mallocs_before_failure = allowed;
+  if (rank == kShortRank) *before_failure = allowed;
   for (int round = 0; round < 100; ++round) {
     MPI_Alltoall(MPI_IN_PLACE, 1, MPI_INT, (int[4]){0}, 1, MPI_INT, WORLD);
   }
-  mallocs_before_failure = -1;
+  *before_failure = -1;
   return MPI_Finalize() != MPI_SUCCESS;
 }
 
 int main(int argc, char** argv) {
   if (argc == 3 && strncmp(argv[1], "datagrams", 9) == 0) {
-    return first_datagrams(strstr(argv[1], "with-openssl") != NULL, atoi(argv[2]));
+    int* const counter =
+        strstr(argv[1], "calloc") ? &callocs_before_failure : &mallocs_before_failure;
+    return first_datagrams(strstr(argv[1], "with-openssl") != NULL, counter, atoi(argv[2]));
   }
   start_test(MPI_THREAD_SINGLE);
   CHECK(argc >= 2 && size == 4);
@@ -281,6 +347,8 @@ int main(int argc, char** argv) {
   if (strcmp(argv[1], "long") == 0) long_ones();
   if (strncmp(argv[1], "repeated", 8) == 0) repeated(argv[1][8] != '\0');
   if (strcmp(argv[1], "blocking") == 0) blocking_repeated();
+  if (strcmp(argv[1], "full-heap") == 0) full_heap();
+  if (strcmp(argv[1], "fatal") == 0) fatal_refusal();
   if (strcmp(argv[1], "skipped") == 0) skipped();
   if (strcmp(argv[1], "skipped-constructor") == 0) skipped_constructor();
   if (strncmp(argv[1], "beyond", 6) == 0) beyond_the_reserve(argv[1][6] != '\0');

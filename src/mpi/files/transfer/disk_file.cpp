@@ -341,11 +341,11 @@ bool DiskFile::can_bear_label(const std::string& name) {
          flistxattr(descriptor(), nullptr, 0) < kMostBytesOfNames;
 }
 
-bool DiskFile::try_to_add_label(const std::string& name) {
+DiskFile::Label DiskFile::add_label(const std::string& name) {
   const auto add = [&] { return fsetxattr(descriptor(), name.c_str(), "", 0, XATTR_CREATE); };
-  if (uninterrupted(add) == 0) return true;
-  if (errno != EEXIST) fail_with(errno);
-  return false;
+  if (uninterrupted(add) == 0) return Label::kAdded;
+  const bool was_there = errno == EEXIST || fgetxattr(descriptor(), name.c_str(), nullptr, 0) >= 0;
+  return was_there ? Label::kWasThere : Label::kRefused;
 }
 
 void DiskFile::remove_label(const std::string& name) const {

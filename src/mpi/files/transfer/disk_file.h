@@ -91,8 +91,8 @@ class DiskFile {
 
   // A label is an empty extended attribute, which every machine sees at once.
   bool can_bear_label(const std::string& name);
-  // False if it is there already.
-  bool try_to_add_label(const std::string& name);
+  enum class Label : std::uint8_t { kAdded, kWasThere, kRefused };
+  Label add_label(const std::string& name);
   // It goes by the path, and so works after close().
   void remove_label(const std::string& name) const;
 

@@ -20,7 +20,7 @@ constinit std::mutex thrown_mutex;
 constinit std::map<std::thread::id, std::exception_ptr>* last_thrown = nullptr;
 
 // Exit handlers are skipped: they might call MPI, and come back here.
-[[noreturn]] void end_process(int code) {
+[[noreturn]] void end_process(int code) try {
   if (code == kJobFailedCode || !is_running()) {
     std::fflush(nullptr);
     // The launcher prints a job's failure, once.
@@ -30,6 +30,12 @@ constinit std::map<std::thread::id, std::exception_ptr>* last_thrown = nullptr;
   runtime().print_fatal_error(text_of(code));
   const int error_class = class_of(code).value_or(MPI_ERR_UNKNOWN);
   runtime().abort(EXIT_FAILURE, fmt::format("stopped on {}", name_of_class(error_class)));
+} catch (const std::bad_alloc&) {
+  const std::string_view name = name_of_class(class_of(code).value_or(MPI_ERR_UNKNOWN));
+  std::fflush(nullptr);
+  std::fprintf(stderr, "sluice: a rank stopped on %.*s, and has no memory to say more\n",
+               static_cast<int>(name.size()), name.data());
+  std::_Exit(EXIT_FAILURE);
 }
 
 }  // namespace

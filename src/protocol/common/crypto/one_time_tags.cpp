@@ -1,6 +1,7 @@
 #include "protocol/common/crypto/one_time_tags.h"
 
 #include <openssl/params.h>
+#include <pthread.h>
 #include <sodium.h>
 #ifdef SLUICE_HAS_IPSEC_MB
 #include <intel-ipsec-mb.h>
@@ -50,19 +51,39 @@ MacContext new_context(const OpenSslUse& openssl, const char* algorithm) {
   return context;
 }
 
-// A program may call MPI from an exit handler. Those run after the thread's own objects have been
-// destroyed, so other code must then stand in, as it does once OpenSSL has cleaned up.
+// A program may call MPI while a thread ends, after that thread's contexts have been freed. Other
+// code must then stand in, as it does once OpenSSL has cleaned up.
 thread_local bool thread_is_ending = false;
 
 struct ThreadContext {
-  ~ThreadContext() { thread_is_ending = true; }
-  MacContext context;
+  bool was_tried = false;
+  EVP_MAC_CTX* context = nullptr;
 };
+thread_local ThreadContext own_poly1305, own_gmac;
+
+void free_own_contexts(void* /*unused*/) {
+  thread_is_ending = true;
+  for (ThreadContext* own : {&own_poly1305, &own_gmac}) MacContext{own->context}.reset();
+}
+
+// Not by a destructor, since the C library aborts if it has no memory to register one.
+void free_own_contexts_when_thread_ends() {
+  static pthread_key_t key;
+  static const bool kHasKey = pthread_key_create(&key, free_own_contexts) == 0;
+  if (kHasKey) pthread_setspecific(key, &key);
+}
+
+EVP_MAC_CTX* context_of(ThreadContext& own, const OpenSslUse& openssl, const auto& make) {
+  if (!openssl || thread_is_ending) return nullptr;
+  if (!own.was_tried) {
+    own = {.was_tried = true, .context = make().release()};
+    free_own_contexts_when_thread_ends();
+  }
+  return own.context;
+}
 
 EVP_MAC_CTX* poly1305_context(const OpenSslUse& openssl) {
-  if (!openssl || thread_is_ending) return nullptr;
-  thread_local const ThreadContext own{new_context(openssl, "POLY1305")};
-  return own.context.get();
+  return context_of(own_poly1305, openssl, [&] { return new_context(openssl, "POLY1305"); });
 }
 
 MacContext new_gmac_context(const OpenSslUse& openssl) {
@@ -75,9 +96,7 @@ MacContext new_gmac_context(const OpenSslUse& openssl) {
 }
 
 EVP_MAC_CTX* gmac_context(const OpenSslUse& openssl) {
-  if (!openssl || thread_is_ending) return nullptr;
-  thread_local const ThreadContext own{new_gmac_context(openssl)};
-  return own.context.get();
+  return context_of(own_gmac, openssl, [&] { return new_gmac_context(openssl); });
 }
 
 FrameTag openssl_tag(const OpenSslUse& openssl, EVP_MAC_CTX* context, const Key& key,

@@ -1,0 +1,26 @@
+#include "mpi/collectives/spare_memory.h"
+
+#include <atomic>
+#include <cstdlib>
+
+namespace sluice::mpi {
+namespace {
+
+// malloc() would map a block of 128 KiB by itself, and then not reuse it for short ones.
+constexpr std::size_t kSpareBytes = 120 << 10;
+
+std::atomic<void*> spare = nullptr;
+
+}  // namespace
+
+void keep_spare_memory() {
+  if (!spare.load(std::memory_order_relaxed)) std::free(spare.exchange(std::malloc(kSpareBytes)));
+}
+
+bool give_up_spare_memory() {
+  void* const block = spare.exchange(nullptr);
+  std::free(block);
+  return block != nullptr;
+}
+
+}  // namespace sluice::mpi
