@@ -20,3 +20,5 @@ checks the reported decision against the true order. In 20,000 seeds the roots d
 **What failed on the way.** A root first gave its decision the time at which its turn had begun, so one that was frozen in between passed for the earlier. The simulator
 found that, and the root now reads the clock afresh. Two other ways were weighed, and not built. Reporting the decision that most machines followed can leave out a machine that the job really went on
 without. And if the roots had to agree, a frozen root would hold the job, which the second root is there to prevent.
+
+**Review.** The reproduction and the tests of the fence pass. The order of the two decisions, the bounds on their times and the falling sums were only read, and no mistake was found.

@@ -19,3 +19,6 @@ and docs/mpi.md now names them:
 **Test.** `an_empty_subarray_may_start_beyond_the_array` in `tests/mpi/mpich_leniency.c`.
 
 **Cost.** None.
+
+**Review.** Four ranks wrote the 5 rows through such views, and the file was right. `MPI_Type_get_contents` gives the start as it was passed. A negative length, and a
+subarray with elements beyond its array, are still refused.

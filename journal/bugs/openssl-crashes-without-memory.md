@@ -20,3 +20,7 @@ OpenSSL's configuration. An allocation that fails just then, in the program's ow
 
 **What failed on the way.** Starting OpenSSL in every rank's `MPI_Init` could keep a program from [loading a version of its own](first-tag-during-openssl-cleanup.md).
 Leaving our allocator in place would let the program set another later, which could not free our blocks.
+
+**Review.** Jobs ran under a real `RLIMIT_AS` that left one rank 0 to 40 MB, with and without an OpenSSL of the program's. OpenSSL crashed in none, but in two
+[the C library aborted](first-tag-aborts-without-memory.md). Two more outlasted a limit of 5 s on an overloaded host, and passed twice afterwards. A program that has loaded OpenSSL cannot
+give it an allocator after `MPI_Init`, which it could at `1c29f27`; it must do so before.

@@ -30,6 +30,9 @@ close would hang programs that lock their whole file. Opening the hidden file on
 And [serving the pointer from a rank](../files-of-our-own.md#choices-within-it) keeps a receive from any source posted for as long as any file is open, which
 every sender with a backlog would be asked about. A FUSE server that ignores a sync, or caches by itself, is beyond any call of ours. It loses the program's own writes too, and the close still reports the overlap.
 
-**Review.** Of the first fix only. Shared writes worked for a user who is not root, after a killed job, beside two other jobs on the same file, on a
+**Review.** With the first fix, shared writes worked for a user who is not root, after a killed job, beside two other jobs on the same file, on a
 file that cannot be read, and on ramfs, which has no extended attributes. One program that used to work now fails, as the cost
 above says. Its error spoke only of a removal, and now names the folder too.
+
+Another reviewer of the second fix unlinked and renamed the open file, let children exit, and wrote to `/dev/null` and with `nfs:`. All that worked and left no hidden file, and the
+earlier reproductions pass. Many openings of one file, or a `chmod`, [failed sound programs](label-refused-after-the-open.md). No real NFS or FUSE was tried.

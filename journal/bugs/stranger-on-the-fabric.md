@@ -26,8 +26,11 @@ finished beside strangers who sent messages of 0 bytes to 4 MB, reads with a wro
 **Cost.** With `--bulk libfabric`, one more copy of each large message, at its sender, and up to 16 MiB a rank. As much memory is locked as before.
 With `net` and `tcp`, each turn of the provider takes one more system call. One message from a stranger keeps a rank on TCP for the rest of the job.
 
-**Review.** Not yet of the receives. Of the copies: their test passes, and beyond that they were only read. The reviewer then wrote the limit on callers.
+**Review.** Of the copies: their test passes, and beyond that they were only read. The reviewer then wrote the limit on callers.
 With it, jobs on both providers finished beside 600 callers that sent nothing, one byte, junk, or the start of a handshake.
 
 Another reviewer called every rank's ports 3,000 times in all, throughout jobs of four machines with 256 descriptors, on both providers. The callers were idle, or sent a header like a
 handshake's. All data was right, no read fell back to TCP, and no rank was seen with over 77 descriptors. Hanging up on answered callers was only read.
+
+A third sent plain and tagged messages to each port of a rank in the middle of checked exchanges of 3 MB, on `net` and `tcp;ofi_rxm`. All eight jobs finished with the right data, and no exchange took over 40 ms.
+The lower limit on callers was only read.
