@@ -452,7 +452,6 @@ The reviewer wrote neither the links nor these changes, and read every change to
 | LN2 | `test_they_hold_at_most_256_sockets` is [no longer expected to fail](bugs/strangers-hold-513-sockets.md). Its assertions are the same | Not yet reviewed. |
 | LN3 | Four tests of [filters](bugs/filter-fails-unnoticed.md) are no longer expected to fail. Those with a stuck filter or another descriptor now start the program only when the filter is there. The step without MPI lives for 2 s after the signal instead of 0.3 s, and `head` has ended 3 s before the signal instead of just before it, since the launcher's looks take time. No assertion changed | Not yet reviewed. |
 | ED2 | `test_a_machine_loses_power_before_all_links_are_up` is [no longer expected to fail](bugs/lost-before-links-are-up.md). The simulator's machines have joined, and it shortens the start's timeout only for a single path that never opens. `ColdNetwork` can begin with the join's paths open, which no old test does | Not yet reviewed. |
-| MP3 | `test_a_rank_that_starts_its_cryptography_does_not_crash` is [no longer expected to fail](bugs/openssl-crashes-without-memory.md). It runs two ranks and not four, so that two cores are enough to reach the bug, and also demands that a job which fails names the lack of memory | Not yet reviewed. |
 | MP3 | `test_a_rank_that_starts_its_cryptography_does_not_crash` is [no longer expected to fail](bugs/openssl-crashes-without-memory.md). It runs two ranks and not four, so that two cores are enough to reach the bug, and also demands that a job which fails names the lack of memory | **Stricter.** It fails the same allocations, reaches the bug on fewer cores, and checks the cause too. |
 | FO4 | Four tests are no longer expected to fail, with the same assertions: `a_pointer_to_a_component_in_a_library_that_is_linked_without_mpi`, `a_strided_section_of_strings_of_deferred_length` (whose program gained a nonblocking call), `pointer_to_a_component_under_mpichs_mpi_module` (with two more sets of options) and the one for mold (which names the new `libsluice-stubs.a`) | As strict. A tester compared the four with their old forms: the assertions are the same, and the additions only add cases. The one for mold was read, not run. |
 | FO5 | `nonblocking_send_of_an_allocatable_result` and `nonblocking_receive_into_a_component_under_mpif_h` were expected to fail, and asked for the data. The standard forbids both calls, so they now demand [an error that names the call](bugs/fortran-implicit-interface-loses-section.md), at run time and from `mpifort` | Right. They ask for less than the data, but could not fail before, and now fail on a silent loss or an error of another kind. A short result must again arrive (FO6). |
@@ -462,7 +461,6 @@ The reviewer wrote neither the links nor these changes, and read every change to
 | LN5 | `test_a_program_outlives_its_filter_under_another_launcher` is [no longer expected to fail](bugs/dead-filter-kills-program-elsewhere.md). It sets a long grace, and also demands an exit code other than 0 | Not yet reviewed. |
 | V7 | V3 is undone: `CongestionThatNeverEnds...` and `AStallIsNoFailureWhileDataCrawls` read as at 1c29f27 again. The fake wire now also cuts a burst of datagrams to its window while data crawls through that, as a full queue does. `CongestionDoesNotHideAPathThatDropsLongPackets` had the very same setting and demanded the opposite, so it now says what tells the two apart: bursts find room, or without datagrams the round trip is 8 ms and not 200. It sends three times the data, so that the crawl lasts | Not yet reviewed. |
 | V8 | Four tests of `test_verdict.py` are no longer expected to fail, and `sim` runs all 100,000 seeds again, 75849 too. Two new tests of what remains are expected to fail | Not yet reviewed. |
-| ED4 | `test_roots_that_cannot_hear_each_other_name_one_machine` is [no longer expected to fail](bugs/fence-names-a-sound-machine.md). The simulator demanded that the log name both roots' fences. It now also accepts only the first, or only one that followed within 10 ms | Not yet reviewed. |
 | ED4 | `test_roots_that_cannot_hear_each_other_name_one_machine` is [no longer expected to fail](bugs/fence-names-a-sound-machine.md). The simulator demanded that the log name both roots' fences. It now also accepts only the first, or only one that followed within 10 ms | **As strict for the new rule.** A log with only the later fence still fails beyond 10 ms, and so does any fence that no machine resumed with. Both fences are accepted as before, so only the real test and the unit test demand one. |
 | RS1 | `recovery_time.py` with `TEST_NODES` prefills at most 57 MiB. It had prefilled 63.2 MiB on 100 nodes, which overflowed the pool by itself, so the jobs had 1 and 6 recoveries. On 1,000 nodes it is 56 MiB as before. And one complaint of `tests/audit/fragments.py` has other words; its check is the same | As strict, by reading. The prefill on 1,000 nodes is 56 MiB by both formulas, and the demands of 50 recoveries and none over 100 ms are unchanged. The complaint differs only in its words. |
 | LN5 | `test_a_program_outlives_its_filter_under_another_launcher` is [no longer expected to fail](bugs/dead-filter-kills-program-elsewhere.md). It sets a long grace, and also demands an exit code other than 0. For that it signals each rank's process group itself, since MPICH's `mpiexec` often exits with 0 after passing a signal on, on MPICH too | Not yet reviewed. |
