@@ -459,8 +459,8 @@ The reviewer wrote neither the links nor these changes, and read every change to
 | ED3 | `test_nor_is_an_agent_by_other_machines` is [no longer expected to fail](bugs/starved-agent-kills-job.md). Only the mark is gone | Not yet reviewed. |
 | LN4 | In `test_other_mpi.py`, the tests of [a tool in the background](bugs/orphaned-tool-refused.md), of [thread-local storage](bugs/recipe-breaks-large-static-tls.md) and of [a static MPICH](bugs/clean-wrapper-runs-mpich-binary-alone.md) are no longer expected to fail. The last now has a program that lives long enough to be seen, also below a script, and demands the cause. Its short program has a new test, which is expected to fail | Not yet reviewed. |
 | LN5 | `test_a_program_outlives_its_filter_under_another_launcher` is [no longer expected to fail](bugs/dead-filter-kills-program-elsewhere.md). It sets a long grace, and also demands an exit code other than 0 | Not yet reviewed. |
-| V7 | V3 is undone: `CongestionThatNeverEnds...` and `AStallIsNoFailureWhileDataCrawls` read as at 1c29f27 again. The fake wire now also cuts a burst of datagrams to its window while data crawls through that, as a full queue does. `CongestionDoesNotHideAPathThatDropsLongPackets` had the very same setting and demanded the opposite, so it now says what tells the two apart: bursts find room, or without datagrams the round trip is 8 ms and not 200. It sends three times the data, so that the crawl lasts | Not yet reviewed. |
-| V8 | Four tests of `test_verdict.py` are no longer expected to fail, and `sim` runs all 100,000 seeds again, 75849 too. Two new tests of what remains are expected to fail | Not yet reviewed. |
+| VV1 | V3 is undone: `CongestionThatNeverEnds...` and `AStallIsNoFailureWhileDataCrawls` read as at 1c29f27 again. The fake wire now also cuts a burst of datagrams to its window while data crawls through that, as a full queue does. `CongestionDoesNotHideAPathThatDropsLongPackets` had the very same setting and demanded the opposite, so it now says what tells the two apart: bursts find room, or without datagrams the round trip is 8 ms and not 200. It sends three times the data, so that the crawl lasts | **Two tests are as strict as at 1c29f27 again, and the third is looser.** The text of the two is unchanged, and the wire's new rule matches a real queue, behind which a tester's jobs ran on. The third no longer demands the error within 29 s on a slow path without datagrams. That cannot be restored, since the other two demand the opposite in that setting, and the README lists the late error as open. |
+| VV2 | Four tests of `test_verdict.py` are no longer expected to fail, and `sim` runs all 100,000 seeds again, 75849 too. Two new tests of what remains are expected to fail | **Stricter.** The tests that lost their mark keep their faults and limits, and pass. Seed 75849 must now pass outright, and so must 548401. |
 | ED4 | `test_roots_that_cannot_hear_each_other_name_one_machine` is [no longer expected to fail](bugs/fence-names-a-sound-machine.md). The simulator demanded that the log name both roots' fences. It now also accepts only the first, or only one that followed within 10 ms | **As strict for the new rule.** A log with only the later fence still fails beyond 10 ms, and so does any fence that no machine resumed with. Both fences are accepted as before, so only the real test and the unit test demand one. |
 | RS1 | `recovery_time.py` with `TEST_NODES` prefills at most 57 MiB. It had prefilled 63.2 MiB on 100 nodes, which overflowed the pool by itself, so the jobs had 1 and 6 recoveries. On 1,000 nodes it is 56 MiB as before. And one complaint of `tests/audit/fragments.py` has other words; its check is the same | As strict, by reading. The prefill on 1,000 nodes is 56 MiB by both formulas, and the demands of 50 recoveries and none over 100 ms are unchanged. The complaint differs only in its words. |
 | LN5 | `test_a_program_outlives_its_filter_under_another_launcher` is [no longer expected to fail](bugs/dead-filter-kills-program-elsewhere.md). It sets a long grace, and also demands an exit code other than 0. For that it signals each rank's process group itself, since MPICH's `mpiexec` often exits with 0 after passing a signal on, on MPICH too | Not yet reviewed. |

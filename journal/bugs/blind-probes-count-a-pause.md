@@ -9,3 +9,5 @@
 **Fix.** Such a probe counts only within 1.5 s of an answer from the peer itself, which a link on a fast path asks for twice a second while it probes.
 
 **Test.** `LinkVerdict.ProbesDoNotFailForThePeersPause`.
+
+**Review.** The reproduction passes, twice. Nothing else was aimed at this fix.

@@ -13,3 +13,6 @@ found that it ended healthy jobs after two short cuts: in 3 of 5 runs where [a d
 [two racks were cut](cuts-of-two-racks-add-up.md). A job that outlives a long cut loses nothing, so that was the worse bug.
 
 **Test.** `test_a_long_cut_while_another_path_is_congested` in `tests/fault/test_verdict.py`, which `make test-verdict` runs. It is expected to fail.
+
+**Review.** The fix that was undone had also cured only half of the cases: when the cut's start was varied, one of 13 s was survived in 6 of 10 runs. By reading, a congested link
+of the tree tells the job of an outage whenever it has put its question off, and those excused the cut.

@@ -20,3 +20,6 @@ which `make test-verdict` runs.
 
 **Cost.** A new record, `kOutage`. A fatal cut that heals is told 0.25 to 1 s later. One that begins or ends together with a short cut elsewhere is survived, since it leaves the
 same traces as two short cuts of racks.
+
+**Review.** Cuts of 9.3 s, 2 to 9 s apart, were survived by 6 and by 36 machines, with and without UDP. All 24 single cuts and stops of 11.55 s were fatal, one-way cuts too. The first
+form of the fix failed for a link outside the tree and beside congestion. With the second form, those 16 jobs ran on.

@@ -15,3 +15,6 @@ round trip is over 10 ms; and behind a firewall that limits bursts of UDP, if it
 such trains that fit into 30 s would end one healthy job in a few thousand stalls.
 
 **Test.** `LinkVerdict.ADeadPathIsFoundBehindADeepQueueThatHasRoom`. `test_a_path_behind_a_deep_queue_passes_no_data` in `tests/fault/test_verdict.py`, which `make test-verdict` runs, is expected to fail.
+
+**Review.** Dead paths on cables of 0.5 to 10 Mbit/s that had no other traffic were told after 17 s, also with jumbo frames and behind queues of ten packets. A deep queue that
+has room only now and then was tried only by the unit test.

@@ -23,3 +23,6 @@ UDP, with 5% loss, and with replayed probes. But the probes ended healthy jobs t
 short queue that counts bytes they all failed while pongs passed: an all-to-all of 12 machines over 250 or 300 kbit/s
 died without any fault. Over 500 kbit/s, one fault of 9.4 s that dropped long packets or TCP was enough. Both have had a
 fix since: see [the first](shallow-congestion-kills.md) and [the second](probes-kill-after-short-fault.md).
+
+**Review** of the fix with trains. The reproduction passes, with the error after 17.4 s. Dead paths with 10% and 20% loss, on an idle network, were told after 17 s. Without UDP the probes
+[counted a pause or a cut as failures](blind-probes-count-a-pause.md), and ended healthy jobs.

@@ -14,3 +14,5 @@ four dials a second on each link would draw a cut of 9.5 s out beyond the limit,
 
 **Test.** `test_dials_must_leave_room_behind_a_queue_of_three_seconds` in `tests/fault/test_verdict.py`, which
 `make test-verdict` runs, is expected to fail.
+
+**Review.** Only read, since nothing was changed. Smaller jobs without UDP ran on: 12 machines on 500 kbit/s behind 1.6 s each way, twice.

@@ -16,3 +16,6 @@ after 31 s. Probing for the end of the fault was tried too, and broke the bound 
 **Test.** `test_two_machines_lose_tcp` in `tests/fault/test_verdict.py`, which `make test-verdict` runs. `test_two_machines_lose_long_packets` there is expected to fail.
 
 **Cost.** A path that passes UDP but no TCP is reported after 20 s, and not 16.9.
+
+**Review.** Two overlapping faults of TCP were survived beside congestion, with and without UDP, and so was one that overlaps a pause. A fault of TCP and one of long packets ended the job
+after 16.9 s in 4 of 4 runs, in either order, as they did before.

@@ -18,3 +18,6 @@ two cuts, which must be survived. A cut that lasts is still fatal.
 
 **What failed on the way.** For a while the simulator drew no stalls beside such a cut, which left the other promises unchecked in those jobs. And counting only spells of under 10.5 s as
 short ended a healthy job in seed 1465711, since a paused neighbour's kernel is dialled only once a second.
+
+**Review.** The two seeds pass. On the real system, 24 cuts and stops of 11.55 s were all fatal, among them one-way cuts of the root and of a leaf, but none had a stall beside it. Of some 400 random
+jobs with short faults, none was ended in a way that points to this fix.

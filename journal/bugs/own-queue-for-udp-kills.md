@@ -14,3 +14,6 @@ a machine probes out of turn. The job then ran on in 12 of 12 runs.
 **Cost.** Beside such a queue, a path that drops all of TCP is [found late](dead-path-behind-a-deep-queue.md).
 
 **What failed on the way.** Without the limit on a machine's links, 3 of 9 jobs still ended.
+
+**Review.** The reproduction passes, in 3 of 3 runs, and so do such cables of 128, 500 and 1,000 kbit/s with other queues. On 250 kbit/s, with 3.2 s each way, the job still ended with
+"was silent for 23.0 s" in 2 of 5 runs, and in 4 of 4 at `1c29f27`. The cause of that has not been traced.

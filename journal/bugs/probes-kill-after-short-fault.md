@@ -14,3 +14,6 @@ or after the fault no longer add to it.
 
 **Review** of an earlier form of the fix, in which probes had to fail for 13.9 s. The tester's reproduction passes. So do faults of 9.4 s that drop or refuse TCP, and one behind a shorter
 queue. A dead path beside congestion is now told after 25 s. The raised limit was not tried again.
+
+**Review** of the fix with trains. The reproduction passes, and so does a fault of 9.3 s behind a queue of 2 KB. Where a second short fault followed, the probes
+[did end healthy jobs](blind-probes-count-a-pause.md) without UDP.

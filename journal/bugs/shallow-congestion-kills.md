@@ -19,3 +19,7 @@ only if a frame crawls, and a dead path beside congestion is [found late](dead-p
 
 **What failed on the way.** Two earlier fixes guessed at the queue from the round trips: whether they were over 0.25 s, and whether they varied. Queues of 2 to 4 KB still ended jobs,
 which `1c29f27` had kept, and both rules are gone. A train without spare wagons took a loss of 5% for a full queue, so the simulator found dead paths late.
+
+**Review.** The reproductions pass. Jobs of 12 or 16 machines on 64 to 2,000 kbit/s ran on for 65 or 100 s, once in each of about 25 settings: queues of 1.6 KB and more, queues that count packets,
+jumbo frames, 20% loss, and no UDP. But the job was ended [where UDP has a queue of its own](own-queue-for-udp-kills.md), and trains [hid a dead path](udp-rate-limit-hides-dead-path.md). Without UDP, other people's
+traffic in a queue of little more than one long packet ended it in 6 of 6 runs, as it does at `1c29f27`.
