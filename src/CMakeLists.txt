@@ -23,7 +23,7 @@ include(mpi/library.cmake)
 # The loader runs it before a sanitizer could start, and in programs that have none.
 add_library(sluice-redirect MODULE redirect/redirect.cpp redirect/static_tls.cpp)
 target_include_directories(sluice-redirect PRIVATE .)
-target_compile_options(sluice-redirect PRIVATE -fno-sanitize=all)
+target_compile_options(sluice-redirect PRIVATE -fno-sanitize=all -fno-exceptions)
 target_link_options(sluice-redirect PRIVATE -fno-sanitize=all LINKER:--as-needed)
 target_link_libraries(sluice-redirect PRIVATE ${CMAKE_DL_LIBS})
 sluice_layer(launch sluice_agent sluice_pmi nlohmann_json::nlohmann_json ${CMAKE_DL_LIBS})

@@ -4,52 +4,120 @@
 #include <fcntl.h>
 #include <link.h>
 #include <sys/auxv.h>
+#include <sys/mman.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <climits>
+#include <cstdint>
 #include <cstdio>
 #include <cstdlib>
 #include <cstring>
+#include <span>
 
 namespace sluice::redirect {
 namespace {
 
+constexpr char kOwnProgram[] = "/proc/self/exe";
 constexpr char kVariable[] = "GLIBC_TUNABLES=";
 constexpr char kTunable[] = "glibc.rtld.optional_static_tls=";
 // The tunable's default. The loader's own reserve is about twice that again, which leaves room for
 // libraries that are opened later.
 constexpr std::size_t kUsualRoom = 512;
 
-template <typename Entry>
-bool read_entry(int file, std::size_t table, std::size_t index, Entry& entry) {
-  const auto at = static_cast<off_t>(table + index * sizeof entry);
-  return pread(file, &entry, sizeof entry, at) == sizeof entry;
+// A file that the loader has accepted. Whatever cannot be read of it seems empty.
+class ElfFile {
+ public:
+  explicit ElfFile(const char* path) {
+    const int file = open(path, O_RDONLY | O_CLOEXEC);
+    if (file < 0) return;
+    const off_t size = lseek(file, 0, SEEK_END);
+    void* const start = mmap(nullptr, size, PROT_READ, MAP_PRIVATE, file, 0);
+    close(file);
+    if (start != MAP_FAILED) bytes_ = {static_cast<char*>(start), static_cast<std::size_t>(size)};
+    for (const ElfW(Ehdr) & header : table<ElfW(Ehdr)>(0, sizeof(ElfW(Ehdr)))) header_ = header;
+  }
+  ElfFile(const ElfFile&) = delete;
+  ElfFile& operator=(const ElfFile&) = delete;
+  ~ElfFile() {
+    if (!bytes_.empty()) munmap(bytes_.data(), bytes_.size());
+  }
+
+  std::size_t tls_bytes() const {
+    for (const ElfW(Phdr) & part : parts()) {
+      if (part.p_type == PT_TLS) return part.p_memsz + part.p_align;
+    }
+    return 0;
+  }
+
+  bool asks_for_static_tls() const {
+    for (const ElfW(Phdr) & part : parts()) {
+      if (part.p_type != PT_DYNAMIC) continue;
+      for (const ElfW(Dyn) & entry : table<ElfW(Dyn)>(part.p_offset, part.p_filesz)) {
+        if (entry.d_tag == DT_FLAGS) return (entry.d_un.d_val & DF_STATIC_TLS) != 0;
+      }
+    }
+    return false;
+  }
+
+  enum class Role : std::uint8_t { kImported, kDefined };
+
+  // Whether the name of one of its thread-local variables meets the condition.
+  template <typename Condition>
+  bool has_variable(Role role, Condition condition) const {
+    const auto sections = table<ElfW(Shdr)>(header_.e_shoff, header_.e_shnum * sizeof(ElfW(Shdr)));
+    for (const ElfW(Shdr) & section : sections) {
+      if (section.sh_type != SHT_DYNSYM || section.sh_link >= sections.size()) continue;
+      const ElfW(Shdr)& strings = sections[section.sh_link];
+      const auto names = table<char>(strings.sh_offset, strings.sh_size);
+      for (const ElfW(Sym) & symbol : table<ElfW(Sym)>(section.sh_offset, section.sh_size)) {
+        if (ELF64_ST_TYPE(symbol.st_info) == STT_TLS && symbol.st_name < names.size() &&
+            (symbol.st_shndx == SHN_UNDEF) == (role == Role::kImported) &&
+            condition(&names[symbol.st_name])) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+ private:
+  template <typename Entry>
+  std::span<const Entry> table(std::size_t offset, std::size_t size) const {
+    if (offset > bytes_.size() || size > bytes_.size() - offset) return {};
+    return {reinterpret_cast<const Entry*>(bytes_.data() + offset), size / sizeof(Entry)};
+  }
+
+  std::span<const ElfW(Phdr)> parts() const {
+    return table<ElfW(Phdr)>(header_.e_phoff, header_.e_phnum * sizeof(ElfW(Phdr)));
+  }
+
+  std::span<char> bytes_;
+  ElfW(Ehdr) header_{};
+};
+
+// A program's own code reaches a variable only in the static block, whatever the library says.
+bool program_uses_a_variable_of(const ElfFile& library) {
+  return ElfFile(kOwnProgram).has_variable(ElfFile::Role::kImported, [&](const char* wanted) {
+    return library.has_variable(ElfFile::Role::kDefined,
+                                [&](const char* name) { return std::strcmp(name, wanted) == 0; });
+  });
 }
 
-bool asks_for_static_tls(int file, const ElfW(Phdr) & dynamic) {
-  ElfW(Dyn) entry{};
-  for (std::size_t i = 0; read_entry(file, dynamic.p_offset, i, entry); ++i) {
-    if (entry.d_tag == DT_NULL) break;
-    if (entry.d_tag == DT_FLAGS) return (entry.d_un.d_val & DF_STATIC_TLS) != 0;
-  }
-  return false;
+std::size_t static_tls_of(const char* path) {
+  if (!std::strchr(path, '/')) return 0;  // the program itself, or the kernel's library
+  const ElfFile library(path);
+  const std::size_t bytes = library.tls_bytes();
+  if (bytes == 0 || library.asks_for_static_tls()) return bytes;
+  return program_uses_a_variable_of(library) ? bytes : 0;
 }
 
-std::size_t static_tls_of(const char* library) {
-  if (!std::strchr(library, '/')) return 0;  // the program itself, or the kernel's library
-  const int file = open(library, O_RDONLY | O_CLOEXEC);
-  if (file < 0) return 0;
-  std::size_t bytes = 0;
-  bool is_static = false;
-  ElfW(Ehdr) header{};
-  ElfW(Phdr) part{};
-  read_entry(file, 0, 0, header);
-  for (std::size_t i = 0; i < header.e_phnum && read_entry(file, header.e_phoff, i, part); ++i) {
-    if (part.p_type == PT_TLS) bytes = part.p_memsz + part.p_align;
-    if (part.p_type == PT_DYNAMIC) is_static = asks_for_static_tls(file, part);
-  }
-  close(file);
-  return is_static ? bytes : 0;
+// Not so under a tool such as Valgrind, from which a new start would let the program escape.
+bool is_what_the_kernel_runs(const char* program) {
+  struct stat named {};
+  struct stat running {};
+  return stat(program, &named) == 0 && stat(kOwnProgram, &running) == 0 &&
+         named.st_ino == running.st_ino;
 }
 
 bool sets_tunables(const char* entry) {
@@ -75,7 +143,7 @@ void start_again(char** arguments, char** environment, const char* tunables, std
   char named[PATH_MAX] = {};
   const auto* const name = reinterpret_cast<const char*>(getauxval(AT_EXECFN));
   if (length >= int{sizeof setting} || getauxval(AT_BASE) == 0) return;
-  if (!realpath("/proc/self/exe", program)) return;
+  if (!realpath(kOwnProgram, program) || !is_what_the_kernel_runs(program)) return;
   const bool is_named = name && realpath(name, named) && std::strcmp(named, program) == 0;
 
   std::size_t count = 0;

@@ -1,6 +1,7 @@
 """A program that uses another MPI library must not run as separate one-rank jobs and succeed."""
 
 import re
+import shutil
 import socket
 import subprocess
 import sys
@@ -128,6 +129,33 @@ class OtherMpi(LaunchTest):
         subprocess.run(["cc", "-xc", "-", "-xnone", library, "-o", program],
                        input=b"int first(void); int main(void) { return first(); }", check=True)
         self.assert_succeeds(self.start_by_the_recipe(program))
+
+    def build_with_a_library(self, storage, program, *flags):
+        library, built = self.directory / "libroomy.so", self.directory / "roomy"
+        subprocess.run(["cc", "-xc", "-", "-shared", "-fPIC", *flags, "-o", library],
+                       input=storage.encode(), check=True)
+        subprocess.run(["cc", "-xc", "-", "-xnone", library, "-o", built],
+                       input=program.encode(), check=True)
+        return built
+
+    def test_so_it_does_if_only_the_program_uses_that_storage(self):
+        """As with a threadprivate array in a Fortran module. The library shows no sign of it."""
+        self.assert_succeeds(self.start_by_the_recipe(self.build_with_a_library(
+            "__thread char room[8000];", "extern __thread char room[]; int main(void) { return *room; }")))
+
+    def test_storage_that_can_lie_anywhere_takes_nothing_from_the_stacks(self):
+        self.assert_succeeds(self.start_by_the_recipe(self.build_with_a_library(
+            "__thread char room[8000]; int first(void) { return *room; }",
+            'int first(void); char* getenv(const char*);'
+            'int main(void) { return first() || getenv("GLIBC_TUNABLES"); }')))
+
+    @unittest.skipUnless(shutil.which("valgrind"), "it needs valgrind")
+    def test_the_recipe_takes_no_program_out_of_valgrind(self):
+        program = self.build_with_a_library(
+            "__thread char room[1100]; int first(void) { return *room; }",
+            "int first(void); int main(void) { return first(); }", "-ftls-model=initial-exec")
+        run = self.start_by_the_recipe("valgrind", program)
+        self.assertEqual((run.code, run.err.count("ERROR SUMMARY")), (0, 2), run.err)
 
     def test_but_it_never_starts_a_program_again_that_has_begun_to_run(self):
         library = self.directory / "libroomy.so"
