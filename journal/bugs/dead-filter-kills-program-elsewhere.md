@@ -13,10 +13,10 @@ another launcher it forgives both, but only for the grace, and only if the progr
 
 **Still open** with `--library system`. The launcher could open a reading end of the pipe when it gets the signal, but the program may print before that. Holding one all the time would
 block a program for ever whose filter has failed, and starting the ranks with SIGPIPE ignored would change every pipeline in their scripts. Under another launcher, a program
-that leaves by `_exit(0)` within the grace keeps that code, since no code of ours runs then.
+that has no wrapper and leaves by `_exit(0)` keeps that code, since no code of ours runs then.
 
 **Test.** `test_a_program_outlives_its_filter_under_another_launcher` and the one after it, in `tests/launch/test_wrapped_signals.py`. There,
-`test_a_program_on_the_systems_mpich_outlives_its_filter` is expected to fail.
+`test_a_program_on_the_systems_mpich_outlives_its_filter` and `test_and_a_program_that_leaves_at_once_cannot_hide_the_loss` are expected to fail.
 
 **Cost.** Under another launcher every program has a handler for SIGPIPE. One that handles those signals and prints into `head` runs on for the grace. The `_exit(0)` above is new: such a program
 used to die before it had saved anything.

@@ -8,6 +8,7 @@
 
 #include "pmi/client.h"
 #include "protocol/common/crypto/one_time_tags.h"
+#include "rank/hosted/dead_filter.h"
 #include "rank/hosted/exit_code.h"
 #include "rank/last_words.h"
 #include "rank/library_thread.h"
@@ -91,6 +92,7 @@ bool Runtime::finalize() {
   }
   // Another launcher returns when the ranks have exited, and by then the agents must have too.
   if (parts_->attachment.agent_line()) {
+    if (has_printed_to_a_dead_filter()) parts_->attachment.machine().has_lost_a_filter.store(true);
     parts_->watchdog->take_leave();
     if (has_failed()) return false;
   }

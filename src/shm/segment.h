@@ -138,7 +138,7 @@ struct MachineBoard {
   SeenTexts<7> errors_claimed;
   SeenTexts<7> errors_printed;
   // A rank sets this when it has printed to a dead filter. The agent reads it at the end, if
-  // `was_signalled` is set.
+  // `was_signalled` is set or the rank is another launcher's.
   Flag has_lost_a_filter;
 
   bool has_failed() const { return failed_by.load() != 0; }

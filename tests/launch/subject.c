@@ -209,6 +209,15 @@ static int save_after_finalize(int prints) {
   return 0;
 }
 
+/* Has a handler for checkpoints, and a filter that has died. */
+static void print_to_nobody(void) {
+  int ends[2];
+  signal(SIGUSR1, note_signal);
+  if (pipe(ends) != 0 || dup2(ends[1], STDOUT_FILENO) < 0 || close(ends[0]) != 0) abort();
+  puts("lost");
+  fflush(stdout);
+}
+
 /* Every rank gets its own error before any makes it fatal, so none hears of the job's failure
  * first. */
 static void misuse_together(int kinds) {
@@ -281,6 +290,7 @@ int main(int argc, char** argv) {
   if (strcmp(mode, "survive") == 0) survive(argv[2]);
   if (strcmp(mode, "stubborn") == 0) be_stubborn();
   if (strcmp(mode, "checkpoint") == 0) checkpoint_on_signal();
+  if (strcmp(mode, "print-to-nobody") == 0 && is_last) print_to_nobody();
   if (strcmp(mode, "until") == 0) {
     say_ready();
     loop_until(argv[2]);
@@ -305,6 +315,7 @@ int main(int argc, char** argv) {
 
   MPI_Barrier(MPI_COMM_WORLD);
   MPI_Finalize();
+  if (getenv("VANISH_AT_THE_END")) _exit(0);
   if (strcmp(mode, "system-at-the-end") == 0) return system(argv[2]) != 0;
   return strcmp(mode, "return") == 0 && is_last ? atoi(argv[2]) : 0;
 }

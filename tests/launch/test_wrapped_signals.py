@@ -113,6 +113,11 @@ class WrappedSignals(hydra.HydraTest):
     def test_but_there_only_for_the_grace(self):
         self.assertEqual(self.lose_filter_under_another_launcher("0"), 0)
 
+    @open_bug("dead-filter-kills-program-elsewhere")
+    def test_and_a_program_that_leaves_at_once_cannot_hide_the_loss(self):
+        run = self.launch("a", subject(), "print-to-nobody", env={**hosted.LIBRARY, "VANISH_AT_THE_END": "1"})
+        self.assertNotEqual(run.code, 0)
+
     def test_a_filter_that_has_left_by_itself_is_not_blamed_on_a_later_signal(self):
         run = self.start("-n", 1, "bash", "-c", f"{subject()} save-late | head -n 1")
         run.wait_ready(1)

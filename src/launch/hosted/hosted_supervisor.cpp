@@ -3,10 +3,12 @@
 #include <poll.h>
 #include <sys/socket.h>
 
+#include <csignal>
 #include <cstdio>
 
 #include "launch/net/sockets.h"
 #include "os/clock.h"
+#include "os/exit_status.h"
 #include "os/fatal_line.h"
 #include "protocol/common/liveness.h"
 
@@ -74,11 +76,15 @@ void HostedSupervisor::run() {
   } while (!is_over());
   if (const std::optional<std::string> trouble = wait_for_report(kNever)) say(*trouble);
   wait_for(lines_to_say_, kNever);
+  // MPI_Finalize still succeeds after such a loss, since a program may save its results after it.
+  const bool has_lost_output = !failed_ && agent_.has_lost_a_filter();
+  if (has_lost_output) exit_guard_.on_failure(os::exit_code_for_signal(SIGPIPE));
+  const bool is_success = !failed_ && !has_lost_output;
   Errands parting;
-  if (!failed_) parting.add([this] { exit_guard_.on_success(); });
+  if (is_success) parting.add([this] { exit_guard_.on_success(); });
   wait_for(parting, kNever);
   ranks_.say_farewell();
-  if (failed_) exit_guard_.see_failure_through();
+  if (!is_success) exit_guard_.see_failure_through();
 }
 
 // No machine's ranks return from MPI_Finalize before the report is there.

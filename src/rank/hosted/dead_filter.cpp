@@ -75,4 +75,6 @@ void put_off_death_by_dead_filter(Duration grace) {
   std::signal(SIGPIPE, on_sigpipe);
 }
 
+bool has_printed_to_a_dead_filter() { return dies_at.load() != kNever; }
+
 }  // namespace sluice

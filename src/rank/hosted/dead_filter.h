@@ -13,5 +13,7 @@ namespace sluice {
 
 // It lasts until the exit. A program's own choice for SIGPIPE is left alone.
 void put_off_death_by_dead_filter(Duration grace);
+// Whether that has happened. A wrapper may hide the exit code, so the agent must be told.
+bool has_printed_to_a_dead_filter();
 
 }  // namespace sluice
