@@ -467,3 +467,4 @@ The reviewer wrote neither the links nor these changes, and read every change to
 | MP4 | `test_a_strangers_messages_take_no_memory` is [no longer expected to fail](bugs/stranger-on-the-fabric.md), and runs on each provider. Its assertion is the same. Under a sanitizer, which holds on to freed memory, it only demands that the job succeeds | **Stricter.** The bound is the same in a release build, on one more provider. An expected failure demanded nothing under a sanitizer. |
 | WW1 | A wrapper on some machines [now needs `--job-name`](bugs/series-command-passes-for-wrapper.md). `SameLaunch.AMachineMayHaveAWrapper` became `WhatSeemsAWrapperMayBeAStepOfASeries`, which demands a refusal. In `test_series.py`, `test_each_machine_may_have_another_wrapper` gives a name, and the test of a long command is now `test_a_command_may_be_long`, without a wrapper | Not yet reviewed. |
 | MP5 | In the cases `repeated`, `repeated-persistent`, `blocking` and `skipped` of `collectives_without_memory.c`, all allocations fail from the chosen one on, and not that one alone, which [no longer refuses a call](bugs/full-heap-ruins-a-communicator.md). No assertion changed. `fence_test.cpp` gives `find_fence` an empty set of latecomers | Not yet reviewed. |
+| LN6 | `test_nor_is_a_script_that_fails_with_code_1` is [no longer expected to fail](bugs/filter-fails-unnoticed.md). It demands the exact code and the stage's name, and is skipped before Linux 6.15. The check of the kernel's version has moved from `test_crashes.py` to the harness | Not yet reviewed. |

@@ -10,17 +10,18 @@ first and the last were also tried at `1c29f27`, with the same result.
 filters of their standard output and error.
 
 **Fix.** The launcher looks for the filters of any descriptor, and judges each that it collects by how it ended (`launch/node/filter_watch.h`). A signal or a code above 1 is a
-failure, except for SIGPIPE, and for signals with which a wrapper may stop it and that the job has not had. Code 1 is one for `gzip`, `tee` and the like.
+failure, except for SIGPIPE, and for signals with which a wrapper may stop it and that the job has not had. Code 1 is one for `gzip`, `tee` and the like. Since Linux 6.15 it is also one for a script or a
+pipeline in which such a program has itself exited with 1, which a pidfd tells.
 
 **Still open** in three cases.
 
-- Any other filter exits with 1. `cat | gzip > /dev/full` and `cat | grep error` both do, and only the first has lost anything. Counting code 1 only if the filter has written
+- Any other filter exits with 1. `base64 > /dev/full` and `grep error` both do, and only the first has lost anything. Counting code 1 only if the filter has written
   something, which `/proc` tells, would still fail `grep -c`.
 - The wrapper collects the filter. Linux 6.15 would tell us its end even so, but `./prog | filter || true` shows that the wrapper may have judged it already.
-- The filter begins and ends between two looks. To see every process we would have to trace the ranks, which would lock debuggers out.
+- The filter begins and ends between two looks, or reads a descriptor other than standard output or error and is still being set up when `MPI_Init` returns. To see every process we would have to trace the ranks, which would lock debuggers out.
 
-**Test.** `test_a_filter_that_is_killed_alone_is_no_success`, `test_a_signal_that_kills_the_filter_of_another_descriptor_is_no_success`, `test_a_filter_that_fails_is_no_success`
-and `test_filters_and_helpers_may_end_in_other_ways` in `tests/launch/test_filters.py`. There, `test_nor_is_a_script_that_fails_with_code_1` is expected to fail.
+**Test.** `test_a_filter_that_is_killed_alone_is_no_success`, `test_a_signal_that_kills_the_filter_of_another_descriptor_is_no_success`, `test_a_filter_that_fails_is_no_success`,
+`test_nor_is_a_script_that_fails_with_code_1` and `test_filters_and_helpers_may_end_in_other_ways` in `tests/launch/test_filters.py`. There, `test_an_unknown_program_that_fails_with_code_1_is_no_success` is expected to fail.
 
 **Cost.** The looks take up to a hundredth of a processor. Between `MPI_Init` and `MPI_Finalize` there are none unless a rank has a filter. A program that feeds a helper through a
-descriptor that is not closed on exec, and kills it with SIGKILL without waiting for it, now gets exit code 1.
+descriptor that is not closed on exec, and kills it with SIGKILL without waiting for it, now gets exit code 1. The pidfds take at most a sixteenth of the limit on open files.

@@ -19,6 +19,8 @@ HERE = Path(__file__).resolve().parent
 SECRET = "open-sesame-7f3a"
 FATAL = "sluice: job-fatal error: "
 PATIENCE = 60  # seconds; only a hang takes this long
+# Since Linux 6.15 we can learn how a process ended even after its parent has collected it.
+KERNEL_TELLS_ENDS = tuple(map(int, os.uname().release.split("-")[0].split(".")[:2])) >= (6, 15)
 
 
 @functools.cache

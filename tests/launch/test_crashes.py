@@ -12,7 +12,7 @@ from pathlib import Path
 import hosted
 import hydra
 import processes
-from harness import FATAL, subject, wait_until
+from harness import FATAL, KERNEL_TELLS_ENDS, subject, wait_until
 from job_test import SANITIZED
 
 SOONER_THAN_SILENCE = 8  # seconds
@@ -107,22 +107,19 @@ class LongCoreDump(CrashTest):
 
 
 class UnderAWrapper(CrashTest):
-    # Since Linux 6.15 we can learn how a process ended even after its parent has collected it.
-    KERNEL_TELLS = tuple(map(int, os.uname().release.split("-")[0].split(".")[:2])) >= (6, 15)
-
     def test_one_that_lives_on(self):
         for form in ([], ["--local-nodes", 2]):
             run, victim = self.start_survivors(form, 'ulimit -c 0; "$@"; sleep 600', 1)
-            self.crash(run, victim, "rank 1 was killed by SIGQUIT" if self.KERNEL_TELLS
+            self.crash(run, victim, "rank 1 was killed by SIGQUIT" if KERNEL_TELLS_ENDS
                        else "rank 1 ended before MPI_Finalize")
-            self.assert_fatal(run, code=131 if self.KERNEL_TELLS else 1)
+            self.assert_fatal(run, code=131 if KERNEL_TELLS_ENDS else 1)
 
     def test_one_that_never_collects_its_child(self):
         run, victim = self.start_survivors([], 'ulimit -c 0; "$@" & exec sleep 600', 1)
         os.kill(victim, signal.SIGKILL)
         self.assert_fatal(run, "rank 1 was killed by SIGKILL", code=137)
 
-    @unittest.skipUnless(KERNEL_TELLS, "the kernel is too old")
+    @unittest.skipUnless(KERNEL_TELLS_ENDS, "the kernel is too old")
     def test_one_that_exits_with_success(self):
         run, victim = self.start_survivors([], 'ulimit -c 0; "$@"; exit 0', 1)
         self.crash(run, victim, "rank 1 was killed by SIGQUIT")

@@ -6,8 +6,9 @@ import signal
 import subprocess
 import sys
 import time
+import unittest
 
-from harness import LaunchTest, subject, wait_until
+from harness import KERNEL_TELLS_ENDS, LaunchTest, subject, wait_until
 from job_test import BUILD, SLUICE
 from open_bug import open_bug
 
@@ -141,9 +142,19 @@ class Filters(LaunchTest):
             self.assertIn(words, run.err)
         self.assertEqual(json.loads((self.directory / "report").read_text())["exit_code"], 1)
 
-    @open_bug("filter-fails-unnoticed")
+    @unittest.skipUnless(KERNEL_TELLS_ENDS, "it needs Linux 6.15")
     def test_nor_is_a_script_that_fails_with_code_1(self):
-        self.assertGreater(self.start_behind("cat | gzip > /dev/full").code, 0)
+        run = self.start_behind("cat | gzip > /dev/full")
+        self.assertEqual(run.code, 1, run.err)
+        self.assertIn("gzip (process", run.err)
+
+    def test_but_a_script_may_store_its_input_and_then_find_no_match(self):
+        self.assert_succeeds(self.start_behind("cat | grep error"),
+                             self.start_behind("tee log; grep error log; exit $?"))
+
+    @open_bug("filter-fails-unnoticed")
+    def test_an_unknown_program_that_fails_with_code_1_is_no_success(self):
+        self.assertGreater(self.start_behind("exec base64 > /dev/full").code, 0)
 
     def test_filters_and_helpers_may_end_in_other_ways(self):
         helper = ("import subprocess as s, os, time; helper = s.Popen('cat', stdin=s.PIPE); "

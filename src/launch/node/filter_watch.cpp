@@ -7,9 +7,11 @@
 #include <algorithm>
 #include <csignal>
 
+#include "launch/process/file_limit.h"
 #include "launch/process/filters.h"
 #include "os/exit_status.h"
 #include "os/process_state.h"
+#include "os/process_tree.h"
 
 namespace sluice::launch {
 namespace {
@@ -25,6 +27,8 @@ constexpr Duration kLongestInterval = 4s;
 // A scheduler signals one process after another, so a filter may die before or after we hear of it.
 constexpr Duration kBeforeSignal = 200ms;
 constexpr Duration kAfterSignal = 1s;
+// Each stage takes a descriptor, and the job needs those more.
+constexpr rlim_t kDescriptorsPerStage = 16;
 
 // A wrapper may stop a filter with these on purpose.
 bool is_request_to_stop(int signal) {
@@ -36,6 +40,10 @@ bool only_stores_its_input(std::string_view program) {
   constexpr std::array kNames{"cat",   "tee",    "dd", "split", "gzip", "pigz",
                               "bzip2", "pbzip2", "xz", "zstd",  "lz4"};
   return std::ranges::count(kNames, program) != 0;
+}
+
+std::string describe_end(std::string_view name, pid_t process, int wait_status) {
+  return fmt::format("{} (process {}) {}", name, process, os::describe_exit(wait_status));
 }
 
 }  // namespace
@@ -69,6 +77,7 @@ void FilterWatch::look(std::span<const Rank> ranks, bool are_in_mpi) {
     for (const pid_t filter : filters_of(program, child)) filters_.try_emplace(filter);
   }
   refresh_filters();
+  refresh_stages();
   last_look_ = began;
   const Duration age = began - std::max(began_, signalled_at_);
   const Duration affordable = share_of_time_ * (os::time_on_processor() - before);
@@ -82,6 +91,32 @@ void FilterWatch::look(std::span<const Rank> ranks, bool are_in_mpi) {
 void FilterWatch::refresh_filters() {
   for (auto& [filter, name] : filters_) name = os::name_of(filter);
   std::erase_if(filters_, [](const auto& filter) { return filter.second.empty(); });
+}
+
+// The script collects its stages, so only a pidfd can tell us how they ended.
+void FilterWatch::refresh_stages() {
+  std::erase_if(stages_, [this](const auto& entry) {
+    const auto& [id, stage] = entry;
+    return !filters_.contains(stage.filter) ||
+           (os::name_of(id).empty() && os::wait_status_of(id, stage.process).value_or(0) == 0);
+  });
+  for (const auto& [filter, unused] : filters_) {
+    for (const pid_t id : os::children_of(filter)) {
+      if (stages_.size() >= original_file_limit().rlim_max / kDescriptorsPerStage) return;
+      const std::string name = os::name_of(id);
+      if (stages_.contains(id) || !only_stores_its_input(name)) continue;
+      stages_.emplace(id, Stage{filter, name, os::open_process(id)});
+    }
+  }
+}
+
+std::optional<std::string> FilterWatch::failed_stage_of(pid_t filter) const {
+  for (const auto& [id, stage] : stages_) {
+    if (stage.filter != filter) continue;
+    const int status = os::wait_status_of(id, stage.process).value_or(0);
+    if (os::exit_code_of(status) == 1) return describe_end(stage.name, id, status);
+  }
+  return std::nullopt;
 }
 
 void FilterWatch::look_at_streams(pid_t writer) {
@@ -120,10 +155,10 @@ void FilterWatch::on_child_exited(pid_t child, int wait_status) {
   const int signal = code - os::exit_code_for_signal(0);
   if (is_request_to_stop(signal)) {
     stopped_by_.insert(signal);
-  } else if (filter && !failure_ && code != 0 && signal != SIGPIPE &&
-             (code != 1 || only_stores_its_input(filter.mapped()))) {
-    failure_ =
-        fmt::format("{} (process {}) {}", filter.mapped(), child, os::describe_exit(wait_status));
+  } else if (filter && !failure_ && code != 0 && signal != SIGPIPE) {
+    const bool may_be_an_answer = code == 1 && !only_stores_its_input(filter.mapped());
+    failure_ = may_be_an_answer ? failed_stage_of(child)
+                                : describe_end(filter.mapped(), child, wait_status);
   }
 }
 

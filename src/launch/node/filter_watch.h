@@ -21,6 +21,7 @@
 #include "launch/process/rank_spawner.h"
 #include "launch/run_options.h"
 #include "os/clock.h"
+#include "os/file_descriptor.h"
 
 namespace sluice::launch {
 
@@ -59,7 +60,16 @@ class FilterWatch {
   const std::optional<std::string>& failure() const { return failure_; }
 
  private:
+  // A command of a filter that is a script, for which exit code 1 is an error.
+  struct Stage {
+    pid_t filter;
+    std::string name;
+    os::FileDescriptor process;
+  };
+
   void refresh_filters();
+  void refresh_stages();
+  std::optional<std::string> failed_stage_of(pid_t filter) const;
   void look_at_streams(pid_t writer);
 
   const int share_of_time_;
@@ -68,6 +78,7 @@ class FilterWatch {
   Time next_look_ = began_;
 
   std::map<pid_t, std::string> filters_;  // with their names
+  std::map<pid_t, Stage> stages_;
   std::set<pid_t> suspects_;
   std::set<int> stopped_by_;  // signals that have ended one of those, whoever sent them
   std::optional<std::string> failure_;
