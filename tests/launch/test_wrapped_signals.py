@@ -7,7 +7,7 @@ import unittest
 
 import hosted
 import hydra
-from harness import FATAL, subject, wait_until
+from harness import FATAL, KERNEL_TELLS_ENDS, subject, wait_until
 from job_test import SANITIZED, SLUICE
 from open_bug import open_bug
 
@@ -123,6 +123,15 @@ class WrappedSignals(hydra.HydraTest):
         run.wait_ready(1)
         self.let_save_without("head")
         time.sleep(3)
+        os.kill(run.pid, signal.SIGUSR1)
+        self.assertEqual(run.code, 0, run.err)
+
+    @unittest.skipUnless(KERNEL_TELLS_ENDS, "it needs Linux 6.15")
+    def test_nor_is_it_if_the_signal_follows_at_once(self):
+        late = "until [ -e reading ]; do :; done; exec"
+        run = self.start("-n", 1, "bash", "-c", f"({late} {subject()} save-late) | (: > reading; exec head -n 1)")
+        run.wait_ready(1)
+        self.let_save_without("head")
         os.kill(run.pid, signal.SIGUSR1)
         self.assertEqual(run.code, 0, run.err)
 

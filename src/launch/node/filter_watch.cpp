@@ -27,8 +27,8 @@ constexpr Duration kLongestInterval = 4s;
 // A scheduler signals one process after another, so a filter may die before or after we hear of it.
 constexpr Duration kBeforeSignal = 200ms;
 constexpr Duration kAfterSignal = 1s;
-// Each stage takes a descriptor, and the job needs those more.
-constexpr rlim_t kDescriptorsPerStage = 16;
+// Pidfds get one in this many of our descriptors, since the job needs those more.
+constexpr rlim_t kShareOfDescriptors = 16;
 
 // A wrapper may stop a filter with these on purpose.
 bool is_request_to_stop(int signal) {
@@ -65,6 +65,8 @@ Time FilterWatch::deadline(bool are_in_mpi) const {
 void FilterWatch::look(std::span<const Rank> ranks, bool are_in_mpi) {
   const Time began = os::now();
   const Duration before = os::time_on_processor();
+  if (latest_signal_ == 0) left_by_readers_.clear();  // the last look has made use of it
+  if (latest_signal_ == 0 || began >= signalled_at_ + kAfterSignal) note_finished_readers();
   std::erase_if(just_closed_, [&](const auto& closed) {
     return began - closed.second >= kBeforeSignal && closed_unprovoked_.insert(closed.first).second;
   });
@@ -74,7 +76,7 @@ void FilterWatch::look(std::span<const Rank> ranks, bool are_in_mpi) {
     look_at_streams(child);
     if (program != child) look_at_streams(program);
     if (are_in_mpi) continue;
-    for (const pid_t filter : filters_of(program, child)) filters_.try_emplace(filter);
+    for (const pid_t filter : filters_of(program, child)) add_filter(filter);
   }
   refresh_filters();
   refresh_stages();
@@ -85,6 +87,37 @@ void FilterWatch::look(std::span<const Rank> ranks, bool are_in_mpi) {
   next_look_ =
       os::now() + std::max(std::clamp(age, kShortestInterval, kUsualInterval),
                            is_urgent ? Duration{} : std::min(affordable, kLongestInterval));
+}
+
+bool FilterWatch::may_hold_another_process() const {
+  return stages_.size() + readers_.size() < original_file_limit().rlim_max / kShareOfDescriptors;
+}
+
+void FilterWatch::add_filter(pid_t filter) {
+  filters_.try_emplace(filter);
+  if (readers_.contains(filter) || !may_hold_another_process()) return;
+  if (const std::optional<ino_t> pipe = unnamed_pipe_of(filter, STDIN_FILENO)) {
+    readers_.emplace(filter, Reader{*pipe, os::open_process(filter)});
+  }
+}
+
+// A script shares its pipe with its commands, so a pipe is judged when all of them have ended.
+void FilterWatch::note_finished_readers() {
+  std::set<ino_t> in_use;
+  std::set<ino_t> in_doubt;
+  for (const auto& [id, reader] : readers_) {
+    if (os::state_of(id).life != os::ProcessState::Life::kEnded) {
+      in_use.insert(reader.pipe);
+    } else if (os::wait_status_of(id, reader.process) != 0) {
+      in_doubt.insert(reader.pipe);
+    }
+  }
+  std::erase_if(readers_, [&](const auto& entry) {
+    const ino_t pipe = entry.second.pipe;
+    if (in_use.contains(pipe)) return false;
+    if (!in_doubt.contains(pipe)) left_by_readers_.insert(pipe);
+    return true;
+  });
 }
 
 // The id of one that a wrapper has collected may be given to another process.
@@ -102,7 +135,7 @@ void FilterWatch::refresh_stages() {
   });
   for (const auto& [filter, unused] : filters_) {
     for (const pid_t id : os::children_of(filter)) {
-      if (stages_.size() >= original_file_limit().rlim_max / kDescriptorsPerStage) return;
+      if (!may_hold_another_process()) return;
       const std::string name = os::name_of(id);
       if (stages_.contains(id) || !only_stores_its_input(name)) continue;
       stages_.emplace(id, Stage{filter, name, os::open_process(id)});
@@ -124,8 +157,12 @@ void FilterWatch::look_at_streams(pid_t writer) {
     const std::optional<ino_t> pipe = unnamed_pipe_of(writer, stream);
     if (!pipe || own_pipes_.contains(*pipe) || closed_unprovoked_.contains(*pipe)) continue;
     has_seen_other_pipes_ = true;
-    if (!has_no_reader(writer, stream, *pipe)) continue;
-    if (latest_signal_ != 0 && last_look_ < signalled_at_ + kAfterSignal) {
+    if (!has_no_reader(writer, stream, *pipe)) {
+      left_by_readers_.erase(*pipe);
+    } else if (left_by_readers_.contains(*pipe)) {
+      closed_unprovoked_.insert(*pipe);
+      just_closed_.erase(*pipe);
+    } else if (latest_signal_ != 0 && last_look_ < signalled_at_ + kAfterSignal) {
       has_signal_closed_a_pipe_ = true;
     } else {
       just_closed_.try_emplace(*pipe, os::now());
@@ -136,7 +173,10 @@ void FilterWatch::look_at_streams(pid_t writer) {
 void FilterWatch::on_signal(int signal) {
   signals_.insert(latest_signal_ = signal);
   next_look_ = signalled_at_ = os::now();
-  if (!just_closed_.empty()) has_signal_closed_a_pipe_ = true;
+  note_finished_readers();
+  for (const auto& [pipe, since] : just_closed_) {
+    if (!left_by_readers_.contains(pipe)) has_signal_closed_a_pipe_ = true;
+  }
 }
 
 void FilterWatch::add_suspects(const std::set<pid_t>& processes) {
@@ -172,7 +212,8 @@ void FilterWatch::collect_the_ended() {
 }
 
 void FilterWatch::on_unread_pipe_at_exit(ino_t pipe) {
-  if (!closed_unprovoked_.contains(pipe)) has_signal_closed_a_pipe_ = true;
+  if (closed_unprovoked_.contains(pipe) || left_by_readers_.contains(pipe)) return;
+  has_signal_closed_a_pipe_ = true;
 }
 
 int FilterWatch::deadly_signal() const {

@@ -7,7 +7,8 @@
 // like any other orphan, so we look for filters while the ranks run.
 //
 // A filter that a wrapper has collected leaves only a pipe without a reader. So does `head`. Such a
-// pipe therefore counts only if it lost its reader just as the job got a signal.
+// pipe therefore counts only if it lost its reader just as the job got a signal, and unless
+// the reader is known to have exited with 0 before we heard of that.
 #pragma once
 
 #include <sys/types.h>
@@ -67,6 +68,15 @@ class FilterWatch {
     os::FileDescriptor process;
   };
 
+  // A filter whose standard input is an unnamed pipe.
+  struct Reader {
+    ino_t pipe;
+    os::FileDescriptor process;
+  };
+
+  bool may_hold_another_process() const;
+  void add_filter(pid_t filter);
+  void note_finished_readers();
   void refresh_filters();
   void refresh_stages();
   std::optional<std::string> failed_stage_of(pid_t filter) const;
@@ -83,6 +93,8 @@ class FilterWatch {
   std::set<int> stopped_by_;  // signals that have ended one of those, whoever sent them
   std::optional<std::string> failure_;
 
+  std::map<pid_t, Reader> readers_;
+  std::set<ino_t> left_by_readers_;  // with code 0; one that we do not know of may still read
   std::set<ino_t> own_pipes_;
   bool has_seen_other_pipes_ = false;
   std::map<ino_t, Time> just_closed_;  // since when; our copy of a signal may yet come
