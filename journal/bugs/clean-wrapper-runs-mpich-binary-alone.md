@@ -28,3 +28,5 @@ up to a twentieth of a processor until the job has started. Each program that ru
 **Review.** The reviewer reran the original reproduction, which no longer shows the bug, and the test. A program that is
 linked to MPICH and never calls it ran with `--library system` and an intact environment. Below `env -i` it was refused, as
 the cost above says. The search for a static MPICH came after that review.
+
+**Review of the second fix.** The short static program of the first test was refused in 12 runs of 12. Python and `gdb` ran below `env -i`. The reviewer sees no way to the case that stays open other than those named.

@@ -22,3 +22,6 @@ that has no wrapper and leaves by `_exit(0)` keeps that code, since no code of o
 used to die before it had saved anything.
 
 **What failed on the way.** The test first sent its signal to MPICH's `mpiexec`. That launcher then exited with 0 in most runs although its ranks had not, also when they ran on MPICH itself.
+
+**Review.** Under MPICH's `mpiexec`, a program with a handler printed into a dead filter. By itself it exited with 141. But [a wrapper hid that](wrapper-hides-dead-filter.md), and so does `_exit(0)`, as
+stated. To die in `MPI_Finalize` would close the latter for most programs, and would lose the checkpoint of one that saves after that call. The argument about `--library system` was only read.

@@ -21,7 +21,12 @@ pipeline in which such a program has itself exited with 1, which a pidfd tells.
 - The filter begins and ends between two looks, or reads a descriptor other than standard output or error and is still being set up when `MPI_Init` returns. To see every process we would have to trace the ranks, which would lock debuggers out.
 
 **Test.** `test_a_filter_that_is_killed_alone_is_no_success`, `test_a_signal_that_kills_the_filter_of_another_descriptor_is_no_success`, `test_a_filter_that_fails_is_no_success`,
-`test_nor_is_a_script_that_fails_with_code_1` and `test_filters_and_helpers_may_end_in_other_ways` in `tests/launch/test_filters.py`. There, `test_an_unknown_program_that_fails_with_code_1_is_no_success` is expected to fail.
+`test_nor_is_a_script_that_fails_with_code_1` and `test_filters_and_helpers_may_end_in_other_ways` in `tests/launch/test_filters.py`. There, `test_an_unknown_program_that_fails_with_code_1_is_no_success` is expected to fail, and the two that begin with `test_even` may.
 
 **Cost.** The looks take up to a hundredth of a processor. Between `MPI_Init` and `MPI_Finalize` there are none unless a rank has a filter. A program that feeds a helper through a
 descriptor that is not closed on exec, and kills it with SIGKILL without waiting for it, now gets exit code 1. The pidfds take at most a sixteenth of the limit on open files.
+
+**Review.** Of the fix without the pidfds. 33 wrappers with `tee`, `grep`, `head`, `diff`, `cmp`, named pipes, coprocesses and monitors were run beside `1c29f27`. Exit code 1 is new only where a filter did
+fail, as `xargs` does with 123, or where the wrapper killed its own logger with SIGKILL or SIGQUIT. On three cores, a job of 12 s on 512 local nodes took 30 s of processor time instead of 26 s, and 37 s
+instead of 30 s with a filter for each rank. On 1,000 nodes those figures were 67 s and 60 s, and 72 s and 74 s. Each is one run on a busy host, and none was slow to end. A pipeline's code 1 could be judged after all, and the reviewer
+added that. A pidfd would also tell of a background filter that its shell collects, but nothing tells whether the shell has dealt with that itself.

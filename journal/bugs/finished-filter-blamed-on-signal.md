@@ -18,3 +18,5 @@ tells it which pipes have no reader as the program exits, and those are forgiven
 signals one process after another. Before Linux 6.15, so is one that left within about a second before it. So is one that reads a named pipe or a socket, at which the launcher does not look.
 
 **What failed on the way.** The first fix went by time alone, and the original case, with the signal just after the end of `head`, still failed in 12 runs of 12.
+
+**Review.** Of the first fix. The test passed only because it had been given a pause of 3 s. The reviewer added the pidfd.

@@ -15,3 +15,5 @@ ranks of a launcher that a rank starts are still refused, and so is a program th
 **Cost.** `ulimit -x` shows that number in a rank and its children. Where the hard limit is not unlimited, the tool is refused as before.
 
 **What failed on the way.** Letting all orphans run once the job has started would let a script's second MPI program run as separate jobs, and give wrong answers.
+
+**Review.** A tool ran below `setsid`, and a wrapper's second program in the background was still refused. Wrappers that set `ulimit -x` ran. An orphan below a shell that has set that limit is refused, as before the fix.

@@ -16,3 +16,6 @@ did one whose library had 3,000 bytes of such storage. With 1,500 bytes it ran.
 that is started as `ld.so ./program` still fails to load, since the loader's own options are gone by then.
 
 **What failed on the way.** No one number in the recipe suits all: the block is taken from every thread's stack, so a large one would break programs with small stacks.
+
+**Review.** A program with three such libraries was started again twice. It kept its name, empty arguments, input, other descriptors and the user's own tunables, also as a script's interpreter and
+under `strace`. `ldd` worked. But [a program that used a library's array itself still failed](recipe-breaks-borrowed-tls.md), and [the new start escaped Valgrind](recipe-escapes-valgrind.md).

@@ -18,3 +18,5 @@ The review below is of that fix. The programs' contents say nothing, since each 
 **Review.** Jobs of two and three machines with host names of their own were started from 15 sets of folders. Folders with each machine's number or host name
 formed a job, and `shot9` and `shot10` did not. Healthy launches from `avx2` and `avx512`, and from disks that are counted from 1, are now refused. `1c29f27` ran the former.
 Those words cannot be told from a series. But a series [still mixed below folders with the hosts' names](series-below-host-folders-mixes.md).
+
+**Review of the second fix.** The tests pass, and so does the reproduction with the hosts' folders.

@@ -20,3 +20,5 @@ machines. The review below is of that fix.
 
 **Review.** The reproduction passes. If the first launch failed on every guest, [the series still mixed](all-guests-reach-their-own-number.md), at any size.
 And the new comparison [refused guests with different wrappers](two-wrappers-refused.md).
+
+**Review of the second fix.** The reproduction and the tests pass. The `--join` lines in the documents and the benchmark of racks were read, and each gives all machines the same command.

@@ -16,3 +16,5 @@ exited with 0. Working directories and input are not compared either.
 Where only the input differs, the two launches are the same in all that we can see. So the user has to say it, with `--job-name`.
 
 **Test.** `test_launches_that_differ_only_in_a_variable_form_no_job` in `tests/launch/test_series.py`, which is expected to fail.
+
+**Review.** Only read. The argument holds for variables and input. Working directories could be compared, but that would refuse each job whose machines have scratch folders of their own.

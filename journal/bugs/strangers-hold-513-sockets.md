@@ -17,3 +17,5 @@ A flood from its own address pushes out a call of `sluice status --join` sooner 
 
 **What failed on the way.** To leave callers waiting in the kernel's queue would let 256 idle ones hold up the join for 10 s at a time. The second port of a job with
 `--library system` keeps its spare places, since a machine that is pushed out there does not call again.
+
+**Review.** The reproduction passes. 399 machines called a stopped machine 0, which then went on. The job ended well after 3.7 s, and after 3.4 s before the fix.

@@ -17,3 +17,5 @@ also looks whether a rank's standard output or error has lost its reader. A step
 **Test.** `test_a_signal_that_kills_the_filter_of_a_step_without_mpi_is_no_success` and the one after it, in `tests/launch/test_filters.py`.
 
 **Cost.** That of the looks, which is in [filter-fails-unnoticed](filter-fails-unnoticed.md).
+
+**Review.** The test passed 12 runs of 12 on a busy host in its first form, in which the step lives for only 0.3 s after the signal. Nothing else was tried.

@@ -108,13 +108,27 @@ class Filters(LaunchTest):
         os.killpg(run.pid, signal.SIGTERM)
         self.assertGreater(run.code, 0)
 
+    @open_bug("filter-fails-unnoticed")
+    def test_even_if_that_filter_starts_along_with_the_program(self):
+        run = self.start("-n", 1, "bash", "-c", f"exec {subject()} checkpoint 7> >(gzip > out.gz)")
+        run.wait_ready(1)
+        os.killpg(run.pid, signal.SIGTERM)
+        self.assertGreater(run.code, 0)
+
+    @open_bug("filter-fails-unnoticed")
+    def test_even_a_step_that_ends_soon_after_the_signal_cannot_hide_its_lost_filter(self):
+        self.lose_the_filter_of_a_step_without_mpi(lives_on_for=0.3)
+
     def test_a_signal_that_kills_the_filter_of_a_step_without_mpi_is_no_success(self):
+        self.lose_the_filter_of_a_step_without_mpi(lives_on_for=2)
+
+    def lose_the_filter_of_a_step_without_mpi(self, lives_on_for):
         run = self.start("-n", 1, "bash", "-c", "exec > >(touch filtering; exec gzip > out.gz); "
                          "trap : USR1; echo result; touch ready; until [ -e go ]; do :; done")
         for name in "filtering", "ready":
             wait_until((self.directory / name).exists, name)
         os.killpg(run.pid, signal.SIGUSR1)
-        time.sleep(2)
+        time.sleep(lives_on_for)
         (self.directory / "go").touch()
         self.assertGreater(run.code, 0)
 
