@@ -32,6 +32,7 @@ void OutcomeCheck::begin_watching() {
 
 void OutcomeCheck::watch() {
   const Instant now = world_.timeline.now();
+  forget_outlived_cut();
   for (RankId rank = 0; fatal_at_ && rank < std::ssize(rank_due_); ++rank) {
     SIM_EXPECT(now <= rank_due_[rank] || world_.ranks[rank].state() >= Rank::State::kFailed,
                "P6: rank {} has not failed 30 s after the fault{}", rank, describe_hang());
@@ -76,6 +77,7 @@ bool OutcomeCheck::is_under_way() const {
 void OutcomeCheck::on_fatal(bool must_fail) {
   fatal_at_ = world_.timeline.now();
   must_fail_ = must_fail;
+  heals_at_ = kForever;
   std::ranges::fill(rank_due_, *fatal_at_ + kFailureLimit);
   for (const Host& host : world_.hosts) {
     if (!host.is_gone()) agent_due_[host.node()] = *fatal_at_ + kAgentExitLimit;
@@ -96,8 +98,10 @@ void OutcomeCheck::silence(NodeId speaker, NodeId listener) {
   for (RankId rank : world_.hosts[listener].ranks()) doomed_[rank] = true;
 }
 
-void OutcomeCheck::on_fatal_cut(const std::vector<bool>& side, bool both_ways) {
+void OutcomeCheck::on_fatal_cut(const std::vector<bool>& side, bool both_ways, Duration length) {
+  const bool is_first = !fatal_at_;
   on_fatal(is_under_way());
+  if (is_first && length != kForever) heals_at_ = *fatal_at_ + length;
   for (NodeId from = 0; from < std::ssize(side); ++from) {
     for (NodeId to = 0; to < std::ssize(side); ++to) {
       if (side[from] != side[to] && (side[from] || both_ways)) silence(from, to);
@@ -140,10 +144,23 @@ void OutcomeCheck::on_job_started() {
     SIM_EXPECT(world_.ranks[rank].state() != Rank::State::kUnborn,
                "the job started without rank {}", rank);
   }
+  started_at_ = world_.timeline.now();
+}
+
+// A cut that has only put the start off may still fail the job within 30 s. After that it is a
+// healthy job, which may neither fail nor hang, and which takes as long as its work does.
+void OutcomeCheck::forget_outlived_cut() {
+  if (!fatal_at_ || has_failed_ || world_.timeline.now() < *fatal_at_ + kFailureLimit) return;
+  if (started_ < std::ssize(agent_due_) || started_at_ < heals_at_) return;
+  fatal_at_.reset();
+  std::ranges::fill(rank_due_, kForever);
+  std::ranges::fill(agent_due_, kForever);
+  on_delay(0s);
 }
 
 void OutcomeCheck::on_failure(const JobFailure& failure) {
   SIM_EXPECT(fatal_at_, "P6: the job failed without a fatal fault: {}", failure.cause);
+  has_failed_ = true;
   SIM_EXPECT(failure.exit_code != 0 && !failure.cause.empty(), "P6: the failure says nothing");
   // A second fault that silences a link may keep the failure from a machine, which then declares
   // one of its own. So may congestion, but only by a silence after the rank has been named.

@@ -23,7 +23,7 @@ class OutcomeCheck {
 
   // Excuses a pause of this length, and the time that links need to come back.
   void on_delay(Duration length);
-  void on_fatal_cut(const std::vector<bool>& side, bool both_ways);
+  void on_fatal_cut(const std::vector<bool>& side, bool both_ways, Duration length);
   // The job may do without a link, and then need not fail.
   void on_fatal_if_noticed() { on_fatal(false); }
   void on_black_hole_in_congestion();
@@ -46,6 +46,7 @@ class OutcomeCheck {
  private:
   void watch();
   void on_fatal(bool must_fail);
+  void forget_outlived_cut();
   void silence(NodeId speaker, NodeId listener);
   bool is_under_way() const;
   std::string describe_hang() const;
@@ -58,6 +59,7 @@ class OutcomeCheck {
 
   std::optional<Instant> fatal_at_;
   bool must_fail_ = false;
+  Instant heals_at_ = kForever;  // if the only fatal fault is a cut
   std::vector<bool> doomed_;  // ranks whose MPI_Finalize must not succeed
   std::optional<RankId> lost_rank_;
   std::optional<Instant> named_at_;  // by the first machine to do so
@@ -66,6 +68,8 @@ class OutcomeCheck {
   std::vector<Instant> agent_due_;
   NodeId agents_left_;
   NodeId started_ = 0;
+  Instant started_at_{};  // on the last of those machines
+  bool has_failed_ = false;
   NodeId clean_exits_ = 0;
   RankId finalizing_ = 0;
 };

@@ -119,7 +119,7 @@ void Faults::strike_network(const Fault& fault, NodeId node) {
   side[node] = !side[peer];
   const bool both_ways = fault.kind == Kind::kCut;
   world_.network.cut(side, both_ways, fault.length);
-  fault.is_fatal() ? world_.outcome.on_fatal_cut(side, both_ways)
+  fault.is_fatal() ? world_.outcome.on_fatal_cut(side, both_ways, fault.length)
                    : world_.outcome.on_delay(fault.length);
 }
 
