@@ -49,6 +49,7 @@ sluice_job_tests(strangers OnThisMachine 1)
 if(NOT SLUICE_SANITIZE)  # they only wait, and the simulator runs the same code under sanitizers
   sluice_job_tests(verdict Simulated 1)
   sluice_job_tests(verdict ShortFaults 1)
+  sluice_job_tests(verdict SlowStart 1)
   sluice_job_tests(verdict ToldLate 1)
   sluice_job_tests(verdict RaisedLimit 1)
 endif()

@@ -8,13 +8,14 @@ import subprocess
 import sys
 import time
 from signal import SIGCONT, SIGKILL, SIGSTOP
+from types import SimpleNamespace
 
 import processes
 from check_record import ERROR_DEADLINE_S
 from job_test import BUILD, MIB, JobTest
 from network import Network, address
 from open_bug import open_bug
-from recorded_job import FOR_GOOD_S, MACHINES, ONLY_DELAY_S, FaultTest, stop_for, strike
+from recorded_job import FOR_GOOD_S, JOIN_PORT, MACHINES, ONLY_DELAY_S, FaultTest, stop_for, strike
 from traffic_job import TrafficTest, follow, holds_within
 
 FAST = (10_000, 16 * MIB)  # a cable's Mbit/s and queue, once its congestion is over
@@ -41,6 +42,9 @@ class Simulated(JobTest):
     @open_bug("long-cut-beside-a-stall-survived")
     def test_a_long_cut_is_fatal_although_a_frame_comes_late(self):
         self.passes(825284)
+
+    def test_a_job_whose_start_has_outlived_a_long_cut_ends_well(self):
+        self.passes(2250882)
 
     def passes(self, seed):
         run = subprocess.run([BUILD / "tests" / "simulator", "--first", str(seed), "--seeds", "1"],
@@ -94,6 +98,54 @@ class ShortFaults(TrafficTest):
                (13, lambda: strike(root, SIGSTOP)), (13.5, lambda: strike(other, SIGCONT)),
                (20, lambda: strike(root, SIGCONT)))
         self.assert_only_delay(job)
+
+
+class HeldJoinTest(TrafficTest):
+    """The last machine joins once the flag "join" is up, so a fault can meet the join's end."""
+
+    LAST = ("sh", "-c", 'until [ -e join ]; do sleep 0.02; done; exec "$@"', "sh")
+
+    def await_all_but_the_last(self, network, machines):
+        def guests():
+            listing = subprocess.check_output(
+                [*network.on(0), "ss", "-Htn", "state", "established", f"sport = {JOIN_PORT}"])
+            return len(listing.splitlines())
+
+        processes.wait_until(lambda: guests() >= machines - 2, 30, "the guests to call", every=0.2)
+        time.sleep(1)  # for them to take their seats
+
+    def join_all_but_the_last(self, network):
+        last = network.machines[-1]
+        job = self.start(network, "ring", ready=None,
+                         under=lambda machine: self.LAST if machine == last else ())
+        self.await_all_but_the_last(network, last + 1)
+        return job
+
+
+class SlowStart(HeldJoinTest):
+    """The check-ins' deadline, 25 s after the join, must end no healthy job."""
+
+    def test_two_cuts_catch_the_joins_answer_and_its_retries(self):
+        network = Network(3)
+        job = self.join_all_but_the_last(network)
+        # TCP tries again after about 6.5, 13 and 26 s.
+        follow((0, lambda: network.cut([1], 7.5)), (0, lambda: job.flag("join")),
+               (11, lambda: network.cut_beside(1, 4.5)))
+        self.assert_ends_well(job, 60)
+
+    def test_machine_zero_has_only_the_descriptors_that_the_join_demands(self):
+        host, machines = Network(1), 64
+        under = {0: ("prlimit", f"--nofile={machines + 16}"), machines - 1: self.LAST}
+        job = self.start(SimpleNamespace(on=lambda _: host.on(0)), "late", machines=machines,
+                         ready=None, under=lambda machine: under.get(machine, ()),
+                         routing="relayed")
+        self.await_all_but_the_last(host, machines)
+        guest = job.machine_pids(9)
+        follow((0, lambda: strike(guest, SIGSTOP)), (0, lambda: job.flag("join")),
+               (8, lambda: strike(guest, SIGCONT)))
+        self.assert_runs_on(job, 20)
+        job.flag("go")
+        self.assert_ends_well(job, 60)
 
 
 class ToldLate(TrafficTest):
@@ -234,6 +286,26 @@ class LongOverlaps(TrafficTest):
         follow((19, lambda: network.cut_beside(0, ONLY_DELAY_S)),
                (19.2, lambda: network.reset_connections(0)))
         self.assert_told_in_time(job, at, [1, 3])
+
+
+class LongSlowStart(HeldJoinTest):
+    @open_bug("short-cuts-hold-the-roster-up")
+    def test_three_cuts_leave_no_time_to_call_again(self):
+        network = Network(3)
+        job = self.join_all_but_the_last(network)
+        follow((0, lambda: network.cut([1], ONLY_DELAY_S)), (0, lambda: job.flag("join")),
+               (10, lambda: network.cut([1], ONLY_DELAY_S)),
+               (20, lambda: network.cut([1], ONLY_DELAY_S)))
+        self.assert_ends_well(job, 60)
+
+    @open_bug("start-chokes-a-slow-cable")
+    def test_32_machines_start_over_250_kbit(self):
+        network = Network(32, far_rack=range(16, 32))
+        network.spare_the_neighbour_table()
+        job = self.join_all_but_the_last(network)
+        network.throttle(0.25, 30_000)
+        job.flag("join")
+        self.assert_ends_well(job, 120)
 
 
 class LongCongestion(TrafficTest):

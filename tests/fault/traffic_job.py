@@ -23,9 +23,10 @@ class TrafficJob:
             command = sluice_run("traffic", *arguments, ranks=machines * ranks_each, nodes=machines,
                                  node_id=machine, join=f"{address(0)}:{JOIN_PORT}", bind_to="none",
                                  **options)
+            prefix = under(machine) if callable(under) else under
             with open(folder / f"machine-{machine}.log", "w") as log:
                 self.launchers.append(subprocess.Popen(
-                    [*network.on(machine), *under, *command], cwd=folder, env=environment,
+                    [*network.on(machine), *prefix, *command], cwd=folder, env=environment,
                     stdin=subprocess.DEVNULL, stdout=log, stderr=log))
 
     def log(self, machine):
@@ -78,7 +79,8 @@ class TrafficTest(JobTest):
               **options):
         job = TrafficJob(Path(tempfile.mkdtemp(dir=self.scratch)), network, arguments,
                          machines or len(network.machines), ranks_each, under, options)
-        job.await_word(ready)
+        if ready:
+            job.await_word(ready)
         return job
 
     def assert_runs_on(self, job, seconds):

@@ -109,7 +109,7 @@ AgentSetup Applicant::take_place_in(const JoinRoster& roster) {
                    .nodes_on_host = roster.nodes_on_host.at(application.node),
                    .grace = options.grace,
                    .start_timeout = options.start_timeout(),
-                   .has_path_to_root = roster.links_use_joins_network};
+                   .has_path_to_root = roster.can_check_in};
   for (NodeId node = 0; node < options.job.shape.nodes; ++node) {
     const std::uint16_t port = roster.link_ports.at(node);
     const std::string& host = roster.hosts.at(node);

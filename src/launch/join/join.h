@@ -47,10 +47,10 @@ struct JoinRoster {
   std::vector<std::string> hosts;  // as machine 0 sees them, in numbers
   std::vector<std::uint16_t> link_ports;
   std::vector<std::int32_t> nodes_on_host;
-  bool links_use_joins_network = true;  // unless --interface has chosen another
+  bool can_check_in = false;  // every machine with machine 0, during a slow start
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(JoinRoster, seed, host_names, hosts, link_ports, nodes_on_host,
-                                   links_use_joins_network)
+                                   can_check_in)
 
 // Machine 0's answer has one of these keys.
 inline constexpr const char* kRosterKey = "roster";

@@ -22,7 +22,12 @@ constexpr Duration kDisagreementLimit = 3s;
 constexpr Duration kAnswerLimit = 1s;
 // A guest that answers later than this loses its seat, and nothing else: it calls again.
 constexpr Duration kRollCallLimit = 3s;
+// TCP doubles its pauses, so after two short cuts an answer could come when the job has given its
+// guest up. If the connection is dropped instead, the guest's next probe shows that, and it calls
+// again.
+constexpr Duration kAnswerRetryLimit = 5s;
 constexpr std::size_t kSpareDescriptors = 16;
+constexpr std::size_t kAgentsDescriptors = 48;  // about 20, and room for a few dials
 // At both ports together. With a newcomer, which is accepted before another is dropped, that is
 // 256.
 constexpr std::size_t kMostStrangers = 255;
@@ -43,6 +48,12 @@ os::FileDescriptor listen_for_guests(const Applicant& own) {
         "cannot listen on port {}: {}; give --join another port, and --node-id 0 to one machine",
         port, error.code().message()));
   }
+}
+
+// They take a link to every machine, beside all that a running agent needs. A machine that found no
+// room would pass for lost.
+bool has_descriptors_for_check_ins(const JobShape& shape) {
+  return raise_file_limit() >= shape.nodes + 2 * shape.ranks_on(0) + kAgentsDescriptors;
 }
 
 std::string quoted_commands(const Application& application) {
@@ -236,8 +247,10 @@ std::optional<std::string> JoinHost::reason_to_refuse(const Application& applica
 }
 
 void JoinHost::answer(Door::Caller caller, const Message& message) {
-  door_.connection(caller).send(message);
-  door_.connection(caller).hang_up();
+  SecureConnection& connection = door_.connection(caller);
+  if (message.contains(kRosterKey)) limit_retries(connection.socket(), kAnswerRetryLimit);
+  connection.send(message);
+  connection.hang_up();
 }
 
 void JoinHost::answer_everyone(const Message& message) {
@@ -250,15 +263,15 @@ void JoinHost::answer_everyone(const Message& message) {
 JoinRoster JoinHost::make_roster() const {
   std::map<std::string, std::int32_t> nodes_by_boot;
   for (const auto& [node, seat] : seats_) ++nodes_by_boot[seat.application.boot_id];
-  JoinRoster roster{.seed = random_bytes(32)};
+  JoinRoster roster{.seed = random_bytes(32),
+                    .can_check_in = has_descriptors_for_check_ins(options_.job.shape)};
   for (const auto& [node, seat] : seats_) {
     roster.host_names.push_back(seat.application.host_name);
     const std::string& chosen = seat.application.link_host;
     roster.hosts.push_back(chosen.empty() ? seat.host : chosen);
-    if (node != 0) {
-      roster.links_use_joins_network &=
-          chosen.empty() ? own_.application.link_host.empty() : chosen == seat.host;
-    }
+    const bool uses_joins_network =
+        chosen.empty() ? own_.application.link_host.empty() : chosen == seat.host;
+    roster.can_check_in &= node == 0 || uses_joins_network;
     roster.link_ports.push_back(seat.application.link_port);
     roster.nodes_on_host.push_back(nodes_by_boot[seat.application.boot_id]);
   }
