@@ -20,3 +20,8 @@ In a start of over 5 s, machine 0 has a link to every machine until `MPI_Init` r
 
 **What failed on the way.** At first the check-ins ended a start of 32 machines behind a queue of 3 s without UDP. Their links all dialled after 0.5 s of silence, and so filled the queue
 themselves. They now wait 5 s, and heed late answers although the job is starting. The join's own connections were weighed as a simpler carrier, but TCP's backoff makes two short cuts look like a death.
+
+**Review.** Healthy starts were held up by cuts and pauses of 9.5 s, up to three in a row, with and without UDP, and by a slow cable. Those with faults after the roster
+had arrived all ran. Two kinds were ended that `1c29f27` ran: [cuts that catch the roster](short-cuts-hold-the-roster-up.md), and [too few descriptors at machine
+0](check-ins-exhaust-descriptors.md). 250 machines on three cores started in spite of two pauses, and 32 did over 500 kbit/s. [Over 300 kbit/s they do not](start-chokes-a-slow-cable.md).
+No real cold network was tried.

@@ -17,3 +17,6 @@ acknowledged in turn. So it is still there to answer a ping or a dial. It knows 
 for the limit if its child both lost the acknowledgement and was refused, or was cut off for over 10.9 s. No exchange can remove that, since some message is always the last.
 
 **What failed on the way.** Counting refusals from the start of the silence, as was done before, left behind a child that was alive.
+
+**Review.** Eight jobs ended during a fault: cuts of 9.5 s in one direction or both, with and without UDP, a reset, a pause, refusals at the parent and at the child, and 30% loss.
+Every machine exited with 0, and none was left 6 s after the fault.

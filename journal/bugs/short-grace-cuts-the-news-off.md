@@ -18,3 +18,6 @@ hold after a signal, whose sender will not wait, or with `--local-nodes`, whose 
 **Cost.** While a neighbour is out of reach, a failed job's `sluice run` returns, and writes its report, up to 10.9 s after the error, however short the grace is.
 
 **What failed on the way.** Nothing was tried and dropped. A neighbour cannot instead take the first refusal after a silence for a death, because a firewall's short fault looks the same.
+
+**Review.** A rank was killed while a neighbour was cut off, with a grace of 0 and of 1 s. Its wrapper had a chain of 40 descendants and a loop that forks, and all ignored SIGTERM.
+All were gone 1.1 s after the grace, and `sluice run` returned with its report after 10.9 s. SIGINT and SIGTERM ended that wait at once. The change for other launchers was only read.

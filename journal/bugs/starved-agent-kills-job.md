@@ -19,3 +19,5 @@ wait that we have measured under a real quota was 14 s.
 stopped or dead agent only after 20 s, and not 11.
 
 **What failed on the way.** Nothing was tried and dropped.
+
+**Review.** The change was read, and its tests were run. No other kind of starvation was tried.

@@ -110,6 +110,15 @@ class WrappedSignals(hydra.HydraTest):
     def test_a_program_outlives_its_filter_under_another_launcher(self):
         self.assertEqual(self.lose_filter_under_another_launcher("600"), 2)
 
+    def test_also_if_that_launcher_passes_the_signal_on(self):
+        run = self.launch("aa", "bash", "-c", f"exec {subject()} save-late printing > >(cat)",
+                          env={**hosted.LIBRARY, "SLUICE_GRACE": "600"})
+        run.wait_ready(2)
+        os.kill(run.pid, signal.SIGUSR1)
+        self.let_save_without("cat")
+        run.process.wait(60)
+        self.assertEqual(run.err.count("saved "), 2)
+
     def test_but_there_only_for_the_grace(self):
         self.assertEqual(self.lose_filter_under_another_launcher("0"), 0)
 
