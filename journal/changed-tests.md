@@ -451,11 +451,7 @@ The reviewer wrote neither the links nor these changes, and read every change to
 | LN1 | Commands of one job [must now agree word for word](bugs/series-mixes-shot-k-on-machine-k.md). In `test_series.py` and `SameLaunch`, two tests are no longer expected to fail, and the cases that let a machine have its own folder, number or host name are gone or demand a refusal. The test of guests that have all reached their own numbers no longer has one refused first. The audit gives its machines a `--job-name` | Reviewed. Stricter about mixing. The cases that are gone demanded what is now refused on purpose, and `test_a_name_stands_for_the_commands` covers the way out. With three machines the host's line may now name either guest's shot. |
 | LN2 | `test_they_hold_at_most_256_sockets` is [no longer expected to fail](bugs/strangers-hold-513-sockets.md). Its assertions are the same | Reviewed. As strict. |
 | LN3 | Four tests of [filters](bugs/filter-fails-unnoticed.md) are no longer expected to fail. Those with a stuck filter or another descriptor now start the program only when the filter is there. The step without MPI lives for 2 s after the signal instead of 0.3 s, and `head` has ended 3 s before the signal instead of just before it, since the launcher's looks take time. No assertion changed | Reviewed. Weaker, and restored. In 12 runs the old forms failed never with the stuck filter or the step, once with the other descriptor, and always with `head`. The last was [fixed](bugs/finished-filter-blamed-on-signal.md) and is `test_nor_is_it_if_the_signal_follows_at_once`. The step and the descriptor are back in their old forms as tests of the open bug. |
-| LN1 | Commands of one job [must now agree word for word](bugs/series-mixes-shot-k-on-machine-k.md). In `test_series.py` and `SameLaunch`, two tests are no longer expected to fail, and the cases that let a machine have its own folder, number or host name are gone or demand a refusal. The test of guests that have all reached their own numbers no longer has one refused first. The audit gives its machines a `--job-name` | Not yet reviewed. |
-| LN2 | `test_they_hold_at_most_256_sockets` is [no longer expected to fail](bugs/strangers-hold-513-sockets.md). Its assertions are the same | Not yet reviewed. |
-| LN3 | Four tests of [filters](bugs/filter-fails-unnoticed.md) are no longer expected to fail. Those with a stuck filter or another descriptor now start the program only when the filter is there. The step without MPI lives for 2 s after the signal instead of 0.3 s, and `head` has ended 3 s before the signal instead of just before it, since the launcher's looks take time. No assertion changed | Not yet reviewed. |
 | ED2 | `test_a_machine_loses_power_before_all_links_are_up` is [no longer expected to fail](bugs/lost-before-links-are-up.md). The simulator's machines have joined, and it shortens the start's timeout only for a single path that never opens. `ColdNetwork` can begin with the join's paths open, which no old test does | **Stricter** in what it demands: a lost machine must now be named in time under the real timeout. But the simulator no longer runs a start without check-ins, and the `ColdStart` tests with cuts of 25 and 29 s model no job that has joined. The journal states that cost. |
-| MP3 | `test_a_rank_that_starts_its_cryptography_does_not_crash` is [no longer expected to fail](bugs/openssl-crashes-without-memory.md). It runs two ranks and not four, so that two cores are enough to reach the bug, and also demands that a job which fails names the lack of memory | Not yet reviewed. |
 | MP3 | `test_a_rank_that_starts_its_cryptography_does_not_crash` is [no longer expected to fail](bugs/openssl-crashes-without-memory.md). It runs two ranks and not four, so that two cores are enough to reach the bug, and also demands that a job which fails names the lack of memory | **Stricter.** It fails the same allocations, reaches the bug on fewer cores, and checks the cause too. |
 | FO4 | Four tests are no longer expected to fail, with the same assertions: `a_pointer_to_a_component_in_a_library_that_is_linked_without_mpi`, `a_strided_section_of_strings_of_deferred_length` (whose program gained a nonblocking call), `pointer_to_a_component_under_mpichs_mpi_module` (with two more sets of options) and the one for mold (which names the new `libsluice-stubs.a`) | As strict. A tester compared the four with their old forms: the assertions are the same, and the additions only add cases. The one for mold was read, not run. |
 | FO5 | `nonblocking_send_of_an_allocatable_result` and `nonblocking_receive_into_a_component_under_mpif_h` were expected to fail, and asked for the data. The standard forbids both calls, so they now demand [an error that names the call](bugs/fortran-implicit-interface-loses-section.md), at run time and from `mpifort` | Right. They ask for less than the data, but could not fail before, and now fail on a silent loss or an error of another kind. A short result must again arrive (FO6). |
@@ -464,9 +460,6 @@ The reviewer wrote neither the links nor these changes, and read every change to
 | VV2 | Four tests of `test_verdict.py` are no longer expected to fail, and `sim` runs all 100,000 seeds again, 75849 too. Two new tests of what remains are expected to fail | **Stricter.** The tests that lost their mark keep their faults and limits, and pass. Seed 75849 must now pass outright, and so must 548401. |
 | LN4 | In `test_other_mpi.py`, the tests of [a tool in the background](bugs/orphaned-tool-refused.md), of [thread-local storage](bugs/recipe-breaks-large-static-tls.md) and of [a static MPICH](bugs/clean-wrapper-runs-mpich-binary-alone.md) are no longer expected to fail. The last now has a program that lives long enough to be seen, also below a script, and demands the cause. Its short program has a new test, which is expected to fail | Reviewed. The first two are as strict. The third asks for more words and gives more time; its old form passed 12 runs of 12, and the test of the open bug keeps the short program. |
 | ED3 | `test_nor_is_an_agent_by_other_machines` is [no longer expected to fail](bugs/starved-agent-kills-job.md). Only the mark is gone | **Stricter.** Only the mark is gone. |
-| LN4 | In `test_other_mpi.py`, the tests of [a tool in the background](bugs/orphaned-tool-refused.md), of [thread-local storage](bugs/recipe-breaks-large-static-tls.md) and of [a static MPICH](bugs/clean-wrapper-runs-mpich-binary-alone.md) are no longer expected to fail. The last now has a program that lives long enough to be seen, also below a script, and demands the cause. Its short program has a new test, which is expected to fail | Not yet reviewed. |
-| V7 | V3 is undone: `CongestionThatNeverEnds...` and `AStallIsNoFailureWhileDataCrawls` read as at 1c29f27 again. The fake wire now also cuts a burst of datagrams to its window while data crawls through that, as a full queue does. `CongestionDoesNotHideAPathThatDropsLongPackets` had the very same setting and demanded the opposite, so it now says what tells the two apart: bursts find room, or without datagrams the round trip is 8 ms and not 200. It sends three times the data, so that the crawl lasts | Not yet reviewed. |
-| V8 | Four tests of `test_verdict.py` are no longer expected to fail, and `sim` runs all 100,000 seeds again, 75849 too. Two new tests of what remains are expected to fail | Not yet reviewed. |
 | ED4 | `test_roots_that_cannot_hear_each_other_name_one_machine` is [no longer expected to fail](bugs/fence-names-a-sound-machine.md). The simulator demanded that the log name both roots' fences. It now also accepts only the first, or only one that followed within 10 ms | **As strict for the new rule.** A log with only the later fence still fails beyond 10 ms, and so does any fence that no machine resumed with. Both fences are accepted as before, so only the real test and the unit test demand one. |
 | RS1 | `recovery_time.py` with `TEST_NODES` prefills at most 57 MiB. It had prefilled 63.2 MiB on 100 nodes, which overflowed the pool by itself, so the jobs had 1 and 6 recoveries. On 1,000 nodes it is 56 MiB as before. And one complaint of `tests/audit/fragments.py` has other words; its check is the same | As strict, by reading. The prefill on 1,000 nodes is 56 MiB by both formulas, and the demands of 50 recoveries and none over 100 ms are unchanged. The complaint differs only in its words. |
 | WW1 | A wrapper on some machines [now needs `--job-name`](bugs/series-command-passes-for-wrapper.md). `SameLaunch.AMachineMayHaveAWrapper` became `WhatSeemsAWrapperMayBeAStepOfASeries`, which demands a refusal. In `test_series.py`, `test_each_machine_may_have_another_wrapper` gives a name, and the test of a long command is now `test_a_command_may_be_long`, without a wrapper | Not yet reviewed. |
@@ -474,6 +467,5 @@ The reviewer wrote neither the links nor these changes, and read every change to
 | LN6 | `test_nor_is_a_script_that_fails_with_code_1` is [no longer expected to fail](bugs/filter-fails-unnoticed.md). It demands the exact code and the stage's name, and is skipped before Linux 6.15. The check of the kernel's version has moved from `test_crashes.py` to the harness | Not yet reviewed. |
 | LN5 | `test_a_program_outlives_its_filter_under_another_launcher` is [no longer expected to fail](bugs/dead-filter-kills-program-elsewhere.md). It sets a long grace, and also demands an exit code other than 0. For that it signals each rank's process group itself, since MPICH's `mpiexec` often exits with 0 after passing a signal on, on MPICH too | **As strict, with one test added.** The checks are the same, but no signal went through `mpiexec` any more. `test_also_if_that_launcher_passes_the_signal_on` restores that, with the old demand for both checkpoints. On that path the exit code remains unchecked. |
 | MP4 | `test_a_strangers_messages_take_no_memory` is [no longer expected to fail](bugs/stranger-on-the-fabric.md), and runs on each provider. Its assertion is the same. Under a sanitizer, which holds on to freed memory, it only demands that the job succeeds | **Stricter.** The bound is the same in a release build, on one more provider. An expected failure demanded nothing under a sanitizer. The two newer tests of tagged messages and of connections lost their bound there too, and keep it in a release build. |
-| WW1 | A wrapper on some machines [now needs `--job-name`](bugs/series-command-passes-for-wrapper.md). `SameLaunch.AMachineMayHaveAWrapper` became `WhatSeemsAWrapperMayBeAStepOfASeries`, which demands a refusal. In `test_series.py`, `test_each_machine_may_have_another_wrapper` gives a name, and the test of a long command is now `test_a_command_may_be_long`, without a wrapper | Not yet reviewed. |
-| MP5 | In the cases `repeated`, `repeated-persistent`, `blocking` and `skipped` of `collectives_without_memory.c`, all allocations fail from the chosen one on, and not that one alone, which [no longer refuses a call](bugs/full-heap-ruins-a-communicator.md). No assertion changed. `fence_test.cpp` gives `find_fence` an empty set of latecomers | Not yet reviewed. |
 | ED5 | The simulator demanded that a job be over 30 s after a long cut during its start, even if the start had outlived the cut. In seed 2250882 the cut healed at 24.9 s, and the healthy job still had work at 30 s. Such a job may still fail only within the 30 s. If it has started everywhere since the cut healed and has not failed by then, it is checked like a job without a fault. `TrafficJob` can give each machine a prefix of its own, which no old test does | Not yet reviewed. |
+| VV3 | `AFirewallThatCutsTrainsShortDoesNotHideADeadPath` is gone with [its fix](bugs/udp-rate-limit-hides-dead-path.md), and a test on a real network is expected to fail in its place. `AQueueWithNoRoomForALongPacketIsOnlyDelay` shares its body with a new test | Not yet reviewed. |

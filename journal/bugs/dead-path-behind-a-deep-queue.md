@@ -11,7 +11,7 @@ same reason it [ended healthy jobs](others-traffic-kills.md).
 **Fix, in part.** A train behind each probe shows whether there was room for it. So the path is found in time behind a queue of any depth, if that has room now and then.
 
 **Still open** if the queue never has room for both, as under a flood that does not slow down, or if the round trip is over 0.1 s and pings are lost. So it is without UDP, if the
-round trip is over 10 ms; and behind a firewall that limits bursts of UDP, if it is over 2 ms. A train that is sent apart from its probe would need less room, but of two equal chances either may come first: the dozen
+round trip is over 10 ms; and [behind a firewall that limits bursts of UDP](udp-rate-limit-hides-dead-path.md). A train that is sent apart from its probe would need less room, but of two equal chances either may come first: the dozen
 such trains that fit into 30 s would end one healthy job in a few thousand stalls.
 
 **Test.** `LinkVerdict.ADeadPathIsFoundBehindADeepQueueThatHasRoom`. `test_a_path_behind_a_deep_queue_passes_no_data` in `tests/fault/test_verdict.py`, which `make test-verdict` runs, is expected to fail.

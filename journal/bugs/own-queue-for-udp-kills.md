@@ -9,7 +9,9 @@
 **Fix.** Dials that keep taking far longer than pongs are a sign of congestion, and after one only links whose dials are quick count their probes. The oldest probe stays. And only one link of
 a machine probes out of turn. The job then ran on in 12 of 12 runs.
 
-**Test.** `LinkVerdict.AQueueThatHoldsOnlyTcpIsOnlyDelay`. It has one link, so the limit on a machine's links was shown only by the tester's jobs.
+**Still open** on half that rate, as the review tells.
+
+**Test.** `LinkVerdict.AQueueThatHoldsOnlyTcpIsOnlyDelay`, and the two `test_udp_has_a_queue_of_its_own` tests in `tests/fault/test_verdict.py`, which `make test-verdict` runs. The slower one is expected to fail.
 
 **Cost.** Beside such a queue, a path that drops all of TCP is [found late](dead-path-behind-a-deep-queue.md).
 

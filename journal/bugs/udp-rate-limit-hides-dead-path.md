@@ -1,4 +1,4 @@
-# A limit on bursts of UDP hid a dead path
+# A limit on bursts of UDP hides a dead path
 
 **Found by.** A tester who tried to break the fix of [shallow-congestion-kills](shallow-congestion-kills.md), which brought it.
 
@@ -6,9 +6,10 @@
 
 **Cause.** The firewall cut every train short, which passed for a full queue.
 
-**Fix.** A probe whose handshake takes under 2 ms has met no queue, and needs no train. On a slower path the error is [still late](dead-path-behind-a-deep-queue.md).
+**Still open.** A fix was built and undone: a probe whose handshake took under 2 ms needed no train. It ended healthy jobs, as the review tells. To a train, such a firewall looks just like a
+full queue on a fast cable, or like a policer, behind which a second tester saw that fix end 7 of 11 healthy jobs.
 
-**Test.** `LinkVerdict.AFirewallThatCutsTrainsShortDoesNotHideADeadPath`.
+**Test.** `test_a_path_passes_no_data_behind_a_limit_on_udp` in `tests/fault/test_verdict.py`, which `make test-verdict` runs, is expected to fail. `LinkVerdict.AFullQueueOnAFastCableIsOnlyDelay` fails with that fix.
 
 **Review.** The reproduction passed with the rule that a handshake under 2 ms needs no train. But a full queue on a fast cable is shorter than that: behind other people's traffic in 2 KB
 at 10 Mbit/s, or 12 KB at 60 Mbit/s with jumbo frames, that rule ended healthy jobs in 5 of 6 runs. Without it all three settings ran on.

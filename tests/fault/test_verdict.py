@@ -46,6 +46,9 @@ class Simulated(JobTest):
     def test_a_job_whose_start_has_outlived_a_long_cut_ends_well(self):
         self.passes(2250882)
 
+    def test_lost_pings_do_not_draw_out_a_short_cut(self):
+        self.passes(2904906)
+
     def passes(self, seed):
         run = subprocess.run([BUILD / "tests" / "simulator", "--first", str(seed), "--seeds", "1"],
                              capture_output=True, text=True, timeout=200)
@@ -349,6 +352,44 @@ class LongCongestion(TrafficTest):
         job = self.start(network, "late", ready="started")
         network.throttle(0.5, 200_000)
         self.endure(network, job, 40)
+
+    @open_bug("flood-without-udp-kills")
+    def test_a_flood_in_a_short_queue_without_datagrams(self):
+        network = Network(6, mtu=9000, far_rack=[1, 3, 5])
+        network.block_datagrams()  # behind the cable, so the flood still fills it
+        job = self.start(network, "alltoall", 30_000, 10**9, machines=4, grace=1)
+        network.throttle(5, 12_000)
+        for source, target in (4, 5), (5, 4):
+            subprocess.Popen([*network.on(source), sys.executable, "-B", "flood.py",
+                              address(target), "7", "60"])
+        job.flag("go")
+        self.assert_runs_on(job, 60)
+
+    def endure_udp_first(self, kbit, seconds):
+        for _ in tries(3):
+            network = self.two_racks(12)
+            job = self.start(network, "alltoall", 30_000, 10**9, grace=1)
+            network.throttle_with_udp_first(kbit, 100_000)
+            job.flag("go")
+            self.assert_runs_on(job, seconds)
+
+    def test_udp_has_a_queue_of_its_own(self):
+        self.endure_udp_first(500, 40)
+
+    @open_bug("own-queue-for-udp-kills")
+    def test_udp_has_a_queue_of_its_own_on_a_slower_cable(self):
+        self.endure_udp_first(250, 60)
+
+    @open_bug("udp-rate-limit-hides-dead-path")
+    def test_a_path_passes_no_data_behind_a_limit_on_udp(self):
+        network = Network(4)
+        network.limit_bursts_of_datagrams(10)
+        job = self.start(network, "alltoall", 8000, 10**9, grace=1)
+        job.flag("go")
+        self.assert_runs_on(job, 1)
+        at = time.time()
+        network.drop_longer_than(600, source=2)
+        self.assert_told_in_time(job, at, network.machines)
 
     def alltoall_behind_a_short_queue(self, mbit, queue_bytes, machines=12):
         for _ in tries(3):

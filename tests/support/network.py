@@ -104,6 +104,17 @@ class Network:
                 run("tc", "qdisc", "replace", "dev", trunk, "parent", "1:1", "pfifo",
                     "limit", str(queue_packets))
 
+    def throttle_with_udp_first(self, kbit, queue_bytes):
+        """As throttle(), but UDP has a queue of its own, which may also take what TCP leaves."""
+        for trunk in TRUNKS:
+            queues = "".join(
+                f"class add dev {trunk} parent 1:9 classid 1:{rank} htb rate {kbit // 2}kbit "
+                f"ceil {kbit}kbit prio {rank}\n"
+                f"qdisc add dev {trunk} parent 1:{rank} bfifo limit {queue_bytes}\n" for rank in (1, 2))
+            run("tc", "-batch", "-", script=f"qdisc add dev {trunk} root handle 1: htb default 2\n"
+                f"class add dev {trunk} parent 1: classid 1:9 htb rate {kbit}kbit\n{queues}"
+                f"filter add dev {trunk} parent 1: protocol ip u32 match ip protocol 17 0xff flowid 1:1\n")
+
     def throttle_uplink(self, machine, kbit, queue_bytes):
         """The queue is the machine's own, so its TCP holds data back and loses none."""
         run(*self.on(machine), "tc", "qdisc", "replace", "dev", "eth0", "root", "tbf",
@@ -227,6 +238,10 @@ class Network:
 
     def block_datagrams(self):
         self._nft("add rule bridge faults forward meta l4proto udp counter name hits drop")
+
+    def limit_bursts_of_datagrams(self, burst):
+        self._nft("add rule bridge faults forward meta l4proto udp "
+                  f"limit rate over 1000/second burst {burst} packets drop")
 
     def block_tcp(self):
         self._nft("add rule bridge faults forward meta l4proto tcp counter name hits drop")

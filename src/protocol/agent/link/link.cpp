@@ -212,15 +212,11 @@ void Link::probe(Time now) {
   }
 }
 
-// A train that follows a probe's packet at once finds no room unless that packet did. An answer can
-// also be too quick for any queue, and then it is a firewall that cuts trains short.
+// A train that follows a probe's packet at once finds no room unless that packet did. Without
+// datagrams, only a prompt answer tells that the queue is empty.
 void Link::test_for_room(const Connection& probe, Duration round_trip, Time now) {
-  const bool has_datagrams = context_.has_datagrams(now);
-  if (round_trip <= (has_datagrams ? kUnqueuedRoundTrip : kPromptRoundTrip)) {
-    health_.on_probe_met_no_queue(now);
-  } else if (has_datagrams) {
-    send_train(&probe, now);
-  }
+  if (context_.has_datagrams(now)) return send_train(&probe, now);
+  if (round_trip <= kPromptRoundTrip) health_.on_probe_met_no_queue(now);
 }
 
 void Link::send_train(const Connection* connection, Time now) {

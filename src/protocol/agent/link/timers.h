@@ -53,9 +53,8 @@ inline constexpr Duration kLongestStarvation = 5min;
 // Probing: see connecting/prober.h and health/train.h.
 
 inline constexpr Duration kStallBeforeProbing = 4s;
-// A quicker answer has met no queue that could be told from a busy host, or none at all.
+// A quicker answer has met no queue that could be told from a busy host.
 inline constexpr Duration kPromptRoundTrip = 10ms;
-inline constexpr Duration kUnqueuedRoundTrip = 2ms;
 // Behind a queue that is known to be full, a machine's links take turns to probe this often.
 inline constexpr Duration kProbeTurn = 2500ms;
 // From its first wagon to its report. It ends before the next train can come.

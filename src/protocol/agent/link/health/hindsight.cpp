@@ -41,7 +41,7 @@ void Hindsight::decide(bool by_datagram, Duration round_trip, Time now) {
     SLUICE_MARK("link: congestion may have drawn a silence out");
     return close();
   }
-  case_->overdue -= round_trip * (by_datagram ? 1 : 6);
+  case_->overdue -= round_trip * (by_datagram ? 2 : 6);  // a few pings may have been lost
   if (case_->overdue < case_->explained) return close();
   // A cut of just 11.5 s is told within half a second of its end.
   const Duration wait = std::clamp(case_->overdue / 2, kMoment / 2, kOutageNewsTakes);
