@@ -455,7 +455,7 @@ The reviewer wrote neither the links nor these changes, and read every change to
 | MP3 | `test_a_rank_that_starts_its_cryptography_does_not_crash` is [no longer expected to fail](bugs/openssl-crashes-without-memory.md). It runs two ranks and not four, so that two cores are enough to reach the bug, and also demands that a job which fails names the lack of memory | **Stricter.** It fails the same allocations, reaches the bug on fewer cores, and checks the cause too. |
 | FO4 | Four tests are no longer expected to fail, with the same assertions: `a_pointer_to_a_component_in_a_library_that_is_linked_without_mpi`, `a_strided_section_of_strings_of_deferred_length` (whose program gained a nonblocking call), `pointer_to_a_component_under_mpichs_mpi_module` (with two more sets of options) and the one for mold (which names the new `libsluice-stubs.a`) | As strict. A tester compared the four with their old forms: the assertions are the same, and the additions only add cases. The one for mold was read, not run. |
 | FO5 | `nonblocking_send_of_an_allocatable_result` and `nonblocking_receive_into_a_component_under_mpif_h` were expected to fail, and asked for the data. The standard forbids both calls, so they now demand [an error that names the call](bugs/fortran-implicit-interface-loses-section.md), at run time and from `mpifort` | Right. They ask for less than the data, but could not fail before, and now fail on a silent loss or an error of another kind. A short result must again arrive (FO6). |
-| FO6 | [Short sends are now copied](bugs/fortran-short-expression-sends-stale-value.md). So `nonblocking_send_of_an_allocatable_result` demands the data for its 4 integers, and the error for 16. The harmless send in `freed_buffers.F90` has 16 integers instead of 8, so that it is still watched. `receive_into_face.F90` and `late_library_host.c` each gained a variant | Not yet reviewed. |
+| FO6 | [Short sends are now copied](bugs/fortran-short-expression-sends-stale-value.md). So `nonblocking_send_of_an_allocatable_result` demands the data for its 4 integers, and the error for 16. The harmless send in `freed_buffers.F90` has 16 integers instead of 8, so that it is still watched. `receive_into_face.F90` and `late_library_host.c` each gained a variant | As strict. The error is still demanded of both compilers for a result too long to be copied, and the short one must now arrive. The harmless send is longer than 32 bytes, and its array is still freed before the wait. The variants leave the old cases as they were. |
 | VV1 | V3 is undone: `CongestionThatNeverEnds...` and `AStallIsNoFailureWhileDataCrawls` read as at 1c29f27 again. The fake wire now also cuts a burst of datagrams to its window while data crawls through that, as a full queue does. `CongestionDoesNotHideAPathThatDropsLongPackets` had the very same setting and demanded the opposite, so it now says what tells the two apart: bursts find room, or without datagrams the round trip is 8 ms and not 200. It sends three times the data, so that the crawl lasts | **Two tests are as strict as at 1c29f27 again, and the third is looser.** The text of the two is unchanged, and the wire's new rule matches a real queue, behind which a tester's jobs ran on. The third no longer demands the error within 29 s on a slow path without datagrams. That cannot be restored, since the other two demand the opposite in that setting, and the README lists the late error as open. |
 | VV2 | Four tests of `test_verdict.py` are no longer expected to fail, and `sim` runs all 100,000 seeds again, 75849 too. Two new tests of what remains are expected to fail | **Stricter.** The tests that lost their mark keep their faults and limits, and pass. Seed 75849 must now pass outright, and so must 548401. |
 | LN4 | In `test_other_mpi.py`, the tests of [a tool in the background](bugs/orphaned-tool-refused.md), of [thread-local storage](bugs/recipe-breaks-large-static-tls.md) and of [a static MPICH](bugs/clean-wrapper-runs-mpich-binary-alone.md) are no longer expected to fail. The last now has a program that lives long enough to be seen, also below a script, and demands the cause. Its short program has a new test, which is expected to fail | Reviewed. The first two are as strict. The third asks for more words and gives more time; its old form passed 12 runs of 12, and the test of the open bug keeps the short program. |

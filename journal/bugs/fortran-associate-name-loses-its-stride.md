@@ -13,7 +13,11 @@ that dimension. Calls that only take an address are let through. Other strides [
 
 **Test.** `languages.fortran.Sections.an_associate_name_with_a_constant_stride`.
 
-**Cost.** A call that uses only the first element of such a name is refused too.
+**Cost.** A call that uses only the first element of such a name [may be refused too](fortran-harmless-calls-refused.md).
 
 **What failed on the way.** The intermediate code's blocks are not the source's scopes, so they cannot tell two variables of one
 name apart. `mpifort` now asks for the number of each.
+
+**Review.** The reproduction passes, and the call is refused under nine sets of options. Of 70 calls in each interface, 24 were on
+associate names, pointers and allocatable arrays. Three that would have worked [were refused](fortran-harmless-calls-refused.md).
+Names for `rows(1:1,:)` and for `points%y` are not refused, although their strides are constants too.

@@ -14,3 +14,5 @@ file that is bound to another keeps it.
 **Test.** `languages.fortran.Sections.a_library_keeps_its_own_allocator`.
 
 **Cost.** In a file with another allocator, only copies that gfortran's library makes are seen.
+
+**Review.** The reproduction and the test pass. Beyond that the change was only read, and nothing was found.

@@ -15,3 +15,6 @@ corrects since glibc 2.36. The search for the compiler's version uses the same p
 `the_markers_of_a_program_that_is_started_through_the_loader` in `languages.fortran.Answers`.
 
 **Cost.** None.
+
+**Review.** The reproduction passes. The markers were right with `-flto` and the loader together, also with `-no-pie`, with gold
+and with the loader's `--argv0`. Nothing was found.

@@ -17,3 +17,8 @@ string that is on the stack, and any such string in another request.
 **Cost.** Those short sends now have [the cost of a copy](fortran-scalar-expression-sends-stale-value.md) too. A program that
 sends a longer string expression with a nonblocking call no longer compiles, although it worked while its messages were copied at
 once.
+
+**Review.** The reproduction passes. Short sends of seven datatypes with gaps, shifts, reversed or repeated parts and negative or
+empty extents delivered what MPICH does. Named strings and substrings compile. Found were [harmless calls that were
+refused](fortran-harmless-calls-refused.md), and [a C pointer that stands for its target](fortran-c-pointer-sends-its-target.md),
+which is older than this fix.

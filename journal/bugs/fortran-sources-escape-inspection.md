@@ -16,3 +16,6 @@ inspection](fortran-implicit-interface-loses-section.md), which would use it up.
 `languages.fortran.Sections`. The second guards the fix, and passes without it.
 
 **Cost.** A link with a response file starts the compiler's driver once more.
+
+**Review.** The reproduction and the tests pass. Parallel builds of submodules by CMake worked with Make and with Ninja, and a
+second build compiled nothing. The handling of pipes was only read. Nothing was found.

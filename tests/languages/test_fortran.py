@@ -179,6 +179,29 @@ class Sections(FortranTest):
         self.assert_is_not_compiled("MPI_ALLREDUCE would get other elements than those of line",
                                     "associate_names.F90", "-DSTRIDED")
 
+    def test_harmless_calls_are_compiled(self):
+        for calls in "OWN_PROCEDURES", "COMMAS", "NULL_POINTER", "ONE_ELEMENT":
+            with self.subTest(calls):
+                self.assert_passes(self.build(OURS, "harmless_calls.F90", "-w", f"-D{calls}"))
+
+    @open_bug("fortran-harmless-calls-refused")
+    def test_a_named_constant_of_a_derived_type(self):
+        self.assert_passes(self.build(OURS, "harmless_calls.F90", "-DNAMED_CONSTANT"))
+
+    def test_a_c_pointer_under_the_mpi_module(self):
+        self.assert_is_not_compiled("argument 1 of MPI_ISEND is a C pointer", "c_pointers.F90", "-DBUFFER=scalar")
+        for buffer in "array", "anything":
+            with self.subTest(buffer):
+                self.assert_passes(self.build(OURS, "c_pointers.F90", f"-DBUFFER={buffer}"))
+
+    @open_bug("fortran-c-pointer-sends-its-target")
+    def test_a_c_pointer_under_mpi_f08(self):
+        self.assert_passes(self.build(OURS, "c_pointers.F90", "-DUSE_MPI_F08", "-DBUFFER=scalar"))
+
+    @open_bug("fortran-strings-in-a-class-crash-the-compiler")
+    def test_strings_of_deferred_length_in_a_class(self):
+        self.build(OURS, "strings_in_a_class.f90", "-c")
+
     def test_a_library_keeps_its_own_allocator(self):
         allocator = self.build("gcc", "other_allocator.c", "-shared", "-fPIC", name="libother.so")
         host = self.build(OURS, "late_library_host.c", "-w", name="host")
