@@ -1,4 +1,4 @@
-# In an allocation, rank 0's input can wait for the reader of the output
+# In an allocation, rank 0's input could wait for the reader of the output
 
 **Found by.** A tester who tried to break the fix of [allocation-swallows-input](allocation-swallows-input.md), which brought it.
 
@@ -7,13 +7,14 @@ ever. On one machine, and at `1c29f27`, the job ran.
 
 **Cause.** The input flows only when machine 0 has reported the loan as read, and that report queues behind the ranks' output.
 
-**Fix.** In part. srun's parent now takes the machines' news as it arrives from srun, and not when its own reader has got that far.
+**Fix.** srun's parent takes the machines' news as it arrives from srun, and not when its own reader has got that far. That covers 1 MiB of unread
+output. Beyond that the report is stuck inside Slurm. So machine 0 also puts each report in a pipe, the tally, and no longer waits until it has sent one.
+When the reader has held srun up for 5 s while a loan is out, srun's parent starts a step, `sluice-input`, that reads the tally.
 
-**Still open.** srun's parent holds 1 MiB of each stream. If more is unread before rank 0 has read its first 4 KiB, the report is stuck inside Slurm.
-Holding any amount would let a slow reader use up the host's memory. Giving up the loan would swallow a loop's input without a word, which is worse
-than a wait. A cure needs a way from machine 0 to srun's parent beside the output.
+**Test.** `test_a_caller_may_write_all_the_input_before_it_reads_any_output` and the two after it, in `tests/launch/test_slurm_input.py`.
 
-**Test.** `test_a_caller_may_write_all_the_input_before_it_reads_any_output` in `tests/launch/test_slurm_input.py`.
-`test_it_may_also_if_there_is_much_output` is expected to fail.
+**Cost.** Standard error is parsed twice. Machine 0 has one more pipe and thread. Behind a slow reader, the input may wait 5 s, and the job may have one more step.
+Where Slurm allows no further step, or that step cannot see machine 0 in `/proc`, the input still waits for the reader.
 
-**Cost.** Standard error is parsed twice.
+**What failed on the way.** The first half of the fix left the hang for larger outputs. Holding any amount of output would let a slow reader use up the host's
+memory, and giving up the loan would swallow a loop's input without a word.

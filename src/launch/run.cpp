@@ -139,6 +139,7 @@ void run_job(const RunOptions& options) try {
   prepare_process();
   if (is_machine_zero(options)) check_report_and_metrics(options);
   const std::vector<Program> programs = find_programs(options);
+  if (options.is_below_srun && is_machine_zero(options)) InputBorrower::announce_tally();
 
   if (options.local_nodes) run_with_console(options, programs, run_local_nodes);
   os::EventLoop loop;

@@ -6,7 +6,6 @@ import threading
 import slurm
 from harness import PATIENCE
 from job_test import SLUICE
-from open_bug import open_bug
 
 
 class Input(slurm.SlurmTest):
@@ -21,10 +20,10 @@ class Input(slurm.SlurmTest):
         run = self.in_salloc(2, "sh", "-c", f"({lines}) | ({SLUICE} run -n 2 sh -c '{rank}'; cat)")
         self.assertEqual((run.code, run.out), (0, "rank 1\n2\n3\n"), run.err)
 
-    def write_all_before_reading(self, lines, patience):
+    def write_all_before_reading(self, lines, nodes=2):
         rank = (f"if [ $PMI_RANK = 1 ]; then seq 30000 >&2; touch printed; seq {lines - 30000} >&2; "
                 "else until [ -e printed ]; do sleep 0.02; done; sleep 1; wc -c; fi")
-        run = self.in_salloc(2, SLUICE, "run", "-n", 2, "sh", "-c", rank,
+        run = self.in_salloc(nodes, SLUICE, "run", "-n", 2, "sh", "-c", rank,
                              stdin=subprocess.PIPE, stderr=subprocess.PIPE)
 
         def write_input():
@@ -33,7 +32,7 @@ class Input(slurm.SlurmTest):
 
         writer = threading.Thread(target=write_input)
         writer.start()
-        writer.join(patience)
+        writer.join(PATIENCE)
         was_stuck = writer.is_alive()
         with run.process.stderr as pipe:
             numbers = sum(map(bytes.isdigit, pipe.read().splitlines()))
@@ -41,11 +40,13 @@ class Input(slurm.SlurmTest):
         self.assertEqual((run.code, run.out, numbers), (0, f"{1 << 20}\n", lines))
 
     def test_a_caller_may_write_all_the_input_before_it_reads_any_output(self):
-        self.write_all_before_reading(30000, patience=PATIENCE)
+        self.write_all_before_reading(30000)
 
-    @open_bug("lent-input-waits-for-the-reader")
     def test_it_may_also_if_there_is_much_output(self):
-        self.write_all_before_reading(1000000, patience=15)
+        self.write_all_before_reading(1000000)
+
+    def test_and_if_machine_0_has_that_output(self):
+        self.write_all_before_reading(3000000, nodes=1)
 
     def test_jobs_of_one_machine_may_wait_for_each_other(self):
         job = f"{SLUICE} run -n 1 timeout 60 sh -c 'touch $0; until [ -e $1 ]; do sleep 0.02; done'"

@@ -92,6 +92,7 @@ pid_t start_step(const std::string& name, const std::string& commands,
                   "--mem=0",
                   "--mpi=none",
                   "--input=none",
+                  "--label",
                   "--job-name=" + name,
                   "--nodelist=" + nodes,
                   fmt::format("--nodes={}", greetings.size()),
@@ -214,6 +215,7 @@ class AllocationLauncher {
   // begin before we have taken all its input.
   void on_packet_arrived(int /*machine*/, SrunPacket kind, std::string_view body) {
     if (kind == SrunPacket::kText) return;
+    if (kind == SrunPacket::kInputTally) return input_.on_tally_opened(body);
     int number = 0;
     std::from_chars(body.data(), body.data() + body.size(), number);
     if (kind == SrunPacket::kInputRead) return input_.on_read(number);
@@ -231,6 +233,7 @@ class AllocationLauncher {
   void on_child_exited(pid_t child, int wait_status) {
     if (child == srun_) srun_status_ = wait_status;
     if (child == messenger_) messenger_ = 0;
+    if (child == tally_reader_) tally_reader_ = 0;
     if (child != lookout_) return;
     lookout_ = 0;
     if (wait_status != 0) return;  // another will try
@@ -301,20 +304,45 @@ class AllocationLauncher {
     kill_job();
   }
 
-  // srun drops whatever we have not read a minute after its last task has exited. So once our
-  // reader has proved slow, another step, the lookout, waits for that moment. We then take all the
-  // rest into memory, which is no more than Slurm's buffers and sockets held.
   void watch_for_slow_reader(bool is_held_up) {
     held_up_for_ = std::max(
         Duration{}, held_up_for_ + (is_held_up ? kLookAtBacklogsEvery : -kLookAtBacklogsEvery));
-    if (held_up_for_ < kSlowReader || lookout_ != 0) return;
+    if (held_up_for_ < kSlowReader) return;
     held_up_for_ = {};
+    if (lookout_ == 0) start_lookout();
+    if (tally_reader_ == 0) start_tally_reader();
+  }
+
+  // srun drops whatever we have not read a minute after its last task has exited. So another step,
+  // the lookout, waits for that moment. We then take all the rest into memory, which is no more
+  // than Slurm's buffers and sockets held.
+  void start_lookout() {
     const std::vector<std::string> machines = greetings_.all();
     const os::FileDescriptor nowhere(open("/dev/null", O_WRONLY | O_CLOEXEC));
     if (machines.empty() || !nowhere) return;
     lookout_ =
         start_step("sluice-wait", "trap '' USR1 USR2 TERM; while kill -0 $pid; do sleep 3; done",
                    machines, nowhere.get());
+  }
+
+  // Machine 0's reports on the input may be stuck behind the output. See lent_input.h.
+  void start_tally_reader() try {
+    const std::optional<std::string> place = input_.awaited_tally();
+    if (!place) return;
+    Pipe reports;
+    tally_reader_ = start_step("sluice-input", "trap '' USR1 USR2 TERM; cat /proc/$pid", {*place},
+                               reports.writer.get());
+    std::thread([this, pipe = std::move(reports.reader)] {
+      SrunPacketReader news(std::bind_front(&AllocationLauncher::on_packet_arrived, this));
+      std::array<char, kKiB> chunk;
+      while (true) {
+        const ssize_t count = TEMP_FAILURE_RETRY(read(pipe.get(), chunk.data(), chunk.size()));
+        if (count <= 0) return;
+        news.take({chunk.data(), static_cast<std::size_t>(count)});
+      }
+    }).detach();
+  } catch (const std::exception&) {
+    // Descriptors or threads have run out. The job is sound, and can still wait for its reader.
   }
 
   void kill_job() {
@@ -348,7 +376,7 @@ class AllocationLauncher {
   }
 
   int conclude() {
-    for (const pid_t step : {messenger_, lookout_}) {
+    for (const pid_t step : {messenger_, lookout_, tally_reader_}) {
       if (step != 0) kill(step, SIGTERM);
     }
     Ending ending{os::exit_code_of(*srun_status_)};
@@ -417,6 +445,7 @@ class AllocationLauncher {
   std::deque<int> to_relay_;
   Time greeted_by_ = kNever;  // a user signal waits for as long as the join takes
   pid_t lookout_ = 0;
+  pid_t tally_reader_ = 0;
   Duration held_up_for_{};
   Time next_look_at_backlogs_{};
   int interrupted_by_ = 0;

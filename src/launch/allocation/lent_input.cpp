@@ -1,5 +1,6 @@
 #include "launch/allocation/lent_input.h"
 
+#include <fmt/format.h>
 #include <poll.h>
 #include <sys/ioctl.h>
 #include <sys/socket.h>
@@ -8,10 +9,12 @@
 #include <array>
 #include <span>
 #include <thread>
+#include <utility>
 #include <vector>
 
 #include "base/types.h"
 #include "launch/output/line_sink.h"
+#include "launch/output/srun_packets.h"
 #include "launch/process/pipe.h"
 
 namespace sluice::launch {
@@ -72,6 +75,12 @@ std::string_view peek_at_input(std::span<char> room) {
   return {room.data(), static_cast<std::size_t>(std::max<ssize_t>(count, 0))};
 }
 
+// It has room for a report on each byte of the loan.
+const Pipe& tally() {
+  static const Pipe pipe(O_NONBLOCK);
+  return pipe;
+}
+
 }  // namespace
 
 bool InputLender::can_lend() {
@@ -104,6 +113,23 @@ void InputLender::on_read(std::size_t bytes_so_far) {
   changed_.notify_all();
 }
 
+void InputLender::on_tally_opened(std::string_view place) {
+  const std::lock_guard lock(mutex_);
+  tally_ = place;
+}
+
+std::optional<std::string> InputLender::awaited_tally() {
+  const std::lock_guard lock(mutex_);
+  return taken_ < lent_ ? tally_ : std::nullopt;
+}
+
+void InputBorrower::announce_tally() {
+  const char* const node = std::getenv("SLURMD_NODENAME");
+  const std::string place =
+      fmt::format("{}={}/fd/{}", node ? node : "", getpid(), tally().reader.get());
+  write_all(STDERR_FILENO, srun_packet(SrunPacket::kInputTally, place));
+}
+
 InputBorrower::InputBorrower(Reporter report) : report_(std::move(report)) {
   os::FileDescriptor source(os::checked(fcntl(STDIN_FILENO, F_DUPFD_CLOEXEC, 0), "copying input"));
   Pipe pipe;
@@ -111,6 +137,7 @@ InputBorrower::InputBorrower(Reporter report) : report_(std::move(report)) {
   os::checked(fcntl(pipe.writer.get(), F_SETPIPE_SZ, kLongestLoan), "sizing a pipe");
   os::checked(dup2(pipe.reader.get(), STDIN_FILENO), "replacing the input");
   std::thread(&InputBorrower::pass_on, this, std::move(source), std::move(pipe.writer)).detach();
+  std::thread(&InputBorrower::report_each_part, this).detach();
 }
 
 void InputBorrower::pass_on(const os::FileDescriptor& source, const os::FileDescriptor& pipe) {
@@ -126,18 +153,34 @@ void InputBorrower::pass_on(const os::FileDescriptor& source, const os::FileDesc
     // A sandbox's pipes may show room sooner.
     while (wait_for(pipe.get(), POLLOUT) && unread_input() > 0)
       std::this_thread::sleep_for(kLookEvery);
-    report();
+    const std::string copy = srun_packet(SrunPacket::kInputRead, std::to_string(read_so_far()));
+    std::ignore = write(tally().writer.get(), copy.data(), copy.size());
+    const std::lock_guard lock(mutex_);
+    is_report_due_ = true;
+    part_was_read_.notify_one();
   }
   fcntl(pipe.get(), F_SETPIPE_SZ, kUsualPipeBytes);
   copy_the_rest(source.get(), pipe.get());
 }
 
-void InputBorrower::report() {
-  std::unique_lock lock(mutex_);
+std::size_t InputBorrower::read_so_far() {
+  const std::lock_guard lock(mutex_);
   // Beyond the loan this is too low, but then the whole loan has been reported already.
-  const std::size_t read = passed_on_ - std::min(unread_input(), passed_on_);
-  lock.unlock();
-  if (read > 0) report_(read);
+  return passed_on_ - std::min(unread_input(), passed_on_);
+}
+
+// On a thread of its own, so that rank 0's input does not wait for a slow reader.
+void InputBorrower::report_each_part() {
+  while (true) {
+    std::unique_lock lock(mutex_);
+    part_was_read_.wait(lock, [this] { return std::exchange(is_report_due_, false); });
+    lock.unlock();
+    report();
+  }
+}
+
+void InputBorrower::report() {
+  if (const std::size_t read = read_so_far(); read > 0) report_(read);
 }
 
 }  // namespace sluice::launch

@@ -4,11 +4,16 @@
 // `while read shot; do sluice run ...; done < shots` it would swallow the rest of the list. So the
 // first 4 KiB are only lent: srun gets a copy, and they leave our input as machine 0 reports that
 // rank 0 has read them. Once it has read them all, the rest flows freely.
+//
+// Those reports travel with the ranks' output, whose reader may not begin before we have taken all
+// its input. So machine 0 also puts them in a pipe, the tally, which another step can read.
 #pragma once
 
 #include <condition_variable>
 #include <functional>
 #include <mutex>
+#include <optional>
+#include <string>
 
 #include "os/file_descriptor.h"
 
@@ -24,10 +29,14 @@ class InputLender {
   void lend(const os::FileDescriptor& pipe);
   // Any thread may call it.
   void on_read(std::size_t bytes_so_far);
+  void on_tally_opened(std::string_view place);
+  // Where the tally is, as "NODE=PID/fd/N", if more input waits for a report.
+  std::optional<std::string> awaited_tally();
 
  private:
   std::mutex mutex_;
   std::condition_variable changed_;
+  std::optional<std::string> tally_;
   std::size_t lent_ = 0;
   std::size_t taken_ = 0;
 };
@@ -38,6 +47,9 @@ class InputBorrower {
  public:
   using Reporter = std::function<void(std::size_t bytes_so_far)>;
 
+  // Call it before the join, so that no machine's output is ahead of the news.
+  static void announce_tally();
+
   explicit InputBorrower(Reporter report);
 
   // Call it once more when the ranks have gone. It may wait for a slow reader.
@@ -45,9 +57,13 @@ class InputBorrower {
 
  private:
   void pass_on(const os::FileDescriptor& source, const os::FileDescriptor& pipe);
+  std::size_t read_so_far();
+  void report_each_part();
 
   const Reporter report_;
   std::mutex mutex_;
+  std::condition_variable part_was_read_;
+  bool is_report_due_ = false;
   std::size_t passed_on_ = 0;  // counted only while it can be part of the loan
 };
 
