@@ -16,3 +16,5 @@ silent machine may have held output. It is 0 if every machine had said that its 
 together.
 
 **What failed on the way.** Nothing.
+
+**Review.** The tests pass, and so does the earlier fix's reproduction. Beyond that the change was only read.

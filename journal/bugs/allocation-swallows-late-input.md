@@ -15,3 +15,6 @@ byte. That is a documented limit and harms no job's own input. To lend all of it
 **Cost.** Each part of the first 4 KiB waits for the report on the part before.
 
 **What failed on the way.** Nothing.
+
+**Review.** The reproduction and the test pass. With the later fix of [lent-input-waits-for-the-reader](lent-input-waits-for-the-reader.md) and a stalled reader, six lines that came
+2 s apart all arrived, and so did 5 MB from a pipe and from a file. When rank 0 read two lines of 20,000, or none, the script got exactly the rest.

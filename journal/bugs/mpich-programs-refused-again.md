@@ -22,3 +22,6 @@ and docs/mpi.md now names them:
 
 **Review.** Four ranks wrote the 5 rows through such views, and the file was right. `MPI_Type_get_contents` gives the start as it was passed. A negative length, and a
 subarray with elements beyond its array, are still refused.
+
+**Review.** The reproduction and the test pass. With an empty subarray as the last rank's file view, a collective write gave the same file as on MPICH. The extent of a copy
+and the start from `MPI_Type_get_contents` were the same too. A start of `INT_MAX` was accepted, and a subarray with elements beyond the array was still refused.

@@ -16,6 +16,10 @@ Likewise, a `sluice run` below another launcher in a Slurm step of several nodes
 **Cost.** Each rank reads its ancestors' names in `/proc` as it starts.
 
 **What failed on the way.** At first an `srun` below another launcher was not known as one, because of the variables that it inherits. A wrapper
-could then hide its job's failure, so `pmi::is_srun()` now looks at the launcher's name first. Two lines remain inexact: `srun --mpi=none` below
-`sluice run` or a PMI launcher is refused with the one about a closed descriptor, and a task that is lost while an inner PMIx job starts may be
-named by the outer `PMI_RANK`.
+could then hide its job's failure, so `pmi::is_srun()` now looks at the launcher's name first. Two error lines were
+[corrected later](nested-launchers-get-wrong-lines.md).
+
+**Review.** The reproduction and the tests pass. Five launchers were each run with eleven wrappers, among them PID and user namespaces, a daemonised rank and
+filtered variables, and every result was as at `1c29f27`. So was `sluice run` in a batch script and below each kind of srun. Nested launchers also gave separate
+jobs with the program in a PID namespace, [except below `mpiexec -pmi-port`](container-hides-a-nested-launcher.md). Two commands that used to run have changed, as the fix intends:
+`srun --mpi=none -n 1` below `srun --mpi=pmix -n 1` is refused, and `mpiexec -ppn 1 sluice run` in an allocation is a job on each node. ssh and `hidepid` were not tried.

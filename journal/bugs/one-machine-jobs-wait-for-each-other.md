@@ -13,3 +13,5 @@
 **Cost.** Slurm may put several such jobs on one node while another is idle.
 
 **What failed on the way.** Nothing.
+
+**Review.** The reproduction and the test pass. Beyond that the change was only read. No cluster that accounts for memory was tried.

@@ -17,3 +17,5 @@ give `--job-name`.
 
 **What failed on the way.** Two narrower rules were weighed. A list of known wrappers lets `env SHOT=8 ./migrate` through. Asking whether the first
 word is an MPI program misses every script.
+
+**Review.** The tests pass. Beyond that the change was only read: the comparison is now plain equality, and the refusal names `--job-name`.

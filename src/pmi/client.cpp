@@ -76,7 +76,7 @@ Client::Client()
       rank_(required_number("PMI_RANK")),
       size_(required_number("PMI_SIZE")),
       bridged_launcher_(number_in(kBridgedLauncherVariable)),
-      watch_(process()) {
+      watch_(process(), bridged_launcher_ ? kPmixRankVariable : "PMI_RANK") {
   // Whatever else has the number by now belongs to the program.
   if (!could_be_a_launchers(socket_)) {
     throw std::runtime_error(
@@ -91,7 +91,7 @@ Client::Client(os::FileDescriptor bridge, pid_t launcher)
       rank_(required_number(kPmixRankVariable)),
       size_(0),
       bridged_launcher_(launcher),
-      watch_(launcher) {}
+      watch_(launcher, kPmixRankVariable) {}
 
 std::vector<std::string> Client::environment() const {
   return {fmt::format("PMI_RANK={}", rank_), fmt::format("PMI_SIZE={}", size_),
@@ -182,7 +182,7 @@ std::string Client::get(const std::string& key, int owner) {
 void Client::barrier(Duration timeout) { ask("barrier_in", timeout); }
 
 void Client::finalize() {
-  watch_ = StartWatch(0);  // tasks may end from here on
+  watch_ = StartWatch(0, "");  // tasks may end from here on
   ask("finalize", kAnswerLimit);
   close(std::exchange(socket_, -1));
 }

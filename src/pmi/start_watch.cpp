@@ -129,8 +129,7 @@ void StartWatch::look_for_ended(const std::vector<pid_t>& tasks) {
 
 std::string StartWatch::name_of(pid_t process) const {
   if (process == agent_) return fmt::format("the agent of machine {}", node_);
-  std::optional<std::string> rank = os::variable_of(process, "PMI_RANK");
-  if (!rank) rank = os::variable_of(process, "PMIX_RANK");
+  const std::optional<std::string> rank = os::variable_of(process, rank_variable_);
   return rank ? "rank " + *rank : "";
 }
 

@@ -23,7 +23,9 @@ struct ProcessLost : std::runtime_error {
 class StartWatch {
  public:
   // The launcher's process on this host, whose children are the ranks. 0 if it is hidden from us.
-  explicit StartWatch(pid_t launcher) : launcher_(launcher) {}
+  // Its tasks may also have an outer launcher's variables, so we must be told which is their own.
+  StartWatch(pid_t launcher, const char* rank_variable)
+      : launcher_(launcher), rank_variable_(rank_variable) {}
 
   void expect_all_tasks();  // once the launcher has answered, and so has started them
   void add_agent(pid_t agent, NodeId node);
@@ -44,6 +46,7 @@ class StartWatch {
   std::string name_of(pid_t process) const;  // empty if it is no part of the job
 
   pid_t launcher_;
+  const char* rank_variable_;
   pid_t agent_ = 0;
   NodeId node_ = 0;
   std::ptrdiff_t expected_tasks_ = 0;

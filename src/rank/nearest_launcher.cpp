@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "os/ancestors.h"
+#include "os/kept_descriptor.h"
 #include "os/local_socket.h"
 #include "os/process_environment.h"
 #include "os/process_state.h"
@@ -16,9 +17,8 @@ namespace sluice {
 namespace {
 
 // MPICH's mpiexec passes on all of its variables and descriptors, so an outer launcher's would
-// still work. This is its process if it is the nearest launcher, and otherwise 0.
-pid_t nearest_if_mpichs() {
-  const pid_t launcher = os::nearest_known_launcher();
+// still work. This gives 0 for any other launcher.
+pid_t if_mpichs(pid_t launcher) {
   return launcher != 0 && os::name_of(launcher) == "hydra_pmi_proxy" ? launcher : 0;
 }
 
@@ -32,15 +32,37 @@ bool was_passed_on_by(pid_t launcher, int socket) {
          std::ranges::count(os::ancestors_of(launcher), os::peer_of(socket).pid) > 0;
 }
 
+// `sluice run` gives one address for PMI_PORT and PMIx, which only a nearer launcher would part.
+// This shows that launcher also where a container hides it.
+bool has_pmi_port_been_replaced() {
+  const char* const port = std::getenv("PMI_PORT");
+  const char* const server = std::getenv("PMIX_SERVER_URI2");
+  return port && server && std::string_view(server).starts_with("sluice.") &&
+         !std::string_view(server).ends_with(port);
+}
+
+// srun passes on an outer launcher's variables, but no descriptors. If it serves PMI itself, it
+// sets PMI_JOBID to "JOB.STEP".
+bool is_srun_without_pmi(pid_t launcher) {
+  if (launcher == 0 || os::name_of(launcher) != "slurmstepd") return false;
+  const char* const job = std::getenv("PMI_JOBID");
+  const char* const step = std::getenv("SLURM_STEP_ID");
+  return step && !(job && std::string_view(job).ends_with(std::string(".") + step));
+}
+
 }  // namespace
 
 Launcher nearest_launcher() {
-  const pid_t mpiexec = nearest_if_mpichs();
+  const pid_t nearest = os::nearest_known_launcher();
+  const pid_t mpiexec = if_mpichs(nearest);
   const bool names_pmi = std::getenv(pmi::kSocketVariable) != nullptr;
   const bool names_pmix = has_pmix_launcher();
   // `sluice run` takes those two from its ranks, so whoever has set either is nearer.
   if (!names_pmi && !names_pmix) {
     if (!std::getenv(shm::kRankVariable)) return Launcher::kNone;
+    if (has_pmi_port_been_replaced()) return Launcher::kUnusable;
+    const int segment = pmi::number_in(shm::kSegmentVariable).value_or(-1);
+    if (!os::is_marked_as_ours(segment) && is_srun_without_pmi(nearest)) return Launcher::kUnusable;
     return was_passed_on_by(mpiexec, shm::kRankVariable) ? Launcher::kUnusable
                                                          : Launcher::kSluiceRun;
   }
@@ -49,8 +71,9 @@ Launcher nearest_launcher() {
   const bool has_pmix = names_pmix && !was_passed_on_by(mpiexec, kPmixNamespaceVariable) &&
                         !has_srun_passed_on_pmix();
   // The launchers that serve PMIx pass on no descriptors.
-  if (has_pmi && (!has_pmix || pmi::could_be_a_launchers(socket))) return Launcher::kPmi;
-  return has_pmix ? Launcher::kPmix : Launcher::kUnusable;
+  if (has_pmi && pmi::could_be_a_launchers(socket)) return Launcher::kPmi;
+  if (has_pmix) return Launcher::kPmix;
+  return has_pmi && !is_srun_without_pmi(nearest) ? Launcher::kPmi : Launcher::kUnusable;
 }
 
 }  // namespace sluice

@@ -14,8 +14,8 @@ MPIEXEC = ("sh", "-c", 'mkfifo input.$$; exec "$@" <> input.$$', "sh", *HYDRA)
 
 
 class Nested:
-    def farm(self, outer, inner, ranks):
-        return self.start_command(*outer, "-n", 2, *inner, "-n", ranks, subject(), "sum",
+    def farm(self, outer, inner, ranks, wrapper=()):
+        return self.start_command(*outer, "-n", 2, *inner, "-n", ranks, *wrapper, subject(), "sum",
                                   env=LIBRARY, stdin=endless_input())
 
     def assert_separate_jobs(self, outer, inner):
@@ -23,8 +23,8 @@ class Nested:
             run = self.farm(outer, inner, ranks)
             self.assertEqual((run.code, run.lines("rank ")), (0, sorted(sums(ranks) * 2)), run.err)
 
-    def assert_no_job(self, outer, inner):
-        run = self.farm(outer, inner, 1)
+    def assert_no_job(self, outer, inner, wrapper=()):
+        run = self.farm(outer, inner, 1, wrapper)
         self.assertNotEqual(run.code, 0)
         self.assertIn("runs inside another job", run.err)
         self.assertEqual(run.lines("rank "), [])

@@ -58,11 +58,11 @@ class Pmix(hosted.Hosted):
         self.assert_ends_in_time(run)
         self.assert_fatal(run, "rank 3 ended before MPI_Finalize")
 
-    def start_without_the_last_rank(self, instead):
+    def start_without_the_last_rank(self, instead, **variables):
         """It waits for the file `go`. The others wait in MPI_Init, each below a wrapper."""
         script = ("if [ $PMIX_RANK = 3 ]; then while [ ! -e go ]; do sleep 0.05; done; "
                   f"{instead}; fi; {subject()} sum; sleep 100")
-        run = self.launch("abab", "sh", "-c", script, env=LIBRARY)
+        run = self.launch("abab", "sh", "-c", script, env={**LIBRARY, **variables})
         wait_until(lambda: list(self.processes().values()).count("sluice-pmix") == 3, "the others")
         time.sleep(2)
         return run
@@ -80,6 +80,12 @@ class Pmix(hosted.Hosted):
 
     def test_a_rank_that_stops_before_init_ends_the_job(self):
         run = self.start_without_the_last_rank("kill -STOP $$")
+        (self.directory / "go").touch()
+        self.assert_ends_in_time(run)
+        self.assert_one_line(run, "rank 3 has been stopped")
+
+    def test_it_is_not_named_by_the_variable_of_an_outer_launcher(self):
+        run = self.start_without_the_last_rank("kill -STOP $$", PMI_RANK="7")
         (self.directory / "go").touch()
         self.assert_ends_in_time(run)
         self.assert_one_line(run, "rank 3 has been stopped")

@@ -2,8 +2,12 @@
 
 import shlex
 
-from harness import LaunchTest, subject, sums
+from harness import LaunchTest, subject, sums, wait_until
+from hosted import LIBRARY
 from nested import MPIEXEC, MPIRUN, SLUICE_RUN, Nested
+from open_bug import open_bug
+
+CONTAINER = ("unshare", "--map-root-user", "--pid", "--fork", "--mount-proc")
 
 
 class OneHost(Nested, LaunchTest):
@@ -34,3 +38,19 @@ class OneHost(Nested, LaunchTest):
         for outer in (SLUICE_RUN, MPIEXEC, MPIRUN):
             with self.subTest(outer):
                 self.assert_no_job(outer, (*MPIEXEC, "-pmi-port"))
+
+    def test_nor_do_they_join_sluice_run_from_a_container(self):
+        self.assert_no_job(SLUICE_RUN, (*MPIEXEC, "-pmi-port"), CONTAINER)
+
+    @open_bug("container-hides-a-nested-launcher")
+    def test_nor_another_launcher(self):
+        self.assert_no_job(MPIEXEC, (*MPIEXEC, "-pmi-port"), CONTAINER)
+
+    @open_bug("second-program-without-a-pmix-folder")
+    def test_a_second_program_is_refused_also_without_the_launchers_folder(self):
+        script = f"unset PMIX_SERVER_TMPDIR; {subject()} sum && ! {subject()} sum"
+        run = self.start_command(*MPIRUN, "-n", 2, "sh", "-c", script,
+                                 env={**LIBRARY, "SLUICE_JOIN_TIMEOUT": "20"})
+        code = run.code
+        wait_until(lambda: not self.processes(), "the job to end")
+        self.assertEqual((code, run.err.count("one MPI program only")), (0, 2), run.err)

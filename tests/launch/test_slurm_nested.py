@@ -1,8 +1,13 @@
 """srun above and below other launchers."""
 
+import sys
+
 import slurm
 from harness import SECRET, subject, wait_until
+from hosted import LIBRARY
 from nested import MPIEXEC, MPIRUN, SLUICE_RUN, Nested
+
+CLOSING_WRAPPER = "import subprocess, sys; sys.exit(subprocess.call(sys.argv[1:]))"
 
 
 def srun(protocol, nodes=1):
@@ -34,6 +39,20 @@ class Slurm(Nested, slurm.SlurmTest):
         for outer in (MPIRUN, srun("pmix")):
             with self.subTest(outer):
                 self.assert_no_job(outer, srun("none"))
+
+    def test_nor_is_it_blamed_on_a_closed_descriptor(self):
+        for outer in (SLUICE_RUN, MPIEXEC, srun("pmi2")):
+            with self.subTest(outer):
+                self.assert_no_job(outer, srun("none"))
+
+    def test_a_descriptor_that_a_wrapper_has_closed_is_still_named(self):
+        for launcher in (srun("pmi2"), (*srun("none"), "-n", 1, *SLUICE_RUN)):
+            with self.subTest(launcher):
+                run = self.start_command(*launcher, "-n", 2, sys.executable, "-c", CLOSING_WRAPPER,
+                                         subject(), "sum", env=LIBRARY)
+                self.assertNotEqual(run.code, 0)
+                self.assertIn("was closed before MPI_Init", run.err)
+                wait_until(lambda: not self.processes(), "the job to end")
 
     def test_sluice_run_below_itself_does_not_take_the_steps_nodes_for_its_own(self):
         with_secret = ("env", f"SLUICE_SECRET={SECRET}", *SLUICE_RUN)
