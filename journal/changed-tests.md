@@ -468,5 +468,5 @@ The reviewer wrote neither the links nor these changes, and read every change to
 | LN5 | `test_a_program_outlives_its_filter_under_another_launcher` is [no longer expected to fail](bugs/dead-filter-kills-program-elsewhere.md). It sets a long grace, and also demands an exit code other than 0. For that it signals each rank's process group itself, since MPICH's `mpiexec` often exits with 0 after passing a signal on, on MPICH too | **As strict, with one test added.** The checks are the same, but no signal went through `mpiexec` any more. `test_also_if_that_launcher_passes_the_signal_on` restores that, with the old demand for both checkpoints. On that path the exit code remains unchecked. |
 | MP4 | `test_a_strangers_messages_take_no_memory` is [no longer expected to fail](bugs/stranger-on-the-fabric.md), and runs on each provider. Its assertion is the same. Under a sanitizer, which holds on to freed memory, it only demands that the job succeeds | **Stricter.** The bound is the same in a release build, on one more provider. An expected failure demanded nothing under a sanitizer. The two newer tests of tagged messages and of connections lost their bound there too, and keep it in a release build. |
 | ED5 | The simulator demanded that a job be over 30 s after a long cut during its start, even if the start had outlived the cut. In seed 2250882 the cut healed at 24.9 s, and the healthy job still had work at 30 s. Such a job may still fail only within the 30 s. If it has started everywhere since the cut healed and has not failed by then, it is checked like a job without a fault. `TrafficJob` can give each machine a prefix of its own, which no old test does | Not yet reviewed. |
-| VV3 | `AFirewallThatCutsTrainsShortDoesNotHideADeadPath` is gone with [its fix](bugs/udp-rate-limit-hides-dead-path.md), and a test on a real network is expected to fail in its place. `AQueueWithNoRoomForALongPacketIsOnlyDelay` shares its body with a new test | Not yet reviewed. |
+| VV3 | `AFirewallThatCutsTrainsShortDoesNotHideADeadPath` is gone with [its fix](bugs/udp-rate-limit-hides-dead-path.md), and a test on a real network is expected to fail in its place. `AQueueWithNoRoomForALongPacketIsOnlyDelay` shares its body with a new test | **Looser, with the fix that it tested.** The late error is an open bug again, and the test on a real network demands it in time. The shared body keeps its delay of 15 ms and its assertions, and the new test adds a fast cable. |
 | NE1 | `test_it_may_also_if_there_is_much_output` is [no longer expected to fail](bugs/lent-input-waits-for-the-reader.md). It now waits as long as other tests do, and not 15 s, since the hang that it looks for has no end. Helpers in `nested.py` and `pmix.py` take an optional wrapper and variables | Not yet reviewed. |

@@ -11,3 +11,6 @@
 **Test.** `LinkVerdict.ProbesDoNotFailForThePeersPause`.
 
 **Review.** The reproduction passes, twice. Nothing else was aimed at this fix.
+
+A second tester ran 66 pairs of overlapping faults of 9.3 s during or just after congestion, with and without UDP: pauses, cuts, and the loss of long packets or of TCP.
+Pairs that are [known to add up](faults-of-tcp-add-up.md) were left out. Every job ran on.

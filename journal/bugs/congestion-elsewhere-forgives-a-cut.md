@@ -16,3 +16,5 @@ found that it ended healthy jobs after two short cuts: in 3 of 5 runs where [a d
 
 **Review.** The fix that was undone had also cured only half of the cases: when the cut's start was varied, one of 13 s was survived in 6 of 10 runs. By reading, a congested link
 of the tree tells the job of an outage whenever it has put its question off, and those excused the cut.
+
+A second tester saw the expected failure show, and the two reproductions for which the fix was undone pass.

@@ -23,3 +23,7 @@ same traces as two short cuts of racks.
 
 **Review.** Cuts of 9.3 s, 2 to 9 s apart, were survived by 6 and by 36 machines, with and without UDP. All 24 single cuts and stops of 11.55 s were fatal, one-way cuts too. The first
 form of the fix failed for a link outside the tree and beside congestion. With the second form, those 16 jobs ran on.
+
+For a second tester both later reproductions passed, and so did 39 of 40 random pairs of faults with links outside the tree, congestion or no UDP. The other ended on
+overloaded cores. The cuts still add up if every machine that could tell of the outage pauses during it, even for 0.7 s, or if the only leaf that could is paused for 3 s as it
+ends: so it was in all 9 runs on quiet cores. And a cut of 13 or 15 s outside the tree was survived when it began during another machine's short cut, in 3 of 3 runs.

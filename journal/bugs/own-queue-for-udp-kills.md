@@ -19,3 +19,7 @@ a machine probes out of turn. The job then ran on in 12 of 12 runs.
 
 **Review.** The reproduction passes, in 3 of 3 runs, and so do such cables of 128, 500 and 1,000 kbit/s with other queues. On 250 kbit/s, with 3.2 s each way, the job still ended with
 "was silent for 23.0 s" in 2 of 5 runs, and in 4 of 4 at `1c29f27`. The cause of that has not been traced.
+
+A second tester's jobs of 4 to 24 machines ran on behind such queues of up to 4 s each way, also beside a flood or a cut of 9.3 s. Behind 4.8 and 6 s they ended, in 4 of
+4 runs, as they did before the fix. A path that drops long packets was still found in time with 30% of loss or a limit on dials. With 50 or 60% of loss its error came
+after 30 s in 5 of 7 runs, and in none of 7 at `100b113`.

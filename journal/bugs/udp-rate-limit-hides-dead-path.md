@@ -13,3 +13,6 @@ full queue on a fast cable, or like a policer, behind which a second tester saw 
 
 **Review.** The reproduction passed with the rule that a handshake under 2 ms needs no train. But a full queue on a fast cable is shorter than that: behind other people's traffic in 2 KB
 at 10 Mbit/s, or 12 KB at 60 Mbit/s with jumbo frames, that rule ended healthy jobs in 5 of 6 runs. Without it all three settings ran on.
+
+Once the rule was undone, the second tester's jobs behind a policer ran on, in 4 of 4 runs, and the reproduction showed this bug again. A limit of 300 packets a second of
+any kind, in bursts of 20, hid the dead path too.
