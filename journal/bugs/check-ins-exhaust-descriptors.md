@@ -15,3 +15,5 @@ the job ended, and blamed a sound machine that "could not be reached". Without t
 The roster's field has another name.
 
 **What failed on the way.** Nothing was tried and dropped. Demanding more descriptors in the join would have refused jobs that run well.
+
+**Review.** The original case was run again, and ended well with at most 69 descriptors at machine 0. The rest was only read: no limit near the new threshold was tried.

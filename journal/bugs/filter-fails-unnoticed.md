@@ -30,3 +30,6 @@ descriptor that is not closed on exec, and kills it with SIGKILL without waiting
 fail, as `xargs` does with 123, or where the wrapper killed its own logger with SIGKILL or SIGQUIT. On three cores, a job of 12 s on 512 local nodes took 30 s of processor time instead of 26 s, and 37 s
 instead of 30 s with a filter for each rank. On 1,000 nodes those figures were 67 s and 60 s, and 72 s and 74 s. Each is one run on a busy host, and none was slow to end. A pipeline's code 1 could be judged after all, and the reviewer
 added that. A pidfd would also tell of a background filter that its shell collects, but nothing tells whether the shell has dealt with that itself.
+
+A second review, of the pidfds, ran ten pipelines that should succeed, also with the kernel's answer refused as before Linux 6.15. Eight exited with 0 both ways. The other two exited with 1 on a new kernel only, as
+documented: in each a `cat` had failed, for a missing file or for a closed pipe with SIGPIPE ignored, and a `grep` then found nothing.

@@ -20,3 +20,6 @@ signals one process after another. Before Linux 6.15, so is one that left within
 **What failed on the way.** The first fix went by time alone, and the original case, with the signal just after the end of `head`, still failed in 12 runs of 12.
 
 **Review.** Of the first fix. The test passed only because it had been given a pause of 3 s. The reviewer added the pidfd.
+
+A second review, of the pidfd, also ran with the kernel's answer refused as before Linux 6.15. Both ways, a `head` that had left was forgiven, and a `gzip` that the signal killed gave 138, even in a script
+that then exited with 0. A `gzip` behind a `cat` that ignored the signal went unseen, since [the wrapper collected it](filter-fails-unnoticed.md).

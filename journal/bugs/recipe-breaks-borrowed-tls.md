@@ -13,3 +13,5 @@ children inherit the setting and lose that much of each stack. So a variable tha
 **Test.** `test_so_it_does_if_only_the_program_uses_that_storage` and the one after it, in `tests/launch/test_other_mpi.py`.
 
 **Cost.** Each command under the recipe reads its own table of dynamic symbols once for each library that has such storage.
+
+**Review.** The test was run, and the auditor still needs only the C library. The rest was only read. A program whose section headers have been removed is not helped, and gets the loader's error.

@@ -12,3 +12,5 @@ unchecked and exited with 0.
 **Test.** `test_the_recipe_takes_no_program_out_of_valgrind` in `tests/launch/test_other_mpi.py`.
 
 **Cost.** Under Valgrind, a program that needs more room needs `GLIBC_TUNABLES` set by hand.
+
+**Review.** The test was run, and the code read. No other tool was tried.

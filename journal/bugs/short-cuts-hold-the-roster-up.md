@@ -7,15 +7,13 @@ for 25.0 s". At `1c29f27` it started after 27 s.
 
 **Cause.** The check-ins' deadline runs from when machine 0 sends the roster. But a guest has no links until that arrives, and TCP sends it again after about 6, 13 and 26 s.
 
-**Fix.** Machine 0's kernel drops a connection on which it has repeated the roster in vain for 5 s. The guest's next keep-alive, at most 2 s after the cut, is
-answered with a reset. It then calls again, and gets the roster at once.
+**Still open.** Raising `--silence-limit` avoids it.
 
-**Still open.** A gap of under 2 s can fall between two keep-alives. So three short cuts with such gaps end the job, if they catch the roster and last over 23 s together.
-A guest cannot ask faster, since the kernel's keep-alives are at least a second apart and it does not know that an answer is due. Raising `--silence-limit` avoids it.
+**Test.** `test_two_cuts_catch_the_joins_answer_and_its_retries` and the one after it, in `tests/fault/test_verdict.py`, are expected to fail. `make test-verdict` runs them.
 
-**Test.** `fault.verdict.SlowStart.two_cuts_catch_the_joins_answer_and_its_retries`. `test_three_cuts_leave_no_time_to_call_again` in the same file, which
-`make test-verdict` runs, is expected to fail.
+**What failed on the way.** For a while, machine 0's kernel dropped a connection on which it had repeated the roster in vain for 5 s. The guest's next keep-alive was then answered with a reset, and it called
+again. That cured two cuts, though not three that were less than 2 s apart. It was undone because [the second call could reach the next job](dropped-roster-mixes-a-series.md), and a
+wrong answer is worse than a start that fails. It can come back once a guest [knows which job it has joined](long-cut-joins-the-next-job.md).
 
-**Cost.** A guest whose roster is held up for 5 s makes a second call.
-
-**What failed on the way.** Nothing was tried and dropped.
+**Review.** Of that fix. The original case ran. So did starts with a guest that was paused for 5 or 18 s, cut off for 19 s, or cut off and then paused, and 8 machines over 100 kbit/s. Over 40 kbit/s they had not
+finished after 45 s, which was not traced. A pause of 60 s ended the job at 25 s, as it should. No roster of more than one packet was tried. In a series of jobs the fix gave wrong answers, and the reviewer undid it.

@@ -13,3 +13,6 @@ exited with 1, because SIGPIPE killed the program and the agent aborted the job.
 **Test.** `test_a_wrapper_cannot_hide_that_a_program_has_printed_to_a_dead_filter` in `tests/launch/hosted.py`, under all four launchers.
 
 **Cost.** Such a job may last for the grace after `MPI_Finalize`, and what still runs then is killed. Its report says 0, as after any exit code that follows `MPI_Finalize`.
+
+**Review.** Under MPICH's `mpiexec`, a program with handlers ran behind `cat | gzip`, `tee`, and a `head` to which it printed nothing more. All exited with 0 at once. With a second line into `head` the code
+was 141, after the grace if the wrapper slept on. Other launchers were tried only through the test.

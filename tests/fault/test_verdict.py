@@ -128,14 +128,6 @@ class HeldJoinTest(TrafficTest):
 class SlowStart(HeldJoinTest):
     """The check-ins' deadline, 25 s after the join, must end no healthy job."""
 
-    def test_two_cuts_catch_the_joins_answer_and_its_retries(self):
-        network = Network(3)
-        job = self.join_all_but_the_last(network)
-        # TCP tries again after about 6.5, 13 and 26 s.
-        follow((0, lambda: network.cut([1], 7.5)), (0, lambda: job.flag("join")),
-               (11, lambda: network.cut_beside(1, 4.5)))
-        self.assert_ends_well(job, 60)
-
     def test_machine_zero_has_only_the_descriptors_that_the_join_demands(self):
         host, machines = Network(1), 64
         under = {0: ("prlimit", f"--nofile={machines + 16}"), machines - 1: self.LAST}
@@ -292,6 +284,15 @@ class LongOverlaps(TrafficTest):
 
 
 class LongSlowStart(HeldJoinTest):
+    @open_bug("short-cuts-hold-the-roster-up")
+    def test_two_cuts_catch_the_joins_answer_and_its_retries(self):
+        network = Network(3)
+        job = self.join_all_but_the_last(network)
+        # TCP tries again after about 6.5, 13 and 26 s.
+        follow((0, lambda: network.cut([1], 7.5)), (0, lambda: job.flag("join")),
+               (11, lambda: network.cut_beside(1, 4.5)))
+        self.assert_ends_well(job, 60)
+
     @open_bug("short-cuts-hold-the-roster-up")
     def test_three_cuts_leave_no_time_to_call_again(self):
         network = Network(3)

@@ -6,7 +6,7 @@ import signal
 import time
 
 import network
-from harness import LaunchTest, subject, wait_until
+from harness import PATIENCE, LaunchTest, subject, wait_until
 from job_test import BUILD, free_port
 from open_bug import open_bug
 
@@ -165,6 +165,38 @@ class OnANetwork(LaunchTest):
         host = self.lose_power_in_the_join()
         wait_until(lambda: self.unsent_to_first_guest() is None, "machine 0 to notice")
         self.assert_late_sums([host, self.node(2, on=0), self.node(1, on=2)], 3)
+
+    def miss_a_job_that_fails(self, seconds):
+        """Machine 1 is cut off as the join ends, and the others go on to an equal command."""
+        def launch(node):
+            return self.start_node(
+                node, 3, 7000, "-n", 3, "sh", "-c",
+                f"echo ready $PMI_RANK 0 0; [ -e next ] || exit 3; exec {subject()} sum",
+                host=network.address(0), under=self.network.on(node))
+
+        host, guest = launch(0), launch(1)
+        wait_until(lambda: self.unsent_to_first_guest() == 0, "machine 1")
+        time.sleep(1)
+        self.network.cut([1], seconds)
+        last = launch(2)
+        self.assertTrue(host.code and last.code)
+        (self.directory / "next").touch()
+        ahead = launch(0), launch(2)
+        guest.wait_ready(1)
+        time.sleep(1)
+        printed = [run.out for run in ahead]
+        for run in guest, *ahead:
+            run.process.terminate()
+        for run in guest, *ahead:
+            run.process.wait(PATIENCE)
+        self.assertEqual(printed, ["", ""], "machine 1 has joined the next job")
+
+    def test_a_machine_that_was_briefly_cut_off_stays_out_of_the_next_job(self):
+        self.miss_a_job_that_fails(7)
+
+    @open_bug("long-cut-joins-the-next-job")
+    def test_so_does_one_that_was_cut_off_for_long(self):
+        self.miss_a_job_that_fails(26)
 
     def test_link_local_addresses_on_interfaces_with_different_names(self):
         for machine in range(3):

@@ -22,10 +22,6 @@ constexpr Duration kDisagreementLimit = 3s;
 constexpr Duration kAnswerLimit = 1s;
 // A guest that answers later than this loses its seat, and nothing else: it calls again.
 constexpr Duration kRollCallLimit = 3s;
-// TCP doubles its pauses, so after two short cuts an answer could come when the job has given its
-// guest up. If the connection is dropped instead, the guest's next probe shows that, and it calls
-// again.
-constexpr Duration kAnswerRetryLimit = 5s;
 constexpr std::size_t kSpareDescriptors = 16;
 constexpr std::size_t kAgentsDescriptors = 48;  // about 20, and room for a few dials
 // At both ports together. With a newcomer, which is accepted before another is dropped, that is
@@ -246,11 +242,11 @@ std::optional<std::string> JoinHost::reason_to_refuse(const Application& applica
   return std::nullopt;
 }
 
+// The kernel must go on repeating a roster that is held up, even after we have exited. A guest
+// whose call is dropped calls again, and may reach the next job on this port.
 void JoinHost::answer(Door::Caller caller, const Message& message) {
-  SecureConnection& connection = door_.connection(caller);
-  if (message.contains(kRosterKey)) limit_retries(connection.socket(), kAnswerRetryLimit);
-  connection.send(message);
-  connection.hang_up();
+  door_.connection(caller).send(message);
+  door_.connection(caller).hang_up();
 }
 
 void JoinHost::answer_everyone(const Message& message) {

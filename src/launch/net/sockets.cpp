@@ -91,11 +91,6 @@ void probe_when_silent(const os::FileDescriptor& socket, int probes) {
   set_option(socket, IPPROTO_TCP, TCP_KEEPCNT, probes);
 }
 
-void limit_retries(const os::FileDescriptor& socket, Duration limit) {
-  set_option(socket, IPPROTO_TCP, TCP_USER_TIMEOUT,
-             static_cast<int>(limit / std::chrono::milliseconds(1)));
-}
-
 os::FileDescriptor listen_on(const os::SocketAddress& address) {
   os::FileDescriptor fd = open_socket(address);
   os::checked(bind(fd.get(), &address.any, address.length()), "binding a socket");

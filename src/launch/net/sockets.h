@@ -4,7 +4,6 @@
 #include <cstdint>
 #include <string>
 
-#include "base/types.h"
 #include "os/file_descriptor.h"
 #include "os/socket_address.h"
 
@@ -23,9 +22,6 @@ bool is_loopback(const os::SocketAddress& address);
 
 // After 5 s of silence the kernel probes every 2 s, and gives up when so many go unanswered.
 void probe_when_silent(const os::FileDescriptor& socket, int probes);
-// The kernel drops the connection once it has repeated a packet in vain for so long, even if the
-// socket has been closed.
-void limit_retries(const os::FileDescriptor& socket, Duration limit);
 
 // These throw std::system_error.
 os::FileDescriptor listen_on(const os::SocketAddress& address);

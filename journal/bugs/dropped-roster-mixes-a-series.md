@@ -1,0 +1,14 @@
+# A short cut at the end of the join put a machine into the next job
+
+**Found by.** A tester who tried to break the fix of [short-cuts-hold-the-roster-up](short-cuts-hold-the-roster-up.md).
+
+**How it showed.** Three machines each ran a loop over three shots, with the same command and the shot in a variable. Machine 1 was cut off for 4 to 15 s as the first join ended, and that job
+failed or was stopped meanwhile. Machine 1's first shot then formed a job with the others' second, which exited with 0, and so did its second with their third.
+
+**Cause.** That fix had machine 0 drop the connection that held the roster. The guest never learnt that its job had begun, and called again.
+
+**Fix.** That fix is undone. The kernel delivers the roster even after machine 0's launcher has exited, so the guest fails with its own job.
+
+**Test.** `test_a_machine_that_was_briefly_cut_off_stays_out_of_the_next_job` in `tests/launch/test_series.py`.
+
+**Cost.** Two short cuts can again end a healthy start. After a job that failed during such a cut, the next one waits about 30 s longer for that machine.
