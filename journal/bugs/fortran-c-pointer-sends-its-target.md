@@ -19,3 +19,6 @@ program that means the memory behind the pointer works there, on MPICH as well.
 fail.
 
 **Cost.** A legal call that worked under `use mpi` on `1c29f27` must be rewritten.
+
+**Review.** A variable, an element, a component and a `value` argument are refused. An ordinary argument, a Fortran pointer and an allocatable one compile, and deliver the
+pointer. Ten kinds of `class(*)` buffer are not refused. But `c_loc(x)` [compiled and sent `x`](fortran-c-pointer-expression-escapes.md).

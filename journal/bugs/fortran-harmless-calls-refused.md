@@ -27,3 +27,6 @@ the standard reserves those names.
 expected to fail.
 
 **Cost.** A module's procedure that has an MPI name and passes its buffer on to MPI is now as unchecked as any other.
+
+**Review.** The reproduction passes. About 40 calls went through the inspection before and after the fix, under `use mpi` and `mpif.h`. No harmless one was newly refused, but
+six harmful ones [were newly let through](fortran-one-item-spans-two-elements.md). Three refusals were also checked with `-fno-underscoring` and `-fno-automatic`.

@@ -34,9 +34,13 @@ option=-fno-inline-arg-packing
       return name
     }
 
-    # Whether a count of 0 or 1 and a predefined datatype begin at this place.
-    function is_one_item(place) {
-      return constant[arguments[place]] ~ /^[01];$/ && constant[arguments[place + 1]] != ""
+    # Whether a count and a predefined datatype begin at this place, and need at most so many bytes.
+    # Such a datatype is 0x4c00SSNN, where SS is its size.
+    function fits(place, bytes,    count, datatype) {
+      count = constant[arguments[place]]
+      datatype = constant[arguments[place + 1]] + 0
+      return count ~ /^[01];$/ && int(datatype / 65536) == 19456 &&
+        count * (int(datatype / 256) % 256) <= bytes
     }
 
     # A temporary has nothing but its number for a name, and keeps it.
@@ -54,12 +58,15 @@ option=-fno-inline-arg-packing
     # get strides too, but are never passed by their bare address.
     $1 ~ /^D\.[0-9]+$/ && $2 == "=" { value[$1] = substr($0, index($0, "=")) }
     $1 == "static" && $2 ~ /^integer/ && $3 ~ /^C\./ { constant["&" $3] = $5 }
+    $1 ~ /\.dtypeD\.[0-9]+$/ && split($3, length_field, "=") == 2 {
+      element_bytes[substr($1, 1, index($1, ".dtypeD.") - 1)] = length_field[2] + 0
+    }
     $1 ~ /^[a-z][a-z0-9_]*D\.[0-9]+\.dimD\.[0-9]+\[0\]\./ {
       if ($1 ~ /ubound/) {
         has_no_second_element = $3 ~ /^([01]|-[0-9]+);$/
-        # A range such as j:j has the extent (1 - D.1) + D.2.
+        # A range such as j:j has the extent (1 - D.1) + D.2. Two calls of a function may differ.
         if ($3 == "(1" && NF == 7 && split($5 $7, bounds, /[);]/) == 3 && bounds[1] in value)
-          has_no_second_element = value[bounds[1]] == value[bounds[2]]
+          has_no_second_element = value[bounds[1]] == value[bounds[2]] && value[bounds[1]] !~ /[0-9] \(/
       }
       if ($1 ~ /stride/ && $3 ~ /^-?[0-9]+;$/ && $3 != "1;" && !has_no_second_element)
         strided[substr($1, 1, index($1, ".dimD.") - 1)] = 1
@@ -68,8 +75,9 @@ option=-fno-inline-arg-packing
       for (place = split_arguments($0, arguments) - 1; place > 0; place--) {
         name = arguments[place]
         if (!sub(/\.dataD\.[0-9]+$/, "", name) || !(name in strided)) continue
-        # These calls count for each rank. A reduction has its count after both buffers.
-        if ($1 !~ /gather|scatter|alltoall/ && (is_one_item(place + 1) || is_one_item(place + 2))) continue
+        # These calls count for each rank or partition. A reduction has its count after both buffers.
+        if ($1 !~ /gather|scatter|alltoall|psend|precv/ &&
+            (fits(place + 1, element_bytes[name]) || fits(place + 2, element_bytes[name]))) continue
         refusals = refusals "mpifort: in " procedure ", " toupper(without_underscores(without_numbers($1))) \
           " would get other elements than those of " without_numbers(name) \
           ", since the compiler ignores the stride of an associate name; pass the section itself\n"
@@ -88,8 +96,11 @@ option=-fno-inline-arg-packing
     }
     /^ *desc\.[0-9]+\.data = \(void \*[^)]*\) &(D|str|char)\.[0-9]+;/ { sub(/\.data/, "", $1); sub(/;/, "", $NF); describes["&" $1] = $NF }
     /^ *struct array00_void desc/ { sub(/;/, "", $3); is_c_pointer["&" $3] = 1 }
-    # CLASS(*) has that type too, and an expression such as C_NULL_PTR is often an unused buffer.
-    /^ *desc\.[0-9]+\.data = (D\.[0-9]+;|.*_data[^-])/ { delete is_c_pointer["&" substr($1, 1, length($1) - 5)] }
+    # CLASS(*) has that type too, and C_NULL_PTR is often an unused buffer.
+    $2 == "=" && ($3 == "0B;" || $3 in is_harmless || /_data[^-]/) {
+      if ($1 ~ /^(D|c_ptr)\.[0-9]+$/) is_harmless[$1 ";"] = 1
+      if ($1 ~ /^desc\.[0-9]+\.data$/) delete is_c_pointer["&" substr($1, 1, length($1) - 5)]
+    }
     /^ *struct array[0-9]+_(character|unknown)/ { sub(/;/, "", $NF); has_strings[$NF] = 1 }
     /\.dtype = .*\.type=6}/ { sub(/\.dtype/, "", $1); has_strings[$1] = 1 }
     /_gfortran_internal_pack / { packs = 1 }
@@ -121,6 +132,7 @@ option=-fno-inline-arg-packing
     # The numbers in these names may come again in the next file.
     /^}/ { split("", on_stack); split("", has_strings); split("", is_short); split("", describes) }
     /^}/ { split("", strided); split("", value); split("", constant); split("", is_c_pointer) }
+    /^}/ { split("", element_bytes); split("", is_harmless) }
 
     END {
       if (!is_complete) exit  # the compiler will say why

@@ -10,6 +10,16 @@ program associate_names
   associate (line => rows(1, :), column => rows(:, 2), one => rows(1, 2:2))
 #ifdef STRIDED
     call MPI_Allreduce(line, got, 4, MPI_INTEGER, MPI_SUM, MPI_COMM_SELF, error)
+#elif defined(PAIR)
+    call MPI_Allreduce(line, got, 1, MPI_2INTEGER, MPI_MAXLOC, MPI_COMM_SELF, error)
+#elif defined(PARTITIONS)
+    call MPI_Psend_init(line, 4, 1_MPI_COUNT_KIND, MPI_INTEGER, 0, 0, MPI_COMM_SELF, MPI_INFO_NULL, i, error)
+#elif defined(WINDOW)
+    call MPI_Win_create(line, 16_MPI_ADDRESS_KIND, 1, MPI_INFO_NULL, MPI_COMM_SELF, i, error)
+#elif defined(CALLS)
+    associate (line => rows(1, irand():irand()))
+      call MPI_Bcast(line, size(line), MPI_INTEGER, 0, MPI_COMM_SELF, error)
+    end associate
 #endif
     call MPI_Get_address(line, address, error)
     call MPI_Allreduce(one, got, 1, MPI_INTEGER, MPI_SUM, MPI_COMM_SELF, error)

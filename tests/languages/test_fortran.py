@@ -179,6 +179,12 @@ class Sections(FortranTest):
         self.assert_is_not_compiled("MPI_ALLREDUCE would get other elements than those of line",
                                     "associate_names.F90", "-DSTRIDED")
 
+    def test_calls_that_only_seem_to_use_one_element_of_such_a_name(self):
+        for call in "PAIR", "PARTITIONS", "WINDOW", "CALLS":
+            with self.subTest(call):
+                self.assert_is_not_compiled("would get other elements than those of line",
+                                            "associate_names.F90", f"-D{call}")
+
     def test_harmless_calls_are_compiled(self):
         for calls in "OWN_PROCEDURES", "COMMAS", "NULL_POINTER", "ONE_ELEMENT":
             with self.subTest(calls):
@@ -193,6 +199,11 @@ class Sections(FortranTest):
         for buffer in "array", "anything":
             with self.subTest(buffer):
                 self.assert_passes(self.build(OURS, "c_pointers.F90", f"-DBUFFER={buffer}"))
+
+    def test_a_c_pointer_that_is_an_expression(self):
+        self.assert_is_not_compiled("argument 1 of MPI_ISEND is a C pointer", "c_pointers.F90",
+                                    "-DBUFFER=c_loc(number)")
+        self.build(OURS, "c_pointers.F90", "-DBUFFER=c_null_ptr")
 
     @open_bug("fortran-c-pointer-sends-its-target")
     def test_a_c_pointer_under_mpi_f08(self):

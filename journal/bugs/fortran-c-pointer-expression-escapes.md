@@ -1,0 +1,15 @@
+# mpifort did not refuse a C pointer that is an expression
+
+**Found by.** A tester who tried to break the fix of [fortran-c-pointer-sends-its-target](fortran-c-pointer-sends-its-target.md).
+
+**How it showed.** Under `use mpi`, `MPI_Isend(c_loc(x), 8, MPI_BYTE, ...)` delivered `x` without an error. At `1c29f27` it delivered the pointer.
+
+**Cause.** Every expression was let through, for the sake of `c_null_ptr` as an unused buffer.
+
+**Fix.** Only a constant null pointer is let through.
+
+**Test.** `a_c_pointer_that_is_an_expression` in `languages.fortran.Sections`.
+
+**Cost.** Such a call must be rewritten, as one on a variable must.
+
+**What failed on the way.** Nothing.
