@@ -14,4 +14,7 @@ launcher would also refuse sound jobs, in which the order is the other way round
 
 **Test.** `test_nor_do_they_join_sluice_run_from_a_container` in `tests/launch/test_nested.py`. `test_nor_another_launcher` is expected to fail.
 
-**Cost.** None.
+**Cost.** Below `sluice run`, a wrapper that sets `PMI_PORT` itself is taken for a launcher, and its program is refused.
+
+**Review.** The reproduction is refused below `sluice run`, and still shows below `mpiexec`. Of 26 commands that nest launchers, PID namespaces and changed variables, only
+one healthy one ran at `1c29f27` and fails now: `sluice run env PMI_PORT=localhost:1234 ./program`. An empty or removed `PMI_PORT`, one from outside, and `-genv` did no harm.

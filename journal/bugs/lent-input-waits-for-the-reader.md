@@ -14,7 +14,12 @@ When the reader has held srun up for 5 s while a loan is out, srun's parent star
 **Test.** `test_a_caller_may_write_all_the_input_before_it_reads_any_output` and the two after it, in `tests/launch/test_slurm_input.py`.
 
 **Cost.** Standard error is parsed twice. Machine 0 has one more pipe and thread. Behind a slow reader, the input may wait 5 s, and the job may have one more step.
-Where Slurm allows no further step, or that step cannot see machine 0 in `/proc`, the input still waits for the reader.
+Where Slurm allows no further step, or that step cannot see machine 0 in `/proc`, the input [still waits for the reader](lent-input-waits-without-a-step.md).
 
 **What failed on the way.** The first half of the fix left the hang for larger outputs. Holding any amount of output would let a slow reader use up the host's
 memory, and giving up the loan would swallow a loop's input without a word.
+
+**Review.** The reproduction passes. Under a real Slurm, with 10 MB of output unread, rank 0 got 1.3 MB of input exactly: on one node and on two, as a user other than root,
+with the first 4,500 bytes sent one at a time, after `sluice-input` was cancelled, and after SIGUSR1. When it read nothing, five lines or 4,095 bytes, the script got exactly the rest.
+SIGTERM and SIGINT ended such a job with their usual codes. [The wait without a further step](lent-input-waits-without-a-step.md) is real, and a step's srun
+[could be left behind](further-steps-outlive-sluice-run.md) for a moment. The Slurm tests do not run under a sanitizer.

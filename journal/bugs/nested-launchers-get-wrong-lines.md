@@ -16,3 +16,6 @@ variable of the protocol in use.
 **Cost.** None.
 
 **What failed on the way.** Nothing.
+
+**Review.** The tests pass. `srun --mpi=none` below `sluice run` gave the new line. Jobs still ran under `srun --mpi=pmi2` in a PID namespace, without `PMI_JOBID` or
+`SLURM_STEP_ID` and below `sluice run`, and under `srun --mpi=pmix` with a stray `PMI_RANK`. The name of a stopped task was checked only by its test.

@@ -1,11 +1,14 @@
 """In an allocation, input behaves as on one machine, and jobs of one machine run side by side."""
 
+import os
+import shutil
 import subprocess
 import threading
 
 import slurm
-from harness import PATIENCE
+from harness import PATIENCE, wait_until
 from job_test import SLUICE
+from open_bug import open_bug
 
 
 class Input(slurm.SlurmTest):
@@ -20,11 +23,11 @@ class Input(slurm.SlurmTest):
         run = self.in_salloc(2, "sh", "-c", f"({lines}) | ({SLUICE} run -n 2 sh -c '{rank}'; cat)")
         self.assertEqual((run.code, run.out), (0, "rank 1\n2\n3\n"), run.err)
 
-    def write_all_before_reading(self, lines, nodes=2):
+    def write_all_before_reading(self, lines, nodes=2, patience=PATIENCE, **keywords):
         rank = (f"if [ $PMI_RANK = 1 ]; then seq 30000 >&2; touch printed; seq {lines - 30000} >&2; "
                 "else until [ -e printed ]; do sleep 0.02; done; sleep 1; wc -c; fi")
         run = self.in_salloc(nodes, SLUICE, "run", "-n", 2, "sh", "-c", rank,
-                             stdin=subprocess.PIPE, stderr=subprocess.PIPE)
+                             stdin=subprocess.PIPE, stderr=subprocess.PIPE, **keywords)
 
         def write_input():
             with run.process.stdin as pipe:
@@ -32,7 +35,7 @@ class Input(slurm.SlurmTest):
 
         writer = threading.Thread(target=write_input)
         writer.start()
-        writer.join(PATIENCE)
+        writer.join(patience)
         was_stuck = writer.is_alive()
         with run.process.stderr as pipe:
             numbers = sum(map(bytes.isdigit, pipe.read().splitlines()))
@@ -47,6 +50,30 @@ class Input(slurm.SlurmTest):
 
     def test_and_if_machine_0_has_that_output(self):
         self.write_all_before_reading(3000000, nodes=1)
+
+    def instead_of_further_steps(self, commands):
+        """The variables for an srun that starts only the job itself."""
+        srun = self.directory / "srun"
+        srun.write_text(f'#!/bin/sh\ncase "$*" in *--job-name=sluice-*) {commands} ;; esac\n'
+                        f'exec {shutil.which("srun")} "$@"\n')
+        srun.chmod(0o755)
+        return {"PATH": f"{self.directory}:{os.environ['PATH']}"}
+
+    @open_bug("lent-input-waits-without-a-step")
+    def test_and_if_slurm_allows_no_further_step(self):
+        # As under MaxStepCount=1, which would hold for the whole cluster.
+        self.write_all_before_reading(1000000, patience=15, env=self.instead_of_further_steps("exit 1"))
+
+    def test_a_further_step_does_not_outlive_sluice_run(self):
+        slow_to_end = ("trap 'sleep 0.5; : > ended; exit' TERM; : > begun; "
+                       "while :; do sleep 0.05; done")
+        run = self.in_salloc(1, "sh", "-c", f"{SLUICE} run -n 1 sh -c 'seq 1000000 >&2' && ls ended",
+                             stdin=subprocess.DEVNULL, stderr=subprocess.PIPE,
+                             env=self.instead_of_further_steps(slow_to_end))
+        wait_until((self.directory / "begun").exists, "a step for the slow reader")
+        with run.process.stderr as pipe:
+            pipe.read()
+        self.assertEqual((run.code, run.out), (0, "ended\n"))
 
     def test_jobs_of_one_machine_may_wait_for_each_other(self):
         job = f"{SLUICE} run -n 1 timeout 60 sh -c 'touch $0; until [ -e $1 ]; do sleep 0.02; done'"

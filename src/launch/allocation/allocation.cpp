@@ -375,6 +375,14 @@ class AllocationLauncher {
     // The path may be meant for machine 0's host.
   }
 
+  void wait_for_steps(Duration limit) const {
+    const Time deadline = os::now() + limit;
+    for (const pid_t step : {messenger_, lookout_, tally_reader_}) {
+      while (step != 0 && waitpid(step, nullptr, WNOHANG) == 0 && os::now() < deadline)
+        std::this_thread::sleep_for(kLookEvery);
+    }
+  }
+
   int conclude() {
     for (const pid_t step : {messenger_, lookout_, tally_reader_}) {
       if (step != 0) kill(step, SIGTERM);
@@ -426,6 +434,7 @@ class AllocationLauncher {
         error_sink_.write(STDERR_FILENO, kLauncher, "sluice: " + line + "\n");
       });
     }
+    wait_for_steps(ending.interrupted ? kTimeoutWhenInterrupted : kSrunEndLimit);
     return ending.exit_code;
   }
 

@@ -1,0 +1,13 @@
+# Where Slurm allows no further step, rank 0's input still waits for the reader of the output
+
+**Found by.** The author of the fix of [lent-input-waits-for-the-reader](lent-input-waits-for-the-reader.md), from which it is left over. A tester showed it on the running system.
+
+**How it showed.** With `MaxStepCount` at 1 or 2, a caller wrote all its input before it read any of 10 MB of output. Rank 0 still waited for the rest of its input after
+50 s. Once the output was read, the job ended well, and no input was lost or doubled. Without that limit, rank 0 had all its input at once.
+
+**Cause.** Only the step `sluice-input` gets the report on the first 4 KiB past unread output. Each job and its `sluice-wait` count against the allocation's limit, which is 40,000 by default.
+
+**Still open.** It also needs machine 0 to be visible in `/proc` from that step. To give up the loan when the step fails would swallow a loop's input without a word,
+and to hold all the output could use up the host's memory.
+
+**Test.** `test_and_if_slurm_allows_no_further_step` in `tests/launch/test_slurm_input.py` is expected to fail.
