@@ -261,6 +261,9 @@ class CollectivesWithoutMemory(unittest.TestCase):
     def test_none_is_refused_for_a_full_heap(self):
         self.run_case("full-heap")
 
+    def test_one_starts_again_after_any_single_allocation_has_failed(self):
+        self.run_case("started-again")
+
     def test_the_default_handler_needs_no_memory(self):
         result = self.run_case("fatal", check=False)
         self.assertEqual(result.returncode, 1, result.stderr)

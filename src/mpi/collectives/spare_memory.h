@@ -11,4 +11,11 @@ void keep_spare_memory();
 // False if the rank did not hold it.
 bool give_up_spare_memory();
 
+// For a constructor that is not collective over a communicator, and so has no record_call().
+struct SpareMemoryLoan {
+  SpareMemoryLoan() { give_up_spare_memory(); }
+  SpareMemoryLoan(const SpareMemoryLoan&) = delete;
+  ~SpareMemoryLoan() { keep_spare_memory(); }
+};
+
 }  // namespace sluice::mpi

@@ -124,6 +124,7 @@ SLUICE_MPI(Comm_create)(MPI_Comm comm, MPI_Group group, MPI_Comm* result) {
 
 SLUICE_MPI(Comm_create_group)(MPI_Comm comm, MPI_Group handle, int tag, MPI_Comm* result) {
   return enter(__func__, comm, [&](const char* name) {
+    const SpareMemoryLoan loan;
     const Ref<Communicator> parent = Communicator::from(comm);
     required(result, "new communicator") = MPI_COMM_NULL;
     parent->check_intra();

@@ -1,6 +1,7 @@
 // Making intercommunicators from two groups of this job, merging them, and asking about them.
 #include <array>
 
+#include "mpi/collectives/spare_memory.h"
 #include "mpi/communicators/communicators.h"
 #include "mpi/entry.h"
 #include "mpi/objects/info.h"
@@ -95,6 +96,7 @@ SLUICE_MPI(Intercomm_create_from_groups)
   Ref<Communicator> local;
   MPI_Comm handler_owner = MPI_COMM_WORLD;
   return enter(__func__, handler_owner, [&](const char* name) {
+    const SpareMemoryLoan loan;
     required(newintercomm, "new communicator") = MPI_COMM_NULL;
     if (local_group == MPI_GROUP_EMPTY || remote_group == MPI_GROUP_EMPTY) return;
     local = Communicator::create(Group::from(local_group), runtime().rank(), kPendingContext,

@@ -180,7 +180,12 @@ static void full_heap(void) {
     MPI_Sendrecv(NULL, 0, MPI_INT, (rank + step) % size, 0, NULL, 0, MPI_INT,
                  (rank + size - step) % size, 0, WORLD, MPI_STATUS_IGNORE);
   }
-  for (int round = 0; round < 3; ++round) {
+  MPI_Group all;
+  MPI_Group halves[2];
+  MPI_Comm_group(WORLD, &all);
+  MPI_Group_incl(all, 2, (int[]){0, 1}, &halves[0]);
+  MPI_Group_incl(all, 2, (int[]){2, 3}, &halves[1]);
+  for (int round = 0; round < 5; ++round) {
     struct rlimit usual;
     void* const blocks = rank == kShortRank ? fill_the_heap(&usual) : NULL;
     tell_the_others(NULL, 0);
@@ -191,11 +196,43 @@ static void full_heap(void) {
     if (round == 0) MPI_Bcast(&value, 1, MPI_INT, 0, WORLD);
     if (round == 1) MPI_Ibcast(&value, 1, MPI_INT, 0, WORLD, &request);
     if (round == 2) MPI_Comm_dup(WORLD, &made);
+    if (round == 3) MPI_Comm_create_group(WORLD, all, 0, &made);
+    if (round == 4) {
+      MPI_Intercomm_create_from_groups(halves[rank / 2], 0, halves[1 - rank / 2], 0, "halves",
+                                       MPI_INFO_NULL, MPI_ERRORS_ARE_FATAL, &made);
+    }
     if (rank == kShortRank) empty_the_heap(&usual, blocks);
-    if (round == 2) MPI_Bcast(&value, 1, MPI_INT, 0, made);
+    if (round == 4) MPI_Intercomm_merge(made, rank / 2, &made);
+    if (round >= 2) MPI_Bcast(&value, 1, MPI_INT, 0, made);
     MPI_Wait(&request, MPI_STATUS_IGNORE);
     CHECK(value == round);
     MPI_Barrier(WORLD);
+  }
+}
+
+/* Whichever allocation fails, the call starts again, and adds each rank's value once. */
+static void started_again(void) {
+  for (int form = 0; form < 3; ++form) {
+    for (int allowed = 0, has_failed = 1; has_failed; ++allowed) {
+      MPI_Comm fresh;
+      MPI_Comm_dup(WORLD, &fresh);
+      int sum = rank;
+      MPI_Request request = MPI_REQUEST_NULL;
+      if (rank == kShortRank) mallocs_before_failure = allowed;
+      if (form == 0) MPI_Allreduce(MPI_IN_PLACE, &sum, 1, MPI_INT, MPI_SUM, fresh);
+      if (form == 1) MPI_Iallreduce(MPI_IN_PLACE, &sum, 1, MPI_INT, MPI_SUM, fresh, &request);
+      if (form == 2) {
+        MPI_Allreduce_init(MPI_IN_PLACE, &sum, 1, MPI_INT, MPI_SUM, fresh, MPI_INFO_NULL, &request);
+      }
+      has_failed = mallocs_before_failure < 0;
+      mallocs_before_failure = -1;
+      if (form == 2) MPI_Start(&request);
+      MPI_Wait(&request, MPI_STATUS_IGNORE);
+      if (form == 2) MPI_Request_free(&request);
+      MPI_Bcast(&has_failed, 1, MPI_INT, kShortRank, fresh);
+      CHECK(sum == size * (size - 1) / 2 && (allowed > 0 || has_failed));
+      MPI_Comm_free(&fresh);
+    }
   }
 }
 
@@ -348,6 +385,7 @@ int main(int argc, char** argv) {
   if (strncmp(argv[1], "repeated", 8) == 0) repeated(argv[1][8] != '\0');
   if (strcmp(argv[1], "blocking") == 0) blocking_repeated();
   if (strcmp(argv[1], "full-heap") == 0) full_heap();
+  if (strcmp(argv[1], "started-again") == 0) started_again();
   if (strcmp(argv[1], "fatal") == 0) fatal_refusal();
   if (strcmp(argv[1], "skipped") == 0) skipped();
   if (strcmp(argv[1], "skipped-constructor") == 0) skipped_constructor();
