@@ -9,13 +9,13 @@ through OpenSSL's allocator. The rank died of SIGSEGV.
 **Cause.** The function that makes the cleanup wait for our uses was registered at the first use, which may come at any
 time and on any thread.
 
-**Fix.** In a job of several machines `MPI_Init` decides. If OpenSSL is loaded by then, or Intel's library cannot stand
-in for it, the function is registered at once. Otherwise the rank uses OpenSSL only if it is itself the first to load
+**Fix.** In a job of several machines `MPI_Init` decides. If Intel's library cannot stand
+in for OpenSSL, the function is registered at once. Otherwise the rank uses OpenSSL only if it is itself the first to load
 it.
 
 **Test.** `e2e.connections.Connections.first_tag_while_the_programs_openssl_cleans_up`.
 
-**Cost.** A program that loads OpenSSL after `MPI_Init`, and before the rank's first tag, gets its tags from libsodium
+**Cost.** A program that loads OpenSSL before the rank's first tag gets its tags from libsodium
 and Intel's library. For datagrams of 384 bytes or more the tag then takes about three times as long. Without Intel's
 library every rank of such a job loads OpenSSL, which takes 1.5 ms and 0.4 MB.
 

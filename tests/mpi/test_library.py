@@ -347,6 +347,7 @@ class CollectivesWithoutMemory(unittest.TestCase):
 
     def test_nor_does_one_whose_c_library_finds_no_memory(self):
         self.check_that_none_crashes("datagrams-with-openssl-calloc", range(4))
+        self.check_that_none_crashes("datagrams-calloc", range(8))
 
 
 class Endings(unittest.TestCase):

@@ -4,6 +4,9 @@ file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cpp)
 add_executable(unit_tests ${sources})
 target_link_libraries(unit_tests PRIVATE sluice_agent sluice_protocol sluice_os sluice_launch sluice_mpi
                       GTest::gtest_main)
+if(IPSEC_MB_LIBRARY)
+  set_property(SOURCE protocol/common/tags_test.cpp PROPERTY COMPILE_DEFINITIONS SLUICE_HAS_IPSEC_MB)
+endif()
 
 if(SLUICE_SANITIZE MATCHES thread)
   # The others have one thread, and would take minutes.

@@ -163,13 +163,14 @@ void prepare_cryptography() {
   has_portable_gmac();
 }
 
-// The cleanup waits for our uses only once we have loaded the library. But loading it this early
-// could keep the program from loading a version of its own, so we would rather do without.
+// The cleanup waits for our uses only once we have started the library. But after that the program
+// can choose neither its version, nor its configuration or allocator, so we would rather do
+// without.
 void guard_against_the_programs_openssl() {
 #ifdef SLUICE_HAS_IPSEC_MB
   // Asking Intel's library itself would touch megabytes of code in ranks that never make a tag.
   const bool intel_can_stand_in = __builtin_cpu_supports("aes") && __builtin_cpu_supports("pclmul");
-  if (intel_can_stand_in && !is_openssl_loaded()) return shun_a_foreign_openssl();
+  if (intel_can_stand_in) return shun_a_foreign_openssl();
 #endif
   load_openssl();
 }

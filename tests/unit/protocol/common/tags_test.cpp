@@ -117,6 +117,24 @@ TEST(FrameTags, CanBeMadeForTheFirstTimeAfterOpenSslHasCleanedUp) {
   EXPECT_EXIT(make_the_first_tags_after_cleanup(), testing::ExitedWithCode(0), "");
 }
 
+#ifdef SLUICE_HAS_IPSEC_MB
+// OpenSSL takes an allocator, or another configuration, only until its first use.
+void set_openssl_up_after_a_ranks_first_tags() {
+  const auto set_allocator =
+      programs_own<decltype(&CRYPTO_set_mem_functions)>("CRYPTO_set_mem_functions");
+  guard_against_the_programs_openssl();
+  prepare_cryptography();
+  gmac(kKey, kMessage);
+  _exit(set_allocator(nullptr, nullptr, nullptr) ? 0 : 1);
+}
+
+TEST(FrameTags, LeaveTheProgramsOpenSslToTheProgram) {
+  if (!__builtin_cpu_supports("aes") || !__builtin_cpu_supports("pclmul")) GTEST_SKIP();
+  GTEST_FLAG_SET(death_test_style, "threadsafe");
+  EXPECT_EXIT(set_openssl_up_after_a_ranks_first_tags(), testing::ExitedWithCode(0), "");
+}
+#endif
+
 // The thread is gone without having ended its use, as after a longjmp() out of a signal handler.
 void exit_after_an_unfinished_tag() {
   alarm(60);
