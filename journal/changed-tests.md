@@ -472,6 +472,7 @@ The reviewer wrote neither the links nor these changes, and read every change to
 | NE1 | `test_it_may_also_if_there_is_much_output` is [no longer expected to fail](bugs/lent-input-waits-for-the-reader.md). It now waits as long as other tests do, and not 15 s, since the hang that it looks for has no end. Helpers in `nested.py` and `pmix.py` take an optional wrapper and variables | Not yet reviewed. |
 | MP6 | `full-heap` in `collectives_without_memory.c` has two more rounds, for [the constructors that take groups](bugs/full-heap-hangs-a-groups-constructor.md). The first three are as they were | Not yet reviewed. |
 | MP7 | `test_nor_does_one_whose_c_library_finds_no_memory` also runs without an OpenSSL of the program's, which [a rank on x86 no longer uses](bugs/programs-openssl-started-too-early.md). With the old destructors put back, only those new jobs abort. The other tests with such an OpenSSL are unchanged, but reach its code only in `FrameTags` or without Intel's library | Not yet reviewed. |
+| MP8 | The audit's count of slow recoveries that no stall explains takes no stall for an excuse that is just the length of the alert or the resume. [Those](bugs/report-blames-a-sound-machine.md) would excuse themselves | Not yet reviewed. |
 | VV3 | `AFirewallThatCutsTrainsShortDoesNotHideADeadPath` is gone with [its fix](bugs/udp-rate-limit-hides-dead-path.md), and a test on a real network is expected to fail in its place. `AQueueWithNoRoomForALongPacketIsOnlyDelay` shares its body with a new test | Not yet reviewed. |
 | LN7 | `test_two_cuts_catch_the_joins_answer_and_its_retries` is expected to fail and has moved to `make test-verdict`, since [its fix is undone](bugs/dropped-roster-mixes-a-series.md). Its body is unchanged | Not yet reviewed. |
 | NE1 | `test_it_may_also_if_there_is_much_output` is [no longer expected to fail](bugs/lent-input-waits-for-the-reader.md). It now waits as long as other tests do, and not 15 s, since the hang that it looks for has no end. Helpers in `nested.py` and `pmix.py` take an optional wrapper and variables | **Stricter.** The test must now pass, with the same input, output and assertions. The hang lasts until the test reads, so a longer wait cannot hide it. The helpers' defaults leave the old tests as they were. |

@@ -67,6 +67,12 @@ def is_explained_by_its_decisions(recovery):
     return len(decisions) in (1, 2) and listed == set().union(*decisions)
 
 
+def measured_stall_ms(recovery):
+    """A stall that is just the length of the alert or the resume does not explain that phase."""
+    ms = (recovery.get("stall") or {}).get("ms", 0)
+    return 0 if ms in (recovery.get("alert_ms"), recovery.get("resume_ms")) else ms
+
+
 class Verdict:
     """A fault is {kind, at, [seconds], [machines], [pids]}. Without seconds it lasts for ever, and
     the machines that it names, or only those pids on them, are no survivors."""
@@ -399,9 +405,7 @@ class Verdict:
         )
         self.figures["fenced"] = report["machines_fenced"] + report["links_fenced"]
         if not self.faults and job["program"] in LOADS and not job["quirk"]:
-            unexcused = [
-                r for r in slow if r["total_ms"] - (r.get("stall") or {}).get("ms", 0) > 100
-            ]
+            unexcused = [r for r in slow if r["total_ms"] - measured_stall_ms(r) > 100]
             self.figures.update(
                 calm=count, slow=over, unexcused=len(unexcused), slowest=times["max"] or 0
             )

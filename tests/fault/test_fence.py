@@ -247,6 +247,18 @@ class OnTheNetwork(FenceTest):
         first, *_ = self.assert_ends_right(self.job)
         self.assertEqual(first["stall"]["machine"], self.SENDER)
 
+    def test_a_collector_that_is_cut_off_is_blamed_for_its_late_alert(self):
+        """The rank beside it overflows it, while a sound machine's data waits for the cut to heal."""
+        job, bursts = self.job, 8
+        self.network.cut([job.collector], PATIENCE_S)
+        job.pair(job.collector)[0].bursts_ordered = bursts
+        job.pair(self.SENDER)[0].bursts_ordered = 1
+        time.sleep(PATIENCE_S)
+        for _ in range(bursts):
+            job.order_burst()
+        first, *_ = self.assert_ends_right(job)
+        self.assertEqual(first["stall"]["machine"], job.collector)
+
     def test_a_fenced_machine_is_killed(self):
         """No launcher is left to see it die, so the others must find out over the network."""
         self.fence(self.job, self.SENDER)

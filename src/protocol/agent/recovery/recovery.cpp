@@ -26,7 +26,7 @@ Recovery::Recovery(const JobSettings& job, const RecoveryLimits& limits, NodeId 
       drain_(job.shape.nodes, self, links),
       fan_ins_(make_fan_ins(job, limits, self, links)),
       freeze_watch_(now),
-      timing_(fan_ins_[0].tree(), self, links, log_, now),
+      timing_(job.shape, fan_ins_[0].tree(), self, links, log_, now),
       now_(now) {
   const FanIn* root = as_root();
   if (root && root->superior() != self) followers_.push_back(root->superior());

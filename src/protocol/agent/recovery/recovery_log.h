@@ -21,7 +21,7 @@ struct Stall {
   enum class Kind : std::int32_t {
     kNone,
     kTimer,  // the machine's own timer fired this late
-    kLink,   // its report reached its parent, or the resume reached it, this much too late
+    kLink,   // its alert or report got out, or the resume reached it, this much too late
     kDrain,  // its data reached a neighbour this long after that one had stopped
   };
   Kind kind = Kind::kNone;

@@ -103,17 +103,23 @@ RecoveryRecord record_of(const RecoveryEvents& events, Time job_started) {
           .stall = events.stall};
 }
 
-// Nobody waits for a machine that is cut off and fenced, so nobody measures its delay.
-void blame_a_late_resume(RecoveryRecord& record) {
-  if (record.resume < record.alert + record.drain) return;
-  record.stall.keep_weightier({Stall::Kind::kLink, record.last_machine, record.resume});
+// Nobody waits for a machine that is cut off before its alert is out, or once it is fenced. So
+// nobody measures its delay.
+void blame_a_late_alert_or_resume(RecoveryRecord& record, const JobShape& shape) {
+  if (record.resume >= record.alert + record.drain) {
+    record.stall.keep_weightier({Stall::Kind::kLink, record.last_machine, record.resume});
+  } else if (record.alert >= record.drain + record.resume) {
+    const NodeId collector = shape.node_of(record.first_rank);
+    record.stall.keep_weightier({Stall::Kind::kLink, collector, record.alert});
+  }
 }
 
 }  // namespace
 
-RecoveryTiming::RecoveryTiming(const Tree& tree, NodeId self, LinkSet& links, RecoveryLog& log,
-                               Time now)
-    : tree_(tree),
+RecoveryTiming::RecoveryTiming(const JobShape& shape, const Tree& tree, NodeId self, LinkSet& links,
+                               RecoveryLog& log, Time now)
+    : shape_(shape),
+      tree_(tree),
       writer_(links, self),
       log_(log),
       job_started_(now),
@@ -192,7 +198,7 @@ void RecoveryTiming::advance(std::uint64_t loggable, Time now) {
   while (passed_on_ < std::min(newest_complete(), loggable)) {
     const RecoveryEvents& events = entry(++passed_on_).events;
     RecoveryRecord record = record_of(events, job_started_);
-    if (!children_.empty()) blame_a_late_resume(record);
+    if (!children_.empty()) blame_a_late_alert_or_resume(record, shape_);
     log_.add(std::move(record), earlier_root_of(events));
   }
   forget_through(passed_on_);

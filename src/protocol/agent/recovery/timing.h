@@ -38,7 +38,8 @@ struct RecoveryEvents {
 
 class RecoveryTiming {
  public:
-  RecoveryTiming(const Tree& tree, NodeId self, LinkSet& links, RecoveryLog& log, Time now);
+  RecoveryTiming(const JobShape& shape, const Tree& tree, NodeId self, LinkSet& links,
+                 RecoveryLog& log, Time now);
 
   // Every stop and report that crosses a link of the first tree, at both of its ends.
   void on_stop_sent(Time now) { stop_sent_at_ = now; }
@@ -102,6 +103,7 @@ class RecoveryTiming {
   void answer(Time now);
   void forget_through(std::uint64_t number);
 
+  JobShape shape_;
   const Tree& tree_;
   RecordWriter writer_;
   RecoveryLog& log_;

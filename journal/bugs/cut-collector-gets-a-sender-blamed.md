@@ -1,0 +1,14 @@
+# The report blamed a sender for a collector that was cut off
+
+**Found by.** A tester who tried to break the fix of [report-blames-a-sound-machine](report-blames-a-sound-machine.md).
+
+**How it showed.** A machine was cut off for 3 s, and meanwhile one of its ranks overflowed another. The summary said that a sound machine, which had sent it one message,
+had held the recovery up for 2 s. No message was harmed.
+
+**Cause.** Nobody waits for an alert, so nobody measured its delay. The collector did measure how late the sender's data came.
+
+**Fix.** If the alert took most of a recovery's time, that counts as a delay on the link of the machine that overflowed first. If both roots were cut off instead, that is still the machine named.
+
+**Test.** `fault.fence.OnTheNetwork.a_collector_that_is_cut_off_is_blamed_for_its_late_alert`.
+
+**Cost.** None.
