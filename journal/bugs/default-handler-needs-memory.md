@@ -11,3 +11,5 @@
 **Test.** `test_the_default_handler_needs_no_memory` in `mpi.CollectivesWithoutMemory`.
 
 **Cost.** None.
+
+**Review.** The reproduction passes. With a really full heap, a refused `MPI_Comm_create_group` printed the short line too, and the job ended with 1. The rest was only read.

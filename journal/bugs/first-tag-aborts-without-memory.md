@@ -11,3 +11,6 @@
 **Test.** `test_nor_does_one_whose_c_library_finds_no_memory` in `mpi.CollectivesWithoutMemory`. It needs two cores.
 
 **Cost.** The contexts of the thread that calls `exit` are no longer freed.
+
+**Review.** The reproduction passes. With the old destructors put back, a failed `calloc` aborted the rank again, and with the key none of the first 25 did. Sixty short-lived threads a rank
+that sent datagrams were clean under TSan. The library cannot be unloaded, so the key's function stays valid.

@@ -16,3 +16,8 @@ knows to be a second attempt. A constructor frees it beforehand. The rank takes 
 **Cost.** 120 KiB of each rank's heap, which is not touched otherwise.
 
 **What failed on the way.** Nothing. Undoing the earlier fix would have brought wrong data back.
+
+**Review.** The reproduction passes. Eleven collectives, most of them in place, ran in all three forms while each allocation of a rank failed in turn, and again with a really full
+heap, on one node and on two. With up to 800 bytes a rank, none failed or gave wrong data. Eight constructors passed with a full heap, also on a second thread, but
+[`MPI_Comm_create_group` did not](full-heap-hangs-a-groups-constructor.md). With 160 KB a rank, an allocation can fail after the call has begun, and the job then ends with the documented
+error although the block is still held; `1c29f27` aborts there. Short-lived threads that made communicators side by side were clean under TSan.

@@ -16,3 +16,6 @@ Making the hidden file in every open would close this, but every killed job woul
 `Files.test_a_removed_count_costs_no_record_if_its_label_was_refused` in `tests/mpi/test_library.py` is expected to fail.
 
 **Cost.** The case that is still open was an error before this fix, as was every other use of such a pointer.
+
+**Review.** The reproduction passes, and so do the two tests under TSan. The test of the open case fails at its last check, for the overwritten record. Four ranks on two nodes raced to append
+in each of 150 openings on ext4: no record was lost and no label was left. With the hidden files removed halfway, every opening that lacked a record gave an error, 77 of them in the close.

@@ -14,3 +14,7 @@ fenced is a latecomer for 25 ms, in which its links count against nobody else.
 **Test.** `fault.fence.OnTheNetwork.a_machine_that_is_cut_off_is_blamed_for_its_late_resume`, and `Fence.NobodyIsNamedForItsLinksWithMachinesThatHaveJustWoken`.
 
 **Cost.** A recovery can take up to 25 ms longer, if a machine freezes after its report while it has undrained links with latecomers.
+
+**Review.** Both reproductions pass: none of 30 jobs fenced a sound machine. The unit test fails if `find_fence` ignores the latecomers; no test covers how `Recovery` feeds them. The right machine
+was named for a cut in either direction, under the strict rule, and with radix 2. [A collector that was cut off](cut-collector-gets-a-sender-blamed.md) got a sender blamed. The new stall also made
+a slow resume its own excuse in a figure of the audit, which now ignores it. The fault test passes under TSan.
