@@ -14,7 +14,10 @@ same reason it [ended healthy jobs](others-traffic-kills.md).
 round trip is over 10 ms; and [behind a firewall that limits bursts of UDP](udp-rate-limit-hides-dead-path.md). A train that is sent apart from its probe would need less room, but of two equal chances either may come first: the dozen
 such trains that fit into 30 s would end one healthy job in a few thousand stalls.
 
-**Test.** `LinkVerdict.ADeadPathIsFoundBehindADeepQueueThatHasRoom`. `test_a_path_behind_a_deep_queue_passes_no_data` in `tests/fault/test_verdict.py`, which `make test-verdict` runs, is expected to fail.
+It is also open where about half of all packets are lost, which a tester found: lost wagons and repeated dials then pass for a queue. Up to 30% the error is in time. Before there were
+trains it came after 17 s, but a full queue could then end a healthy job.
+
+**Test.** `LinkVerdict.ADeadPathIsFoundBehindADeepQueueThatHasRoom`. `test_a_path_behind_a_deep_queue_passes_no_data` in `tests/fault/test_verdict.py`, which `make test-verdict` runs, is expected to fail. So is `test_a_path_passes_no_data_and_loses_much_else`.
 
 **Review.** Dead paths on cables of 0.5 to 10 Mbit/s that had no other traffic were told after 17 s, also with jumbo frames and behind queues of ten packets. A deep queue that
 has room only now and then was tried only by the unit test.

@@ -7,9 +7,11 @@ ended with "was silent for 11.6 s" in 3 of 5 runs, and in 1 of 6 once that fix w
 
 **Cause.** The queue went on delivering, so machine 0 did not notice that it was cut off. No late answer had yet shown that the queue was deep.
 
-**Fix.** A frame that takes over 5 s to come in shows a deep queue too, behind which no fault is timed.
+**Fix.** A frame that goes on crawling in while questions have gone unanswered for a second shows a deep queue too, behind which no fault is timed.
 
-**Test.** `LinkVerdict.NoFaultIsTimedAfterAFrameHasTakenFiveSeconds`.
+**Test.** `LinkVerdict.NoFaultIsTimedAfterBytesHaveCrawledInWithoutAnswers`.
+
+**What failed on the way.** The first form took any frame of over 5 s for such a sign, and the review is of that form. It let `fault.congestion.Fatal.cut_too_long` survive its cut.
 
 **Cost.** On so slow a path a cut of 11.5 to 20 s that heals is survived.
 

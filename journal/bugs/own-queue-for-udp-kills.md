@@ -9,7 +9,7 @@
 **Fix.** Dials that keep taking far longer than pongs are a sign of congestion, and after one only links whose dials are quick count their probes. The oldest probe stays. And only one link of
 a machine probes out of turn. The job then ran on in 12 of 12 runs.
 
-**Still open** on half that rate, as the review tells.
+**Still open** on half that rate, as the review tells. A second tester saw it in 4 of 4 runs where TCP's queue took 5 s or more each way, so that no dial lived to be answered.
 
 **Test.** `LinkVerdict.AQueueThatHoldsOnlyTcpIsOnlyDelay`, and the two `test_udp_has_a_queue_of_its_own` tests in `tests/fault/test_verdict.py`, which `make test-verdict` runs. The slower one is expected to fail.
 

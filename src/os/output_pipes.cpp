@@ -5,7 +5,9 @@
 #include <poll.h>
 #include <sys/stat.h>
 
+#include <algorithm>
 #include <cstdlib>
+#include <filesystem>
 
 namespace sluice::os {
 namespace {
@@ -29,6 +31,16 @@ bool leads_to_a_filter(int stream) {
          !is_launchers_pipe(stream);
 }
 
+bool is_open_in(pid_t process, int stream) {
+  std::error_code error;
+  const auto ours = std::filesystem::read_symlink(fmt::format("/proc/self/fd/{}", stream), error);
+  std::filesystem::directory_iterator each(fmt::format("/proc/{}/fd", process), error);
+  for (; each != std::filesystem::directory_iterator(); each.increment(error)) {
+    if (!ours.empty() && std::filesystem::read_symlink(*each, error) == ours) return true;
+  }
+  return false;
+}
+
 KeptDescriptor hold(int stream) {
   if (!is_launchers_pipe(stream)) return {};
   const std::string path = fmt::format("/proc/self/fd/{}", stream);
@@ -47,6 +59,12 @@ std::array<KeptDescriptor, 2> hold_output_pipes() {
 
 bool prints_through_a_filter() {
   return leads_to_a_filter(STDOUT_FILENO) || leads_to_a_filter(STDERR_FILENO);
+}
+
+bool may_print_through_a_filter_of(pid_t launcher) {
+  return std::ranges::any_of(std::array{STDOUT_FILENO, STDERR_FILENO}, [&](int stream) {
+    return leads_to_a_filter(stream) && !is_open_in(launcher, stream);
+  });
 }
 
 bool has_no_reader(int stream) {

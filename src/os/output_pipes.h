@@ -21,6 +21,8 @@ std::array<KeptDescriptor, 2> hold_output_pipes();
 
 // For the rank: whether its standard output or error is some other pipe, or a socket.
 bool prints_through_a_filter();
+// The same under another launcher, whose own pipes are those that it is seen to have open.
+bool may_print_through_a_filter_of(pid_t launcher);
 
 // A signal handler may call this.
 bool has_no_reader(int stream);

@@ -383,12 +383,19 @@ class LongCongestion(TrafficTest):
 
     @open_bug("udp-rate-limit-hides-dead-path")
     def test_a_path_passes_no_data_behind_a_limit_on_udp(self):
+        self.lose_long_packets_beside(lambda network: network.limit_bursts_of_datagrams(10))
+
+    @open_bug("dead-path-behind-a-deep-queue")
+    def test_a_path_passes_no_data_and_loses_much_else(self):
+        self.lose_long_packets_beside(lambda network: [network.lose(550, kind) for kind in ("tcp", "udp")])
+
+    def lose_long_packets_beside(self, other_fault):
         network = Network(4)
-        network.limit_bursts_of_datagrams(10)
         job = self.start(network, "alltoall", 8000, 10**9, grace=1)
         job.flag("go")
         self.assert_runs_on(job, 1)
         at = time.time()
+        other_fault(network)
         network.drop_longer_than(600, source=2)
         self.assert_told_in_time(job, at, network.machines)
 

@@ -9,6 +9,7 @@
 #include <string_view>
 #include <tuple>
 
+#include "os/ancestors.h"
 #include "os/clock.h"
 #include "os/exit_status.h"
 #include "os/output_pipes.h"
@@ -70,6 +71,7 @@ void put_off_death_by_dead_filter(Duration grace) {
   struct sigaction action {};
   sigaction(SIGPIPE, nullptr, &action);
   if (action.sa_handler != SIG_DFL) return;
+  if (!os::may_print_through_a_filter_of(os::nearest_known_launcher())) return;
   respite.store(grace);
   guarded.store(getpid());
   std::signal(SIGPIPE, on_sigpipe);

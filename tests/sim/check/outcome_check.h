@@ -60,7 +60,7 @@ class OutcomeCheck {
   std::optional<Instant> fatal_at_;
   bool must_fail_ = false;
   Instant heals_at_ = kForever;  // if the only fatal fault is a cut
-  std::vector<bool> doomed_;  // ranks whose MPI_Finalize must not succeed
+  std::vector<bool> doomed_;     // ranks whose MPI_Finalize must not succeed
   std::optional<RankId> lost_rank_;
   std::optional<Instant> named_at_;  // by the first machine to do so
   // When each must know how the job has ended; kForever once it does, or if it need not.

@@ -41,8 +41,10 @@ void Health::on_bytes(bool end_a_frame, bool may_hide_a_frame, Time now) {
   if (frame_began_ <= now - kMoment && !is_spoilt_) {
     SLUICE_MARK("link: a frame crawled in");
     context_.congestion.on_crawl(now);
-    // What leaves so slow a path may have been sent before this machine was cut off.
-    if (frame_began_ <= now - kLongestWait) context_.congestion.on_deep_queue(now);
+    // If questions go unanswered meanwhile, it may have been sent before this machine was cut off.
+    if (now >= std::max(doubt_from(), woke_at_) + 2 * kMoment && !is_idle()) {
+      context_.congestion.on_deep_queue(now);
+    }
   }
   last_bytes_ = now;
   are_unproven_ = may_hide_a_frame;
@@ -162,14 +164,17 @@ void Health::on_heard(Time now) {
   was_last_heard_by_hello_ = false;
 }
 
-// Only a fault of the network can have struck other machines too, so pauses are not told of.
+// Only a fault of the network can have struck other machines too, so pauses are not told of. One of
+// this machine's own does not hide a cut around it. But a cut may have ended at any time in it.
 void Health::tell_of_outage(Time now) {
   if (now < silence_.reaches(kShortestOutage) || context_.is_starting) return;
-  if (woke_at_ > silence_.since() || reached_at_ < now - kMoment) return;
+  if (reached_at_ < now - kMoment) return;
   // A congested link may have stopped counting its peer's frames some seconds before the fault.
   const Duration whole = silence_.length(now);
+  const Duration paused =
+      now - woke_at_ < kMoment ? woke_at_ - std::min(paused_at_, woke_at_) : Duration{};
   const Duration least =
-      whole - (is_congested_ ? std::max(question_put_off(), Duration{}) : Duration{});
+      whole - paused - (is_congested_ ? std::max(question_put_off(), Duration{}) : Duration{});
   if (least < kShortestOutage) return;
   const Duration length = std::clamp(context_.config.silence_limit.chosen, least, whole);
   if (context_.outages.note(length, now)) context_.listener.on_outage(length);

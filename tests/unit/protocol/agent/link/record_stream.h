@@ -39,6 +39,7 @@ class RecordStream : public LinkListener {
   Duration waited_for_processor_since(Time) const override { return starved_for; }
   void on_link_up(NodeId peer) override { came_up.push_back(peer); }
   void on_link_lost(NodeId, std::string_view what, Time) override { losses.emplace_back(what); }
+  void on_outage(Duration length) override { outages.push_back(length); }
 
   std::function<void(ConstBytes)> reader;  // if set, the records are some other layer's
   std::map<NodeId, std::uint32_t> sent;
@@ -47,6 +48,7 @@ class RecordStream : public LinkListener {
   std::size_t frames = 0;
   std::vector<NodeId> came_up;
   std::vector<std::string> losses;
+  std::vector<Duration> outages;
 
  private:
   struct Head {

@@ -67,6 +67,23 @@ TEST(LinkVerdict, ShortCutsOfTwoRacksDoNotAddUpForALinkThatBeginsToWaitInTheFirs
   EXPECT_FALSE(network.lost_anything());
 }
 
+TEST(LinkVerdict, AWitnessThatPausesStillTellsOfACutButNotOfItsPause) {
+  for (const bool is_cut : {false, true}) {
+    FakeNetwork network;
+    network.open_both(LinkWatch::kAlways);
+    network.run(1s);
+    network.a->is_cut = network.b->is_cut = is_cut;
+    network.run(3s);
+    network.a->is_paused = true;
+    network.run(3s);
+    network.a->is_paused = false;
+    network.run(3s);
+    network.a->is_cut = network.b->is_cut = false;
+    network.run(2s);
+    EXPECT_EQ(network.a->records.outages.size(), is_cut ? 1u : 0u);
+  }
+}
+
 TEST(LinkVerdict, AShortCutElsewhereDoesNotExcuseALongOneAroundIt) {
   RunningJob job;
   job.hosts[17].cut_until = job.now + 13s;
@@ -135,13 +152,16 @@ TEST(LinkVerdict, ABusyLinkNeedsNoQuestionToKnowThatItsPeerLives) {
   EXPECT_EQ(network.a->dials + network.b->dials, dials);
 }
 
-TEST(LinkVerdict, NoFaultIsTimedAfterAFrameHasTakenFiveSeconds) {
+TEST(LinkVerdict, NoFaultIsTimedAfterBytesHaveCrawledInWithoutAnswers) {
   FakeNetwork network;
   network.open_both(LinkWatch::kAlways);
   network.run(1s);
   network.window = 8;
   network.b->send(kMaxRecordBytes);
-  network.run(9s);
+  network.run(100ms);
+  network.a->is_cut = true;
+  network.run(7500ms);
+  network.a->is_cut = false;
   network.window = kMiB;
   network.run(2s);
   network.a->is_cut = network.b->is_cut = true;
