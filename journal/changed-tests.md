@@ -478,3 +478,4 @@ The reviewer wrote neither the links nor these changes, and read every change to
 | NE1 | `test_it_may_also_if_there_is_much_output` is [no longer expected to fail](bugs/lent-input-waits-for-the-reader.md). It now waits as long as other tests do, and not 15 s, since the hang that it looks for has no end. Helpers in `nested.py` and `pmix.py` take an optional wrapper and variables | **Stricter.** The test must now pass, with the same input, output and assertions. The hang lasts until the test reads, so a longer wait cannot hide it. The helpers' defaults leave the old tests as they were. |
 | BL1 | `write_all_before_reading` in `test_slurm_input.py` takes an optional patience and variables, and `associate_names.F90` has four more variants. No old test uses them | Not yet reviewed. |
 | VV4 | `NoFaultIsTimedAfterAFrameHasTakenFiveSeconds` demanded what `fault.congestion.Fatal.cut_too_long` forbids. It follows [the mended rule](bugs/draining-queue-hides-own-cut.md), under a new name. The test of a limit on UDP shares its body with a new one, and sets that limit once the job runs | Not yet reviewed. |
+| VV5 | `test_two_cuts_catch_the_joins_answer_and_its_retries` is [no longer expected to fail](bugs/short-cuts-hold-the-roster-up.md), and is skipped before Linux 6.15 | Not yet reviewed. |

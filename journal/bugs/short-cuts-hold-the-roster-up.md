@@ -7,9 +7,11 @@ for 25.0 s". At `1c29f27` it started after 27 s.
 
 **Cause.** The check-ins' deadline runs from when machine 0 sends the roster. But a guest has no links until that arrives, and TCP sends it again after about 6, 13 and 26 s.
 
-**Still open.** Raising `--silence-limit` avoids it.
+**Fix, in part.** Machine 0's kernel repeats the roster every second, for up to two minutes.
 
-**Test.** `test_two_cuts_catch_the_joins_answer_and_its_retries` and the one after it, in `tests/fault/test_verdict.py`, are expected to fail. `make test-verdict` runs them.
+**Still open** before Linux 6.15, which has no such setting, and for three cuts that are less than a second apart. Raising `--silence-limit` avoids it.
+
+**Test.** `test_two_cuts_catch_the_joins_answer_and_its_retries` in `tests/fault/test_verdict.py`, which `make test-verdict` runs. The one after it is expected to fail.
 
 **What failed on the way.** For a while, machine 0's kernel dropped a connection on which it had repeated the roster in vain for 5 s. The guest's next keep-alive was then answered with a reset, and it called
 again. That cured two cuts, though not three that were less than 2 s apart. It was undone because [the second call could reach the next job](dropped-roster-mixes-a-series.md), and a

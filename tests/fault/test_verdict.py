@@ -4,9 +4,12 @@ The classes whose names begin with Long take minutes, or many processes. Only `m
 runs them.
 """
 
+import platform
+import re
 import subprocess
 import sys
 import time
+import unittest
 from signal import SIGCONT, SIGKILL, SIGSTOP
 from types import SimpleNamespace
 
@@ -18,6 +21,7 @@ from open_bug import open_bug
 from recorded_job import FOR_GOOD_S, JOIN_PORT, MACHINES, ONLY_DELAY_S, FaultTest, stop_for, strike
 from traffic_job import TrafficTest, follow, holds_within
 
+KERNEL = tuple(map(int, re.findall(r"\d+", platform.release())[:2]))
 FAST = (10_000, 16 * MIB)  # a cable's Mbit/s and queue, once its congestion is over
 
 
@@ -284,7 +288,7 @@ class LongOverlaps(TrafficTest):
 
 
 class LongSlowStart(HeldJoinTest):
-    @open_bug("short-cuts-hold-the-roster-up")
+    @unittest.skipIf(KERNEL < (6, 15), "this kernel's TCP backs off for longer")
     def test_two_cuts_catch_the_joins_answer_and_its_retries(self):
         network = Network(3)
         job = self.join_all_but_the_last(network)

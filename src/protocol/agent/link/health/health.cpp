@@ -42,7 +42,8 @@ void Health::on_bytes(bool end_a_frame, bool may_hide_a_frame, Time now) {
     SLUICE_MARK("link: a frame crawled in");
     context_.congestion.on_crawl(now);
     // If questions go unanswered meanwhile, it may have been sent before this machine was cut off.
-    if (now >= std::max(doubt_from(), woke_at_) + 2 * kMoment && !is_idle()) {
+    const bool is_steady = frame_began_ <= now - kCongestedMoment && last_bytes_ > now - kMoment;
+    if (is_steady && !is_idle() && now >= std::max(doubt_from(), woke_at_) + 2 * kMoment) {
       context_.congestion.on_deep_queue(now);
     }
   }
