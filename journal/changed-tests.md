@@ -464,9 +464,9 @@ The reviewer wrote neither the links nor these changes, and read every change to
 | RS1 | `recovery_time.py` with `TEST_NODES` prefills at most 57 MiB. It had prefilled 63.2 MiB on 100 nodes, which overflowed the pool by itself, so the jobs had 1 and 6 recoveries. On 1,000 nodes it is 56 MiB as before. And one complaint of `tests/audit/fragments.py` has other words; its check is the same | As strict, by reading. The prefill on 1,000 nodes is 56 MiB by both formulas, and the demands of 50 recoveries and none over 100 ms are unchanged. The complaint differs only in its words. |
 | WW1 | A wrapper on some machines [now needs `--job-name`](bugs/series-command-passes-for-wrapper.md). `SameLaunch.AMachineMayHaveAWrapper` became `WhatSeemsAWrapperMayBeAStepOfASeries`, which demands a refusal. In `test_series.py`, `test_each_machine_may_have_another_wrapper` gives a name, and the test of a long command is now `test_a_command_may_be_long`, without a wrapper | As strict. The old tests demanded an allowance that was the bug. The unit test now demands a refusal with the longer command on either machine, a new test does so on real processes, and the other two keep their assertions. |
 | MP5 | In the cases `repeated`, `repeated-persistent`, `blocking` and `skipped` of `collectives_without_memory.c`, all allocations fail from the chosen one on, and not that one alone, which [no longer refuses a call](bugs/full-heap-ruins-a-communicator.md). No assertion changed. `fence_test.cpp` gives `find_fence` an empty set of latecomers | The changed cases are as strict about a refusal. But nothing tried a single failed allocation any longer, which now takes the new second attempt. The reviewer added `started-again` for that. The empty set of latecomers changes no old case. |
-| MP6 | `full-heap` in `collectives_without_memory.c` has two more rounds, for [the constructors that take groups](bugs/full-heap-hangs-a-groups-constructor.md). The first three are as they were | Not yet reviewed. |
-| MP7 | `test_nor_does_one_whose_c_library_finds_no_memory` also runs without an OpenSSL of the program's, which [a rank on x86 no longer uses](bugs/programs-openssl-started-too-early.md). With the old destructors put back, only those new jobs abort. The other tests with such an OpenSSL are unchanged, but reach its code only in `FrameTags` or without Intel's library | Not yet reviewed. |
-| MP8 | The audit's count of slow recoveries that no stall explains takes no stall for an excuse that is just the length of the alert or the resume. [Those](bugs/report-blames-a-sound-machine.md) would excuse themselves | Not yet reviewed. |
+| MP6 | `full-heap` in `collectives_without_memory.c` has two more rounds, for [the constructors that take groups](bugs/full-heap-hangs-a-groups-constructor.md). The first three are as they were | **Stricter.** The three old rounds keep their calls and checks, and the new ones also use the communicator that they made. |
+| MP7 | `test_nor_does_one_whose_c_library_finds_no_memory` also runs without an OpenSSL of the program's, which [a rank on x86 no longer uses](bugs/programs-openssl-started-too-early.md). With the old destructors put back, only those new jobs abort. The other tests with such an OpenSSL are unchanged, but reach its code only in `FrameTags` or without Intel's library | **Stricter** for that test, which keeps its jobs and gains eight. The tests with an OpenSSL of the program's demand what they did, but on x86 no job now covers a rank that uses such an OpenSSL, as ranks on ARM do. |
+| MP8 | The audit's count of slow recoveries that no stall explains takes no stall for an excuse that is just the length of the alert or the resume. [Those](bugs/report-blames-a-sound-machine.md) would excuse themselves | **Stricter.** An excuse can only shrink, so the count can only grow. It is printed, and decides no verdict. |
 | LN6 | `test_nor_is_a_script_that_fails_with_code_1` is [no longer expected to fail](bugs/filter-fails-unnoticed.md). It demands the exact code and the stage's name, and is skipped before Linux 6.15. The check of the kernel's version has moved from `test_crashes.py` to the harness | **Stricter** from Linux 6.15 on: code 1 and a name, where any failure would have done. Before that it is skipped, and an expected failure demanded nothing. The check of the version is unchanged. |
 | LN5 | `test_a_program_outlives_its_filter_under_another_launcher` is [no longer expected to fail](bugs/dead-filter-kills-program-elsewhere.md). It sets a long grace, and also demands an exit code other than 0. For that it signals each rank's process group itself, since MPICH's `mpiexec` often exits with 0 after passing a signal on, on MPICH too | **As strict, with one test added.** The checks are the same, but no signal went through `mpiexec` any more. `test_also_if_that_launcher_passes_the_signal_on` restores that, with the old demand for both checkpoints. On that path the exit code remains unchecked. |
 | MP4 | `test_a_strangers_messages_take_no_memory` is [no longer expected to fail](bugs/stranger-on-the-fabric.md), and runs on each provider. Its assertion is the same. Under a sanitizer, which holds on to freed memory, it only demands that the job succeeds | **Stricter.** The bound is the same in a release build, on one more provider. An expected failure demanded nothing under a sanitizer. The two newer tests of tagged messages and of connections lost their bound there too, and keep it in a release build. |
@@ -474,6 +474,6 @@ The reviewer wrote neither the links nor these changes, and read every change to
 | VV3 | `AFirewallThatCutsTrainsShortDoesNotHideADeadPath` is gone with [its fix](bugs/udp-rate-limit-hides-dead-path.md), and a test on a real network is expected to fail in its place. `AQueueWithNoRoomForALongPacketIsOnlyDelay` shares its body with a new test | **Looser, with the fix that it tested.** The late error is an open bug again, and the test on a real network demands it in time. The shared body keeps its delay of 15 ms and its assertions, and the new test adds a fast cable. A second reviewer ran the new test with `TEST_OPEN_BUGS=fail`: it fails for the right reason, as no machine has an error after 30 s. |
 | NE1 | `test_it_may_also_if_there_is_much_output` is [no longer expected to fail](bugs/lent-input-waits-for-the-reader.md). It now waits as long as other tests do, and not 15 s, since the hang that it looks for has no end. Helpers in `nested.py` and `pmix.py` take an optional wrapper and variables | **Stricter.** The test must now pass, with the same input, output and assertions. The hang lasts until the test reads, so a longer wait cannot hide it. The helpers' defaults leave the old tests as they were. |
 | LN7 | `test_two_cuts_catch_the_joins_answer_and_its_retries` is expected to fail and has moved to `make test-verdict`, since [its fix is undone](bugs/dropped-roster-mixes-a-series.md). Its body is unchanged | Not yet reviewed. |
-| BL1 | `write_all_before_reading` in `test_slurm_input.py` takes an optional patience and variables, and `associate_names.F90` has four more variants. No old test uses them | Not yet reviewed. |
+| BL1 | `write_all_before_reading` in `test_slurm_input.py` takes an optional patience and variables, and `associate_names.F90` has four more variants. No old test uses them | **As strict.** The defaults are the old patience and variables, and each new variant needs a macro that no old test sets. |
 | VV4 | `NoFaultIsTimedAfterAFrameHasTakenFiveSeconds` demanded what `fault.congestion.Fatal.cut_too_long` forbids. It follows [the mended rule](bugs/draining-queue-hides-own-cut.md), under a new name. The test of a limit on UDP shares its body with a new one, and sets that limit once the job runs | Not yet reviewed. |
 | VV5 | `test_two_cuts_catch_the_joins_answer_and_its_retries` is [no longer expected to fail](bugs/short-cuts-hold-the-roster-up.md), and is skipped before Linux 6.15 | Not yet reviewed. |

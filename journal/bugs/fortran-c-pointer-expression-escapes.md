@@ -13,3 +13,6 @@
 **Cost.** Such a call must be rewritten, as one on a variable must.
 
 **What failed on the way.** Nothing.
+
+**Review.** The reproduction and the test pass. 24 other buffers were inspected before and after the fix, among them ten kinds of `class(*)`, a named null pointer, `c_null_funptr`,
+`transfer(c_loc(x), 0_8)` and an array of C pointers. Only `c_loc(x)` in a nonblocking call was newly refused.

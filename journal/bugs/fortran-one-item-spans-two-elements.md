@@ -11,6 +11,9 @@ the location, as it did at `1c29f27`. `MPI_Psend_init` with one partition or one
 
 **Test.** `calls_that_only_seem_to_use_one_element_of_such_a_name` in `languages.fortran.Sections`.
 
-**Cost.** None.
+**Cost.** Two more [harmless calls](fortran-harmless-calls-refused.md) are refused: a count of 0 with `MPI_DATATYPE_NULL`, and a name for `rows(1, f(j):f(j))` although `f` is pure.
 
 **What failed on the way.** Nothing.
+
+**Review.** The reproduction and the test pass. 23 harmless calls on associate names were inspected before and after the fix, under `use mpi` and `mpif.h`. They had elements of six types,
+columns, ranges of one element, and partitions and windows. Only the two named above were newly refused.

@@ -13,3 +13,5 @@
 **Cost.** A job that had such a step ends later by the time that Slurm takes to remove it.
 
 **What failed on the way.** Nothing.
+
+**Review.** The reproduction and all of `launch.slurm_input` pass on a heavily loaded host. The wait itself was only read: it has one deadline for all steps, and comes after the exit code is settled.

@@ -350,6 +350,29 @@ class CollectivesWithoutMemory(unittest.TestCase):
         self.check_that_none_crashes("datagrams-calloc", range(8))
 
 
+class ProgramsOpenSsl(InFolder):
+    @open_bug("programs-openssl-started-too-early")
+    def test_it_takes_an_allocator_after_init_without_intels_library(self):
+        """The program clears the AES bit in our library's note of the processor, if it has one."""
+        symbols = re.findall(r"^(\w+) . (\w+)$", run("nm", LIBRARY).stdout, re.M)
+        places = {name: int(place, 16) for place, name in symbols}
+        note = places["__cpu_model"] - places["PMPI_Init"] if "__cpu_model" in places else 0
+        program = f"""
+            #include <mpi.h>
+            #include <openssl/crypto.h>
+            int main(void) {{
+              if ({note}) ((unsigned*)((char*)PMPI_Init + {note}))[3] &= ~(1u << 18);
+              MPI_Init(0, 0);
+              const int is_taken = CRYPTO_set_mem_functions(0, 0, 0);
+              MPI_Finalize();
+              return !is_taken;
+            }}
+        """
+        run(BUILD / "bin/mpicc", "-fPIC", "-xc", "-", "-lcrypto", "-o", self.folder / "late",
+            input=program)
+        sluice_run(2, "--local-nodes", "2", self.folder / "late")
+
+
 class Endings(unittest.TestCase):
     def end(self, how, *options):
         program = BUILD / "tests/mpi/endings"
