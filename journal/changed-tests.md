@@ -473,7 +473,7 @@ The reviewer wrote neither the links nor these changes, and read every change to
 | ED5 | The simulator demanded that a job be over 30 s after a long cut during its start, even if the start had outlived the cut. In seed 2250882 the cut healed at 24.9 s, and the healthy job still had work at 30 s. Such a job may still fail only within the 30 s. If it has started everywhere since the cut healed and has not failed by then, it is checked like a job without a fault. `TrafficJob` can give each machine a prefix of its own, which no old test does | As strict, and no new excuse. A cut during the start never had to fail the job. Only the deadline for finishing its work is gone, and only if the start ended after the cut had healed and no other fatal fault came. The check for hangs takes its place 12 s later, and a failure after the 30 s is now a violation. The reviewer read it, and ran that seed and the 6,000 around it. |
 | VV3 | `AFirewallThatCutsTrainsShortDoesNotHideADeadPath` is gone with [its fix](bugs/udp-rate-limit-hides-dead-path.md), and a test on a real network is expected to fail in its place. `AQueueWithNoRoomForALongPacketIsOnlyDelay` shares its body with a new test | **Looser, with the fix that it tested.** The late error is an open bug again, and the test on a real network demands it in time. The shared body keeps its delay of 15 ms and its assertions, and the new test adds a fast cable. A second reviewer ran the new test with `TEST_OPEN_BUGS=fail`: it fails for the right reason, as no machine has an error after 30 s. |
 | NE1 | `test_it_may_also_if_there_is_much_output` is [no longer expected to fail](bugs/lent-input-waits-for-the-reader.md). It now waits as long as other tests do, and not 15 s, since the hang that it looks for has no end. Helpers in `nested.py` and `pmix.py` take an optional wrapper and variables | **Stricter.** The test must now pass, with the same input, output and assertions. The hang lasts until the test reads, so a longer wait cannot hide it. The helpers' defaults leave the old tests as they were. |
-| LN7 | `test_two_cuts_catch_the_joins_answer_and_its_retries` is expected to fail and has moved to `make test-verdict`, since [its fix is undone](bugs/dropped-roster-mixes-a-series.md). Its body is unchanged | Not yet reviewed. |
+| LN7 | `test_two_cuts_catch_the_joins_answer_and_its_retries` is expected to fail and has moved to `make test-verdict`, since [its fix is undone](bugs/dropped-roster-mixes-a-series.md). Its body is unchanged | **Looser, with the fix that it tested.** The body is unchanged. VV5 has since made it binding again, but only in `make test-verdict`, which CI does not run. |
 | BL1 | `write_all_before_reading` in `test_slurm_input.py` takes an optional patience and variables, and `associate_names.F90` has four more variants. No old test uses them | **As strict.** The defaults are the old patience and variables, and each new variant needs a macro that no old test sets. |
-| VV4 | `NoFaultIsTimedAfterAFrameHasTakenFiveSeconds` demanded what `fault.congestion.Fatal.cut_too_long` forbids. It follows [the mended rule](bugs/draining-queue-hides-own-cut.md), under a new name. The test of a limit on UDP shares its body with a new one, and sets that limit once the job runs | Not yet reviewed. |
-| VV5 | `test_two_cuts_catch_the_joins_answer_and_its_retries` is [no longer expected to fail](bugs/short-cuts-hold-the-roster-up.md), and is skipped before Linux 6.15 | Not yet reviewed. |
+| VV4 | `NoFaultIsTimedAfterAFrameHasTakenFiveSeconds` demanded what `fault.congestion.Fatal.cut_too_long` forbids. It follows [the mended rule](bugs/draining-queue-hides-own-cut.md), under a new name. The test of a limit on UDP shares its body with a new one, and sets that limit once the job runs | **As strict for the mended rule, by reading.** The 13 s cut and the assertion are the same, and only the sign of a deep queue before them differs. `fault.congestion.Fatal.cut_too_long` holds the other side, and both pass. The test of a limit on UDP keeps its assertion, and is still expected to fail. |
+| VV5 | `test_two_cuts_catch_the_joins_answer_and_its_retries` is [no longer expected to fail](bugs/short-cuts-hold-the-roster-up.md), and is skipped before Linux 6.15 | **Stricter** from Linux 6.15 on, where it must pass, and did. Its cuts and its assertion are unchanged. Before that it is skipped, and an expected failure demanded nothing. |

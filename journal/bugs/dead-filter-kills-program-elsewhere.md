@@ -26,3 +26,6 @@ used to die before it had saved anything.
 
 **Review.** Under MPICH's `mpiexec`, a program with a handler printed into a dead filter. By itself it exited with 141. But [a wrapper hid that](wrapper-hides-dead-filter.md), and so does `_exit(0)`, as
 stated. To die in `MPI_Finalize` would close the latter for most programs, and would lose the checkpoint of one that saves after that call. The argument about `--library system` was only read.
+
+A second tester tried the rule that there is a handler only behind a filter, under MPICH's `mpiexec`. Without a filter there was none. Behind a dead pipeline, process substitution or named pipe, the program
+saved its file and exited with 141. A program that redirects its own output to a filter after `MPI_Init` is not guarded any more: it died of SIGPIPE before it had saved.

@@ -18,3 +18,5 @@ ended with "was silent for 11.6 s" in 3 of 5 runs, and in 1 of 6 once that fix w
 **Review.** The reproduction passes, in 6 of 6 runs. Nothing else was aimed at this fix.
 
 It did so again for a second tester. On busy cables of 5 and 20 Mbit/s, cuts of 13 and 15 s were still fatal, in 3 of 3 runs.
+
+A third tester tried the present form. The reproduction passes in 6 of 6 runs, and so does `fault.congestion.Fatal.cut_too_long`. Cuts of 13 s on busy cables of 1 and 5 Mbit/s were fatal.

@@ -13,3 +13,6 @@
 **Cost.** Where round trips take over 0.3 s, a cut of just 11.5 s that heals may be survived.
 
 **What failed on the way.** Allowing for more only after a sign of congestion did not help, since the link had seen none.
+
+**Review.** The seed passes. On real processes, cuts of 9.4 s on busy cables of 200 to 1,000 kbit/s were only delay, in 3 of 3 runs, and so was one under 20% loss. Cuts of 13 s on 1 and 5 Mbit/s
+were fatal, and so was one of 11.5 s on an idle network. The seed's own case was not rebuilt on a real network.

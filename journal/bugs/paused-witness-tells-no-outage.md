@@ -9,3 +9,9 @@
 **Fix.** It tells of one if it was awake for 1.5 s of the silence. A pause at the very end may have outlasted the cut, so it does not make the outage too long to tell.
 
 **Test.** `LinkVerdict.AWitnessThatPausesStillTellsOfACutButNotOfItsPause`.
+
+**Review.** Three of the four original cases now run on. Stops of 11.5 s stayed fatal beside a neighbour's pause, and so did cuts of 11.5 and 13 s with a pause in their middle. Two faults are open, and have no test yet.
+
+- The fourth case still ends a healthy job, in 5 of 5 runs. There the witness is stopped from 8 s on for 3 or 5 s, and so wakes well after its cut has healed. By reading, its outage then seems to begin too late.
+- The allowance for a pause at the very end is a new bug. If one neighbour in the tree is stopped for 1.5 to 9.2 s, until just after a cut of 11.5 to 18 s has healed, it tells of a short outage, and
+  that excuses the cut for everyone. The job went on in 11 of 11 runs, and had ended in 7 of 7 before this fix. Without that allowance all seven ended again, and the three cured cases stayed cured.

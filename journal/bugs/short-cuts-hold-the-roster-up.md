@@ -19,3 +19,6 @@ wrong answer is worse than a start that fails. It can come back once a guest [kn
 
 **Review.** Of that fix. The original case ran. So did starts with a guest that was paused for 5 or 18 s, cut off for 19 s, or cut off and then paused, and 8 machines over 100 kbit/s. Over 40 kbit/s they had not
 finished after 45 s, which was not traced. A pause of 60 s ended the job at 25 s, as it should. No roster of more than one packet was tried. In a series of jobs the fix gave wrong answers, and the reviewer undid it.
+
+Another tester tried the repeats of every second. The original case started after 8 s, and so did three variants within 18 s. Eight machines started over 100 kbit/s in 10 s, and failed over 50 kbit/s, both with and without
+the repeats. Sixteen over 200 kbit/s took 29 s with them and 20 s without, in one run each. But the repeats [bring wrong answers back](dropped-roster-mixes-a-series.md) if machine 0's own kernel refuses to send.
