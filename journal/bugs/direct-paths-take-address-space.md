@@ -1,0 +1,14 @@
+# The direct paths take address space that the limits do not count
+
+**Found by.** The independent checker of the promises, on the running system.
+
+**How it showed.** Eight ranks on four machines, with a core for each, exchanged short and long messages. Beside the program's own buffers, a rank had 133 MiB of address
+space after `MPI_Init` and 154 MiB after the exchange, where `docs/limits.md` allows about 128. At `1c29f27` it had 146. One program ran under a `ulimit -v` of 155 or 190 MiB, but
+its own `malloc` failed under 160 and 170.
+
+**Cause.** The figure counts two stacks. This rank later started two more threads, with 8 MiB of stack each, and loaded OpenSSL. It does without them if there is no room,
+but where there is, it takes the room that the program needs later.
+
+**Still open.** Nothing has been tried.
+
+**Test.** None shows it. `e2e.footprint` limits the address space only in jobs of one machine.
