@@ -11,7 +11,7 @@ had held the recovery up for 2 s. No message was harmed.
 
 **Still open** if both roots were cut off instead. The alert is just as late then, and the sound machine that overflowed is named.
 
-**Test.** `fault.fence.OnTheNetwork.a_collector_that_is_cut_off_is_blamed_for_its_late_alert`. No test shows the case that is open.
+**Test.** `fault.fence.OnTheNetwork.a_collector_that_is_cut_off_is_blamed_for_its_late_alert`. `the_collector_is_not_blamed_for_roots_that_are_cut_off` there is expected to fail.
 
 **Cost.** None.
 

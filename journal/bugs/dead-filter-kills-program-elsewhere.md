@@ -19,7 +19,7 @@ that has no wrapper and leaves by `_exit(0)` keeps that code, since no code of o
 `test_a_program_on_the_systems_mpich_outlives_its_filter` and `test_and_a_program_that_leaves_at_once_cannot_hide_the_loss` are expected to fail.
 
 **Cost.** Under another launcher a program has a handler for SIGPIPE, unless its output is seen to go straight to the launcher. At first every program had one, which
-`libfabric.libfabric.Start.under_another_launcher` forbids. One that handles those signals and prints into `head` runs on for the grace. The `_exit(0)` above is new: such a program
+`libfabric.libfabric.Start.under_another_launcher` forbids. So a filter that the program puts in only after `MPI_Init` kills it as before. One that handles those signals and prints into `head` runs on for the grace. The `_exit(0)` above is new: such a program
 used to die before it had saved anything.
 
 **What failed on the way.** The test first sent its signal to MPICH's `mpiexec`. That launcher then exited with 0 in most runs although its ranks had not, also when they ran on MPICH itself.

@@ -11,4 +11,4 @@ but where there is, it takes the room that the program needs later.
 
 **Still open.** Nothing has been tried.
 
-**Test.** None shows it. `e2e.footprint` limits the address space only in jobs of one machine.
+**Test.** `test_address_space_once_the_direct_paths_are_in_use` in `tests/e2e/test_footprint.py` is expected to fail.

@@ -14,5 +14,5 @@ failed or was stopped meanwhile. Machine 1's first shot then formed a job with t
 **Cost.** Two short cuts can again end a healthy start. After a job that failed during such a cut, the next one waits about 30 s longer for that machine.
 
 **Review.** No series was mixed by cuts of 4 to 18 s in the network, an unplugged guest, a pause of 9 s, or a machine 0 that was killed during a cut. But the later
-[repeats of every second](short-cuts-hold-the-roster-up.md) open the bug again for another kind of cut, which has no test yet. With an unreachable route or an outward firewall on machine 0 for 4 or 9 s, the series
+[repeats of every second](short-cuts-hold-the-roster-up.md) opened the bug again for another kind of cut, and were undone too. With an unreachable route or an outward firewall on machine 0 for 4 or 9 s, the series
 was mixed in 4 of 4 runs. Without the repeats it was in 0 of 6. The roster then never leaves, and the likely cause is that the kernel gives such a closed socket up as soon as its pauses have reached their maximum.

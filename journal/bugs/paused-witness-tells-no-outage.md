@@ -6,11 +6,15 @@
 
 **Cause.** A link told of no outage after any pause of its own machine.
 
-**Fix.** It tells of one if it was awake for 1.5 s of the silence. A pause at the very end may have outlasted the cut, so it does not make the outage too long to tell.
+**Fix.** It tells of one if it was awake for 1.5 s of the silence.
 
-**Test.** `LinkVerdict.AWitnessThatPausesStillTellsOfACutButNotOfItsPause`.
+**Still open** if the only witness sleeps through the end of the cut, for so long that the silence passes the limit. It cannot know when the cut ended.
 
-**Review.** Three of the four original cases now run on. Stops of 11.5 s stayed fatal beside a neighbour's pause, and so did cuts of 11.5 and 13 s with a pause in their middle. Two faults are open, and have no test yet.
+**What failed on the way.** Taking such a pause off the outage's length let a tester's cuts of 11.5 to 18 s be survived in 11 of 11 runs, and did not cure that case either. It was undone, and `test_a_pause_over_the_end_of_a_long_cut_does_not_excuse_it` fails with it.
+
+**Test.** `LinkVerdict.AWitnessThatPausesStillTellsOfACutButNotOfItsPause`. `test_cuts_of_two_racks_whose_witness_sleeps` in `tests/fault/test_verdict.py`, which `make test-verdict` runs, is expected to fail.
+
+**Review.** Three of the four original cases now run on. Stops of 11.5 s stayed fatal beside a neighbour's pause, and so did cuts of 11.5 and 13 s with a pause in their middle. It found two faults, of which the second has since been undone.
 
 - The fourth case still ends a healthy job, in 5 of 5 runs. There the witness is stopped from 8 s on for 3 or 5 s, and so wakes well after its cut has healed. By reading, its outage then seems to begin too late.
 - The allowance for a pause at the very end is a new bug. If one neighbour in the tree is stopped for 1.5 to 9.2 s, until just after a cut of 11.5 to 18 s has healed, it tells of a short outage, and

@@ -4,12 +4,9 @@ The classes whose names begin with Long take minutes, or many processes. Only `m
 runs them.
 """
 
-import platform
-import re
 import subprocess
 import sys
 import time
-import unittest
 from signal import SIGCONT, SIGKILL, SIGSTOP
 from types import SimpleNamespace
 
@@ -21,7 +18,6 @@ from open_bug import open_bug
 from recorded_job import FOR_GOOD_S, JOIN_PORT, MACHINES, ONLY_DELAY_S, FaultTest, stop_for, strike
 from traffic_job import TrafficTest, follow, holds_within
 
-KERNEL = tuple(map(int, re.findall(r"\d+", platform.release())[:2]))
 FAST = (10_000, 16 * MIB)  # a cable's Mbit/s and queue, once its congestion is over
 
 
@@ -250,7 +246,7 @@ class RaisedLimit(TrafficTest):
 class LongOverlaps(TrafficTest):
     def endure(self, machines, *steps):
         self.network = Network(machines)
-        job = self.start(self.network, "ring")
+        self.job = job = self.start(self.network, "ring")
         time.sleep(1)
         follow(*steps)
         self.assert_runs_on(job, 15)
@@ -259,6 +255,20 @@ class LongOverlaps(TrafficTest):
     def test_cuts_of_two_racks(self):
         self.endure(6, (0, lambda: self.network.cut_rack([0, 1], 7)),
                     (6, lambda: self.network.cut_rack([2, 3], 7)))
+
+    @open_bug("paused-witness-tells-no-outage")
+    def test_cuts_of_two_racks_whose_witness_sleeps(self):
+        self.endure(5, (0, lambda: self.network.cut_rack([0, 1], 9.3)),
+                    (5, lambda: self.network.cut_rack([2, 3], 9.3)),
+                    (8, lambda: stop_for(self.job.machine_pids(4), 5)))
+
+    def test_a_pause_over_the_end_of_a_long_cut_does_not_excuse_it(self):
+        network = Network(4)
+        job = self.start(network, "ring")
+        time.sleep(1)
+        at = time.time()
+        follow((0, lambda: network.cut([0], 13)), (8, lambda: stop_for(job.machine_pids(2), 5.3)))
+        self.assert_told_in_time(job, at, network.machines)
 
     def test_two_machines_lose_tcp(self):
         self.endure(4, (0, lambda: self.network.cut_rack([0], 9, "tcp")),
@@ -288,7 +298,7 @@ class LongOverlaps(TrafficTest):
 
 
 class LongSlowStart(HeldJoinTest):
-    @unittest.skipIf(KERNEL < (6, 15), "this kernel's TCP backs off for longer")
+    @open_bug("short-cuts-hold-the-roster-up")
     def test_two_cuts_catch_the_joins_answer_and_its_retries(self):
         network = Network(3)
         job = self.join_all_but_the_last(network)

@@ -398,10 +398,12 @@ class Ending(Hosted):
                     self.assertEqual(run.code, 7)
 
     def test_a_wrapper_cannot_hide_that_a_program_has_printed_to_a_dead_filter(self):
-        """It handles signals, so SIGPIPE spares it. The last rank alone has such a filter."""
+        """It handles signals, so SIGPIPE spares it. The last rank alone loses its filter."""
         for hosts in "a", "ab":
             with self.subTest(hosts):
-                self.assert_fails(self.wrapped(hosts, "PROGRAM print-to-nobody; true"))
+                run = self.wrapped(hosts, "PROGRAM print-to-nobody | cat; true")
+                self.assert_fails(run)
+                self.assertIn("output has no reader", run.err)
 
     def test_a_wrapped_job_can_succeed(self):
         self.assert_sums([self.wrapped("abab", "PROGRAM sum | sort")], 4)

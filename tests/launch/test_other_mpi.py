@@ -90,8 +90,8 @@ class OtherMpi(LaunchTest):
 
     @open_bug("clean-wrapper-runs-mpich-binary-alone")
     def test_nor_does_one_that_ends_between_two_looks(self):
-        script = f"sleep 6; exec env -i {self.built}/static sum"
-        runs = [self.start("-n", 2, "sh", "-c", script) for _ in range(3)]
+        runs = [self.start("-n", 2, "sh", "-c", f"sleep {wait}; exec env -i {self.built}/static sum")
+                for wait in (6, 6.08, 6.16)]
         self.assertNotIn(0, [run.code for run in runs])
 
     def test_one_rank_of_another_mpi_among_ours(self):

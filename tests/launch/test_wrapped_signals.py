@@ -124,7 +124,8 @@ class WrappedSignals(hydra.HydraTest):
 
     @open_bug("dead-filter-kills-program-elsewhere")
     def test_and_a_program_that_leaves_at_once_cannot_hide_the_loss(self):
-        run = self.launch("a", subject(), "print-to-nobody", env={**hosted.LIBRARY, "VANISH_AT_THE_END": "1"})
+        run = self.launch("a", "bash", "-c", f"exec {subject()} print-to-nobody > >(cat)",
+                          env={**hosted.LIBRARY, "VANISH_AT_THE_END": "1"})
         self.assertNotEqual(run.code, 0)
 
     def test_a_filter_that_has_left_by_itself_is_not_blamed_on_a_later_signal(self):

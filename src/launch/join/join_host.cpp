@@ -243,10 +243,8 @@ std::optional<std::string> JoinHost::reason_to_refuse(const Application& applica
 }
 
 // The kernel must go on repeating a roster that is held up, even after we have exited. A guest
-// whose call is dropped calls again, and may reach the next job on this port. And it must not
-// back off, or after two short cuts the roster would come when the job has given its guest up.
+// whose call is dropped calls again, and may reach the next job on this port.
 void JoinHost::answer(Door::Caller caller, const Message& message) {
-  if (message.contains(kRosterKey)) repeat_every_second(door_.connection(caller).socket());
   door_.connection(caller).send(message);
   door_.connection(caller).hang_up();
 }

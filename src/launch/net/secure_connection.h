@@ -56,7 +56,6 @@ class SecureConnection {
   void send(const Message& message);
   // Nothing more is sent or handed up. The connection closes once all before has been written.
   void hang_up();
-  const os::FileDescriptor& socket() const { return socket_; }  // for its options
 
  private:
   void on_events();

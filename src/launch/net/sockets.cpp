@@ -91,13 +91,6 @@ void probe_when_silent(const os::FileDescriptor& socket, int probes) {
   set_option(socket, IPPROTO_TCP, TCP_KEEPCNT, probes);
 }
 
-void repeat_every_second(const os::FileDescriptor& socket) {
-  constexpr int kTcpRtoMaxMs = 44;
-  set_option(socket, IPPROTO_TCP, kTcpRtoMaxMs, 1000);
-  // The kernel counts its tries, and would give up sooner than it does with its usual pauses.
-  set_option(socket, IPPROTO_TCP, TCP_USER_TIMEOUT, 120'000);
-}
-
 os::FileDescriptor listen_on(const os::SocketAddress& address) {
   os::FileDescriptor fd = open_socket(address);
   os::checked(bind(fd.get(), &address.any, address.length()), "binding a socket");

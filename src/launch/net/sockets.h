@@ -22,8 +22,6 @@ bool is_loopback(const os::SocketAddress& address);
 
 // After 5 s of silence the kernel probes every 2 s, and gives up when so many go unanswered.
 void probe_when_silent(const os::FileDescriptor& socket, int probes);
-// From Linux 6.15 on, the kernel then repeats a lost packet every second, and not ever more seldom.
-void repeat_every_second(const os::FileDescriptor& socket);
 
 // These throw std::system_error.
 os::FileDescriptor listen_on(const os::SocketAddress& address);

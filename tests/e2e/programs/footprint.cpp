@@ -1,6 +1,9 @@
 // footprint: a rank that talks to every machine, by every path, takes no more threads and
 // descriptors than docs/limits.md and docs/threads.md allow.
+#include <unistd.h>
+
 #include <filesystem>
+#include <fstream>
 
 #include "program.h"
 
@@ -34,5 +37,8 @@ int main(int argc, char** argv) {
     EXPECT(threads <= kMostThreads && further <= kMostFurtherDescriptors);
     MPI_Barrier(MPI_COMM_WORLD);
   }
+  long pages = 0;
+  std::ifstream("/proc/self/statm") >> pages;
+  std::printf("%ld MiB of address space\n", pages * getpagesize() >> 20);
   return Finish();
 }

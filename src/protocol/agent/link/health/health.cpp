@@ -166,16 +166,14 @@ void Health::on_heard(Time now) {
 }
 
 // Only a fault of the network can have struck other machines too, so pauses are not told of. One of
-// this machine's own does not hide a cut around it. But a cut may have ended at any time in it.
+// this machine's own does not hide a cut around it.
 void Health::tell_of_outage(Time now) {
   if (now < silence_.reaches(kShortestOutage) || context_.is_starting) return;
   if (reached_at_ < now - kMoment) return;
   // A congested link may have stopped counting its peer's frames some seconds before the fault.
   const Duration whole = silence_.length(now);
-  const Duration paused =
-      now - woke_at_ < kMoment ? woke_at_ - std::min(paused_at_, woke_at_) : Duration{};
   const Duration least =
-      whole - paused - (is_congested_ ? std::max(question_put_off(), Duration{}) : Duration{});
+      whole - (is_congested_ ? std::max(question_put_off(), Duration{}) : Duration{});
   if (least < kShortestOutage) return;
   const Duration length = std::clamp(context_.config.silence_limit.chosen, least, whole);
   if (context_.outages.note(length, now)) context_.listener.on_outage(length);
