@@ -16,3 +16,4 @@ failed or was stopped meanwhile. Machine 1's first shot then formed a job with t
 **Review.** No series was mixed by cuts of 4 to 18 s in the network, an unplugged guest, a pause of 9 s, or a machine 0 that was killed during a cut. But the later
 [repeats of every second](short-cuts-hold-the-roster-up.md) opened the bug again for another kind of cut, and were undone too. With an unreachable route or an outward firewall on machine 0 for 4 or 9 s, the series
 was mixed in 4 of 4 runs. Without the repeats it was in 0 of 6. The roster then never leaves, and the likely cause is that the kernel gives such a closed socket up as soon as its pauses have reached their maximum.
+After the undoing, a route that was unreachable for 4 s and a firewall of 9 s mixed nothing, in one run each. No test in this repository has such a cut.

@@ -17,5 +17,7 @@
 **Review.** Three of the four original cases now run on. Stops of 11.5 s stayed fatal beside a neighbour's pause, and so did cuts of 11.5 and 13 s with a pause in their middle. It found two faults, of which the second has since been undone.
 
 - The fourth case still ends a healthy job, in 5 of 5 runs. There the witness is stopped from 8 s on for 3 or 5 s, and so wakes well after its cut has healed. By reading, its outage then seems to begin too late.
-- The allowance for a pause at the very end is a new bug. If one neighbour in the tree is stopped for 1.5 to 9.2 s, until just after a cut of 11.5 to 18 s has healed, it tells of a short outage, and
+- The allowance for a pause at the very end was a new bug. If one neighbour in the tree is stopped for 1.5 to 9.2 s, until just after a cut of 11.5 to 18 s has healed, it tells of a short outage, and
   that excuses the cut for everyone. The job went on in 11 of 11 runs, and had ended in 7 of 7 before this fix. Without that allowance all seven ended again, and the three cured cases stayed cured.
+
+After the undoing, a cut of 11.5 s and one of 18 s, each with a pause over its end, ended the job on all five machines within 19 s.
