@@ -15,7 +15,7 @@ connection fails, since the launcher has closed it. SIGTERM to the launcher's pr
 cannot know whether ranks elsewhere give a proper code, which that would replace, and Slurm's daemon is not ours to kill. The library could also define `_exit` itself. But it exports
 nothing that may clash with a program's names, and that would miss a program that loads it by `dlopen`, such as Python with its `os._exit`.
 
-**Test.** `test_ranks_that_all_vanish_with_0_cannot_hide_a_failure` in `tests/launch/test_hydra_ending.py`, which is expected to fail. No test shows the case under `srun`.
+**Test.** `test_ranks_that_all_vanish_with_0_cannot_hide_a_failure` in `tests/launch/test_hydra_ending.py`, which is expected to fail. So is `test_a_wrapper_cannot_hide_the_crash_of_the_only_rank` in `tests/launch/test_slurm_ending.py`.
 
 **Review.** The case of `_exit(0)` was only read, and its test was run with the rest of its suite. The case under `srun` is the rule in a job of one rank. Behind `sh -c './prog; true'` such a job
 exited with 0 in 6 of 6 runs after SIGKILL, as it did at `1c29f27`, and in 5 of 6 after SIGPIPE. With a second rank that survived, it exited with 137 in 5 of 5.
