@@ -153,11 +153,6 @@ class Files(InFolder):
     def test_ranges_may_add_up_to_more_than_64_bits_hold(self):
         sluice_run(8, self.PROGRAM, "far-apart", self.folder / "file")
 
-    @open_bug("label-refused-after-the-open")
-    def test_a_removed_count_costs_no_record_if_its_label_was_refused(self):
-        sluice_run(4, BUILD / "tests/file_faults_pointers", "remove_a_count_that_has_no_label",
-                   env={**os.environ, "TMPDIR": str(self.folder)})
-
     def test_a_crash_fails_a_collective_write_and_nothing_is_written(self):
         for case in "crash", "crash-nonblocking":
             result = sluice_run(4, "--local-nodes", "2", self.PROGRAM, case, self.folder / case,

@@ -34,7 +34,7 @@ class Opening {
 
  private:
   // What a rank makes of its file, from the worst to the best.
-  enum class Trust : std::uint8_t { kHasDoubt, kCannotUseLabel, kFull };
+  enum class Trust : std::uint8_t { kHasDoubt, kCannotUseWitness, kFull };
 
   void open_first();
   void open_and_compare();
@@ -51,6 +51,7 @@ class Opening {
     FileIdentity identity;
     bool needs_mark;
     bool has_mark;
+    std::uint64_t witnesses_folder;
     MPI_Offset start;
     char path[PATH_MAX];
   } first_{};
@@ -69,9 +70,8 @@ bool Opening::run() {
     if (!call_.is_first_rank()) open_and_compare();
     file_.hidden_files.emplace(disk_, first_.path, first_.number);
     file_.shared_pointer.emplace(disk_, call_.ranks(), *file_.hidden_files, first_.start);
-    if (call_.is_first_rank() ? !file_.shared_pointer->can_use_label() : !disk_.was_opened()) {
-      trust_ = Trust::kCannotUseLabel;
-    }
+    file_.shared_pointer->witness().expect_folder(first_.witnesses_folder);
+    if (first_.witnesses_folder == 0 || !disk_.was_opened()) trust_ = Trust::kCannotUseWitness;
   });
   const Tally all = call_.agree({.least = std::uint64_t(has_doubt_ ? Trust::kHasDoubt : trust_),
                                  .most = std::uint64_t(likeness_),
@@ -87,7 +87,7 @@ bool Opening::run() {
   if (least_alike == Likeness::kOther || has_any_a_doubt) refuse_other_files(has_any_a_doubt);
   if (all.sum > 0) file_.shared_pointer->distrust_locks();
   if (Trust(all.least) != Trust::kFull || least_alike != Likeness::kSame || all.sum > 0) {
-    file_.shared_pointer->do_without_label(call_);
+    file_.shared_pointer->do_without_witness(call_);
   }
   if (why_no_file_) disk_.give_up(*why_no_file_);
   return true;
@@ -107,6 +107,9 @@ void Opening::open_first() {
                       (first_.identity.inode == 0 || !is_on_one_machine(call_.ranks()));
   first_.has_mark = first_.needs_mark && try_to_mark(disk_, first_.number);
   copy_out(path_to_hide_beside(disk_), first_.path, sizeof first_.path);
+  if (call_.ranks().size() > 1) {
+    first_.witnesses_folder = CountWitness(disk_, first_.path, first_.number).survey();
+  }
 }
 
 // Even a rank that may never need the file opens it now, since the name may later be another's.

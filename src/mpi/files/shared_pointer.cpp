@@ -13,8 +13,7 @@ namespace sluice::mpi {
 
 SharedPointer::SharedPointer(DiskFile& file, const Communicator& ranks, const HiddenFiles& hidden,
                              MPI_Offset position)
-    : file_(file),
-      label_(fmt::format("user.sluice.shared_pointer.{:016x}", hidden.opening())),
+    : witness_(file, hidden.path_for("shfp"), hidden.opening()),
       counts_(file, hidden.path_for("shfp")),
       turn_path_(hidden.path_for("turn")),
       rank_(ranks.rank()),
@@ -34,7 +33,7 @@ PointerMove SharedPointer::advance(const char* call, MPI_Offset etypes) {
 }
 
 // A failure here must not fail the open, since most programs never use the pointer.
-void SharedPointer::do_without_label(CollectiveFileCall& call) {
+void SharedPointer::do_without_witness(CollectiveFileCall& call) {
   if (ranks_ == 1) return;
   int outcome = MPI_SUCCESS;
   call.attempt([&] {
@@ -57,13 +56,7 @@ void SharedPointer::open_counts(const char* call) {
     if (!counts_.was_opened()) counts_.open(O_CREAT);
     with_count(call, [&](std::uint64_t) {
       if (ranks_ == 1 || counts_.size() > 0) return;
-      if (!has_set_label_) {
-        // Since the open, the file may have become read-only or run out of room for labels. That
-        // must not fail a sound program, and the close still notices a second count.
-        const DiskFile::Label label = file_.add_label(label_);
-        if (label == DiskFile::Label::kWasThere) fail_as_lost();
-        has_set_label_ = label == DiskFile::Label::kAdded;
-      }
+      if (!witness_.claim_first_count()) fail_as_lost();
       counts_.resize(sizeof(std::uint64_t));
     });
   }
@@ -196,7 +189,7 @@ void SharedPointer::move(CollectiveFileCall& call,
 void SharedPointer::remove_hidden_file() {
   const std::lock_guard lock(mutex_);
   HiddenFiles::remove(counts_);
-  if (has_set_label_) file_.remove_label(label_);
+  witness_.withdraw();
   remove_what_the_open_made();
 }
 

@@ -6,16 +6,15 @@
 // count by adding up what each rank has added. A program that uses only them therefore needs
 // neither the hidden file nor locks.
 //
-// A rank that finds no hidden file must not start a new count if an earlier one has been removed,
-// since it would write over the others' data. So only the rank that can put a label on the real
-// file starts one. Where that file can bear no label, the open makes the hidden file, and no later
-// call.
+// A count is started once, even if its hidden file is removed: see count_witness.h. Where that
+// cannot be relied on, the open makes the hidden file, and no later call.
 //
 // If the hidden file is altered all the same, two accesses can get the same place. The count then
 // falls short of what the ranks have added, which every collective function here and check() take
 // for an error.
 #pragma once
 
+#include "mpi/files/count_witness.h"
 #include "mpi/files/transfer/collective_file_call.h"
 #include "mpi/files/transfer/hidden_files.h"
 
@@ -34,9 +33,10 @@ class SharedPointer {
                 MPI_Offset position);
   ~SharedPointer() { remove_what_the_open_made(); }
 
-  // Unless the first rank can, and all ranks surely have its file, the open must do without.
-  bool can_use_label() { return ranks_ == 1 || file_.can_bear_label(label_); }
-  void do_without_label(CollectiveFileCall& call);
+  // Unless the first rank's survey succeeds, and all ranks surely have its file, the open must do
+  // without the witness.
+  CountWitness& witness() { return witness_; }
+  void do_without_witness(CollectiveFileCall& call);
 
   // They hold on one machine only, so the ranks must also take turns by a name. All must call it.
   void distrust_locks() { are_locks_shared_ = false; }
@@ -78,9 +78,7 @@ class SharedPointer {
   // Keeps other threads out from when a collective call reads the pointer until it has moved it.
   // Such a call takes it only once all ranks have come, since one may be waiting for that thread.
   std::mutex mutex_;
-  DiskFile& file_;
-  std::string label_;
-  bool has_set_label_ = false;
+  CountWitness witness_;
   // If the open was to make the hidden file, MPI_SUCCESS or the class of its error.
   std::optional<int> outcome_at_open_;
   bool has_made_it_at_open_ = false;

@@ -12,7 +12,6 @@
 /* CMakeLists.txt makes a test of each line that begins with this. */
 #define CASE(name) \
   if (strcmp(chosen, #name) == 0) return name(), MPI_Finalize()
-#define OPEN_BUG(name) CASE(name)
 
 static MPI_File file;
 

@@ -248,12 +248,19 @@ int syncfs(int descriptor) {
   return fail_with(EDQUOT);
 }
 
+static int is_forbidden(int descriptor) {
+  struct stat status;
+  return faults.is_forbidden && fstat(descriptor, &status) == 0 && S_ISREG(status.st_mode);
+}
+
 ssize_t fgetxattr(int descriptor, const char* name, void* value, size_t bytes) {
+  if (is_forbidden(descriptor)) return fail_with(EACCES);
   if (faults.has_no_extended_attributes) return fail_with(EOPNOTSUPP);
   return syscall(SYS_fgetxattr, descriptor, name, value, bytes);
 }
 
 int fsetxattr(int descriptor, const char* name, const void* value, size_t bytes, int flags) {
+  if (is_forbidden(descriptor)) return fail_with(EACCES);
   if (faults.has_no_extended_attributes) return fail_with(EOPNOTSUPP);
   return syscall(SYS_fsetxattr, descriptor, name, value, bytes, flags);
 }

@@ -24,6 +24,7 @@ typedef struct {
   atomic_int failing_syncs; /* so many fail with EIO. Linux reports a lost write-back once */
   atomic_int has_no_fallocate;
   atomic_int has_no_extended_attributes;
+  atomic_int is_forbidden; /* as after chmod 000, its attributes can be neither read nor set */
   /* As an NFS client does, it keeps writes until a lock, an unlock or a sync. Until then
      it also trusts the size that it saw at the last of those. For one file and one thread. */
   atomic_int caches;

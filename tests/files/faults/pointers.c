@@ -75,14 +75,16 @@ static void a_replaced_count_is_noticed(void) {
   CHECK(for_each_hidden_file(remove_file) == 0);
 }
 
-static int is_labelled(void) {
+static int has_label(const char* path) {
   char names[4096];
-  const ssize_t bytes = listxattr("data", names, sizeof names);
+  const ssize_t bytes = listxattr(path, names, sizeof names);
   for (ssize_t at = 0; at < bytes; at += strlen(names + at) + 1) {
     if (strstr(names + at, "sluice")) return 1;
   }
   return 0;
 }
+
+static int is_labelled(void) { return has_label("data"); }
 
 static void a_removed_count_is_not_made_anew(void) {
   open_file("data");
@@ -144,13 +146,62 @@ static void a_label_that_is_refused_after_the_open_fails_no_call(void) {
   CHECK(holds("data", "abcd"));
 }
 
-/* An open bug, which tests/mpi/test_library.py runs. */
-static void remove_a_count_that_has_no_label(void) {
+/* The rank that started the count has long been in the close when the last one comes. */
+static void check_that_no_count_is_made_anew(void) {
+  if (rank == 3) {
+    usleep(100000);
+    CHECK_CLASS(MPI_ERR_IO, append("x"));
+  }
+  SUCCEEDS(MPI_File_close(&file));
+  CHECK(holds("data", "ab"));
+}
+
+static void no_count_is_made_anew_if_its_label_was_refused(void) {
   append_without_a_label();
   remove_the_hidden_files(1);
-  if (rank == 3) append("x");
-  MPI_File_close(&file);
-  CHECK(strncmp(text_of("data"), "ab", 2) == 0);
+  check_that_no_count_is_made_anew();
+}
+
+static void no_count_is_made_anew_as_permissions_come_and_go(void) {
+  enum { kForbiddenAtFirst = 1, kForbiddenLater = 2, kOnLustre = 4, kWays = 8 };
+  for (int way = 0; way < kWays; ++way) {
+    faults.is_forbidden = 0;
+    faults.kind = way & kOnLustre ? 0x0bd00bd0 : 0;
+    open_file("data");
+    faults.is_forbidden = way & kForbiddenAtFirst;
+    append_in_turn(0, 1);
+    remove_the_hidden_files(1);
+    faults.is_forbidden = way & kForbiddenLater;
+    check_that_no_count_is_made_anew();
+    CHECK(!is_labelled() && !has_label("."));
+  }
+}
+
+static void no_count_is_made_anew_in_a_new_folder(void) {
+  if (rank == 0) CHECK(mkdir("folder", 0700) == 0 && symlink("old/data", "data") == 0);
+  open_file("folder/data");
+  faults.is_forbidden = 1;
+  append_in_turn(0, 1);
+  if (rank == 0) CHECK(rename("folder", "old") == 0 && mkdir("folder", 0700) == 0);
+  MPI_Barrier(WORLD);
+  check_that_no_count_is_made_anew();
+}
+
+static void locks_of_the_program_and_of_a_count_without_a_label_do_not_meet(void) {
+  struct flock all = {.l_type = F_RDLCK};
+  const int folder = open(".", O_RDONLY);
+  open_file("data");
+  CHECK(fcntl(folder, F_SETLK, &all) == 0);
+  faults.is_forbidden = 1;
+  MPI_Barrier(WORLD);
+  append_in_turn(0, 1);
+  if (rank == 2) {
+    const int own = open("data", O_WRONLY);
+    CHECK(lockf(own, F_TLOCK, 0) == 0 && close(own) == 0);
+  }
+  append_in_turn(2, 3);
+  SUCCEEDS(MPI_File_close(&file));
+  CHECK(holds("data", "abcd"));
 }
 
 static void open_to_read(const char* text) {
@@ -483,6 +534,10 @@ int main(int count, char** arguments) {
   CASE(no_count_is_made_anew_for_readers);
   CASE(many_openings_of_one_file_each_have_a_pointer);
   CASE(a_label_that_is_refused_after_the_open_fails_no_call);
+  CASE(no_count_is_made_anew_if_its_label_was_refused);
+  CASE(no_count_is_made_anew_as_permissions_come_and_go);
+  CASE(no_count_is_made_anew_in_a_new_folder);
+  CASE(locks_of_the_program_and_of_a_count_without_a_label_do_not_meet);
   CASE(readers_whose_locks_are_not_shared_get_no_record_twice);
   CASE(readers_with_folders_of_their_own_get_no_record_twice);
   CASE(a_client_that_caches_in_spite_of_locks_loses_no_record);
@@ -499,6 +554,5 @@ int main(int count, char** arguments) {
   CASE(what_is_no_retry_goes_to_the_shared_pointer);
   CASE(no_room_for_the_count_moves_no_pointer);
   CASE(a_failed_write_undoes_no_later_move);
-  OPEN_BUG(remove_a_count_that_has_no_label);
   return 2;
 }

@@ -1,5 +1,6 @@
 #include "mpi/files/transfer/disk_file.h"
 
+#include <linux/limits.h>
 #include <linux/magic.h>
 #include <strings.h>
 #include <sys/stat.h>
@@ -225,6 +226,13 @@ std::optional<bool> DiskFile::is_at(const std::string& path) {
   return own.st_dev == named.st_dev && own.st_ino == named.st_ino;
 }
 
+std::uint64_t DiskFile::inode_on_same_disk(const std::string& path) {
+  struct stat own {};
+  struct stat named {};
+  if (fstat(descriptor(), &own) < 0 || stat(path.c_str(), &named) < 0) return 0;
+  return own.st_dev == named.st_dev ? named.st_ino : 0;
+}
+
 // A network file system may report a full disk only now.
 void DiskFile::close() {
   if (was_opened() && ::close(descriptor_.exchange(-1)) < 0 && errno != EINTR) fail_with(errno);
@@ -341,11 +349,21 @@ bool DiskFile::can_bear_label(const std::string& name) {
          flistxattr(descriptor(), nullptr, 0) < kMostBytesOfNames;
 }
 
-DiskFile::Label DiskFile::add_label(const std::string& name) {
+// Reading a label takes the right to read the file, which may have been lost. Listing them does
+// not.
+bool DiskFile::has_label(const std::string& name) {
+  const ssize_t read =
+      uninterrupted([&] { return fgetxattr(descriptor(), name.c_str(), nullptr, 0); });
+  if (read >= 0 || errno == ENODATA || errno == EOPNOTSUPP) return read >= 0;
+  std::string names(XATTR_LIST_MAX, '\0');
+  const auto list = [&] { return flistxattr(descriptor(), names.data(), names.size()); };
+  if (uninterrupted(list) < 0) fail_with(errno);
+  return names.find(name) != std::string::npos;
+}
+
+int DiskFile::add_label(const std::string& name) {
   const auto add = [&] { return fsetxattr(descriptor(), name.c_str(), "", 0, XATTR_CREATE); };
-  if (uninterrupted(add) == 0) return Label::kAdded;
-  const bool was_there = errno == EEXIST || fgetxattr(descriptor(), name.c_str(), nullptr, 0) >= 0;
-  return was_there ? Label::kWasThere : Label::kRefused;
+  return uninterrupted(add) == 0 ? 0 : errno;
 }
 
 void DiskFile::remove_label(const std::string& name) const {

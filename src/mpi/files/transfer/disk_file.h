@@ -66,6 +66,8 @@ class DiskFile {
   const FileIdentity& identity() const { return identity_; }
   // Nothing if the path leads to no file.
   std::optional<bool> is_at(const std::string& path);
+  // Of what the path leads to. 0 unless that is on the file system of this file.
+  std::uint64_t inode_on_same_disk(const std::string& path);
 
   // Reads stop at the end of the file, and return how many bytes they have read.
   std::size_t read(std::uint64_t offset, Bytes out);
@@ -91,8 +93,9 @@ class DiskFile {
 
   // A label is an empty extended attribute, which every machine sees at once.
   bool can_bear_label(const std::string& name);
-  enum class Label : std::uint8_t { kAdded, kWasThere, kRefused };
-  Label add_label(const std::string& name);
+  bool has_label(const std::string& name);
+  // Returns its errno or 0. EEXIST means that the label was there.
+  int add_label(const std::string& name);
   // It goes by the path, and so works after close().
   void remove_label(const std::string& name) const;
 
