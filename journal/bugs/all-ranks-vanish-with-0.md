@@ -7,15 +7,28 @@ if all ranks of a job with wrappers that hide their codes are killed at the same
 
 **Cause.** No code of ours runs in such a rank any more, and the launcher has been told that it is done with PMI.
 
-**Still open.** The agent could keep its connection in every job. But MPICH's `mpiexec` would then kill the survivors whenever an agent
-and its first rank are gone, and `srun` stops listening when its last task has exited.
+**Fix.** `MPI_Init` has each loaded file's calls of `_exit` and `_Exit` lead to the library, which corrects the code as it does for `exit` (`rank/hosted/exit_code.h`).
+That exports no name, and works after `dlopen`. The handler for `exit` is added by the library's destructor, so it runs after the program's own, however
+the library was loaded. Under `srun`, machine 0's agent traces one wrapper from the start of the job, and not only once it has heard of a failure (`launch/hosted/exit_guard.h`).
 
+**Still open** in two cases.
+
+- Every rank ends with 0 by a way that passes no code of ours: the bare system call, `quick_exit`, `execve` of another program, or `_exit` in a library that was loaded after `MPI_Init`.
+  The code is fixed from then on, and `srun` stops listening when its last task has exited. Only a tracer or a seccomp filter sees such a call in time. The first would lock debuggers out of the rank. The second
+  cannot be taken off again, and would keep the rank's children from running `sudo` or a container.
+- Under `srun`, all ranks are killed at once behind wrappers that hide their codes, and machine 0's wrapper cannot be traced: it has several threads, or Yama's `ptrace_scope` forbids it.
+  The only other way to keep it from exiting is to stop it beforehand, and a sound job may need it to run. Nor is anybody left to abort a job whose agents have all been killed.
+
+**What failed on the way.** The agent could keep its connection in every job. But MPICH's `mpiexec` would then kill the survivors whenever an agent and its first rank are gone, and `srun` would gain nothing.
 Three other ways were tried under MPICH's `mpiexec`, with a small client that finalizes PMI, exits with 0, and leaves a child behind as a rank leaves its agent. An abort on the same
 connection fails, since the launcher has closed it. SIGTERM to the launcher's proxy leaves the exit code at 0. SIGKILL gives 255, with a failed assertion of the launcher's. But a machine
-cannot know whether ranks elsewhere give a proper code, which that would replace, and Slurm's daemon is not ours to kill. The library could also define `_exit` itself. But it exports
-nothing that may clash with a program's names, and that would miss a program that loads it by `dlopen`, such as Python with its `os._exit`.
+cannot know whether ranks elsewhere give a proper code, which that would replace, and Slurm's daemon is not ours to kill.
 
-**Test.** `test_ranks_that_all_vanish_with_0_cannot_hide_a_failure` in `tests/launch/test_hydra_ending.py`, which is expected to fail. So is `test_a_wrapper_cannot_hide_the_crash_of_the_only_rank` in `tests/launch/test_slurm_ending.py`.
+**Test.** `test_ranks_that_exit_with_0_cannot_hide_a_failure` and the two after it in `tests/launch/hosted.py`, under all four launchers, and those in `tests/launch/test_slurm_ending.py`.
+`test_ranks_that_all_vanish_with_0_cannot_hide_a_failure` in `tests/launch/test_hydra_ending.py` makes the bare system call, and is expected to fail.
 
-**Review.** The case of `_exit(0)` was only read, and its test was run with the rest of its suite. The case under `srun` is the rule in a job of one rank. Behind `sh -c './prog; true'` such a job
+**Cost.** Under `srun`, one wrapper of the job stops for the agent at each of its own system calls until `MPI_Finalize`, and no debugger can attach to it. Its children, and so the ranks, are not traced.
+A shell that waits for its program makes no calls. Open MPI's `mpirun` now kills the job at once after an early `_exit(0)`, as it does after `exit(0)`.
+
+**Review.** From before the fix. The case of `_exit(0)` was only read, and its test was run with the rest of its suite. The case under `srun` is the rule in a job of one rank. Behind `sh -c './prog; true'` such a job
 exited with 0 in 6 of 6 runs after SIGKILL, as it did at `1c29f27`, and in 5 of 6 after SIGPIPE. With a second rank that survived, it exited with 137 in 5 of 5.

@@ -9,23 +9,23 @@ or with `--library system`, the program's next line then kills it with SIGPIPE b
 the system's MPICH has no code of ours.
 
 **Fix.** Without that word, the library cannot tell this from a filter that has failed on a full disk, and forgiving both would let a job run for hours without its output. So under
-another launcher it forgives both, but only for the grace, and only if the program handles one of those signals (`rank/hosted/dead_filter.h`). A line says so, and the exit code is still that of SIGPIPE.
+another launcher it forgives both, but only for the grace, and only if the program handles one of those signals (`rank/hosted/dead_filter.h`). A line says so, and the exit code is still that of SIGPIPE,
+also [after `_exit(0)`](all-ranks-vanish-with-0.md).
 
 **Still open** with `--library system`. The launcher could open a reading end of the pipe when it gets the signal, but the program may print before that. Holding one all the time would
-block a program for ever whose filter has failed, and starting the ranks with SIGPIPE ignored would change every pipeline in their scripts. Under another launcher, a program
-that has no wrapper and leaves by `_exit(0)` keeps that code, since no code of ours runs then.
+block a program for ever whose filter has failed, and starting the ranks with SIGPIPE ignored would change every pipeline in their scripts.
+The job then fails with the code of SIGPIPE, as it does under MPICH's own launcher.
 
-**Test.** `test_a_program_outlives_its_filter_under_another_launcher` and the one after it, in `tests/launch/test_wrapped_signals.py`. There,
-`test_a_program_on_the_systems_mpich_outlives_its_filter` and `test_and_a_program_that_leaves_at_once_cannot_hide_the_loss` are expected to fail.
+**Test.** `test_a_program_outlives_its_filter_under_another_launcher` and `test_and_a_program_that_leaves_at_once_cannot_hide_the_loss`, in `tests/launch/test_wrapped_signals.py`. There,
+`test_a_program_on_the_systems_mpich_outlives_its_filter` is expected to fail.
 
 **Cost.** Under another launcher a program has a handler for SIGPIPE, unless its output is seen to go straight to the launcher. At first every program had one, which
-`libfabric.libfabric.Start.under_another_launcher` forbids. So a filter that the program puts in only after `MPI_Init` kills it as before. One that handles those signals and prints into `head` runs on for the grace. The `_exit(0)` above is new: such a program
-used to die before it had saved anything.
+`libfabric.libfabric.Start.under_another_launcher` forbids. So a filter that the program puts in only after `MPI_Init` kills it as before. One that handles those signals and prints into `head` runs on for the grace.
 
 **What failed on the way.** The test first sent its signal to MPICH's `mpiexec`. That launcher then exited with 0 in most runs although its ranks had not, also when they ran on MPICH itself.
 
-**Review.** Under MPICH's `mpiexec`, a program with a handler printed into a dead filter. By itself it exited with 141. But [a wrapper hid that](wrapper-hides-dead-filter.md), and so does `_exit(0)`, as
-stated. To die in `MPI_Finalize` would close the latter for most programs, and would lose the checkpoint of one that saves after that call. The argument about `--library system` was only read.
+**Review.** Under MPICH's `mpiexec`, a program with a handler printed into a dead filter. By itself it exited with 141. But [a wrapper hid that](wrapper-hides-dead-filter.md), and so did `_exit(0)`
+at that time. To die in `MPI_Finalize` would close the latter for most programs, and would lose the checkpoint of one that saves after that call. The argument about `--library system` was only read.
 
 A second tester tried the rule that there is a handler only behind a filter, under MPICH's `mpiexec`. Without a filter there was none. Behind a dead pipeline, process substitution or named pipe, the program
 saved its file and exited with 141. A program that redirects its own output to a filter after `MPI_Init` is not guarded any more: it died of SIGPIPE before it had saved.

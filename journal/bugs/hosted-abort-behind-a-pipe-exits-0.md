@@ -15,7 +15,7 @@ has a wrapper, the agent keeps its connection, and aborts through it unless a ta
 code on, since the agent cannot read it. Under `srun` one wrapper on each machine is [kept from exiting with 0](srun-wrapper-never-finishes.md)
 meanwhile. Commands of a wrapper that outlast the grace are killed. Under PMIx one `sluice-pmix` stays on each such machine.
 
-**What failed on the way.** Ranks without a wrapper that all leave by `_exit(0)` still hide a failure: see
+**What failed on the way.** Ranks without a wrapper that all leave by `_exit(0)` still hid a failure: see
 [all-ranks-vanish-with-0](all-ranks-vanish-with-0.md).
 
 **Review.** The reviewer reran the original reproduction, which no longer shows the bug, and the test. Under all four launchers, healthy

@@ -4,12 +4,14 @@ import json
 import os
 import re
 import signal
+import sys
 import time
+import unittest
 from pathlib import Path
 
 import processes
 from harness import FATAL, bad_rank_error, subject, wait_until, with_nothing_inherited
-from job_test import BUILD
+from job_test import BUILD, SANITIZED
 
 LIBRARY = {"LD_LIBRARY_PATH": str(BUILD / "lib")}
 
@@ -410,10 +412,29 @@ class Ending(Hosted):
         wait_until(lambda: not self.processes(), "the job to end")
 
     def test_ranks_that_exit_with_0_cannot_hide_a_failure(self):
-        for mode in ("shrug", "unfinalized"):
+        for mode in ("shrug", "unfinalized", "vanish"):
             with self.subTest(mode):
                 self.assert_fails(self.job("aab", mode))
         self.assert_succeeds(self.job("aab", "at-exit"))
+
+    def in_python(self, ending):
+        """It loads MPI by dlopen."""
+        script = ("import ctypes, os, sys; mpi = ctypes.CDLL('libmpich.so.12'); "
+                  f"mpi.MPI_Init(None, None); {ending}")
+        return self.launch("a", sys.executable, "-c", script, env=LIBRARY)
+
+    @unittest.skipIf(SANITIZED, "Python has no sanitizer")
+    def test_nor_can_those_that_have_loaded_mpi_late(self):
+        for ending in ("os._exit(0)", "sys.exit(0)"):
+            with self.subTest(ending):
+                self.assert_fails(self.in_python(ending))
+
+    @unittest.skipIf(SANITIZED, "Python has no sanitizer")
+    def test_but_they_may_finalize_last_and_their_children_may_leave_at_once(self):
+        for ending in ("ctypes.CDLL(None).on_exit(mpi.MPI_Finalize, None)",
+                       "os.fork() or os._exit(0); code = os.wait()[1]; mpi.MPI_Finalize(); os._exit(code > 0)"):
+            with self.subTest(ending):
+                self.assert_succeeds(self.in_python(ending))
 
     def test_no_rank_leaves_finalize_before_the_report_is_written(self):
         """Opening a FIFO waits for its reader."""

@@ -8,6 +8,7 @@
 #include <stdlib.h>
 #include <string.h>
 #include <sys/socket.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
 static int rank, size;
@@ -311,7 +312,8 @@ int main(int argc, char** argv) {
   if (strcmp(mode, "shrug") == 0) return shrug_at_a_failure(is_last);
   if (strcmp(mode, "finalize") == 0) return finalize_when_told();
   if (strcmp(mode, "save-late") == 0) return save_after_finalize(argc > 2);
-  if (strcmp(mode, "quit") == 0 && is_last) _exit(0);
+  if (strcmp(mode, "quit") == 0 && is_last) syscall(SYS_exit_group, 0); /* no library can tell */
+  if (strcmp(mode, "vanish") == 0) _exit(0);
 
   MPI_Barrier(MPI_COMM_WORLD);
   MPI_Finalize();

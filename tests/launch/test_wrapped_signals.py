@@ -122,7 +122,6 @@ class WrappedSignals(hydra.HydraTest):
     def test_but_there_only_for_the_grace(self):
         self.assertEqual(self.lose_filter_under_another_launcher("0"), 0)
 
-    @open_bug("dead-filter-kills-program-elsewhere")
     def test_and_a_program_that_leaves_at_once_cannot_hide_the_loss(self):
         run = self.launch("a", "bash", "-c", f"exec {subject()} print-to-nobody > >(cat)",
                           env={**hosted.LIBRARY, "VANISH_AT_THE_END": "1"})

@@ -14,6 +14,7 @@
 #include "os/clock.h"
 #include "os/local_socket.h"
 #include "os/process_state.h"
+#include "os/process_tree.h"
 #include "pmi/mapping.h"
 #include "pmi/meeting.h"
 
@@ -51,6 +52,12 @@ ExitGuard::ExitGuard(pmi::Client& launcher, const RunOptions& options, std::span
     const pid_t task = os::task_of(rank, launcher_.process());
     if (task != 0) tasks_.push_back({rank, task, os::open_process(task)});
   }
+  // If all ranks are killed at once, their wrappers may be gone before we hear of it. One machine
+  // is enough to abort the job.
+  if (launcher_.rank() != 0 || !pmi::is_srun(launcher_)) return;
+  if (const pid_t wrapper = wrapper_to_hold(); wrapper != 0 && trap_successful_exit(wrapper)) {
+    held_ = wrapper;
+  }
 }
 
 void ExitGuard::on_success() {
@@ -67,12 +74,23 @@ void ExitGuard::on_failure(int exit_code) {
 // this machine's tasks is left. Even if the wrapper must be stopped, its children, such as a
 // filter, run on.
 void ExitGuard::hold_a_wrapper() {
+  if (held_ != 0) {
+    // It is trapped, but only its first thread is.
+    if (!has_ended(held_) && !os::has_one_thread(held_)) kill(held_, SIGSTOP);
+    return;
+  }
+  held_ = wrapper_to_hold();
+  if (held_ != 0 && !trap_successful_exit(held_)) kill(held_, SIGSTOP);
+}
+
+pid_t ExitGuard::wrapper_to_hold() const {
+  pid_t wrapper = 0;
   for (const Task& task : tasks_) {
     if (task.pid == task.rank || has_ended(task.pid)) continue;
-    held_ = task.pid;
+    wrapper = task.pid;
     if (!has_ended(task.rank)) break;  // this one cannot be about to exit
   }
-  if (held_ != 0 && !trap_successful_exit(held_)) kill(held_, SIGSTOP);
+  return wrapper;
 }
 
 void ExitGuard::see_failure_through() {

@@ -34,6 +34,7 @@ class ExitGuard {
   };
 
   void hold_a_wrapper();
+  pid_t wrapper_to_hold() const;
   void let_filters_finish() const;
   bool has_a_task_failed() const;
   bool have_all_tasks_ended() const;

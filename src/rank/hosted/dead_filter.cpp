@@ -5,13 +5,11 @@
 #include <algorithm>
 #include <atomic>
 #include <csignal>
-#include <cstdlib>
 #include <string_view>
 #include <tuple>
 
 #include "os/ancestors.h"
 #include "os/clock.h"
-#include "os/exit_status.h"
 #include "os/output_pipes.h"
 
 namespace sluice {
@@ -36,7 +34,7 @@ bool may_be_writing_a_checkpoint() {
   }
   Time unset = kNever;
   if (dies_at.compare_exchange_strong(unset, os::now() + respite.load())) {
-    // The program may leave by _exit(), whose code we cannot change.
+    // The program may yet leave in a way whose code we cannot change.
     constexpr std::string_view kLine = "sluice: a rank's output has no reader, and is being lost\n";
     std::ignore = write(STDERR_FILENO, kLine.data(), kLine.size());
   }
@@ -52,19 +50,6 @@ void on_sigpipe(int /*unused*/) {
   errno = error;
 }
 
-void correct_exit_code(int code, void* /*unused*/) {
-  if (guarded.load() != getpid()) return;
-  // The C library flushes the streams after this, when a loss could no longer be told.
-  if (dies_at.load() == kNever) {
-    guarded.store(0);
-  } else if (code % 256 == 0) {
-    std::exit(os::exit_code_for_signal(SIGPIPE));
-  }
-}
-
-// As early as can be, so that it runs after the program's handlers.
-[[gnu::constructor]] void register_handler() { on_exit(correct_exit_code, nullptr); }
-
 }  // namespace
 
 void put_off_death_by_dead_filter(Duration grace) {
@@ -77,6 +62,12 @@ void put_off_death_by_dead_filter(Duration grace) {
   std::signal(SIGPIPE, on_sigpipe);
 }
 
-bool has_printed_to_a_dead_filter() { return dies_at.load() != kNever; }
+void stop_putting_off_death_by_dead_filter() {
+  if (dies_at.load() == kNever) guarded.store(0);
+}
+
+bool has_printed_to_a_dead_filter() {
+  return dies_at.load() != kNever && guarded.load() == getpid();
+}
 
 }  // namespace sluice

@@ -1,12 +1,13 @@
 // Another launcher learns that the job has failed only from its ranks' exit codes. So a rank that
-// calls exit(0) in a failed job, or without MPI_Finalize, exits with 1 instead.
+// calls exit(0) or _exit(0) in a failed job, or without MPI_Finalize, exits with 1 instead. One
+// that has outlived its filter (dead_filter.h) gets the code that SIGPIPE would have given.
 #pragma once
 
 #include "rank/attachment.h"
 
 namespace sluice {
 
-// It holds from the making of this object to its end, which only a successful MPI_Finalize brings.
+// The first rule holds until this object's end, which only a successful MPI_Finalize brings.
 class ExitCodeGuard {
  public:
   explicit ExitCodeGuard(const Attachment& attachment);
