@@ -207,6 +207,15 @@ class CollectiveLeftovers(unittest.TestCase):
     def test_a_second_refused_constructor_does_not_hide_the_first(self):
         sluice_run(2, BUILD / "tests/mpi/collective_leftovers", "skipped-two-constructors")
 
+    def test_a_rank_that_skips_a_refused_start_does_not_get_its_data_in_the_next_run(self):
+        sluice_run(2, BUILD / "tests/mpi/collective_leftovers", "skipped-start")
+
+    def test_ranks_whose_starts_are_refused_alike_go_on(self):
+        sluice_run(2, BUILD / "tests/mpi/collective_leftovers", "all-starts-refused")
+
+    def test_a_rank_does_not_get_the_data_of_another_root(self):
+        sluice_run(4, "--local-nodes", "2", BUILD / "tests/mpi/collective_leftovers", "skipped-root")
+
     def test_ranks_that_are_refused_alike_go_on(self):
         sluice_run(2, BUILD / "tests/mpi/collective_leftovers", "all-refused")
 

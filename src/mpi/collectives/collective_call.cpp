@@ -2,6 +2,7 @@
 
 #include "mpi/objects/request/request_task.h"
 #include "mpi/reductions/float_environment.h"
+#include "protocol/rank/collective/stamp.h"
 
 namespace sluice::mpi {
 namespace {
@@ -161,6 +162,10 @@ class PersistentCollective final : public RequestTask {
                                  : what_->algorithm(*operation_));
     ++next_.number;
     stage_ = is_queued_ ? Stage::kQueueing : Stage::kRunning;
+  }
+  // The next start may be a second attempt or the run after it, as in call_history.h.
+  void on_start_refused() override {
+    next_.history = collective::stamped(next_.history, std::uint64_t{next_.number} + 1);
   }
   void advance() override {
     run_or_fail_job([&] { go_on(); });

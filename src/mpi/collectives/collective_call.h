@@ -132,6 +132,13 @@ inline bool has_own_block(int root) { return root >= 0; }
 
 inline bool is_inter(const collective::Operation& op) { return op.team().is_divided(); }
 
+// Ranks that name different roots can still be neighbours in both trees, and would then pass on the
+// data of one call as that of another. The ranks beside an intercommunicator's root move no data.
+inline void stamp_with_root(collective::Operation& op, int root) {
+  if (root == MPI_PROC_NULL) return;
+  op.stamp_with(root == MPI_ROOT ? op.self() - op.team().own_side().first : root);
+}
+
 // Only for a mistake that every rank can see in its own arguments. Where just the root can, or just
 // the ranks that have data, a refusal would leave the others alone in the call. Such collectives
 // work in place instead.

@@ -63,6 +63,7 @@ class Reduce final : public Reducing {
     }
   }
   collective::Step algorithm(collective::Operation& op) override {
+    stamp_with_root(op, root_);
     if (is_inter(op)) return collective::inter::reduce(op, input_, output_, reduction_, root_);
     return collective::reduce(op, input_, output_, reduction_, root_);
   }

@@ -19,6 +19,7 @@ class Broadcast final : public Collective {
   }
 
   collective::Step algorithm(collective::Operation& op) override {
+    stamp_with_root(op, root_);
     if (is_inter(op)) return collective::inter::broadcast(op, data_, root_);
     op.stamp_with(data_.bytes());
     return collective::broadcast(op, data_, root_);
@@ -92,6 +93,7 @@ class Gather final : public RootedBlocks {
   Gather(const Communicator& communicator, const Even& own, const auto& all, int root)
       : RootedBlocks(communicator, own, all, root, /*gathers=*/true) {}
   collective::Step algorithm(collective::Operation& op) override {
+    stamp_with_root(op, root_);
     if (is_inter(op)) return collective::inter::gather(op, own_, all_, root_, uniform_);
     stamp(op);
     return shares_buffer_ ? gather_in_one_buffer(op, copy_.of(own_), all_, uniform_)
@@ -104,6 +106,7 @@ class Scatter final : public RootedBlocks {
   Scatter(const Communicator& communicator, const Even& own, const auto& all, int root)
       : RootedBlocks(communicator, own, all, root, /*gathers=*/false) {}
   collective::Step algorithm(collective::Operation& op) override {
+    stamp_with_root(op, root_);
     if (is_inter(op)) return collective::inter::scatter(op, all_, own_, root_, uniform_);
     stamp(op);
     return shares_buffer_ ? scatter_in_one_buffer(op, all_, own_, uniform_, copy_)

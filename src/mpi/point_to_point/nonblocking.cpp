@@ -86,19 +86,21 @@ int create_send_and_receive(const char* function, Buffers buffers, const Half& o
   });
 }
 
-// Calls act(call, request) for each handle. Errors go to that request's communicator.
+// Calls act(call, request). Errors go to that request's communicator.
 template <class Act>
-int act_on_requests(const char* function, MPI_Request* handles, int count, const Act& act) {
+void act_on_request(Call& call, MPI_Request handle, MPI_Comm& errors_go_to, const Act& act) {
+  Request& request = Request::from(call, handle);
+  errors_go_to = request.communicator->handle();
+  call.check_job();
+  act(call, request);
+}
+
+template <class Act>
+int act_on_one(const char* function, MPI_Request* handle, const Act& act) {
   MPI_Comm comm = MPI_COMM_WORLD;
   return enter(function, comm, [&](const char* name) {
-    check_count(count);
     Call call(name, Call::CheckLater());
-    for (const MPI_Request handle : required_array(handles, count, "request")) {
-      Request& request = Request::from(call, handle);
-      comm = request.communicator->handle();
-      call.check_job();
-      act(call, request);
-    }
+    act_on_request(call, required_array(handle, 1, "request").front(), comm, act);
     call.check_job();
   });
 }
@@ -107,6 +109,26 @@ void start_persistent(Call& call, Request& request) {
   if (!request.is_persistent) fail(MPI_ERR_REQUEST, "the request is not persistent");
   if (request.is_active) fail(MPI_ERR_REQUEST, "the request is active already");
   request.start(call);
+}
+
+int start_all(const char* function, MPI_Request* handles, int count) {
+  MPI_Comm comm = MPI_COMM_WORLD;
+  return enter(function, comm, [&](const char* name) {
+    check_count(count);
+    Call call(name, Call::CheckLater());
+    std::span rest = required_array(handles, count, "request");
+    try {
+      for (; !rest.empty(); rest = rest.subspan(1)) {
+        act_on_request(call, rest.front(), comm, start_persistent);
+      }
+    } catch (const std::exception&) {
+      for (const MPI_Request handle : rest) {
+        if (Request* request = Request::find(call, handle)) request->on_start_refused();
+      }
+      throw;
+    }
+    call.check_job();
+  });
 }
 
 }  // namespace
@@ -213,17 +235,15 @@ SLUICE_MPI_AND_C(Isendrecv_replace,
                        {buffer, count, type, source, receive_tag}, comm, request);
                  })
 
-SLUICE_MPI(Start)(MPI_Request* handle) {
-  return act_on_requests(__func__, handle, 1, start_persistent);
-}
+SLUICE_MPI(Start)(MPI_Request* handle) { return start_all(__func__, handle, 1); }
 
 SLUICE_MPI(Startall)(int count, MPI_Request handles[]) {
-  return act_on_requests(__func__, handles, count, start_persistent);
+  return start_all(__func__, handles, count);
 }
 
 SLUICE_MPI(Cancel)(MPI_Request* handle) {
   std::optional<GeneralizedRequest> to_tell;
-  const int code = act_on_requests(__func__, handle, 1, [&](Call& call, Request& request) {
+  const int code = act_on_one(__func__, handle, [&](Call& call, Request& request) {
     if (!request.generalized()) return request.cancel(call);
     to_tell = *request.generalized();
   });
@@ -233,7 +253,7 @@ SLUICE_MPI(Cancel)(MPI_Request* handle) {
 SLUICE_MPI(Request_free)(MPI_Request* handle) {
   std::optional<GeneralizedRequest> to_tell;
   bool must_wait = false;
-  const int code = act_on_requests(__func__, handle, 1, [&](Call& call, Request& request) {
+  const int code = act_on_one(__func__, handle, [&](Call& call, Request& request) {
     if (const GeneralizedRequest* generalized = request.generalized()) {
       if (generalized->freeing() == GeneralizedRequest::Freeing::kRefused) {
         fail(MPI_ERR_REQUEST, "a collective file call cannot be freed");

@@ -1,5 +1,5 @@
-/* Two ranks. A mistake leaves a message over, which a later call must not succeed with. The
-   argument names the case. */
+/* Two ranks, unless a case says otherwise. A mistake leaves a message over, which a later call must
+   not succeed with. The argument names the case. */
 #include "../check.h"
 
 /* The root sends one piece more in each run than the other rank takes. So that rank's third run
@@ -140,6 +140,43 @@ static void mixed_forms(void) {
   for (int index = 0; index < 2; ++index) MPI_Comm_free(&made[index]);
 }
 
+/* In the first round, so many ranks from the top also name a buffered send that has no buffer. No
+   rank repeats a round. Returns how many succeeded, all of them with their own data. */
+static int persistent_rounds(int refused_ranks) {
+  int value = 0, succeeded = 0;
+  MPI_Request requests[2];
+  MPI_Bsend_init(&value, 1, MPI_INT, rank, 0, WORLD, &requests[0]);
+  MPI_Bcast_init(&value, 1, MPI_INT, 0, WORLD, MPI_INFO_NULL, &requests[1]);
+  for (int round = 0; round < 3; ++round) {
+    value = rank == 0 ? round : -1;
+    if (round == 0 && rank >= 2 - refused_ranks) {
+      CHECK_CLASS(MPI_ERR_BUFFER, MPI_Startall(2, requests));
+      continue;
+    }
+    CHECK(MPI_Start(&requests[1]) == MPI_SUCCESS);
+    if (MPI_Wait(&requests[1], MPI_STATUS_IGNORE) != MPI_SUCCESS) continue;
+    CHECK(value == round);
+    ++succeeded;
+  }
+  for (int index = 0; index < 2; ++index) MPI_Request_free(&requests[index]);
+  return succeeded;
+}
+
+static void skipped_start(void) { persistent_rounds(1); }
+static void all_starts_refused(void) { CHECK(persistent_rounds(2) == 2); }
+
+/* Four ranks on two machines. A call without a communicator leaves no trace in any. So rank 3's
+   second broadcast meets the others' first, and it hears from rank 2 with either root. */
+static void skipped_root(void) {
+  int value = rank;
+  if (rank == 3) {
+    CHECK_CLASS(MPI_ERR_COMM, MPI_Bcast(&value, 1, MPI_INT, 0, MPI_COMM_NULL));
+    CHECK_CLASS(MPI_ERR_OTHER, MPI_Bcast(&value, 1, MPI_INT, 1, WORLD));
+  } else {
+    CHECK(MPI_Bcast(&value, 1, MPI_INT, 0, WORLD) == MPI_SUCCESS && value == 0);
+  }
+}
+
 int main(int argc, char** argv) {
   MPI_Init(&argc, &argv);
   MPI_Comm_rank(WORLD, &rank);
@@ -157,6 +194,9 @@ int main(int argc, char** argv) {
                {"skipped-empty", skipped_empty},
                {"skipped-unequally", skipped_unequally},
                {"skipped-two-constructors", skipped_two_constructors},
+               {"skipped-start", skipped_start},
+               {"skipped-root", skipped_root},
+               {"all-starts-refused", all_starts_refused},
                {"all-refused", all_refused},
                {"mixed-forms", mixed_forms}};
   for (size_t index = 0; index < sizeof cases / sizeof *cases; ++index) {

@@ -195,6 +195,10 @@ void Request::start(Call& call) {
   was_seen_done = false;
 }
 
+void Request::on_start_refused() {
+  if (auto* task = std::get_if<OwnedTask>(&work)) (*task)->on_start_refused();
+}
+
 void Request::cancel(Call& call) {
   if (std::holds_alternative<OwnedTask>(work)) {
     fail(MPI_ERR_REQUEST, "a collective cannot be cancelled");

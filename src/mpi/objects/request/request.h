@@ -53,6 +53,7 @@ struct Request {
   static std::optional<GeneralizedRequest> complete_generalized(Call& call, MPI_Request handle);
 
   void start(Call& call);
+  void on_start_refused();
   void cancel(Call& call);
   bool done() const {
     if (const auto* receive = std::get_if<ReceiveRequest>(&work)) return receive->done;

@@ -16,6 +16,8 @@ class RequestTask : public Task {
   virtual void check_result() const {}
   // Called by MPI_Start, if the request is persistent, before the task is advanced again.
   virtual void prepare_next_run(Call& /*call*/) {}
+  // Called instead if that call, or an MPI_Startall that names the request, fails first.
+  virtual void on_start_refused() {}
 };
 
 // Advances it once, and then with the runtime until it is done. The request keeps the communicator
