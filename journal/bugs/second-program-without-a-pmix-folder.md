@@ -7,7 +7,15 @@ with "calling this machine's agent: Connection refused".
 
 **Cause.** The first program has nowhere to leave its claim.
 
-**Still open.** A claim has to outlive the program and go with the job. In a folder such as `/tmp` nobody would remove it, and an old one could refuse a sound job.
-The launcher's own store will not do, since what a second program finds there varies from run to run.
+**Fix.** The claim is also left with the task's scripts above the program, as a number in their limit on file locks, which Linux ignores (`rank/hosted/pmix_claim.cpp`). So it
+outlives the program and goes with the task.
 
-**Test.** `test_a_second_program_is_refused_also_without_the_launchers_folder` in `tests/launch/test_nested.py`, which is expected to fail.
+**Still open** if each program has a PID namespace of its own and no folder. It then shares nothing with its task but the standard streams. In a folder such as `/tmp` nobody would remove a claim, and
+an old one could refuse a sound job. The launcher's own store will not do, since what a second program finds there varies from run to run.
+
+**Test.** `test_a_second_program_is_refused_also_without_the_launchers_folder` in `tests/launch/test_nested.py`. The test after it is expected to fail.
+
+**Cost.** Under a PMIx launcher, `ulimit -x` in a task's script shows a huge number after its program has run.
+
+**What failed on the way.** A lock on one byte of the standard streams did refuse the second program, also from a container. It was taken out again, because it would block for ever a sound program that locks
+the whole of its output with `lockf`, and any process of the host that locks `/dev/null`.

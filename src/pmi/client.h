@@ -54,6 +54,8 @@ class Client {
 
   void init();        // once for each socket
   int application();  // MPI_APPNUM
+  // The name of the job's keys. That of MPICH's mpiexec begins with "kvs_".
+  const std::string& space();
   // Others can get it after the next barrier. The value has no spaces, '=' or ';'.
   void put(const std::string& key, const std::string& value);
   // PMIx keeps the keys of each rank apart, so it must be told the `owner` who has put this one.
@@ -67,7 +69,6 @@ class Client {
 
  private:
   std::string ask(const std::string& request, Duration timeout);
-  const std::string& space();
 
   int socket_;
   int rank_;

@@ -1,5 +1,8 @@
 #include "rank/nearest_launcher.h"
 
+#include <fcntl.h>
+#include <netinet/in.h>
+#include <sys/socket.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -41,6 +44,17 @@ bool has_pmi_port_been_replaced() {
          !std::string_view(server).ends_with(port);
 }
 
+// MPICH's mpiexec leaves its tasks the socket at which it listens for its hosts.
+bool is_listening_for_tcp(int descriptor) {
+  const auto option = [descriptor](int name) {
+    int value = 0;
+    socklen_t length = sizeof value;
+    return getsockopt(descriptor, SOL_SOCKET, name, &value, &length) == 0 ? value : -1;
+  };
+  return option(SO_ACCEPTCONN) == 1 && option(SO_PROTOCOL) == IPPROTO_TCP &&
+         fcntl(descriptor, F_GETFD) == 0;
+}
+
 // srun passes on an outer launcher's variables, but no descriptors. If it serves PMI itself, it
 // sets PMI_JOBID to "JOB.STEP".
 bool is_srun_without_pmi(pid_t launcher) {
@@ -51,6 +65,16 @@ bool is_srun_without_pmi(pid_t launcher) {
 }
 
 }  // namespace
+
+bool is_below_a_hidden_pmi_port(int lowest_descriptor) {
+  if (!std::getenv("PMI_PORT") || !std::getenv("HYDI_CONTROL_FD")) return false;
+  if (os::nearest_known_launcher() != 0) return false;
+  constexpr int kDescriptorsToTry = 256;  // each is the lowest that was free
+  for (int each = lowest_descriptor; each < lowest_descriptor + kDescriptorsToTry; ++each) {
+    if (is_listening_for_tcp(each)) return true;
+  }
+  return false;
+}
 
 Launcher nearest_launcher() {
   const pid_t nearest = os::nearest_known_launcher();
@@ -72,7 +96,7 @@ Launcher nearest_launcher() {
                         !has_srun_passed_on_pmix();
   // The launchers that serve PMIx pass on no descriptors.
   if (has_pmi && pmi::could_be_a_launchers(socket)) return Launcher::kPmi;
-  if (has_pmix) return Launcher::kPmix;
+  if (has_pmix) return is_below_a_hidden_pmi_port(0) ? Launcher::kUnusable : Launcher::kPmix;
   return has_pmi && !is_srun_without_pmi(nearest) ? Launcher::kPmi : Launcher::kUnusable;
 }
 

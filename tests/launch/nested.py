@@ -1,9 +1,13 @@
 """A farm: each of two tasks runs a launcher of its own. test_nested.py and test_slurm_nested.py use it."""
 
+import sys
+
 from harness import endless_input, subject, sums, wait_until
 from hosted import LIBRARY
 from job_test import HYDRA, SLUICE
 
+CLOSING_WRAPPER = (sys.executable, "-c", "import subprocess, sys; sys.exit(subprocess.call(sys.argv[1:]))")
+CONTAINER = ("unshare", "--map-root-user", "--pid", "--fork", "--mount-proc")
 SLUICE_RUN = (SLUICE, "run")
 # Two of them that start together may trip over each other's folders, unless each has its own.
 MPIRUN = ("sh", "-c", 'TMPDIR=$(mktemp -d -p .) exec "$@"', "sh", "mpirun.openmpi",
@@ -18,9 +22,9 @@ class Nested:
         return self.start_command(*outer, "-n", 2, *inner, "-n", ranks, *wrapper, subject(), "sum",
                                   env=LIBRARY, stdin=endless_input())
 
-    def assert_separate_jobs(self, outer, inner):
+    def assert_separate_jobs(self, outer, inner, wrapper=()):
         for ranks in (1, 3):
-            run = self.farm(outer, inner, ranks)
+            run = self.farm(outer, inner, ranks, wrapper)
             self.assertEqual((run.code, run.lines("rank ")), (0, sorted(sums(ranks) * 2)), run.err)
 
     def assert_no_job(self, outer, inner, wrapper=()):

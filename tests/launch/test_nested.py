@@ -2,12 +2,10 @@
 
 import shlex
 
-from harness import LaunchTest, subject, sums, wait_until
+from harness import LaunchTest, endless_input, subject, sums, wait_until
 from hosted import LIBRARY
-from nested import MPIEXEC, MPIRUN, SLUICE_RUN, Nested
+from nested import CLOSING_WRAPPER, CONTAINER, MPIEXEC, MPIRUN, SLUICE_RUN, Nested
 from open_bug import open_bug
-
-CONTAINER = ("unshare", "--map-root-user", "--pid", "--fork", "--mount-proc")
 
 
 class OneHost(Nested, LaunchTest):
@@ -42,15 +40,40 @@ class OneHost(Nested, LaunchTest):
     def test_nor_do_they_join_sluice_run_from_a_container(self):
         self.assert_no_job(SLUICE_RUN, (*MPIEXEC, "-pmi-port"), CONTAINER)
 
-    @open_bug("container-hides-a-nested-launcher")
     def test_nor_another_launcher(self):
-        self.assert_no_job(MPIEXEC, (*MPIEXEC, "-pmi-port"), CONTAINER)
+        for outer in (MPIEXEC, MPIRUN):
+            with self.subTest(outer):
+                self.assert_no_job(outer, (*MPIEXEC, "-pmi-port"), CONTAINER)
 
-    @open_bug("second-program-without-a-pmix-folder")
-    def test_a_second_program_is_refused_also_without_the_launchers_folder(self):
-        script = f"unset PMIX_SERVER_TMPDIR; {subject()} sum && ! {subject()} sum"
+    def test_a_farm_of_many_such_tasks_does_not_wait_for_those_that_were_refused(self):
+        run = self.start_command(*MPIEXEC, "-n", 6, *MPIEXEC, "-pmi-port", "-n", 1, *CONTAINER,
+                                 subject(), "sum", env=LIBRARY, stdin=endless_input())
+        self.assertNotEqual(run.code, 0)
+        self.assertEqual(run.lines("rank "), [])
+        wait_until(lambda: not self.processes(), "the farm to end")
+
+    def test_but_in_the_other_order_they_join_the_nearer_one(self):
+        for outer in ((*MPIEXEC, "-pmi-port"), SLUICE_RUN):
+            with self.subTest(outer):
+                self.assert_separate_jobs(outer, MPIEXEC, CONTAINER)
+
+    @open_bug("container-hides-a-nested-launcher")
+    def test_a_container_that_closes_descriptors_hides_no_launcher_either(self):
+        self.assert_no_job(MPIRUN, (*MPIEXEC, "-pmi-port"), (*CLOSING_WRAPPER, *CONTAINER))
+
+    def assert_second_is_refused(self, *program):
+        program = shlex.join([*program, "sum"])
+        script = f"unset PMIX_SERVER_TMPDIR; {program} && ! {program}"
         run = self.start_command(*MPIRUN, "-n", 2, "sh", "-c", script,
                                  env={**LIBRARY, "SLUICE_JOIN_TIMEOUT": "20"})
         code = run.code
         wait_until(lambda: not self.processes(), "the job to end")
         self.assertEqual((code, run.err.count("one MPI program only")), (0, 2), run.err)
+
+    def test_a_second_program_is_refused_also_without_the_launchers_folder(self):
+        self.assert_second_is_refused(subject())
+        self.assert_second_is_refused("timeout", "60", subject())
+
+    @open_bug("second-program-without-a-pmix-folder")
+    def test_also_if_each_has_a_container_of_its_own(self):
+        self.assert_second_is_refused(*CONTAINER, subject())

@@ -1,13 +1,9 @@
 """srun above and below other launchers."""
 
-import sys
-
 import slurm
 from harness import SECRET, subject, wait_until
 from hosted import LIBRARY
-from nested import MPIEXEC, MPIRUN, SLUICE_RUN, Nested
-
-CLOSING_WRAPPER = "import subprocess, sys; sys.exit(subprocess.call(sys.argv[1:]))"
+from nested import CLOSING_WRAPPER, CONTAINER, MPIEXEC, MPIRUN, SLUICE_RUN, Nested
 
 
 def srun(protocol, nodes=1):
@@ -35,6 +31,15 @@ class Slurm(Nested, slurm.SlurmTest):
                 with self.subTest(protocol=protocol, inner=inner):
                     self.assert_separate_jobs(srun(protocol), inner)
 
+    def test_a_container_does_not_hide_an_mpiexec_that_cannot_be_joined(self):
+        for protocol in ("pmi2", "pmix"):
+            with self.subTest(protocol):
+                self.assert_no_job(srun(protocol), (*MPIEXEC, "-pmi-port"), CONTAINER)
+
+    def test_nor_is_one_seen_that_is_further_up(self):
+        self.assert_separate_jobs((*MPIEXEC, "-pmi-port"), srun("pmi2"), CONTAINER)
+        self.assert_separate_jobs((*srun("pmi2"), "-n", 1, *MPIEXEC, "-pmi-port"), MPIEXEC, CONTAINER)
+
     def test_an_srun_that_cannot_be_joined_does_not_lead_to_the_outer_launcher(self):
         for outer in (MPIRUN, srun("pmix")):
             with self.subTest(outer):
@@ -48,7 +53,7 @@ class Slurm(Nested, slurm.SlurmTest):
     def test_a_descriptor_that_a_wrapper_has_closed_is_still_named(self):
         for launcher in (srun("pmi2"), (*srun("none"), "-n", 1, *SLUICE_RUN)):
             with self.subTest(launcher):
-                run = self.start_command(*launcher, "-n", 2, sys.executable, "-c", CLOSING_WRAPPER,
+                run = self.start_command(*launcher, "-n", 2, *CLOSING_WRAPPER,
                                          subject(), "sum", env=LIBRARY)
                 self.assertNotEqual(run.code, 0)
                 self.assertIn("was closed before MPI_Init", run.err)

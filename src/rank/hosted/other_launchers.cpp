@@ -57,6 +57,20 @@ void refuse_unknown_protocols() {
   _exit(EXIT_FAILURE);
 }
 
+[[noreturn]] void refuse_nested_launcher() {
+  throw std::runtime_error(
+      "the program's launcher runs inside another job, and serves neither PMI_FD nor PMIx; use "
+      "srun --mpi=pmi2 or --mpi=pmix, MPICH's mpiexec without -pmi-port, or `sluice run`");
+}
+
+// An mpiexec that serves our socket has opened it after its own, and so with a higher number. That
+// order may show only in each host's first task, so the refusal must end the whole job.
+void refuse_hidden_pmi_port(pmi::Client& launcher) {
+  if (!is_below_a_hidden_pmi_port(0)) return;
+  const bool is_mpiexec = launcher.space().starts_with("kvs_");
+  if (!is_mpiexec || is_below_a_hidden_pmi_port(launcher.socket())) refuse_nested_launcher();
+}
+
 // An error is reported by the rank that meets it.
 struct Dismissal {
   ~Dismissal() { dismiss_sentinel(); }
@@ -95,6 +109,7 @@ os::FileDescriptor start_and_watch_agent(pmi::Client& launcher, const std::strin
 Admission meet_agent(pmi::Client& launcher) {
   launcher.init();
   tell_sentinel_of_call_to_launcher();
+  refuse_hidden_pmi_port(launcher);
   launcher.watch().expect_all_tasks();
   pmi::application_number = launcher.application();
   const std::string mapping = pmi::find_mapping(launcher);
@@ -143,11 +158,7 @@ std::optional<Admission> join_other_launcher(Launcher nearest) {
     refuse_unknown_protocols();
     return std::nullopt;
   }
-  if (nearest == Launcher::kUnusable) {
-    throw std::runtime_error(
-        "the program's launcher runs inside another job, and serves neither PMI_FD nor PMIx; use "
-        "srun --mpi=pmi2 or --mpi=pmix, MPICH's mpiexec without -pmi-port, or `sluice run`");
-  }
+  if (nearest == Launcher::kUnusable) refuse_nested_launcher();
   const bool speaks_pmi = nearest == Launcher::kPmi;
   const Dismissal on_early_error;
   if (!speaks_pmi) claim_pmix_task();

@@ -2,10 +2,12 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <sys/resource.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
 #include <stdexcept>
+#include <utility>
 
 #include "os/ancestors.h"
 #include "pmi/client.h"
@@ -21,25 +23,38 @@ bool is_only_task() {
 }
 
 // A launcher that was killed leaves its folder, and a later one may get the same folder and
-// namespace. So the name also depends on the server's port.
-std::string name_of_claim() {
+// namespace. So this also depends on the server's port.
+std::size_t hash_of_task() {
   const char* const server = std::getenv("PMIX_SERVER_URI2");
-  const std::string job =
-      fmt::format("{} {}", std::getenv(kPmixNamespaceVariable), server ? server : "");
-  return fmt::format("sluice-{:x}-{}", std::hash<std::string>()(job),
-                     std::getenv(pmi::kPmixRankVariable));
+  return std::hash<std::string>()(fmt::format("{} {} {}", std::getenv(kPmixNamespaceVariable),
+                                              server ? server : "",
+                                              std::getenv(pmi::kPmixRankVariable)));
 }
 
 // The claim is an empty file in the launcher's folder, which the launcher removes with the job.
 // False also if there is no such folder: in one that all can write to, anybody could make the file.
-bool was_claimed_before() {
+bool was_folder_claimed_before() {
   const char* const folder = std::getenv("PMIX_SERVER_TMPDIR");
   struct stat status {};
   if (!folder || stat(folder, &status) != 0 || (status.st_mode & S_IWOTH) != 0) return false;
-  const std::string path = fmt::format("{}/{}", folder, name_of_claim());
+  const std::string path = fmt::format("{}/sluice-{:x}", folder, hash_of_task());
   const int file = open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, S_IRUSR);
   if (file < 0) return errno == EEXIST;
   close(file);
+  return false;
+}
+
+// Not every program can reach that folder. So the claim is also left with the task's scripts above
+// us, in their limit on file locks, which Linux does not enforce. It is a huge number.
+bool were_scripts_claimed_before() {
+  const rlim_t claim = hash_of_task() >> 2 | rlim_t{1} << 61;
+  const pid_t launcher = find_pmix_launcher();
+  for (const pid_t script : os::ancestors_of(getpid())) {
+    rlimit locks{};
+    if (script == launcher || prlimit(script, RLIMIT_LOCKS, nullptr, &locks) != 0) break;
+    if (std::exchange(locks.rlim_cur, claim) == claim) return true;
+    prlimit(script, RLIMIT_LOCKS, &locks, nullptr);
+  }
   return false;
 }
 
@@ -47,7 +62,9 @@ bool was_claimed_before() {
 
 void claim_pmix_task() {
   if (is_only_task()) return;
-  if (!was_claimed_before() && !os::is_tool_of_a_rank(find_pmix_launcher())) return;
+  if (!was_folder_claimed_before() && !were_scripts_claimed_before() &&
+      !os::is_tool_of_a_rank(find_pmix_launcher()))
+    return;
   throw std::runtime_error(
       "each task can run one MPI program only; use one mpirun or srun for each");
 }
