@@ -123,7 +123,10 @@ class Machine:
     def processes(self):
         """Those of the launcher's session, and of any session that one of them has begun."""
         everyone = list(all_processes())
+        # A session's id is reserved while it has members. Once it has none, a busy host soon gives
+        # the id to another test's session, whose leader is then not of this machine.
         sessions = {self.launcher.pid, *self.records()}
+        sessions -= {pid for pid, *_ in everyone if pid in sessions and self.is_stranger(pid)}
         found = {}
         while more := {
             pid: name
@@ -132,6 +135,14 @@ class Machine:
         }:
             found |= more
         return found
+
+    def is_stranger(self, pid):
+        if pid == self.launcher.pid:
+            return self.launcher.returncode is not None
+        try:
+            return bytes(self.folder) not in Path(f"/proc/{pid}/cmdline").read_bytes()
+        except OSError:
+            return False
 
     def victims(self, target):
         """The pids of "rank", "agent", "output" or "machine"."""

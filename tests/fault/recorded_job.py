@@ -41,6 +41,7 @@ class RecordedJob:
         self.options = {"ranks": RANKS, "pool": POOL, "send_limit": SEND_LIMIT, **options}
         self.launchers = {}
         self.births = {}
+        self._pids = {}
         self.created = time.time()
 
     def start(self, machines=range(MACHINES)):
@@ -98,13 +99,16 @@ class RecordedJob:
         return last
 
     def rank_pids(self, ranks=range(RANKS)):
-        return [self.record(rank).pid for rank in ranks]
+        return [self._remembered(self.record(rank).pid) for rank in ranks]
 
     def agent_pid(self, machine):
-        return self.record(machine * RANKS_EACH).parent_pid
+        return self._remembered(self.record(machine * RANKS_EACH).parent_pid)
+
+    def _remembered(self, number):
+        return self._pids.setdefault(number, processes.Pid(number))
 
     def machine_pids(self, machine):
-        launcher = [self.launchers[machine].pid] if self.network else []
+        launcher = [self._remembered(self.launchers[machine].pid)] if self.network else []
         return list({*launcher, self.agent_pid(machine), *self.rank_pids(ranks_of(machine))})
 
     def all_pids(self):

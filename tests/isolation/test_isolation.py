@@ -2,7 +2,9 @@
 
 import os
 import shutil
+import signal
 import subprocess
+import time
 import unittest
 
 import processes
@@ -55,6 +57,16 @@ class Isolation(JobTest):
         pid = int((self.scratch / "build/pid").read_text())
         self.assertRegex(result.stdout, rf"left a process behind: \w+, pid {pid}\n")
         self.assertFalse(processes.is_alive(pid))
+
+    def test_a_process_that_has_got_the_id_of_an_ended_one_is_not_signalled(self):
+        with subprocess.Popen(["sleep", "600"]) as first:
+            pids = processes.descendants(os.getpid())
+            time.sleep(0.05)  # the kernel tells births apart only by its ticks
+            first.kill()
+        with processes.sleeper_with_id(first.pid):
+            processes.send_signal(pids, signal.SIGKILL)
+            time.sleep(0.2)
+            self.assertTrue(processes.is_alive(first.pid))
 
     def test_a_failure_or_a_crash_still_fails(self):
         self.assertIn("2 tests failed out of 3", self.ctest("^(passes|fails|crashes)").stdout)

@@ -99,7 +99,7 @@ class Run:
         wait_until(lambda: len(self.lines("ready ")) == count or self.process.poll(), "the ranks")
         rows = [[int(word) for word in line.split()[1:]] for line in self.lines("ready ")]
         assert len(rows) == count, self.err
-        return {rank: (pid, agent) for rank, pid, agent in rows}
+        return {rank: (processes.Pid(pid), processes.Pid(agent)) for rank, pid, agent in rows}
 
 
 class LaunchTest(unittest.TestCase):
@@ -121,7 +121,7 @@ class LaunchTest(unittest.TestCase):
         for entry in Path("/proc").glob("[0-9]*"):
             try:
                 if self.tag.encode() in (entry / "environ").read_bytes():
-                    found[int(entry.name)] = (entry / "comm").read_text().strip()
+                    found[processes.Pid(entry.name)] = (entry / "comm").read_text().strip()
             except OSError:
                 continue
         return found

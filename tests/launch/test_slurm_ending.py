@@ -32,3 +32,26 @@ class Slurm(hosted.EndingWithGrace, slurm.SlurmTest):
             os.kill(wrapper, number)
             time.sleep(0.1)
         self.assert_sums([run], 1)
+
+    def test_a_process_that_has_got_the_id_of_an_ended_wrapper_is_left_alone(self):
+        """Not of a machine's first task, whose id stays reserved for the process group of them all."""
+        run = self.wrapped("abb", "PROGRAM until stop & [ $PMI_RANK = 2 ] || { wait; exit 0; }; "
+                                  "echo wrapper $$; until [ -e go ]; do sleep 0.05; done")
+        ranks = run.wait_ready(3)
+        wrapper = int(processes.wait_until(lambda: run.lines("wrapper "), 30, "its id")[0].split()[1])
+        (self.directory / "go").touch()
+        processes.wait_until(lambda: not processes.status(wrapper), 30, "the wrapper to end")
+
+        def has_job_ended():
+            sleeper = processes.status(wrapper)
+            self.assertEqual(sleeper["TracerPid"], "0")
+            self.assertNotIn(sleeper["State"][0], "TZ")
+            return run.process.poll() is not None and not self.processes()
+
+        try:
+            with processes.sleeper_with_id(wrapper):
+                processes.send_signal([ranks[1][0]], signal.SIGKILL)
+                processes.wait_until(has_job_ended, 90, "the job to end", every=0.01)
+        finally:
+            (self.directory / "stop").touch()
+            processes.wait_until(lambda: not self.processes(), 90, "the job to end")

@@ -6,6 +6,7 @@ import os
 import resource
 import signal
 import time
+import unittest
 from pathlib import Path
 
 PR_SET_CHILD_SUBREAPER = 36
@@ -42,28 +43,63 @@ def birth(pid):
         return None if fields[0] in "ZX" else int(fields[19])
 
 
+class Pid(int):
+    """The id of the process that has it now. A busy host gives it to another test's within seconds
+    of that one's end, and send_signal() then leaves it alone."""
+
+    def __init__(self, _number):
+        self.birth = birth(self)
+
+    def is_still_its_own(self):
+        return self.birth is not None and birth(self) == self.birth
+
+
 def descendants(pid):
-    children = []
+    listed = []
     with contextlib.suppress(OSError):
         for task in Path(f"/proc/{pid}/task").iterdir():
             with contextlib.suppress(OSError):
-                children += map(int, (task / "children").read_text().split())
-    found = [child for child in children if is_alive(child)]
+                listed += map(Pid, (task / "children").read_text().split())
+    # Either id may have passed to another process since it was listed.
+    children = [child for child in listed if status(child).get("PPid") == str(pid)]
+    if isinstance(pid, Pid) and birth(pid) not in (pid.birth, None):
+        return []
+    found = [child for child in children if child.is_still_its_own()]
     for child in children:
         found += descendants(child)
     return found
 
 
 def send_signal(pids, number):
+    """A plain number will do only for a process that cannot have been collected."""
     for pid in pids:
-        with contextlib.suppress(ProcessLookupError):
-            os.kill(pid, number)
+        if not isinstance(pid, Pid) or pid.is_still_its_own():
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(pid, number)
 
 
 def kill_descendants():
     while pids := descendants(os.getpid()):
         send_signal(pids, signal.SIGKILL)
         time.sleep(0.05)
+
+
+@contextlib.contextmanager
+def sleeper_with_id(number):
+    """A child that has the id of a process which has been collected. It takes root."""
+    sys_clone3 = 435
+    wanted = ctypes.c_int(number)
+    arguments = (ctypes.c_uint64 * 10)(0, 0, 0, 0, signal.SIGCHLD, 0, 0, 0, ctypes.addressof(wanted), 1)
+    child = ctypes.PyDLL(None, use_errno=True).syscall(sys_clone3, arguments, ctypes.sizeof(arguments))
+    if child == 0:
+        os.execvp("sleep", ["sleep", "600"])
+    if child < 0:
+        raise unittest.SkipTest(f"id {number} cannot be had: {os.strerror(ctypes.get_errno())}")
+    try:
+        yield
+    finally:
+        os.kill(child, signal.SIGKILL)
+        os.waitpid(child, 0)
 
 
 def limit_open_files(count):

@@ -346,6 +346,7 @@ class AllocationLauncher {
   }
 
   void kill_job() {
+    if (srun_status_) return;  // its id is no longer its own
     kill(srun_, std::exchange(has_killed_job_, true) ? SIGKILL : SIGTERM);
     kill_at_ = os::now() + kSrunEndLimit;
   }

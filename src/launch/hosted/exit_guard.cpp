@@ -43,6 +43,11 @@ std::multimap<std::string, int> pipes_of(pid_t process) {
 
 }  // namespace
 
+// A pidfd becomes readable when its process ends.
+bool ExitGuard::Task::has_ended() const {
+  return launch::has_ended(pid) || (process && os::wait_for_input(process.get(), Time{}));
+}
+
 bool ExitGuard::is_needed() { return pmi::number_in(pmi::kWrappedVariable) == 1; }
 
 ExitGuard::ExitGuard(pmi::Client& launcher, const RunOptions& options, std::span<const pid_t> ranks)
@@ -55,7 +60,7 @@ ExitGuard::ExitGuard(pmi::Client& launcher, const RunOptions& options, std::span
   // If all ranks are killed at once, their wrappers may be gone before we hear of it. One machine
   // is enough to abort the job.
   if (launcher_.rank() != 0 || !pmi::is_srun(launcher_)) return;
-  if (const pid_t wrapper = wrapper_to_hold(); wrapper != 0 && trap_successful_exit(wrapper)) {
+  if (const Task* wrapper = wrapper_to_hold(); wrapper && trap_successful_exit(wrapper->pid)) {
     held_ = wrapper;
   }
 }
@@ -74,20 +79,24 @@ void ExitGuard::on_failure(int exit_code) {
 // this machine's tasks is left. Even if the wrapper must be stopped, its children, such as a
 // filter, run on.
 void ExitGuard::hold_a_wrapper() {
-  if (held_ != 0) {
+  if (held_) {
     // It is trapped, but only its first thread is.
-    if (!has_ended(held_) && !os::has_one_thread(held_)) kill(held_, SIGSTOP);
+    if (!os::has_one_thread(held_->pid)) signal_held_wrapper(SIGSTOP);
     return;
   }
   held_ = wrapper_to_hold();
-  if (held_ != 0 && !trap_successful_exit(held_)) kill(held_, SIGSTOP);
+  if (held_ && !trap_successful_exit(held_->pid)) signal_held_wrapper(SIGSTOP);
 }
 
-pid_t ExitGuard::wrapper_to_hold() const {
-  pid_t wrapper = 0;
+void ExitGuard::signal_held_wrapper(int signal) const {
+  if (held_ && !held_->has_ended()) kill(held_->pid, signal);
+}
+
+const ExitGuard::Task* ExitGuard::wrapper_to_hold() const {
+  const Task* wrapper = nullptr;
   for (const Task& task : tasks_) {
-    if (task.pid == task.rank || has_ended(task.pid)) continue;
-    wrapper = task.pid;
+    if (task.pid == task.rank || task.has_ended()) continue;
+    wrapper = &task;
     if (!has_ended(task.rank)) break;  // this one cannot be about to exit
   }
   return wrapper;
@@ -104,12 +113,12 @@ void ExitGuard::see_failure_through() {
       launcher_.abort(exit_code_);
       // Lest it take our exit, or that of the wrapper, for the job's end before it has read that.
       os::wait_for_input(launcher_.socket(), os::now() + kDefaultSilenceLimit);
-      if (held_ != 0 && !has_ended(held_)) kill(held_, SIGKILL);
+      signal_held_wrapper(SIGKILL);
       return;
     }
     if (os::wait_for_input(launcher_.socket(), os::now() + kLookInterval)) break;  // it has gone
   }
-  if (held_ != 0) kill(held_, SIGCONT);
+  signal_held_wrapper(SIGCONT);
   finalize();
 }
 
@@ -126,12 +135,12 @@ void ExitGuard::let_filters_finish() const {
 
 bool ExitGuard::has_a_task_failed() const {
   return std::ranges::any_of(tasks_, [](const Task& task) {
-    return has_ended(task.pid) && os::wait_status_of(task.pid, task.process).value_or(0) != 0;
+    return task.has_ended() && os::wait_status_of(task.pid, task.process).value_or(0) != 0;
   });
 }
 
 bool ExitGuard::have_all_tasks_ended() const {
-  return !tasks_.empty() && std::ranges::all_of(tasks_, has_ended, &Task::pid);
+  return !tasks_.empty() && std::ranges::all_of(tasks_, &Task::has_ended);
 }
 
 void ExitGuard::finalize() {

@@ -31,10 +31,14 @@ class ExitGuard {
     pid_t rank;
     pid_t pid;
     os::FileDescriptor process;
+
+    // It is not our child, so its id may have been another process's for hours.
+    bool has_ended() const;
   };
 
   void hold_a_wrapper();
-  pid_t wrapper_to_hold() const;
+  const Task* wrapper_to_hold() const;
+  void signal_held_wrapper(int signal) const;
   void let_filters_finish() const;
   bool has_a_task_failed() const;
   bool have_all_tasks_ended() const;
@@ -43,7 +47,7 @@ class ExitGuard {
   pmi::Client& launcher_;
   const RunOptions& options_;
   std::vector<Task> tasks_;
-  pid_t held_ = 0;
+  const Task* held_ = nullptr;
   int exit_code_ = 0;
   Time grace_ends_at_{};
 };
