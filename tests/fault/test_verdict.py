@@ -39,9 +39,25 @@ class Simulated(JobTest):
         for seed in 75849, 548401:
             self.passes(seed)
 
-    @open_bug("long-cut-beside-a-stall-survived")
     def test_a_long_cut_is_fatal_although_a_frame_comes_late(self):
-        self.passes(825284)
+        self.passes(1067190)
+
+    def test_a_long_cut_is_fatal_although_the_first_ping_is_played_back(self):
+        for seed in 436301, 825284, 2275007:
+            self.passes(seed)
+
+    def test_a_long_cut_is_fatal_although_it_splits_a_frame(self):
+        self.passes(966562)
+
+    def test_lost_answers_do_not_draw_out_a_short_cut_in_congestion(self):
+        self.passes(1663498)
+
+    def test_a_case_is_decided_although_the_peer_keeps_hanging_up(self):
+        self.passes(1702547)
+
+    def test_a_cut_does_not_excuse_a_stall_that_begins_after_it(self):
+        for seed in 610259, 845239, 1035355:
+            self.passes(seed)
 
     def test_a_job_whose_start_has_outlived_a_long_cut_ends_well(self):
         self.passes(2250882)

@@ -163,6 +163,10 @@ void Link::ask(Time now) {
 
 void Link::on_datagram(const Ping& datagram, Time now) {
   if (!pinger_.on_datagram(datagram, now)) return;
+  if (datagram.kind == Ping::kPing) {
+    if (!is_lost_) health_.on_ping(now);
+    return;
+  }
   if (datagram.kind != Ping::kPong) {
     return on_train_report({datagram.sent, datagram.kind == Ping::kRoom}, now);
   }
@@ -311,10 +315,12 @@ bool Link::on_hello(const Greeting& hello, Time now) {
 }
 
 bool Link::on_welcome(const Connection& connection, Time now) {
-  if (!stream_.connection()) return true;
-  on_answer(connection.transcript.welcome.receipt,
-            {.asked = connection.said_hello, .is_pong = false}, now);
-  return next_state(now) == kStuck;
+  // A peer that rests may hang up on each connection before it can be asked again.
+  if (stream_.connection() || health_.is_judging()) {
+    on_answer(connection.transcript.welcome.receipt,
+              {.asked = connection.said_hello, .is_pong = false}, now);
+  }
+  return !stream_.connection() || next_state(now) == kStuck;
 }
 
 bool Link::prefers(const Connection& connection) const {
@@ -346,7 +352,7 @@ void Link::adopt(Connection& connection, const Greeting& from_peer, Time now) {
   health_.on_handshake(now);
   health_.on_new_connection(now);
   enter(kConnected, now);
-  if (comes_up && !context_.has_had_a_datagram()) pinger_.ping(now);  // to learn that they pass
+  if (comes_up && !context_.has_had_a_datagram()) pinger_.try_datagrams(now);
   if (comes_up) context_.listener.on_link_up(peer_);
 }
 
@@ -357,7 +363,9 @@ void Link::on_bytes(ConstBytes bytes, Time now) {
   const bool awaits_receipts = awaits() == Awaits::kReceipts;
   const Stream::News news = stream_.on_bytes(bytes, now);
   // The kernel of a stopped machine goes on sending its backlog, for minutes if it is congested.
-  const bool are_evidence = news.had_fresh_frame || (news.had_frame && !health_.is_congested());
+  const bool are_evidence =
+      news.had_fresh_frame ||
+      (news.had_frame && health_.trusts_backlog(news.peer_lived_at, news.peer_is_deaf_now, now));
   if (are_evidence && (news.peer_is_alive || news.ours_have_moved)) {
     health_.on_frame(news.had_fresh_frame, news.peer_is_deaf_now, now);
     first_contact_.on_heard();

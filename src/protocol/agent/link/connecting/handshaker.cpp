@@ -141,9 +141,10 @@ Handshaker::Outcome Handshaker::on_welcome(Connection& connection, Time now) {
   connection.stage = Stage::kWelcomed;
   // The old connection may hold frames that this turn has yet to read, and closing it would lose
   // them. The peer would send them again, but only if it is still awake.
-  if (links_.touch(connection.link->peer()).stream().connection()) {
+  Link& link = links_.touch(connection.link->peer());
+  if (link.stream().connection()) {
     welcomed_.push_back(connection.id);
-  } else {
+  } else if (link.on_welcome(connection, now)) {
     prove(connection, now);
   }
   return Outcome::kGoesOn;

@@ -47,6 +47,7 @@ void Health::on_bytes(bool end_a_frame, bool may_hide_a_frame, Time now) {
       context_.congestion.on_deep_queue(now);
     }
   }
+  if (now - last_bytes_ > kCongestedMoment) frame_began_ = kNever;  // it is not coming in steadily
   last_bytes_ = now;
   are_unproven_ = may_hide_a_frame;
   frame_began_ = end_a_frame ? kNever : std::min(frame_began_, now);
@@ -81,11 +82,35 @@ void Health::on_lost() {
 
 // Hearing the peer.
 
+// A full queue can lose question after question once a cut has healed. So the cut is over with the
+// first packet of any kind, and what follows is no part of it.
 void Health::look_back(Time now) {
+  const Time last_cut_ended = cut_ended_;
+  if (has_been_quiet(now)) cut_ended_ = now;
+  last_packet_ = now;
   if (is_idle() || now < context_.patient_until || context_.closing) return;
   const Time limit = silence_.reaches(context_.silence_limit());
   if (now < limit) return;
-  hindsight_.look_back(silence_.since(), now - limit - question_put_off(), watch_, now);
+  const Duration left_out = std::max(question_put_off(), last_cut_ended - silence_.since());
+  hindsight_.look_back(silence_.since(), now - limit - left_out, watch_, now);
+}
+
+// Pings that never stopped coming end nothing: the cut may be one-way.
+void Health::on_ping(Time now) {
+  if (has_been_quiet(now)) look_back(now);
+  last_packet_ = now;
+}
+
+bool Health::has_been_quiet(Time now) const {
+  return !is_idle() && now - std::max(last_packet_, silence_.since()) > kLongestWait;
+}
+
+// A link of the tree that has had to ask wants a reply, since TCP may have held a frame back from
+// before a cut. One that is outdated is known to be such a frame, and on_frame() leaves it out.
+bool Health::trusts_backlog(Time peer_lived_at, bool is_outdated, Time now) const {
+  const Time asked = silence_.reaches(kMoment);
+  if (peer_lived_at >= asked) return true;
+  return !is_congested_ && (watch_ != LinkWatch::kAlways || now < asked || is_outdated);
 }
 
 // A frame may have waited in the network since before its sender died. So it cannot end a silence
@@ -157,7 +182,7 @@ void Health::on_heard(Time now) {
     tell_of_outage(now);
   }
   reached_at_ = kNever;
-  stall_.excuse(now - std::min(now, silence_.reaches(kCongestedMoment)));
+  stall_.excuse(now - std::min(now, std::max(silence_.reaches(kCongestedMoment), stall_.since())));
   silence_.restart(now);
   put_off_ = {};
   hindsight_.on_silence_begins(now);

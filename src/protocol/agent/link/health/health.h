@@ -58,8 +58,11 @@ class Health {
 
   // Comes before anything else is made of what has come from the peer's machine.
   void look_back(Time now);
+  void on_ping(Time now);
   void advance(Time now) { hindsight_.advance(now); }
   // The ways in which a peer is heard.
+  // Whether frames that may have queued are one of them.
+  bool trusts_backlog(Time peer_lived_at, bool is_outdated, Time now) const;
   void on_frame(bool is_fresh, bool is_outdated, Time now);
   void on_hello(bool shows_movement, Time now);
   void on_answer(Answer answer, Time now);
@@ -113,6 +116,7 @@ class Health {
   Duration moment() const { return is_congested_ ? kCongestedMoment : kMoment; }
   bool may_be_cold() const { return context_.is_starting && !has_own_patience(); }
   void forget_stall();
+  bool has_been_quiet(Time now) const;
   void on_heard(Time now);
   void tell_of_outage(Time now);
   bool shows_full_queue(Answer answer, Time now) const;
@@ -137,6 +141,8 @@ class Health {
   Silence silence_{SilenceLimit::kOff};
   Time last_proof_{};  // it was certainly alive then, however long the evidence took to come
   Time last_answer_{};
+  Time last_packet_{};        // from its machine, whatever that proved
+  Time cut_ended_{};          // by the first such packet after none for long
   Duration put_off_ = {};     // its question, in this silence, by bytes that came before the last
   Time reached_at_ = kNever;  // its kernel, for the first time in this silence
   bool was_last_heard_by_hello_ = false;

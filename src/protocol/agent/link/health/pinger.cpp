@@ -37,6 +37,13 @@ void Pinger::ping(Time now) {
   send({.kind = Ping::kPing, .sent = now});
 }
 
+// The peer may not know us yet and ignore it. If it were played back later, its pong would pass for
+// a late answer.
+void Pinger::try_datagrams(Time now) {
+  ping(now);
+  last_answered_ = now;
+}
+
 void Pinger::pong(Receipt receipt) {
   send({.kind = Ping::kPong, .sent = peers_last_ping_, .receipt = receipt});
 }
@@ -68,9 +75,10 @@ bool Pinger::on_datagram(const Ping& datagram, Time now) {
   if (!datagram.is_signed_by(ends)) return false;
   context_.last_datagram = now;
   if (datagram.kind == Ping::kPing) {
-    owes_pong_ |= datagram.sent > peers_last_ping_;
-    peers_last_ping_ = std::max(peers_last_ping_, datagram.sent);
-    return false;
+    if (datagram.sent <= peers_last_ping_) return false;
+    peers_last_ping_ = datagram.sent;
+    owes_pong_ = true;
+    return true;
   }
   if (datagram.kind == Ping::kWagon) {
     trains_.on_wagon(datagram.sent, std::bit_cast<Wagon>(datagram.receipt.frames), now);

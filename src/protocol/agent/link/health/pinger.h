@@ -27,13 +27,15 @@ class Pinger {
   bool is_late_but_answered() const;
   Time last_pong() const { return last_pong_; }
   void ping(Time now);
+  // A ping that only shows whether datagrams pass. Its pong is no answer.
+  void try_datagrams(Time now);
   void skip_turn(Time now) { last_turn_ = now; }
 
   void send_train(std::size_t packet_bytes, Time now);
   Time report_due() const { return trains_.report_due(); }
   void report_on_train(Time now);
 
-  // True for a pong or a report that is authentic and fresh. A ping that is both is owed a pong.
+  // True for a ping, a pong or a report that is authentic and fresh. Such a ping is owed a pong.
   bool on_datagram(const Ping& datagram, Time now);
   // Whether one was owed. The caller may send it, or decide not to.
   bool take_debt() { return std::exchange(owes_pong_, false); }

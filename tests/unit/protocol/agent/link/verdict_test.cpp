@@ -1,8 +1,11 @@
 // The deadline for a silence, and what is made of one that ends before it.
 #include <gtest/gtest.h>
 
+#include <cstring>
+
 #include "cold_network.h"
 #include "fake_network.h"
+#include "protocol/agent/link/health/ping.h"
 
 namespace sluice::testing {
 namespace {
@@ -100,6 +103,26 @@ TEST(LinkVerdict, OneCutThatIsAsLongIsFatalOnceItHeals) {
     job.run(13s);
     EXPECT_EQ(job.count_failed(), job.hosts.size()) << machine;
   }
+}
+
+TEST(LinkVerdict, AnswersThatAreLostOnceAShortCutHasHealedDoNotDrawItOut) {
+  FakeNetwork network;
+  network.open_both(LinkWatch::kAlways);
+  network.run(1s);
+  network.a->is_cut = network.b->is_cut = true;
+  network.run(9500ms);
+  network.a->is_cut = network.b->is_cut = false;
+  network.a->refuses = network.b->refuses = true;
+  network.tamper_with_datagram = [](NodeId, Blob& bytes) {
+    link::Ping datagram;
+    std::memcpy(&datagram, bytes.data(), sizeof datagram);
+    if (datagram.kind == link::Ping::kPong) bytes.clear();
+  };
+  network.run(3s);
+  network.a->refuses = network.b->refuses = false;
+  network.tamper_with_datagram = nullptr;
+  network.run(10s);
+  EXPECT_FALSE(network.lost_anything());
 }
 
 TEST(LinkVerdict, AShortCutOfASurvivorDelaysTheNewsNoFurtherThanThirtySeconds) {

@@ -1,0 +1,14 @@
+# A short cut in congestion ended a healthy job when its first answers were lost
+
+**Found by.** The simulator, in seed 1663498. It came with the fix of [short-faults-add-up](short-faults-add-up.md).
+
+**How it showed.** A machine behind a congested cable was cut off for 9.5 s. The job ended with "was silent for 16.5 s".
+
+**Cause.** A link timed a cut until its first answer. When the cut healed, every connection filled the queue at once, and for two more seconds each ping or its pong was dropped. Bytes had
+come from the peer meanwhile, but they proved no life, and so did not count.
+
+**Fix.** After 5 s without any packet from the peer's machine, the first one of any kind ends the cut, a ping too. What follows is timed anew. The deadline for a silence is unchanged.
+
+**Test.** `LinkVerdict.AnswersThatAreLostOnceAShortCutHasHealedDoNotDrawItOut`, and that seed in `fault.verdict.Simulated`.
+
+**Cost.** A cut that heals in one direction first counts as two faults for the end that hears again.
