@@ -4,17 +4,16 @@
 
 **How it showed.** Two racks were cut off in turn for 9.3 s. If both ends of the only link that met one cut stopped for 0.7 s during it, the job ended, in 9 of 9 runs.
 
-**Cause.** A link told of no outage after any pause of its own machine.
+**Cause.** A link told of no outage after any pause of its own machine. And if one end slept through the end of the cut, the other took the whole silence for that pause.
 
-**Fix.** It tells of one if it was awake for 1.5 s of the silence.
-
-**Still open** if the only witness sleeps through the end of the cut, for so long that the silence passes the limit. It cannot know when the cut ended.
+**Fix.** It tells of one if it was awake for 1.5 s of the silence. It also does as soon as the peer's kernel answers a dial, if earlier dials have gone unanswered, which they never do in a mere pause.
+If both ends of the only such link sleep, nobody can know when the cut ended.
 
 **What failed on the way.** Taking such a pause off the outage's length let a tester's cuts of 11.5 to 18 s be survived in 11 of 11 runs, and did not cure that case either. It was undone, and `test_a_pause_over_the_end_of_a_long_cut_does_not_excuse_it` fails with it.
 
-**Test.** `LinkVerdict.AWitnessThatPausesStillTellsOfACutButNotOfItsPause`. `test_cuts_of_two_racks_whose_witness_sleeps` in `tests/fault/test_verdict.py`, which `make test-verdict` runs, is expected to fail.
+**Test.** `LinkVerdict.AWitnessThatPausesStillTellsOfACutButNotOfItsPause` and `ACutIsToldOfAlthoughThePeerSleepsThroughItsEnd`. `make test-verdict` runs `test_cuts_of_two_racks_whose_witness_sleeps`.
 
-**Review.** Three of the four original cases now run on. Stops of 11.5 s stayed fatal beside a neighbour's pause, and so did cuts of 11.5 and 13 s with a pause in their middle. It found two faults, of which the second has since been undone.
+**Review.** Of the first half of the fix: three of the four original cases now run on. Stops of 11.5 s stayed fatal beside a neighbour's pause, and so did cuts of 11.5 and 13 s with a pause in their middle. It found two faults, of which the second has since been undone.
 
 - The fourth case still ends a healthy job, in 5 of 5 runs. There the witness is stopped from 8 s on for 3 or 5 s, and so wakes well after its cut has healed. By reading, its outage then seems to begin too late.
 - The allowance for a pause at the very end was a new bug. If one neighbour in the tree is stopped for 1.5 to 9.2 s, until just after a cut of 11.5 to 18 s has healed, it tells of a short outage, and

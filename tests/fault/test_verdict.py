@@ -272,7 +272,6 @@ class LongOverlaps(TrafficTest):
         self.endure(6, (0, lambda: self.network.cut_rack([0, 1], 7)),
                     (6, lambda: self.network.cut_rack([2, 3], 7)))
 
-    @open_bug("paused-witness-tells-no-outage")
     def test_cuts_of_two_racks_whose_witness_sleeps(self):
         self.endure(5, (0, lambda: self.network.cut_rack([0, 1], 9.3)),
                     (5, lambda: self.network.cut_rack([2, 3], 9.3)),

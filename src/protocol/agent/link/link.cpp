@@ -72,7 +72,10 @@ void Link::advance(Time now) {
   enter(next_state(now), now);
   pinger_.set_active(ping_due() != kNever);
   if (now >= ping_due()) ask(now);
-  if (now >= dial_due()) dialer_.dial(health_.handshake_time(now), now).link = this;
+  if (now >= dial_due()) {
+    dialer_.dial(health_.handshake_time(now), now).link = this;
+    health_.on_dial(now);
+  }
   if (now >= trial_due()) {
     last_trial_ = now;
     if (Connection* const trial = dialer_.dial_in_between(now)) trial->link = this;

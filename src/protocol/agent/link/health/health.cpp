@@ -181,7 +181,7 @@ void Health::on_heard(Time now) {
     context_.isolation.on_contact(now);
     tell_of_outage(now);
   }
-  reached_at_ = kNever;
+  reached_at_ = first_dial_ = kNever;
   stall_.excuse(now - std::min(now, std::max(silence_.reaches(kCongestedMoment), stall_.since())));
   silence_.restart(now);
   put_off_ = {};
@@ -206,9 +206,13 @@ void Health::tell_of_outage(Time now) {
 
 // The peer may be paused, but this machine is not cut off.
 void Health::on_reached(Time dialed, Time now) {
+  const bool ends_cut = reached_at_ == kNever && first_dial_ < now - kMoment;
   reached_at_ = std::min(reached_at_, now);
   refused_since_ = kNever;
-  if (watch_ == LinkWatch::kAlways) context_.isolation.on_contact(now);
+  if (watch_ == LinkWatch::kAlways) {
+    context_.isolation.on_contact(now);
+    if (ends_cut) tell_of_outage(now);  // a peer that sleeps through that cannot
+  }
   if (now - dialed > kMoment) time_answer({.asked = dialed, .is_pong = false}, now);
   if (tcp_queue_.on_reached(dialed, round_trip(), now)) return;
   // A dial that has waited for a cut or a pause to end shows no queue.

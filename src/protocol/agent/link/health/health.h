@@ -69,6 +69,7 @@ class Health {
   void on_handshake(Time now);
   void on_proof_of_life(Time at) { last_proof_ = std::max(last_proof_, at); }
   // What its kernel makes of a dial.
+  void on_dial(Time now) { first_dial_ = std::min(first_dial_, now); }
   void on_reached(Time dialed, Time now);
   void on_refused(Time dialed, Time now);
   // An answer or a hello says that the job has failed, or that the peer has given this link up.
@@ -144,6 +145,7 @@ class Health {
   Time last_packet_{};        // from its machine, whatever that proved
   Time cut_ended_{};          // by the first such packet after none for long
   Duration put_off_ = {};     // its question, in this silence, by bytes that came before the last
+  Time first_dial_ = kNever;  // in this silence
   Time reached_at_ = kNever;  // its kernel, for the first time in this silence
   bool was_last_heard_by_hello_ = false;
   Hindsight hindsight_;

@@ -87,6 +87,24 @@ TEST(LinkVerdict, AWitnessThatPausesStillTellsOfACutButNotOfItsPause) {
   }
 }
 
+TEST(LinkVerdict, ACutIsToldOfAlthoughThePeerSleepsThroughItsEnd) {
+  for (const bool is_cut : {false, true}) {
+    FakeNetwork network;
+    network.open_both(LinkWatch::kAlways);
+    network.run(1s);
+    network.a->is_cut = network.b->is_cut = is_cut;
+    network.run(7s);
+    network.b->is_paused = true;
+    network.run(2s);
+    network.a->is_cut = network.b->is_cut = false;
+    network.run(5s);
+    network.b->is_paused = false;
+    network.run(5s);
+    EXPECT_EQ(network.a->records.outages.size(), is_cut ? 1u : 0u);
+    EXPECT_FALSE(network.lost_anything());
+  }
+}
+
 TEST(LinkVerdict, AShortCutElsewhereDoesNotExcuseALongOneAroundIt) {
   RunningJob job;
   job.hosts[17].cut_until = job.now + 13s;
