@@ -9,7 +9,8 @@
 **Fix.** Dials that keep taking far longer than pongs are a sign of congestion, and after one only links whose dials are quick count their probes. The oldest probe stays. And only one link of
 a machine probes out of turn. The job then ran on in 12 of 12 runs.
 
-**Still open** on half that rate, as the review tells. A second tester saw it in 4 of 4 runs where TCP's queue took 5 s or more each way, so that no dial lived to be answered.
+**Still open** on half that rate, which leaves each machine 21 kbit/s. There the links' own pings and trains fill UDP's queue, until a round trip takes 12 s and one link loses ten seconds of pings in a row.
+Fewer pings would cure that, but behind a deep queue that others fill they would leave too few chances for an answer. A second tester saw it in 4 of 4 runs where TCP's queue took 5 s or more each way, so that no dial lived to be answered.
 
 **Test.** `LinkVerdict.AQueueThatHoldsOnlyTcpIsOnlyDelay`, and the two `test_udp_has_a_queue_of_its_own` tests in `tests/fault/test_verdict.py`, which `make test-verdict` runs. The slower one is expected to fail.
 
@@ -18,7 +19,7 @@ a machine probes out of turn. The job then ran on in 12 of 12 runs.
 **What failed on the way.** Without the limit on a machine's links, 3 of 9 jobs still ended.
 
 **Review.** The reproduction passes, in 3 of 3 runs, and so do such cables of 128, 500 and 1,000 kbit/s with other queues. On 250 kbit/s, with 3.2 s each way, the job still ended with
-"was silent for 23.0 s" in 2 of 5 runs, and in 4 of 4 at `1c29f27`. The cause of that has not been traced.
+"was silent for 23.0 s" in 2 of 5 runs, and in 4 of 4 at `1c29f27`.
 
 A second tester's jobs of 4 to 24 machines ran on behind such queues of up to 4 s each way, also beside a flood or a cut of 9.3 s. Behind 4.8 and 6 s they ended, in 4 of
 4 runs, as they did before the fix. A path that drops long packets was still found in time with 30% of loss or a limit on dials. With 50 or 60% of loss its error came
