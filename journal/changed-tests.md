@@ -482,3 +482,4 @@ The reviewer wrote neither the links nor these changes, and read every change to
 | HS1 | The mode `quit` of `subject.c` makes the bare system call, since `_exit(0)` [is now corrected](bugs/all-ranks-vanish-with-0.md), so its tests still meet a rank that exits with 0. `test_ranks_that_exit_with_0_cannot_hide_a_failure` also tries `_exit(0)`. `test_a_wrapper_cannot_hide_the_crash_of_the_only_rank` and `test_and_a_program_that_leaves_at_once_cannot_hide_the_loss` are no longer expected to fail | Not yet reviewed. |
 | HS2 | `test_nor_another_launcher` and `test_a_second_program_is_refused_also_without_the_launchers_folder` are no longer expected to fail, and each tries one more case. The wrappers `CONTAINER` and `CLOSING_WRAPPER` have moved to `nested.py` | Not yet reviewed. |
 | MP2 | `processes.send_signal` skips a `Pid` whose process [has ended](bugs/signal-hits-a-reused-id.md). `descendants`, the launch harness and `RecordedJob` return such ids, and the audit ignores a session whose leader is a stranger. No assertion has changed | Not yet reviewed. |
+| HS3 | `base64` is now [known](bugs/filter-fails-unnoticed.md), so its case is an ordinary test under a new name. `test_an_unknown_program_that_fails_with_code_1_is_no_success` runs a copy of it under another name, and is still expected to fail | Not yet reviewed. |

@@ -2,6 +2,7 @@
 
 import json
 import os
+import shutil
 import signal
 import subprocess
 import sys
@@ -166,9 +167,49 @@ class Filters(LaunchTest):
         self.assert_succeeds(self.start_behind("cat | grep error"),
                              self.start_behind("tee log; grep error log; exit $?"))
 
+    def test_an_encoder_that_fails_with_code_1_is_no_success(self):
+        self.assertGreater(self.start_behind("exec base64 > /dev/full").code, 0)
+
     @open_bug("filter-fails-unnoticed")
     def test_an_unknown_program_that_fails_with_code_1_is_no_success(self):
-        self.assertGreater(self.start_behind("exec base64 > /dev/full").code, 0)
+        shutil.copy(shutil.which("base64"), self.directory / "encoder")
+        self.assertGreater(self.start_behind("exec ./encoder > /dev/full").code, 0)
+
+    def start_collecting(self, script):
+        """The wrapper collects the filter, which has been at work since before the program."""
+        script = script.replace("PROGRAM", f"{{ sleep 1; {subject()} sum; }}")
+        return self.start("-n", 1, "bash", "-c", "pipe=pipe.$$; mkfifo $pipe; " + script)
+
+    @unittest.skipUnless(KERNEL_TELLS_ENDS, "it needs Linux 6.15")
+    def test_a_background_filter_that_its_shell_collects_cannot_fail_unnoticed(self):
+        for run in [self.start_collecting(script) for script in (
+                "gzip < $pipe > /dev/full & PROGRAM > $pipe; wait",
+                "exec > >(exec gzip > /dev/full); PROGRAM; exec >&-; wait $!; true",
+                "exec > >(cat | gzip > /dev/full); PROGRAM; exec >&-; wait $!; true")]:
+            self.assertEqual(run.code, 1, run.err)
+            self.assertIn("gzip (process", run.err)
+
+    @unittest.skipUnless(KERNEL_TELLS_ENDS, "it needs Linux 6.15")
+    def test_nor_can_it_be_killed_while_a_silent_program_runs(self):
+        run = self.start("-n", 1, "bash", "-c", "exec 7> >(echo $BASHPID > filter; exec gzip > out.gz); "
+                         f"sleep 1; {subject()} until stop; true")
+        run.wait_ready(1)
+        time.sleep(1)
+        os.kill(int((self.directory / "filter").read_text()), signal.SIGKILL)
+        time.sleep(5)  # more than the longest time between two looks
+        (self.directory / "stop").touch()
+        self.assertEqual(run.code, 1, run.err)
+        self.assertIn("SIGKILL", run.err)
+
+    def test_but_a_wrapper_may_deal_with_its_filters_itself(self):
+        runs = list(map(self.start_collecting, (
+            "PROGRAM | gzip > /dev/full || true",
+            "sh -c 'cat; exit 3' < $pipe & PROGRAM > $pipe; wait $! || true",
+            "exec > >(gzip > /dev/full || true); PROGRAM; exec >&-; wait $!",
+            "(gzip > /dev/full || true) < $pipe & PROGRAM > $pipe; wait",
+            "exec > >(exec cat); PROGRAM; kill -9 $!; wait $!; true",
+            "{ echo other; sleep 1; } > >(exec gzip > /dev/full); wait $!; PROGRAM")))
+        self.assertEqual([run.code for run in runs], [0] * len(runs), [run.err for run in runs])
 
     def test_filters_and_helpers_may_end_in_other_ways(self):
         helper = ("import subprocess as s, os, time; helper = s.Popen('cat', stdin=s.PIPE); "

@@ -10,6 +10,7 @@
 #include "launch/process/file_limit.h"
 #include "launch/process/filters.h"
 #include "os/exit_status.h"
+#include "os/local_socket.h"
 #include "os/process_state.h"
 #include "os/process_tree.h"
 
@@ -37,8 +38,9 @@ bool is_request_to_stop(int signal) {
 
 // For grep and diff, and so for any script, exit code 1 is an answer. For these it is an error.
 bool only_stores_its_input(std::string_view program) {
-  constexpr std::array kNames{"cat",   "tee",    "dd", "split", "gzip", "pigz",
-                              "bzip2", "pbzip2", "xz", "zstd",  "lz4"};
+  constexpr std::array kNames{"cat",    "tee",   "dd",   "split",  "gzip",   "pigz",   "bzip2",
+                              "pbzip2", "xz",    "zstd", "lz4",    "lbzip2", "pzstd",  "lzma",
+                              "lzip",   "plzip", "lzop", "brotli", "base32", "base64", "sponge"};
   return std::ranges::count(kNames, program) != 0;
 }
 
@@ -76,8 +78,9 @@ void FilterWatch::look(std::span<const Rank> ranks, bool are_in_mpi) {
     look_at_streams(child);
     if (program != child) look_at_streams(program);
     if (are_in_mpi) continue;
-    for (const pid_t filter : filters_of(program, child)) add_filter(filter);
+    for (const pid_t filter : filters_of(program, child)) add_filter(filter, {child, program});
   }
+  judge_background_filters();
   refresh_filters();
   refresh_stages();
   last_look_ = began;
@@ -90,15 +93,40 @@ void FilterWatch::look(std::span<const Rank> ranks, bool are_in_mpi) {
 }
 
 bool FilterWatch::may_hold_another_process() const {
-  return stages_.size() + readers_.size() < original_file_limit().rlim_max / kShareOfDescriptors;
+  return stages_.size() + readers_.size() + in_background_.size() <
+         original_file_limit().rlim_max / kShareOfDescriptors;
 }
 
-void FilterWatch::add_filter(pid_t filter) {
-  filters_.try_emplace(filter);
+void FilterWatch::add_filter(pid_t filter, const Rank& rank) {
+  filters_.try_emplace(filter, os::name_of(filter));
+  if (rank.program != rank.child && !in_background_.contains(filter) &&
+      may_hold_another_process() && is_background_filter_of(rank.program, filter)) {
+    in_background_.emplace(filter, BackgroundFilter{rank.program, os::open_process(filter)});
+  }
   if (readers_.contains(filter) || !may_hold_another_process()) return;
   if (const std::optional<ino_t> pipe = unnamed_pipe_of(filter, STDIN_FILENO)) {
     readers_.emplace(filter, Reader{*pipe, os::open_process(filter)});
   }
+}
+
+void FilterWatch::judge_background_filters() {
+  std::erase_if(in_background_, [this](const auto& entry) {
+    const auto& [id, filter] = entry;
+    if (!filters_.contains(id)) return true;
+    if (!os::wait_for_input(filter.process.get(), Time{})) return false;
+    const int status = os::wait_status_of(id, filter.process).value_or(0);
+    const int signal = os::exit_code_of(status) - os::exit_code_for_signal(0);
+    if (failure_ || status == 0 || signal == SIGPIPE || is_request_to_stop(signal)) return true;
+    // Once the program has ended, its wrapper may clean up in any way.
+    if ((signal == SIGKILL || signal == SIGQUIT) &&
+        os::state_of(filter.program).life == os::ProcessState::Life::kEnded) {
+      return true;
+    }
+    const std::string& name = filters_.at(id);
+    failure_ = WIFSIGNALED(status) || only_stores_its_input(name) ? describe_end(name, id, status)
+                                                                  : failed_stage_of(id);
+    return true;
+  });
 }
 
 // A script shares its pipe with its commands, so a pipe is judged when all of them have ended.
@@ -203,6 +231,7 @@ void FilterWatch::on_child_exited(pid_t child, int wait_status) {
 }
 
 void FilterWatch::collect_the_ended() {
+  judge_background_filters();
   std::set<pid_t> known = suspects_;
   for (const auto& [filter, name] : filters_) known.insert(filter);
   for (const pid_t process : known) {

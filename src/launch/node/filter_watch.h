@@ -1,14 +1,18 @@
 // Finds out whether a filter of the ranks' output, as in `./program > >(gzip > out.gz)`, has
 // failed.
 //
-// No shell waits for such a filter, so nobody else would. There are two kinds of evidence.
+// No shell waits for such a filter, so nobody else would. There are three kinds of evidence.
 //
 // A filter that outlives its parent becomes our child, and we learn how it ended. By then it looks
 // like any other orphan, so we look for filters while the ranks run.
 //
-// A filter that a wrapper has collected leaves only a pipe without a reader. So does `head`. Such a
-// pipe therefore counts only if it lost its reader just as the job got a signal, and unless
-// the reader is known to have exited with 0 before we heard of that.
+// A shell collects its background filters in passing, and keeps their codes to itself. Since Linux
+// 6.15 a pidfd tells us those. The wrapper may have asked too, so we heed only ends that mean a
+// loss.
+//
+// Otherwise a filter that a wrapper has collected leaves only a pipe without a reader. So does
+// `head`. Such a pipe therefore counts only if it lost its reader just as the job got a signal, and
+// unless the reader is known to have exited with 0 before we heard of that.
 #pragma once
 
 #include <sys/types.h>
@@ -74,8 +78,15 @@ class FilterWatch {
     os::FileDescriptor process;
   };
 
+  // One that reads an MPI program's output, and that a wrapper may collect.
+  struct BackgroundFilter {
+    pid_t program;
+    os::FileDescriptor process;
+  };
+
   bool may_hold_another_process() const;
-  void add_filter(pid_t filter);
+  void add_filter(pid_t filter, const Rank& rank);
+  void judge_background_filters();
   void note_finished_readers();
   void refresh_filters();
   void refresh_stages();
@@ -89,6 +100,7 @@ class FilterWatch {
 
   std::map<pid_t, std::string> filters_;  // with their names
   std::map<pid_t, Stage> stages_;
+  std::map<pid_t, BackgroundFilter> in_background_;
   std::set<pid_t> suspects_;
   std::set<int> stopped_by_;  // signals that have ended one of those, whoever sent them
   std::optional<std::string> failure_;

@@ -169,6 +169,19 @@ std::vector<pid_t> filters_of(pid_t program, pid_t child) {
   return filters;
 }
 
+bool is_background_filter_of(pid_t program, pid_t filter) {
+  const pid_t parent = os::state_of(filter).parent;
+  const fs::path parents_input = folder_of(parent) / "fd/0";
+  return any_descriptor(folder_of(filter), [&](const fs::path& input) {
+    const bool is_named = reads_named_pipe(input);
+    if (!is_named && input.filename() != "0") return false;
+    const std::optional<File> pipe = file_at(input);
+    if (!pipe || pipe->type != S_IFIFO || !writes_into(program, *pipe)) return false;
+    // The commands of a script share its input, and are its own to judge.
+    return is_named ? pipe != file_at(parents_input) : writes_into(parent, *pipe);
+  });
+}
+
 std::optional<ino_t> unnamed_pipe_of(pid_t process, int descriptor) {
   constexpr std::string_view kPrefix = "pipe:[";
   std::error_code gone;

@@ -23,6 +23,10 @@ inline constexpr Duration kLeastFilterPatience = std::chrono::seconds(10);
 // descriptor that is closed on exec count, since a program has made that for a helper of its own.
 std::vector<pid_t> filters_of(pid_t program, pid_t child);
 
+// Whether one of those reads what the program writes, and is no part of a pipeline, whose exit code
+// a shell would have. So it is after `exec > >(gzip)`, or `gzip < named-pipe &`.
+bool is_background_filter_of(pid_t program, pid_t filter);
+
 // Its inode, if this descriptor of the process is such a pipe.
 std::optional<ino_t> unnamed_pipe_of(pid_t process, int descriptor);
 // True only if the process still has that pipe there.
