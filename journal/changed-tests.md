@@ -483,3 +483,4 @@ The reviewer wrote neither the links nor these changes, and read every change to
 | HS2 | `test_nor_another_launcher` and `test_a_second_program_is_refused_also_without_the_launchers_folder` are no longer expected to fail, and each tries one more case. The wrappers `CONTAINER` and `CLOSING_WRAPPER` have moved to `nested.py` | Not yet reviewed. |
 | MP2 | `processes.send_signal` skips a `Pid` whose process [has ended](bugs/signal-hits-a-reused-id.md). `descendants`, the launch harness and `RecordedJob` return such ids, and the audit ignores a session whose leader is a stranger. No assertion has changed | Not yet reviewed. |
 | HS3 | `base64` is now [known](bugs/filter-fails-unnoticed.md), so its case is an ordinary test under a new name. `test_an_unknown_program_that_fails_with_code_1_is_no_success` runs a copy of it under another name, and is still expected to fail | Not yet reviewed. |
+| HS4 | `test_and_if_slurm_allows_no_further_step` and `test_nor_does_the_only_machine_of_a_job` are no longer expected to fail, and the second also demands its line. `instead_of_further_steps` has moved to `slurm.py`. `test_nor_does_one_that_ends_between_two_looks` is still expected to fail, and has 128 local nodes, since [it no longer showed its bug](bugs/clean-wrapper-runs-mpich-binary-alone.md) with one | Not yet reviewed. |

@@ -6,8 +6,12 @@
 
 **Cause.** srun's parent listens for silence only after a machine has left, and here none does.
 
-**Still open.** Silence of all machines is also what srun's parent hears when Slurm suspends the job, when srun is stopped, and when the login host is
-cut off from the nodes. Ending the job on that would kill healthy ones. The end of the ranks' output is no sign either, since ranks may send it to
-files of their own.
+**Fix.** Silence of all machines is also what srun's parent hears when srun is stopped, and when the login host is cut off from the nodes. So it only leads to a question. After 6 s a step, `sluice-stopped`, looks at each
+machine's `sluice run` in `/proc`. The job fails if all of them are stopped, and none runs for the silence limit and the grace. Otherwise the step is repeated whenever the silence has doubled.
 
-**Test.** `test_nor_does_the_only_machine_of_a_job` in `tests/launch/test_slurm_frozen.py`, which is expected to fail.
+**Still open** if no step can be started or see the processes, or if they are held by a debugger or a cgroup's freezer. Nothing then tells them from a sound job whose news is held up. A node that is frozen as a whole is
+Slurm's to give up, after `SlurmdTimeout`.
+
+**Test.** `test_nor_does_the_only_machine_of_a_job` and the two after it in `tests/launch/test_slurm_frozen.py`, of which the last is expected to fail.
+
+**Cost.** A silence uses a few of the allocation's steps.

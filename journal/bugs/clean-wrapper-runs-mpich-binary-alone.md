@@ -11,19 +11,23 @@ loaded and finds no launcher, and [our own check](clean-wrapper-runs-ranks-alone
 launcher's variables (`launch/node/hidden_mpi_watch.h`). If that is a rank's own process, the job fails at once. Otherwise it
 fails when the rank ends without having joined the job, since until then the process may be a tool.
 
-MPICH may also be linked in statically. So another thread searches the program of each process without a launcher's variables for a name
-that MPICH always has (`launch/node/static_mpich.h`).
+MPICH or Open MPI may also be linked in statically. So another thread searches the program of each process without a launcher's variables for a name
+that they always have (`launch/node/static_mpich.h`).
 
-**Still open.** A look misses a program that ends between two looks. Those are 5 ms apart at first, and 250 ms after 5 s, or up to 4 s with many
-`--local-nodes`. A process that has ended shows neither its libraries nor its variables, and MPICH does nothing in a job of one rank that we could
+The looks are 5 ms apart for as long as the job has not started. A program that does nothing but start and end MPICH took over 100 ms on a busy host.
+
+**Still open.** Looks are rarer where they would take over a twentieth of a processor: about 1 ms further apart for each rank on the host, and up to 4 s with many `--local-nodes`. They miss a program that ends between two of them.
+A process that has ended shows neither its libraries nor its variables, and MPICH does nothing in a job of one rank that we could
 intercept. To see every process we would have to trace the ranks, which would lock debuggers out. To refuse each job whose command names an MPI program that
-then never joins would also refuse `ldd ./migrate`. A static Open MPI is not searched for, since Debian has none to test with.
+then never joins would also refuse `ldd ./migrate`. The kernel's performance events would list each library that is loaded, but not the variables, so they would refuse that too, and Debian denies them to users.
 
-**Test.** `test_the_systems_mpich_does_not_run_alone_when_a_wrapper_clears_the_environment` and the four after it in
+Debian has no static Open MPI, so the test of that uses a program with the bytes of its shared library.
+
+**Test.** `test_the_systems_mpich_does_not_run_alone_when_a_wrapper_clears_the_environment` and the six after it in
 `tests/launch/test_other_mpi.py`. `test_nor_does_one_that_ends_between_two_looks` is expected to fail.
 
 **Cost.** A program that is only linked against MPI and never calls it is refused behind such a wrapper too. The looks take
-up to a twentieth of a processor until the job has started. Each program that runs behind such a wrapper until then is read once.
+up to a twentieth of a processor until the job has started, and so throughout a job without MPI: 8 ranks of `sleep 10` took 0.56 s of processor time instead of 0.14 s. Each program that runs behind such a wrapper until then is read once.
 
 **Review.** The reviewer reran the original reproduction, which no longer shows the bug, and the test. A program that is
 linked to MPICH and never calls it ran with `--library system` and an intact environment. Below `env -i` it was refused, as

@@ -7,7 +7,11 @@
 
 **Cause.** Only the step `sluice-input` gets the report on the first 4 KiB past unread output. Each job and its `sluice-wait` count against the allocation's limit, which is 40,000 by default.
 
-**Still open.** It also needs machine 0 to be visible in `/proc` from that step. To give up the loan when the step fails would swallow a loop's input without a word,
-and to hold all the output could use up the host's memory.
+**Fix.** If that step ends while a report is still awaited, srun's parent holds up to 256 MiB of each stream in its memory, and not 1 MiB, until it has the report (`launch/allocation/backlog.h`).
 
-**Test.** `test_and_if_slurm_allows_no_further_step` in `tests/launch/test_slurm_input.py` is expected to fail.
+**Still open** if more output than that is ahead of the report. To give up the loan would swallow a loop's input without a word. Nor can we hold all the output: behind a slow reader, a rank 0 that never reads its input
+looks just the same, and its job could use up the host's memory or disk.
+
+**Test.** `test_and_if_slurm_allows_no_further_step` in `tests/launch/test_slurm_input.py`. The test after it is expected to fail.
+
+**Cost.** Without further steps, a job with a slow reader and unread input can take 512 MiB on the host of `sluice run`.

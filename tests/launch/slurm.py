@@ -1,6 +1,7 @@
 """A real Slurm cluster of three nodes, in a network namespace that has loopback only."""
 
 import os
+import shutil
 import socket
 import subprocess
 import unittest
@@ -80,6 +81,14 @@ class SlurmTest(LaunchTest):
     def cancel_jobs():
         network.run("scancel", "--user=root")
         wait_until(lambda: not network.run("squeue", "-h"), "Slurm's own processes to end")
+
+    def instead_of_further_steps(self, commands):
+        """The variables for an srun that starts only the job itself."""
+        srun = self.directory / "srun"
+        srun.write_text(f'#!/bin/sh\ncase "$*" in *--job-name=sluice-*) {commands} ;; esac\n'
+                        f'exec {shutil.which("srun")} "$@"\n')
+        srun.chmod(0o755)
+        return {"PATH": f"{self.directory}:{os.environ['PATH']}"}
 
     def launch(self, hosts, *command, env):
         hostfile = self.directory / f"hosts.{len(self.runs)}"  # another job may be starting

@@ -6,6 +6,7 @@ import socket
 import subprocess
 import sys
 import unittest
+from pathlib import Path
 
 from harness import HERE, LaunchTest, endless_input, subject, wait_until, with_nothing_inherited
 from job_test import BUILD, HYDRA, SANITIZED, SLUICE, SOURCE, scratch_folder
@@ -88,9 +89,27 @@ class OtherMpi(LaunchTest):
     def test_other_programs_may_run_there_and_so_may_a_launcher(self):
         self.assert_succeeds(self.start("-n", 2, "env", "-i", SLUICE, "run", "-n", 1, "/bin/sleep", 1))
 
+    def test_nor_does_a_static_open_mpi(self):
+        """Debian has no archive of it, so its library's bytes stand in."""
+        program = self.directory / "static"
+        library = subprocess.check_output(["cc", "-print-file-name=libmpi.so.40"], text=True).strip()
+        program.write_bytes(Path(shutil.which("sleep")).read_bytes() + Path(library).read_bytes())
+        program.chmod(0o755)
+        self.assert_fatal(self.start("-n", 2, "env", "-i", program, 20), "cleared the environment")
+
+    def test_nor_does_a_short_program_that_starts_late(self):
+        """Each lasts for 0.1 s. A busy host may keep one launcher from looking for that long."""
+        program = self.directory / "short"
+        program.write_bytes(Path(shutil.which("sleep")).read_bytes() + b"MPII_Init_thread\0")
+        program.chmod(0o755)
+        runs = [self.start("-n", 2, "sh", "-c", f"sleep {6 + turn * 0.53}; exec env -i {program} 0.1")
+                for turn in range(8)]
+        self.assertLessEqual([run.code for run in runs].count(0), 1)
+
     @open_bug("clean-wrapper-runs-mpich-binary-alone")
     def test_nor_does_one_that_ends_between_two_looks(self):
-        runs = [self.start("-n", 2, "sh", "-c", f"sleep {wait}; exec env -i {self.built}/static sum")
+        script = f"sleep $0; [ $PMI_RANK != 0 ] || exec env -i {self.built}/static sum"
+        runs = [self.start("-n", 128, "--local-nodes", 128, "sh", "-c", script, wait)
                 for wait in (6, 6.08, 6.16)]
         self.assertNotIn(0, [run.code for run in runs])
 

@@ -6,7 +6,7 @@ import time
 
 import processes
 import slurm
-from harness import subject, wait_until
+from harness import subject, sums, wait_until
 from job_test import SLUICE
 from open_bug import open_bug
 
@@ -46,18 +46,38 @@ class Frozen(slurm.SlurmTest):
         self.assertIn('"exit_code": 0', (self.directory / "report").read_text())
         self.assert_succeeds(run)
 
-    @open_bug("allocation-waits-for-its-only-machine")
-    def test_nor_does_the_only_machine_of_a_job(self):
-        run = self.start_command("salloc", "--quiet", "-N", 1, SLUICE, "run", "-n", 1, "--grace", 1,
-                                 subject(), "until", "stop")
+    def start_on_one_machine(self, **keywords):
+        return self.start_command("salloc", "--quiet", "-N", 1, SLUICE, "run", "-n", 1,
+                                  "--grace", 1, subject(), "until", "stop", **keywords)
+
+    def check_stop_of_the_only_machine(self, run):
         agent = run.wait_ready(1)[0][1]
         os.kill(agent, signal.SIGSTOP)
         try:
             self.assertEqual(run.process.wait(30), 1)
+            self.assertIn("every machine has been stopped", run.err)
         finally:
-            processes.send_signal([agent], signal.SIGKILL)
+            processes.send_signal({agent} & set(self.processes()), signal.SIGKILL)
             run.process.wait()
             wait_until(lambda: not self.processes(), "the job to end")
+
+    def test_nor_does_the_only_machine_of_a_job(self):
+        self.check_stop_of_the_only_machine(self.start_on_one_machine())
+
+    def test_but_a_sound_job_outlasts_the_silence_of_a_stopped_srun(self):
+        run = self.start_on_one_machine()
+        run.wait_ready(1)
+        sruns = [pid for pid, name in self.processes().items() if name == "srun"]
+        processes.send_signal(sruns, signal.SIGSTOP)
+        time.sleep(22)
+        processes.send_signal(sruns, signal.SIGCONT)
+        (self.directory / "stop").touch()
+        self.assertEqual((run.code, run.lines("rank ")), (0, sums(1)), run.err)
+
+    @open_bug("allocation-waits-for-its-only-machine")
+    def test_the_only_machine_is_given_up_also_if_slurm_allows_no_further_step(self):
+        self.check_stop_of_the_only_machine(
+            self.start_on_one_machine(env=self.instead_of_further_steps("exit 1")))
 
     def test_a_machine_that_is_still_at_work_is_waited_for(self):
         """Machine 0 waits for its report's reader, as it might for a core dump."""

@@ -1,7 +1,5 @@
 """In an allocation, input behaves as on one machine, and jobs of one machine run side by side."""
 
-import os
-import shutil
 import subprocess
 import threading
 
@@ -23,9 +21,9 @@ class Input(slurm.SlurmTest):
         run = self.in_salloc(2, "sh", "-c", f"({lines}) | ({SLUICE} run -n 2 sh -c '{rank}'; cat)")
         self.assertEqual((run.code, run.out), (0, "rank 1\n2\n3\n"), run.err)
 
-    def write_all_before_reading(self, lines, nodes=2, patience=PATIENCE, **keywords):
+    def write_all_before_reading(self, lines, nodes=2, patience=PATIENCE, first=":", **keywords):
         rank = (f"if [ $PMI_RANK = 1 ]; then seq 30000 >&2; touch printed; seq {lines - 30000} >&2; "
-                "else until [ -e printed ]; do sleep 0.02; done; sleep 1; wc -c; fi")
+                f"else until [ -e printed ]; do sleep 0.02; done; sleep 1; {first}; wc -c; wait; fi")
         run = self.in_salloc(nodes, SLUICE, "run", "-n", 2, "sh", "-c", rank,
                              stdin=subprocess.PIPE, stderr=subprocess.PIPE, **keywords)
 
@@ -51,18 +49,14 @@ class Input(slurm.SlurmTest):
     def test_and_if_machine_0_has_that_output(self):
         self.write_all_before_reading(3000000, nodes=1)
 
-    def instead_of_further_steps(self, commands):
-        """The variables for an srun that starts only the job itself."""
-        srun = self.directory / "srun"
-        srun.write_text(f'#!/bin/sh\ncase "$*" in *--job-name=sluice-*) {commands} ;; esac\n'
-                        f'exec {shutil.which("srun")} "$@"\n')
-        srun.chmod(0o755)
-        return {"PATH": f"{self.directory}:{os.environ['PATH']}"}
-
-    @open_bug("lent-input-waits-without-a-step")
     def test_and_if_slurm_allows_no_further_step(self):
         # As under MaxStepCount=1, which would hold for the whole cluster.
         self.write_all_before_reading(1000000, patience=15, env=self.instead_of_further_steps("exit 1"))
+
+    @open_bug("lent-input-waits-without-a-step")
+    def test_and_if_there_is_then_more_output_than_we_may_hold(self):
+        self.write_all_before_reading(30001, patience=20, env=self.instead_of_further_steps("exit 1"),
+                                      first="head -c 300M /dev/zero | tr '\\0' x | fold -w 999 >&2 & sleep 12")
 
     def test_a_further_step_does_not_outlive_sluice_run(self):
         slow_to_end = ("trap 'sleep 0.5; : > ended; exit' TERM; : > begun; "

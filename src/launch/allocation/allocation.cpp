@@ -45,6 +45,7 @@ constexpr Duration kLookAtBacklogsEvery = 250ms;
 constexpr Duration kSlowReader =
     5s;  // for which it has held srun up, less the time that it has not
 
+constexpr Duration kSuspiciousSilence = 3 * kSrunPulseInterval;
 constexpr Duration kTryTerminalEvery = 250ms;
 
 bool is_user_signal(int signal) { return signal == SIGUSR1 || signal == SIGUSR2; }
@@ -233,7 +234,17 @@ class AllocationLauncher {
   void on_child_exited(pid_t child, int wait_status) {
     if (child == srun_) srun_status_ = wait_status;
     if (child == messenger_) messenger_ = 0;
-    if (child == tally_reader_) tally_reader_ = 0;
+    if (child == tally_reader_) {
+      tally_reader_ = 0;
+      is_tally_out_of_reach_ = true;
+    }
+    if (child == examiner_) {
+      examiner_ = 0;
+      if (wait_status == 0 && is_same_silence_ && !has_killed_job_) {
+        have_all_stopped_ = true;
+        kill_job();
+      }
+    }
     if (child != lookout_) return;
     lookout_ = 0;
     if (wait_status != 0) return;  // another will try
@@ -282,6 +293,9 @@ class AllocationLauncher {
     if (os::now() < next_look_at_backlogs_) return;
     next_look_at_backlogs_ = os::now() + kLookAtBacklogsEvery;
     const bool is_held_up = streams_[0].backlog.is_full() || streams_[1].backlog.is_full();
+    // Without the tally, we can get at a report on the input only by reading what is ahead of it.
+    const bool needs_report = is_tally_out_of_reach_ && input_.awaited_tally();
+    for (Stream& stream : streams_) stream.backlog.allow_more(needs_report);
     watch_for_slow_reader(is_held_up);
     watch_for_frozen_machines(is_held_up);
   }
@@ -291,17 +305,42 @@ class AllocationLauncher {
   // any time for which we were paused ourselves, and pulses may also be queued behind a slow
   // reader.
   void watch_for_frozen_machines(bool is_held_up) {
-    if (has_news_.exchange(false) || is_held_up) silent_for_ = {};
-    if (!has_a_machine_left_ || has_killed_job_) return;
+    if (has_news_.exchange(false) || is_held_up) {
+      silent_for_ = {};
+      examine_at_ = kSuspiciousSilence;
+      is_same_silence_ = false;
+    }
+    if (has_killed_job_) return;
     silent_for_ += kLookAtBacklogsEvery;
     // A machine sends no pulses during the join.
     const bool have_all_joined = std::ssize(greetings_.all()) >= nodes_;
+    if (!has_a_machine_left_) {
+      if (have_all_joined) examine_silent_machines();
+      return;
+    }
     if (silent_for_ < options_.job.silence_limit.with_slack() + options_.grace +
                           (have_all_joined ? Duration{} : options_.start_timeout())) {
       return;
     }
     has_given_up_machines_ = true;
     kill_job();
+  }
+
+  // All machines also fall silent when srun is stopped or cut off from them. So a step of its own,
+  // the examiner, must find that each has been stopped, and has not run for as long as the limit.
+  void examine_silent_machines() {
+    const SilenceLimit limit = options_.job.silence_limit;
+    if (silent_for_ < examine_at_ || examiner_ != 0 || limit.chosen == SilenceLimit::kOff) return;
+    const os::FileDescriptor nowhere(open("/dev/null", O_WRONLY | O_CLOEXEC));
+    if (!nowhere) return;
+    is_same_silence_ = true;
+    examine_at_ = 2 * silent_for_;  // an allocation has only so many steps
+    const std::string commands = fmt::format(
+        "look() {{ grep -e ^State -e ctxt_switches /proc/$pid/status; }}; before=$(look); "
+        "case $before in *'(stopped)'*) sleep {} ;; *) exit 1 ;; esac && "
+        "[ \"$(look)\" = \"$before\" ] || exit 1",
+        std::chrono::ceil<std::chrono::seconds>(limit.with_slack() + options_.grace).count());
+    examiner_ = start_step("sluice-stopped", commands, greetings_.all(), nowhere.get());
   }
 
   void watch_for_slow_reader(bool is_held_up) {
@@ -378,14 +417,14 @@ class AllocationLauncher {
 
   void wait_for_steps(Duration limit) const {
     const Time deadline = os::now() + limit;
-    for (const pid_t step : {messenger_, lookout_, tally_reader_}) {
+    for (const pid_t step : {messenger_, lookout_, tally_reader_, examiner_}) {
       while (step != 0 && waitpid(step, nullptr, WNOHANG) == 0 && os::now() < deadline)
         std::this_thread::sleep_for(kLookEvery);
     }
   }
 
   int conclude() {
-    for (const pid_t step : {messenger_, lookout_, tally_reader_}) {
+    for (const pid_t step : {messenger_, lookout_, tally_reader_, examiner_}) {
       if (step != 0) kill(step, SIGTERM);
     }
     Ending ending{os::exit_code_of(*srun_status_)};
@@ -398,7 +437,13 @@ class AllocationLauncher {
     // srun's code is the highest of its tasks', which may be that of an agent that was killed.
     if (worst_code_ != 0) ending.exit_code = worst_code_;
     bool is_report_ours = false;
-    if (has_given_up_machines_ && worst_code_ != 0) {
+    if (have_all_stopped_) {
+      ending.exit_code = kExitFailure;
+      ending.cause =
+          "every machine has been stopped for more than " + options_.job.silence_limit.text();
+      line = os::fatal_line(ending.cause);
+      is_report_ours = true;
+    } else if (has_given_up_machines_ && worst_code_ != 0) {
       line =
           "a machine was still silent after the job had failed, so srun has killed what was left";
     } else if (has_given_up_machines_ && is_whole && !has_lost_output_) {
@@ -456,6 +501,7 @@ class AllocationLauncher {
   Time greeted_by_ = kNever;  // a user signal waits for as long as the join takes
   pid_t lookout_ = 0;
   pid_t tally_reader_ = 0;
+  bool is_tally_out_of_reach_ = false;
   Duration held_up_for_{};
   Time next_look_at_backlogs_{};
   int interrupted_by_ = 0;
@@ -467,6 +513,10 @@ class AllocationLauncher {
   std::atomic<bool> has_news_ = false;
   Duration silent_for_{};
   bool has_given_up_machines_ = false;
+  pid_t examiner_ = 0;
+  Duration examine_at_ = kSuspiciousSilence;  // in the silence
+  bool is_same_silence_ = false;              // as when the examiner was started
+  bool have_all_stopped_ = false;
 };
 
 }  // namespace

@@ -47,6 +47,13 @@ bool Backlog::is_full() const {
   return bytes_ >= limit_;
 }
 
+void Backlog::allow_more(bool is_allowed) {
+  const std::lock_guard lock(mutex_);
+  if (limit_ == SIZE_MAX) return;
+  limit_ = is_allowed ? kRaisedLimit : kUsualLimit;
+  changed_.notify_all();
+}
+
 void Backlog::lift_limit() {
   const std::lock_guard lock(mutex_);
   limit_ = SIZE_MAX;

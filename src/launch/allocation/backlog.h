@@ -22,14 +22,18 @@ class Backlog {
   std::optional<std::string> take(Time deadline);
 
   bool is_full() const;
+  void allow_more(bool is_allowed);  // up to 256 MiB
   void lift_limit();
 
  private:
+  static constexpr std::size_t kUsualLimit = 1 * kMiB;
+  static constexpr std::size_t kRaisedLimit = 256 * kMiB;
+
   mutable std::mutex mutex_;
   std::condition_variable changed_;
   std::deque<std::string> chunks_;
   std::size_t bytes_ = 0;
-  std::size_t limit_ = 1 * kMiB;
+  std::size_t limit_ = kUsualLimit;
   bool has_ended_ = false;
 };
 

@@ -17,10 +17,8 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// Looks are frequent at first, because most programs start at once and a trial run is short.
-constexpr Duration kShortestInterval = 5ms;
-constexpr Duration kUsualInterval = 250ms;
-constexpr int kLooksPerDoublingOfAge = 20;
+// MPICH takes longer than this to start and end, even in a program that does nothing else.
+constexpr Duration kUsualInterval = 5ms;
 // With thousands of ranks, looking takes about one part in this many of a processor on each host.
 constexpr int kShareOfTime = 20;
 constexpr Duration kLongestInterval = 4s;
@@ -52,7 +50,7 @@ std::string cause_for(RankId rank, const std::string& program) {
 HiddenMpiWatch::HiddenMpiWatch(const RunOptions& options, const std::vector<Program>& programs)
     : own_libraries_(real_path_of(own_library_directory()) + "/"),
       share_of_time_(kShareOfTime * (options.local_nodes ? options.job.shape.nodes : 1)),
-      next_look_(options.job.shape.ranks > 1 ? began_ + kShortestInterval : kNever) {
+      next_look_(options.job.shape.ranks > 1 ? os::now() + kUsualInterval : kNever) {
   for (const Program& program : programs) {
     std::size_t bytes = kLeastAddedBytes;
     for (const std::string& entry : program.environment) bytes += entry.size() + 1;
@@ -72,12 +70,8 @@ std::optional<std::string> HiddenMpiWatch::look(const std::unordered_map<pid_t, 
       suspects_[rank] = os::name_of(process);
     }
   }
-  const Time now = os::now();
-  next_look_ =
-      now + std::max(std::clamp<Duration>((now - began_) / kLooksPerDoublingOfAge,
-                                          kShortestInterval, kUsualInterval),
-                     std::min<Duration>(share_of_time_ * (os::time_on_processor() - before),
-                                        kLongestInterval));
+  const Duration affordable = share_of_time_ * (os::time_on_processor() - before);
+  next_look_ = os::now() + std::clamp(affordable, kUsualInterval, kLongestInterval);
   return std::nullopt;
 }
 

@@ -2,8 +2,8 @@
 //
 // A wrapper such as `env -i` drops the trap's variables, and LD_LIBRARY_PATH with them. A program
 // built against MPICH then loads the system's, and runs as a job of one rank. No code of ours is in
-// that process, so until the job has started we look for it in /proc. That misses a program that
-// ends between two looks.
+// that process, so until the job has started we look for it in /proc. Where looks are costly, and
+// so rare, that misses a program that ends between two of them.
 #pragma once
 
 #include <unistd.h>
@@ -41,7 +41,6 @@ class HiddenMpiWatch {
   const std::string own_program_ = StaticMpichFinder::program_of(getpid());
   const int share_of_time_;
   std::size_t usual_environment_bytes_ = 0;
-  const Time began_ = os::now();
   Time next_look_;
   std::map<RankId, std::string> suspects_;  // their names
   StaticMpichFinder finder_;

@@ -21,10 +21,11 @@ std::string target_of(const std::string& link) {
 }
 
 bool has_mpich(const std::string& path) {
-  // The first is MPICH 4's and the second MPICH 3's. They get their final zeroes only here, or our
-  // own program would have them too.
-  std::array<std::string, 2> names{"MPII_Init_thread.", "MPIR_Init_thread."};
-  for (std::string& name : names) name.back() = '\0';
+  // They are from MPICH 4, MPICH 3 and Open MPI. They get their last bytes only here, or our own
+  // program would have them too.
+  std::array<std::string, 3> names{"MPII_Init_thread.", "MPIR_Init_thread.", "ompi_mpi_init:."};
+  names[0].back() = names[1].back() = '\0';
+  names[2].back() = ' ';
   const os::FileDescriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
   std::string piece(kMiB, '\0');
   for (off_t at = 0;; at += std::ssize(piece) - std::ssize(names[0])) {

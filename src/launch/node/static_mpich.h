@@ -1,5 +1,5 @@
-// Tells whether a process's program has MPICH linked into it, by a name that MPICH has for its
-// error messages, and that stripping leaves alone.
+// Tells whether a process's program has MPICH or Open MPI linked into it, by a name that each has
+// for its error messages, and that stripping leaves alone.
 #pragma once
 
 #include <sys/types.h>
