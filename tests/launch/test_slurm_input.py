@@ -23,7 +23,7 @@ class Input(slurm.SlurmTest):
 
     def write_all_before_reading(self, lines, nodes=2, patience=PATIENCE, first=":", **keywords):
         rank = (f"if [ $PMI_RANK = 1 ]; then seq 30000 >&2; touch printed; seq {lines - 30000} >&2; "
-                f"else until [ -e printed ]; do sleep 0.02; done; sleep 1; {first}; wc -c; wait; fi")
+                f"else until [ -e printed ]; do sleep 0.02; done; sleep 1; {first}; wc -c; fi")
         run = self.in_salloc(nodes, SLUICE, "run", "-n", 2, "sh", "-c", rank,
                              stdin=subprocess.PIPE, stderr=subprocess.PIPE, **keywords)
 
@@ -56,7 +56,7 @@ class Input(slurm.SlurmTest):
     @open_bug("lent-input-waits-without-a-step")
     def test_and_if_there_is_then_more_output_than_we_may_hold(self):
         self.write_all_before_reading(30001, patience=20, env=self.instead_of_further_steps("exit 1"),
-                                      first="head -c 300M /dev/zero | tr '\\0' x | fold -w 999 >&2 & sleep 12")
+                                      first="yes $(printf x%0999d 0) | head -n 300000 >&2")
 
     def test_a_further_step_does_not_outlive_sluice_run(self):
         slow_to_end = ("trap 'sleep 0.5; : > ended; exit' TERM; : > begun; "
