@@ -52,6 +52,9 @@ class Simulated(JobTest):
     def test_lost_answers_do_not_draw_out_a_short_cut_in_congestion(self):
         self.passes(1663498)
 
+    def test_a_dial_that_has_waited_in_a_cut_shows_no_queue(self):
+        self.passes(4018038)
+
     def test_a_case_is_decided_although_the_peer_keeps_hanging_up(self):
         self.passes(1702547)
 

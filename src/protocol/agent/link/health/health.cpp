@@ -163,7 +163,9 @@ bool Health::shows_full_queue(Answer answer, Time now) const {
 // network that is still opening its paths has no deep queue for being slow.
 void Health::time_answer(Answer answer, Time now) {
   const Duration length = now - answer.asked;
-  const bool has_pongs = context_.has_datagrams(now);
+  const bool has_waited_in_cut = answer.asked < cut_ended_;  // and that has stopped the pongs too
+  const bool has_pongs =
+      has_waited_in_cut ? context_.has_had_a_datagram() : context_.has_datagrams(now);
   if (length > kMoment && (may_be_cold() || (!answer.is_pong && has_pongs))) return;
   round_trip_.measure(length, now);
 }
