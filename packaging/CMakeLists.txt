@@ -6,8 +6,7 @@ install(TARGETS sluice RUNTIME DESTINATION ${home}/bin)
 install(TARGETS mpich mpichfort sluice-redirect LIBRARY DESTINATION ${home}/lib)
 install(FILES ${CMAKE_LIBRARY_OUTPUT_DIRECTORY}/libsluice-packing.a
               ${CMAKE_LIBRARY_OUTPUT_DIRECTORY}/libsluice-stubs.a DESTINATION ${home}/lib)
-install(PROGRAMS ${CMAKE_BINARY_DIR}/libexec/inspect_fortran_sources DESTINATION ${home}/libexec)
-install(FILES ${CMAKE_BINARY_DIR}/libexec/fortran_requests.txt DESTINATION ${home}/libexec)
+install(DIRECTORY ${CMAKE_BINARY_DIR}/libexec/fortran DESTINATION ${home}/libexec USE_SOURCE_PERMISSIONS)
 install(TARGETS path_check RUNTIME DESTINATION ${home}/libexec)
 # The same path serves in the build. Were it changed at installation, CMake would make room for that
 # with an empty element, which to the loader means the working directory.

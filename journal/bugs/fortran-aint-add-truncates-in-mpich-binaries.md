@@ -15,7 +15,7 @@ and gets the right answer, so the library cannot tell the two apart. Refusing re
 only 6 of 12 calls that gfortran compiled. And no reading of the program, however thorough, can be free of false alarms:
 
 - `c = MPI_Aint_add(a, b)` without a declaration compiles to the same bytes as `c = transfer(MPI_Aint_add(a, b), 0)` with one,
-  which is legal and must give the lower half.
+  which is legal and must give the lower half. Stripped, and without a build ID, the two whole programs were equal byte for byte.
 - A program that loses the upper half can still be right. `MPI_Aint_diff(MPI_Aint_add(base, 8), base)` gave 8 for a base of
   5,000,000,000, and such displacements are what the two functions are for.
 

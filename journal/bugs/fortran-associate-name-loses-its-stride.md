@@ -9,7 +9,7 @@ column.
 intermediate code, which `mpifort` reads anyway.
 
 **Fix.** `mpifort` refuses the call if the name's first stride is a constant other than 1, and it has more than one element in
-that dimension. Calls that only take an address are let through. Other strides [stay unseen](fortran-compiler-hides-the-fault.md).
+that dimension. Calls that only take an address are let through. Since then nearly all such calls [are mended instead](fortran-compiler-hides-the-fault.md), whatever their strides.
 
 **Test.** `languages.fortran.Sections.an_associate_name_with_a_constant_stride`.
 

@@ -6,11 +6,11 @@
 
 **Cause.** Every expression was let through, for the sake of `c_null_ptr` as an unused buffer.
 
-**Fix.** Only a constant null pointer is let through.
+**Fix.** Only a constant null pointer is let through. The others were refused, and are [now mended](fortran-c-pointer-sends-its-target.md).
 
 **Test.** `a_c_pointer_that_is_an_expression` in `languages.fortran.Sections`.
 
-**Cost.** Such a call must be rewritten, as one on a variable must.
+**Cost.** None of its own.
 
 **What failed on the way.** Nothing.
 

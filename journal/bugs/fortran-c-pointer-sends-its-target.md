@@ -9,16 +9,19 @@ error. Under `use mpi`, `1c29f27` and MPICH deliver the pointer. Under `mpi_f08`
 **Cause.** For an argument of assumed rank, gfortran 12 puts the pointer's value where its address belongs. The nonblocking calls
 of our `mpi` module have such arguments.
 
-**Fix.** `mpifort` refuses such a variable in those calls. An array of pointers is passed rightly.
+**Fix.** [`mpifort` gives such a call an interface that takes addresses](../../docs/mpi.md#what-mpifort-does-about-gfortran), also under
+FindMPI. Under `mpi_f08`, a program that means the memory behind the pointer has always worked, although it is not legal, and must not change
+in silence. So there the call is mended only if a constant count and datatype fit the pointer's 8 bytes, and is refused otherwise.
 
-**Still open** under `mpi_f08`, and in code that `mpifort` did not compile itself. The library gets the same descriptor as for a
-`class(*)` variable of 8 bytes, whose address is right. `mpifort` could refuse it under `mpi_f08` too. It does not, because a
-program that means the memory behind the pointer works there, on MPICH as well.
+**Still open** in code that was compiled without our options, as with MPICH's `mpi_f08`. The compiler does the same with no MPI involved:
+for a plain subroutine with such an argument, the descriptor held the target's address. The library gets the same descriptor as for a
+`class(*)` variable of 8 bytes, whose address is right, and the pointer's own address is nowhere in the call.
 
-**Test.** `a_c_pointer_under_the_mpi_module` in `languages.fortran.Sections`, and `a_c_pointer_under_mpi_f08`, which is expected to
-fail.
+**Test.** `a_c_pointer_under_the_mpi_module`, `a_c_pointer_that_is_an_expression` and `a_c_pointer_under_mpi_f08` in
+`languages.fortran.Sections`. `a_c_pointer_under_mpichs_mpi_f08` is expected to fail.
 
-**Cost.** A legal call that worked under `use mpi` on `1c29f27` must be rewritten.
+**Cost.** Under `mpi_f08`, a call that means the memory behind the pointer must be rewritten with `c_f_pointer`. If its count and
+datatype are constants of at most 8 bytes, it now gets the standard's answer in place of the one that it meant.
 
-**Review.** A variable, an element, a component and a `value` argument are refused. An ordinary argument, a Fortran pointer and an allocatable one compile, and deliver the
+**Review.** This is of an earlier fix, which refused the call under `use mpi`. A variable, an element, a component and a `value` argument are refused. An ordinary argument, a Fortran pointer and an allocatable one compile, and deliver the
 pointer. Ten kinds of `class(*)` buffer are not refused. But `c_loc(x)` [compiled and sent `x`](fortran-c-pointer-expression-escapes.md).

@@ -2,38 +2,53 @@
 
 **Found by.** A tester who tried to break the fix of [fortran-section-sends-wrong-elements](fortran-section-sends-wrong-elements.md).
 
-**How it showed.** In all three interfaces, and without an error:
+**How it showed.** Without an error:
 
-- After `view => points%y` in another procedure, `view(2:)` begins at the wrong place. So does a section of an array of
+- After `view => points%y` in another procedure, `view(2:)` began at the wrong place. So did a section of an array of
   strings of deferred length.
+- Without `mpi_f08`, an associate name for a strided section was passed as if it were contiguous.
 - A nonblocking send of a function's allocatable result read freed memory. The standard forbids such a call.
-- Without an interface, an associate name for a strided section is passed as if it were contiguous.
 
-**Cause.** For `view(2:)`, the compiler finds the first element by the size of a component, and not of a point. A result
-is freed when the call returns, but has the lower bound that its function gave it, and not the 0 of other temporaries.
+**Cause.** For `view(2:)`, the compiler finds the first element by the size of a component, and not of a point. For the strings it
+uses a length of 0, or the one that a local variable had when its procedure began. It takes every associate name for contiguous. A
+result is freed when the call returns, but has the lower bound that its function gave it, and not the 0 of other temporaries.
 
-**Fix.** A result that is freed while its request is pending now [ends the job](fortran-implicit-interface-loses-section.md)
-with an error that names the call.
+**Fix.** The library cannot see the first three, so `src/fortran/compiling` looks for them in the compiler's intermediate code.
 
-**Still open** for the others, which are faults of the compiler in any call, and not only in MPI's. We printed what it passes
-for a wrong call and for a right one that must get other elements.
+- A call on an associate name, or on a section of one, is put into a `BLOCK` that gives it an interface with descriptors. It then
+  gets the right elements, whatever the strides are when it runs.
+- A call on a section of a pointer that skips elements tells the library so. If the descriptor then shows a pointer to a component,
+  the call fails with `MPI_ERR_BUFFER`. Neither the compiler nor the library could tell that alone.
+- A call on such a section of strings is refused. Where the compiler copies the section, it is made to do so in line, which is right.
+- A result that is freed while its request is pending [ends the job](fortran-implicit-interface-loses-section.md).
+
+**Still open** where the argument goes to a procedure of the program's, and in binaries that were built with MPICH. Those are faults of
+the compiler with no MPI involved. In a program without MPI, a subroutine printed `-1 2` for a `view(2:3)` that holds `2 3`, and `1 2`
+for an associate name that holds `1 3`. Another printed the first two strings for `names(2:3)`. The library gets the same bytes from a
+wrong call as from a right one:
 
 | The wrong call | A right call with the same bytes |
 |---|---|
 | `view(2:)`, after `view => points%x` for five points | `view(1:)`, after `view => points(1:4)%y`. All eight words of the descriptor are equal |
 | `row`, in `associate (row => rows(1,:))` | `rows`. Each is the same bare address |
+| `names(2:3)` | `names(1:2)` |
 
-A section of strings likewise gets the address of the array's first string, as a section that really begins there does. So no
-check at run time can refuse the one and let the other through. Nor can `mpifort`: the code for `view(2:)` is right for any
-pointer that is not to a component, and what it points to is known only at run time. It does
-[refuse an associate name](fortran-associate-name-loses-its-stride.md) whose first stride is a constant. The cure is a mended compiler.
+The same fault of the compiler also still reaches a few direct calls of MPI:
 
-**Test.** `nonblocking_send_of_an_allocatable_result` in `languages.fortran.Sections`, and
-`a_section_of_a_pointer_to_a_component`, which is expected to fail.
+- A call that cannot get a `BLOCK`, since it ends a labelled loop, a macro hides its name, or its file is included by a name with a folder.
+  Nor can a type with bound procedures have a descriptor. An associate name there is refused only if its first stride is a constant.
+- A section that begins at 0 or 1 of an array that begins lower, and a section of an associate name for a pointer to a component.
 
-**Cost.** None of its own.
+Refusing those would strike calls that are right, which the intermediate code cannot tell from them.
 
-**Review.** The test of the result passes. The argument holds for the library, and for `mpifort` as to `view(2:)`; that was judged
-by reading. It did not hold for [an associate name with a constant stride](fortran-associate-name-loses-its-stride.md). For other
-strides a refusal would also strike programs whose stride is 1 when they run. A section of strings of deferred length can be seen
-in the intermediate code too, but no refusal of it has been tried.
+**Test.** In `languages.fortran.Sections`: `associate_names_for_any_section`, `a_section_of_a_pointer_to_a_component`,
+`a_section_of_such_strings_is_sent_rightly_or_refused` and `nonblocking_send_of_an_allocatable_result`. Two are expected to fail:
+`such_a_section_in_a_program_of_mpichs` and `an_associate_name_in_a_call_that_ends_a_loop`.
+
+**Cost.** A source with such a call is read a third time. A few of gfortran's messages at run time, such as that of a failed
+`allocate`, then name the temporary copy as their file, so two builds of it are not equal byte for byte. A section of strings is
+[refused even if its first index turns out to be the array's](fortran-harmless-calls-refused.md).
+
+**What failed on the way.** An interface with `NO_ARG_CHECK` gets the same bare address for an associate name as none does.
+
+**Review.** Of the fix for the result: its test passes. The others have not been reviewed.

@@ -8,7 +8,7 @@ procedure. Open MPI does too.
 **Cause.** For a call without an interface, gfortran passes the address of a contiguous copy, and discards the copy on return.
 gfortran 12 fills that copy wrongly from such a pointer, for any subroutine and not only for MPI's.
 
-**Fix.** It has three parts.
+**Fix.** It has five parts.
 
 - A binary that calls MPI from Fortran [gets our packing when it is loaded](fortran-link-without-our-packing.md), whoever built
   it. That mends the pointer.
@@ -16,15 +16,23 @@ gfortran 12 fills that copy wrongly from such a pointer, for any subroutine and 
   call other than for more requests, the job ends with an error that names the call and says to rebuild. That finds the copies
   on the heap, which are those whose size is large or not a constant. Buffers that a call ignores on this rank, and empty ones,
   are not watched.
-- Our `mpifort` reads the compiler's intermediate code, and refuses to compile a request whose buffer is always a copy on the
-  stack.
+- A nonblocking call that sends up to 64 KiB from the stack sends a copy. That serves any binary, and any procedure that passes its
+  argument on. It holds for messages, collectives and files.
+- [A script before the compiler](../../docs/mpi.md#what-mpifort-does-about-gfortran) refuses any other request whose buffer is always a copy
+  on the stack, and moves other copies to the heap. For a component of constant size that takes `-fmax-stack-var-size`, which the script
+  uses only if a second reading shows that no local variable becomes static.
+- The script is chosen by an option, so builds that take only our options get it too. FindMPI keeps no option but those that begin with
+  `-f`. So in its answer to `-showme:compile`, `mpifort` joins ours to such a one with a semicolon, which CMake takes for a list.
 
-**Still open** for a copy on the stack in optimised code that our `mpifort` did not compile itself, and for a strided section in
-[a file that copies strings](fortran-library-packing-of-deferred-strings.md) or is read from a pipe other than standard input. It
-is also open for a component or an expression that is passed to a procedure of the program's, which makes the request. gfortran puts a copy there if its size is a
-constant of up to 64 KiB, and at any size under `-Ofast`. The copy is then a local array like any other. Its address is all that
-we get, and no function is called to make, read or discard it. A legal program that receives into a local array makes the same
-call.
+**Still open** for a copy on the stack that is received into, given to a persistent call, or longer than 64 KiB, in two cases. The
+standard forbids all of these calls.
+
+- The code was compiled without our options, as a binary of MPICH's was. The copy is then a local array like any other, and no
+  function is called to make, read or discard it. A legal program that receives into a local array, and copies that into the section after
+  its wait, makes the same MPI calls with the same arguments. So the library cannot tell them apart.
+- A component or an expression of constant size goes to a procedure of the program's, which makes the request. A component is seen unless
+  the file has a local array that is as large, outside its main program and its recursive procedures, or is built with `-fopenmp`,
+  `-frecursive` or a limit of its own. A strided section is seen unless its file also copies sections of strings of deferred length.
 
 The pointer also stays wrong in two kinds of binary that were not linked with our libraries. One has `libgfortran` linked
 statically, and so has no import to change. The other does not say, in its section `.comment`, that GCC 11 or later made all of
@@ -33,26 +41,32 @@ program. gfortran 11 passed the comparison of 49 programs that 12 did. No older 
 
 **Test.** In `languages.fortran.Sections`: `copies_on_the_heap_are_seen_whoever_built_the_program`, which also frees buffers in
 ways that must stay harmless, `pointer_to_a_component_under_mpichs_mpi_module` and
-`nonblocking_receive_into_a_component_under_mpif_h`. Four are expected to fail: `a_component_that_is_passed_to_a_procedure`, `nonblocking_under_mpichs_mpif_h`,
-`nonblocking_under_mpichs_mpi_module` and `nonblocking_under_mpif_h_without_our_wrapper`.
+`nonblocking_receive_into_a_component_under_mpif_h`. Also `sends_of_copies_on_the_stack`, `a_project_that_uses_findmpi`,
+`nonblocking_under_mpif_h_without_our_wrapper` and `a_component_that_is_passed_to_a_procedure`. Three are expected to fail:
+`such_a_component_beside_a_larger_local_array`, `nonblocking_under_mpichs_mpif_h` and `nonblocking_under_mpichs_mpi_module`.
 
 **Cost.** A Fortran call that makes a request takes the runtime's lock once more. A receive, a send and their wait took about
-0.61 microseconds instead of 0.52, on a busy host. A program that sends an expression such as `[i, j]` with a nonblocking call
-under `mpif.h` no longer compiles, although it worked as long as its messages were copied at once.
+0.61 microseconds instead of 0.52, on a busy host. From a local array, the three took 0.85 microseconds instead of 0.72 for 1 KiB, and 7.8
+instead of 5.0 for 64,000 bytes. Such a copy lasts as long as its request, and the send limit does not count it. Under `-Ofast`, a file that
+passes an array expression or a component to any procedure now has its automatic arrays on the heap, as under `-O3`. `-fstack-arrays` undoes that.
 
-**What failed on the way.** We tried three ways to get the copies off the stack by options and headers alone, which would serve
-FindMPI too.
+**What failed on the way.** We tried to get all copies off the stack by options and headers alone.
 
 - An interface in `mpif.h` with `NO_ARG_CHECK` has the library make the copies for just those calls. But legal programs that
   include `mpif.h` in a module then no longer compiled if they declared `external mpi_irecv`, or defined a profiling wrapper of
   that name. An interface with descriptors also fails under `-std=f2008`.
-- `-fmax-stack-var-size=0` makes the program's local arrays static, which breaks threads.
+- `-fmax-stack-var-size=0` makes the program's local arrays static, which breaks threads. `-frecursive` cancels any such limit, and
+  with `-fopenmp` the limit wins and the compiler warns of it.
 - `-fcheck=array-temps` reports through a function that prints warnings in all code that is linked without us.
 
-A plugin for GCC could see all of these copies, but loads only into the very build of the compiler that it was made for. It was
-not tried.
+An `associate` around the call hides the array's constant size, and so moved the copy of `points%x` to the heap, but not that of
+`points(1:2)%x`. We left it out, since it would lead calls that have nothing to do with MPI through
+[the compiler's faults with such names](fortran-compiler-hides-the-fault.md).
 
-**Review.** A tester compiled 61 kinds of buffer in each interface. `mpifort` refused only real copies on the stack, though among
+A plugin for GCC could see all of these copies, and was not tried. It loads only into the very build of the compiler that it was made for, and only if
+it declares a licence that suits the GPL, which Sluice has not chosen.
+
+**Review.** This is of the first two parts and the refusal; the rest has not been reviewed. A tester compiled 61 kinds of buffer in each interface. `mpifort` refused only real copies on the stack, though among
 them are a named constant of a derived type and `points(1:1)%x`. It also refuses a call of the program's own procedure with an MPI
 name. With 27 sets of options, among them `-MD`, `-J`, `-S`, `-flto`, `-fopenmp` and `-fcoarray`, it left as many lines of output
 as `gfortran` did, apart from `-save-temps` and `-time`. A program that frees and reallocates buffers around requests was not

@@ -9,8 +9,8 @@ The call need have nothing to do with MPI. Plain `gfortran` gets it right when i
 makes none when it copies in line, and `mpifort` turned that off in every file.
 
 **Fix.** `-fno-inline-arg-packing` is no longer among the options that `mpifort` always adds, or shows to build systems. It
-first has the compiler print its intermediate code (`src/fortran/inspect_sources.sh`). It adds the option only if the sources
-have the library copy sections, and none of them is an array of strings. All other code is compiled as `gfortran`
+first has the compiler print its intermediate code (`src/fortran/compiling`). It adds the option only if the sources
+have the library copy sections, and none of them may be of strings of deferred length. All other code is compiled as `gfortran`
 would. Copies on the heap are [seen without the option](fortran-implicit-interface-loses-section.md).
 
 **Test.** `languages.fortran.Sections.a_strided_section_of_strings_of_deferred_length`. By hand, 49 programs that pass
@@ -19,8 +19,8 @@ with `gfortran -O2` and `mpifort -O2`.
 
 **Cost.** `mpifort` reads each source twice. The largest generated test took 7.8 s to compile at `-O0` instead of 4.7, on a busy
 host. Where the option is now missing, an optimised nonblocking call under `mpif.h` on a small section of constant size again
-loses its data without an error. That is so in files that copy arrays of strings, and in builds that take only the wrapper's
-options, as FindMPI does. The standard forbids that call, whereas the programs that the option broke were legal.
+loses its data without an error. That is so in files that copy such strings, if the section reaches MPI through a procedure of the
+program's. The standard forbids that call, whereas the programs that the option broke were legal.
 
 **What failed on the way.** Our packing cannot mend the section: the descriptor has the wrong address and nothing else to tell
 it by.

@@ -11,7 +11,9 @@ exited with 0. `1c29f27` and MPICH do the same.
 looked up in its file's table of symbols.
 
 **Still open** if that program has been stripped. Its blocks then have no name anywhere, and the marker is an address like any other. Refusing every such program would
-end those that use no marker, which are the only ones that ever worked on MPICH.
+end those that use no marker, which are the only ones that ever worked on MPICH. No rule can do better. We built a program that reduces with `MPI_IN_PLACE`, and
+a legal one that reduces a variable in a common block of its own, laid out like MPICH's. Stripped, and without a build ID, the two files were equal byte for byte.
+The first must keep its receive buffer's value, and the second must get the variable's.
 
 **Test.** `test_the_markers_under_each_spelling_of_names` in `tests/languages/test_fortran.py`. `test_the_markers_of_a_stripped_program_of_mpichs` there is expected to fail.
 

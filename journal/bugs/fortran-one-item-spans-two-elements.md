@@ -11,7 +11,7 @@ the location, as it did at `1c29f27`. `MPI_Psend_init` with one partition or one
 
 **Test.** `calls_that_only_seem_to_use_one_element_of_such_a_name` in `languages.fortran.Sections`.
 
-**Cost.** Two more [harmless calls](fortran-harmless-calls-refused.md) are refused: a count of 0 with `MPI_DATATYPE_NULL`, and a name for `rows(1, f(j):f(j))` although `f` is pure.
+**Cost.** None since such calls [get an interface that shows strides](fortran-compiler-hides-the-fault.md). The refusal remains for those that cannot.
 
 **What failed on the way.** Nothing.
 

@@ -10,14 +10,13 @@ at once.
 **Cause.** The compiler keeps the value on the stack, only until the call returns. Beyond the send limit, or in a synchronous
 send, Sluice reads the buffer later. In all three interfaces the argument looks like a variable.
 
-**Fix.** A nonblocking send of [up to 32 bytes](fortran-short-expression-sends-stale-value.md) sends a copy, which the request owns. Our `mpifort` refuses to
-compile any other request on a scalar expression. In code that it did not compile, those others [stay
+**Fix.** A nonblocking send of [up to 32 bytes](fortran-short-expression-sends-stale-value.md) sends a copy, which the request owns. So does any nonblocking call
+that sends [from the stack](fortran-implicit-interface-loses-section.md). Our `mpifort` refuses to compile a persistent request on a scalar expression. In code that it did not compile, those others [stay
 unseen](fortran-implicit-interface-loses-section.md).
 
 **Test.** `languages.fortran.Sections.scalar_expressions`.
 
-**Cost.** One allocation of 48 bytes and about 60 ns for each such send. A named constant of a derived type is refused too,
-since the compiler copies it to the stack.
+**Cost.** One allocation of 48 bytes and about 60 ns for each such send.
 
 **Review.** 27 kinds of expression were compiled in each interface, and sends were freed with `MPI_Request_free` from several
 threads. A number that is sent as bytes, and any string, [still sent a later

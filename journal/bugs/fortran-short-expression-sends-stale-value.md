@@ -9,14 +9,12 @@ interfaces. `mpifort` also let through every string expression, such as `a // b`
 **Cause.** `mpifort` passed any number in a send, trusting the library to copy it. The library did so only for a count of 1 and a
 basic datatype. And `mpifort` did not know the compiler's names for temporary strings.
 
-**Fix.** A nonblocking send of up to 32 contiguous bytes sends a copy, whatever its count and datatype. `mpifort` refuses a longer
-string that is on the stack, and any such string in another request.
+**Fix.** A nonblocking send of up to 32 contiguous bytes sends a copy, whatever its count and datatype. A longer string on the stack was
+refused by `mpifort`, and is [now copied too](fortran-implicit-interface-loses-section.md).
 
 **Test.** `languages.fortran.Sections.short_expressions_of_any_datatype`.
 
-**Cost.** Those short sends now have [the cost of a copy](fortran-scalar-expression-sends-stale-value.md) too. A program that
-sends a longer string expression with a nonblocking call no longer compiles, although it worked while its messages were copied at
-once.
+**Cost.** Those short sends now have [the cost of a copy](fortran-scalar-expression-sends-stale-value.md) too.
 
 **Review.** The reproduction passes. Short sends of seven datatypes with gaps, shifts, reversed or repeated parts and negative or
 empty extents delivered what MPICH does. Named strings and substrings compile. Found were [harmless calls that were

@@ -8,14 +8,13 @@ on standard input, or had its language from `-x`.
 
 **Cause.** The wrapper looked only for Fortran's suffixes among its arguments.
 
-**Fix.** A response file or `-x` with a kind of Fortran starts the inspection too. Standard input is kept in a temporary file, so
-that it can be read twice. A source that is another pipe, such as `<(generator)`, is compiled [without
-inspection](fortran-implicit-interface-loses-section.md), which would use it up.
+**Fix.** The inspection now runs in place of the compiler proper, and so sees every source that the compiler's driver finds. Standard
+input and other pipes are kept in a temporary file, so that they can be read twice.
 
 **Test.** `sources_are_inspected_however_they_are_named` and `a_source_that_can_be_read_only_once_is_still_compiled` in
 `languages.fortran.Sections`. The second guards the fix, and passes without it.
 
-**Cost.** A link with a response file starts the compiler's driver once more.
+**Cost.** None of its own.
 
-**Review.** The reproduction and the tests pass. Parallel builds of submodules by CMake worked with Make and with Ninja, and a
+**Review.** This is of an earlier fix, in the wrapper. The reproduction and the tests pass. Parallel builds of submodules by CMake worked with Make and with Ninja, and a
 second build compiled nothing. The handling of pipes was only read. Nothing was found.

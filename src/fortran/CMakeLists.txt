@@ -5,11 +5,13 @@ find_package(Python3 REQUIRED COMPONENTS Interpreter)
 find_program(GFORTRAN gfortran REQUIRED)
 
 set(include_folder ${CMAKE_BINARY_DIR}/include)
-set(tool_folder ${CMAKE_BINARY_DIR}/libexec)
-configure_file(inspect_sources.sh ${tool_folder}/inspect_fortran_sources COPYONLY)
+set(tool_folder ${CMAKE_BINARY_DIR}/libexec/fortran)
+configure_file(compiling/f951.sh ${tool_folder}/f951 COPYONLY)
+configure_file(compiling/inspect.awk ${tool_folder} COPYONLY)
+configure_file(compiling/redeclare.awk ${tool_folder} COPYONLY)
 file(GLOB generator CONFIGURE_DEPENDS generator/*.py)
 add_custom_command(OUTPUT entry_points.cpp modules.f90 ${include_folder}/mpif.h
-                          ${tool_folder}/fortran_requests.txt
+                          ${tool_folder}/calls.txt
                    COMMAND Python3::Interpreter -B ${CMAKE_CURRENT_SOURCE_DIR}/generator/generate.py
                            . ${include_folder} ${tool_folder}
                    DEPENDS ${generator} functions.txt ${PROJECT_SOURCE_DIR}/include/sluice_mpi/constants.h)

@@ -31,6 +31,7 @@ class Arrays {
   void* message(const Descriptor& array, Access access, Count& count, MPI_Datatype& type) {
     const std::optional<mpi::ArraySection> section = array.section();
     if (!section || section->is_contiguous()) return buffer(array, access);
+    refuse_if_misplaced(array);
     type = make_type(*section, count, type);
     count = 1;
     return array.base;
@@ -47,6 +48,7 @@ class Arrays {
  private:
   explicit Arrays(const Call& call) : call_(call) {}
   MPI_Datatype make_type(const mpi::ArraySection& section, MPI_Count count, MPI_Datatype type);
+  void refuse_if_misplaced(const Descriptor& array) const;
   [[noreturn]] void refuse(int error_class, const char* why) const;
 
   const Call& call_;

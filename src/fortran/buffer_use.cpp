@@ -24,7 +24,7 @@ Degrees degrees_in(MPI_Comm comm) {
   } else if (topology == MPI_GRAPH) {
     PMPI_Graph_neighbors_count(comm, own_rank(comm), &degrees.in);
     degrees.out = degrees.in;
-  } else {
+  } else if (topology == MPI_DIST_GRAPH) {
     int is_weighted = 0;
     PMPI_Dist_graph_neighbors_count(comm, &degrees.in, &degrees.out, &is_weighted);
   }

@@ -40,8 +40,9 @@ foreach(name mpicxx mpic++ mpiCC)
   sluice_compiler_wrapper(${name} c++ cxx CXX)
 endforeach()
 
-# With mpif.h, one routine is called with buffers of many types.
-set(COMPILE_FLAGS -fallow-argument-mismatch)
+# With mpif.h, one routine is called with buffers of many types. The folder has what
+# src/fortran/compiling puts between gfortran and its compiler proper.
+set(COMPILE_FLAGS [[-fallow-argument-mismatch "-B$prefix/libexec/fortran/"]])
 # The program must name libmpich itself, although it calls only libmpichfort. Otherwise a library
 # built against MPICH that comes first would load the system's. The option cannot be undone after
 # -lmpich, because CMake's FindMPI moves all -Wl options in front of the libraries.

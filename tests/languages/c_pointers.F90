@@ -16,7 +16,10 @@ program c_pointers
   scalar = c_loc(number)
   array = scalar
   allocate (anything, source=loc(number))
-  call MPI_Isend(BUFFER, 8, MPI_BYTE, 0, 0, MPI_COMM_SELF, request, error)
+#ifndef COUNT
+#define COUNT 8
+#endif
+  call MPI_Isend(BUFFER, COUNT, MPI_BYTE, 0, 0, MPI_COMM_SELF, request, error)
   call MPI_Recv(got, 8, MPI_BYTE, 0, 0, MPI_COMM_SELF, MPI_STATUS_IGNORE, error)
   call MPI_Wait(request, MPI_STATUS_IGNORE, error)
   if (got /= loc(number)) error stop 'the pointer was not sent'

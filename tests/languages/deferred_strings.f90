@@ -8,6 +8,7 @@ program deferred_strings
   type(survey) :: shots
   shots%names = ['aa', 'bb', 'cc', 'dd']
   call check(shots%names(2:4:2))
+  call receive_row
   print *, 'all is well'
 contains
   subroutine check(names)
@@ -16,8 +17,14 @@ contains
   end subroutine
 end program
 
-subroutine post(numbers, request)
+subroutine receive_row
   include 'mpif.h'
-  integer :: numbers(4), request
-  call MPI_Irecv(numbers, 4, MPI_INTEGER, 0, 0, MPI_COMM_SELF, request, ierror)
+  integer :: rows(2, 4), request
+  rows = 0
+  call MPI_Init(ierror)
+  call MPI_Irecv(rows(1, :), 4, MPI_INTEGER, 0, 0, MPI_COMM_SELF, request, ierror)
+  call MPI_Send([1, 2, 3, 4], 4, MPI_INTEGER, 0, 0, MPI_COMM_SELF, ierror)
+  call MPI_Wait(request, MPI_STATUS_IGNORE, ierror)
+  if (any(rows(1, :) /= [1, 2, 3, 4])) error stop 'the message is lost'
+  call MPI_Finalize(ierror)
 end subroutine

@@ -25,8 +25,8 @@ program scalar_expressions
     if (got /= i + 1) error stop 'another value was sent'
   end do
   call MPI_Waitall(8, requests, MPI_STATUSES_IGNORE, error)
-#ifdef COLLECTIVE
-  call MPI_Iallreduce(i + 1, got, 1, MPI_INTEGER, MPI_SUM, MPI_COMM_SELF, requests(1), error)
+#ifdef PERSISTENT
+  call MPI_Allreduce_init(i + 1, got, 1, MPI_INTEGER, MPI_SUM, MPI_COMM_SELF, MPI_INFO_NULL, requests(1), error)
 #endif
   call MPI_Finalize(error)
   print *, 'all is well'

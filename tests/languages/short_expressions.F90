@@ -12,13 +12,13 @@ program short_expressions
   integer :: requests(24), own
 #endif
   integer :: error, got, i
-  character(2) :: word
+  character(len(PREFIX) + 1) :: word
   call MPI_Init(error)
   call MPI_Type_create_f90_integer(9, own, error)
   do i = 1, 8
     call MPI_Issend(i + 1, 4, MPI_BYTE, 0, 0, MPI_COMM_SELF, requests(i), error)
     call MPI_Issend(i + 2, 1, own, 0, 0, MPI_COMM_SELF, requests(8 + i), error)
-    call MPI_Issend(PREFIX // achar(64 + i), 2, MPI_CHARACTER, &
+    call MPI_Issend(PREFIX // achar(64 + i), len(word), MPI_CHARACTER, &
                     0, 0, MPI_COMM_SELF, requests(16 + i), error)
   end do
   do i = 1, 8
@@ -26,8 +26,8 @@ program short_expressions
     if (got /= i + 1) error stop 'other bytes were sent'
     call MPI_Recv(got, 1, own, 0, 0, MPI_COMM_SELF, MPI_STATUS_IGNORE, error)
     if (got /= i + 2) error stop 'another value was sent'
-    call MPI_Recv(word, 2, MPI_CHARACTER, 0, 0, MPI_COMM_SELF, MPI_STATUS_IGNORE, error)
-    if (word /= 'a' // achar(64 + i)) error stop 'another string was sent'
+    call MPI_Recv(word, len(word), MPI_CHARACTER, 0, 0, MPI_COMM_SELF, MPI_STATUS_IGNORE, error)
+    if (word /= PREFIX // achar(64 + i)) error stop 'another string was sent'
   end do
   call MPI_Waitall(24, requests, MPI_STATUSES_IGNORE, error)
   call MPI_Finalize(error)

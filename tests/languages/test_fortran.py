@@ -120,9 +120,21 @@ class Sections(FortranTest):
                 self.assertIn("MPI_Irecv: the buffer was a copy of an array section", job.stderr)
                 self.assert_passes(self.build(OURS, "discarded_copies.f90", level))
 
-    @open_bug("fortran-compiler-hides-the-fault")
+    def assert_refuses_a_part_of_a_view(self, compiler):
+        job = subprocess.run(sluice_run(self.build(compiler, "odd_arguments.f90"), "part_of_view", ranks=1),
+                             capture_output=True, text=True, timeout=120)
+        self.assertNotEqual(job.returncode, 0)
+        self.assertIn("MPI_Issend: the buffer is a section of a pointer to a component", job.stderr)
+
     def test_a_section_of_a_pointer_to_a_component(self):
-        self.assert_passes(self.build(OURS, "odd_arguments.f90"), "part_of_view")
+        self.assert_refuses_a_part_of_a_view(OURS)
+        for interface in "-DMPIF_H", "-DUSE_MPI", "-DUSE_MPI_F08":
+            with self.subTest(interface):
+                self.assert_passes(self.build(OURS, "pointer_sections.F90", interface))
+
+    @open_bug("fortran-compiler-hides-the-fault")
+    def test_such_a_section_in_a_program_of_mpichs(self):
+        self.assert_refuses_a_part_of_a_view(MPICHS)
 
     def test_nonblocking_send_of_an_allocatable_result(self):
         for compiler in OURS, MPICHS:
@@ -132,7 +144,20 @@ class Sections(FortranTest):
                 self.assert_ends_for_a_lost_copy("MPI_Issend", program, "long_row")
 
     def test_a_strided_section_of_strings_of_deferred_length(self):
-        self.assert_passes(self.build(OURS, "deferred_strings.f90"))
+        for level in "-O0", "-O1":
+            self.assert_passes(self.build(OURS, "deferred_strings.f90", level))
+
+    def test_a_section_of_such_strings_is_sent_rightly_or_refused(self):
+        for module in "-DINTERFACE=mpi", "-DINTERFACE=mpi_f08":
+            for section in "shots%names(2:3)", "local(2:3)", "view(2:3)":
+                with self.subTest(module=module, section=section):
+                    self.assert_is_not_compiled("argument 1 of MPI_ALLGATHER is a section of strings", "string_sections.F90",
+                                                module, f"-DSECTION={section}", "-DEXPECTED='bbcc'")
+            for section, expected in (("shots%names", "aabb"), ("local(:2)", "aabb"), ("view(1:2)", "aabb"),
+                                      ("shots%names(2)", "bbcc"), ("dummy(2:3)", "bbcc"), ("global(2:3)", "bbcc")):
+                with self.subTest(module=module, section=section):
+                    self.assert_passes(self.build(OURS, "string_sections.F90", module, f"-DSECTION={section}",
+                                                  f"-DEXPECTED='{expected}'"))
 
     def test_nonblocking_receive_into_a_component_under_mpif_h(self):
         self.assert_is_not_compiled("in receive_into_component, argument 1 of MPI_IRECV is a copy",
@@ -143,11 +168,34 @@ class Sections(FortranTest):
         program = self.build(OURS, "receive_into_face.F90", "-O2", "-DUSE_MPI", "-DTHROUGH_A_PROCEDURE", halo)
         self.assert_ends_for_a_lost_copy("MPI_Irecv", program)
 
-    @open_bug("fortran-implicit-interface-loses-section")
-    def test_a_component_that_is_passed_to_a_procedure(self):
+    def assert_ends_for_a_component(self, *options):
         halo = self.build(OURS, "halo.f90", "-c", name="halo.o")
-        program = self.build(OURS, "component_through_a_procedure.f90", halo)
+        program = self.build(OURS, "component_through_a_procedure.F90", halo, *options)
         self.assert_ends_for_a_lost_copy("MPI_Irecv", program)
+
+    def test_a_component_that_is_passed_to_a_procedure(self):
+        self.assert_ends_for_a_component("-Werror=surprising")
+        self.assert_ends_for_a_component("-DALLOCATABLE", "-DLOCAL_ARRAY", "-Ofast", "-fopenmp")
+
+    @open_bug("fortran-implicit-interface-loses-section")
+    def test_such_a_component_beside_a_larger_local_array(self):
+        self.assert_ends_for_a_component("-DLOCAL_ARRAY")
+
+    def test_no_local_array_is_made_static_for_it(self):
+        code = self.build(OURS, "component_through_a_procedure.F90", "-DLOCAL_ARRAY", "-c", name="code.o")
+        self.assertNotIn("work", subprocess.check_output(["nm", code], text=True))
+
+    def test_sends_of_copies_on_the_stack(self):
+        for compiler in OURS, MPICHS:
+            with self.subTest(compiler):
+                self.assert_passes(self.build(compiler, "sends_from_the_stack.f90", "-w"))
+                self.assert_passes(self.build(compiler, "collectives_from_the_stack.f90", "-w"), ranks=2)
+
+    def test_a_copy_that_is_received_into_beside_one_that_is_sent(self):
+        source = self.scratch / "both.f90"
+        source.write_text("include 'mpif.h'\ncomplex a(4), b(4)\n"
+                          "call MPI_Isendrecv(a + 1, 4, m, 0, 0, [b], 4, m, 0, 0, i, j, k)\nend\n")
+        self.assert_is_not_compiled("argument 6 of MPI_ISENDRECV is a copy", source)
 
     def test_sources_are_inspected_however_they_are_named(self):
         text = (HERE / "receive_into_component.f90").read_text()
@@ -171,8 +219,36 @@ class Sections(FortranTest):
         for interface in "-DMPIF_H", "-DUSE_MPI", "-DUSE_MPI_F08":
             with self.subTest(interface):
                 self.assert_passes(self.build(OURS, "short_expressions.F90", interface, "-DPREFIX='a'"))
-                self.assert_is_not_compiled("argument 1 of MPI_ISSEND is a copy", "short_expressions.F90",
-                                            interface, f"-DPREFIX='{'a' * 32}'")
+                self.assert_passes(self.build(OURS, "short_expressions.F90", interface, "-DPREFIX=repeat('a', 32)"))
+
+    def test_a_send_of_a_copy_that_is_too_long_to_copy_again(self):
+        source = self.scratch / "long.f90"
+        source.write_text("include 'mpif.h'\nreal a(20000)\ncall MPI_Isend(a + 1, 20000, MPI_REAL, 0, 0, i, j, k)\nend\n")
+        self.assert_is_not_compiled("argument 1 of MPI_ISEND is a copy", source, "-frecursive")
+
+    def test_associate_names_for_any_section(self):
+        for options in ("-DMPIF_H", "-O0", "-fno-automatic"), ("-O2", "-fopenmp", "-g", "-pipe"), ("-pedantic-errors",):
+            with self.subTest(options):
+                self.assert_passes(self.build(OURS, "associated_sections.F90", *options))
+        self.assert_passes(self.build(OURS, "associated_row.f", "-std=f2003"))
+
+    @open_bug("fortran-compiler-hides-the-fault")
+    def test_an_associate_name_in_a_call_that_ends_a_loop(self):
+        self.assert_passes(self.build(OURS, "associate_names.F90", "-DVARIABLE_STRIDE"))
+
+    def test_the_list_of_dependencies_names_the_source_itself(self):
+        self.build(OURS, "associated_sections.F90", "-c", "-MD", name="code.o")
+        files = (self.scratch / "code.d").read_text().split(":")[1].replace("\\\n", " ").split()
+        for name in "associated_sections.F90", "reduce_row.inc", "reduce_view.fh":
+            self.assertIn(str(HERE / name), files)
+        self.assertEqual([file for file in files if not (self.scratch / file).exists()], [])
+
+    def test_a_type_with_bound_procedures(self):
+        source, old = "bound_procedures.F90", ("-DINTERFACE=mpi", "-DREQUEST=integer")
+        self.assert_passes(self.build(OURS, source, *old, "-DENDING=request,error"))
+        self.assert_is_not_compiled("bound_procedures.F90:2", source, *old, "-DENDING=request")
+        self.assert_is_not_compiled("bound_procedures.F90:2", source, "-DINTERFACE=mpi_f08",
+                                    "-DREQUEST=type(MPI_Request)", "-DENDING=request,error")
 
     def test_an_associate_name_with_a_constant_stride(self):
         self.assert_passes(self.build(OURS, "associate_names.F90"))
@@ -191,25 +267,30 @@ class Sections(FortranTest):
                 self.assert_passes(self.build(OURS, "harmless_calls.F90", "-w", f"-D{calls}"))
 
     @open_bug("fortran-harmless-calls-refused")
+    def test_a_named_constant_in_a_persistent_send(self):
+        self.build(OURS, "harmless_calls.F90", "-DNAMED_CONSTANT", "-DMPI_Isend=MPI_Send_init")
+
     def test_a_named_constant_of_a_derived_type(self):
         self.assert_passes(self.build(OURS, "harmless_calls.F90", "-DNAMED_CONSTANT"))
 
     def test_a_c_pointer_under_the_mpi_module(self):
-        self.assert_is_not_compiled("argument 1 of MPI_ISEND is a C pointer", "c_pointers.F90", "-DBUFFER=scalar")
-        for buffer in "array", "anything":
+        for buffer in "scalar", "array", "anything":
             with self.subTest(buffer):
                 self.assert_passes(self.build(OURS, "c_pointers.F90", f"-DBUFFER={buffer}"))
 
     def test_a_c_pointer_that_is_an_expression(self):
-        self.assert_is_not_compiled("argument 1 of MPI_ISEND is a C pointer", "c_pointers.F90",
-                                    "-DBUFFER=c_loc(number)")
+        self.assert_passes(self.build(OURS, "c_pointers.F90", "-DBUFFER=c_loc(number)"))
         self.build(OURS, "c_pointers.F90", "-DBUFFER=c_null_ptr")
 
-    @open_bug("fortran-c-pointer-sends-its-target")
     def test_a_c_pointer_under_mpi_f08(self):
         self.assert_passes(self.build(OURS, "c_pointers.F90", "-DUSE_MPI_F08", "-DBUFFER=scalar"))
+        self.assert_is_not_compiled("argument 1 of MPI_ISEND is a C pointer", "c_pointers.F90",
+                                    "-DUSE_MPI_F08", "-DBUFFER=scalar", "-DCOUNT=800")
 
-    @open_bug("fortran-strings-in-a-class-crash-the-compiler")
+    @open_bug("fortran-c-pointer-sends-its-target")
+    def test_a_c_pointer_under_mpichs_mpi_f08(self):
+        self.assert_passes(self.build(MPICHS, "c_pointers.F90", "-DUSE_MPI_F08", "-DBUFFER=scalar"))
+
     def test_strings_of_deferred_length_in_a_class(self):
         self.build(OURS, "strings_in_a_class.f90", "-c")
 
@@ -226,13 +307,26 @@ class Sections(FortranTest):
             with self.subTest(interface):
                 for compiler in OURS, MPICHS:
                     self.assert_passes(self.build(compiler, "scalar_expressions.F90", interface))
-                self.assert_is_not_compiled("argument 1 of MPI_IALLREDUCE is a copy", "scalar_expressions.F90",
-                                            interface, "-DCOLLECTIVE")
+                self.assert_is_not_compiled("argument 1 of MPI_ALLREDUCE_INIT is a copy", "scalar_expressions.F90",
+                                            interface, "-DPERSISTENT")
 
-    @open_bug("fortran-implicit-interface-loses-section")
     def test_nonblocking_under_mpif_h_without_our_wrapper(self):
         compiler, *options = subprocess.check_output([OURS, "-show"], text=True).split()
-        self.assert_passes(self.build(compiler, "receive_into_face.F90", *options))
+        self.assert_ends_for_a_lost_copy("MPI_Irecv", self.build(compiler, "receive_into_face.F90", *options))
+
+    def test_a_project_that_uses_findmpi(self):
+        (self.scratch / "CMakeLists.txt").write_text(f"""
+            cmake_minimum_required(VERSION 3.22)
+            project(User LANGUAGES Fortran)
+            find_package(MPI REQUIRED)
+            link_libraries(MPI::MPI_Fortran)
+            add_executable(face {HERE}/receive_into_face.F90)
+            add_executable(names {HERE}/associated_sections.F90)""")
+        for command in (["-G", "Ninja", "-B", "build", "-DCMAKE_BUILD_TYPE=Release", f"-DMPI_Fortran_COMPILER={OURS}"],
+                        ["--build", "build"]):
+            subprocess.run(["cmake", *command], cwd=self.scratch, check=True)
+        self.assert_ends_for_a_lost_copy("MPI_Irecv", self.scratch / "build/face")
+        self.assert_passes(self.scratch / "build/names")
 
     def test_copies_on_the_heap_are_seen_whoever_built_the_program(self):
         for compiler, *options in (OURS,), (MPICHS,), (MPICHS, "-DUSE_MPI", "-lm", "-Wl,-z,now"):

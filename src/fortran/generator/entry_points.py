@@ -5,7 +5,6 @@ import itertools
 from table import BUFFERS, STRINGS, WIDE_INTEGERS, functions
 
 RESULTS = {"": "void", "nothing": "void", "int": "int", "address": "MPI_Aint", "real": "double"}
-SENDS_OF_SCALARS = ("MPI_Isend", "MPI_Issend", "MPI_Irsend", "MPI_Isendrecv")  # see scalar_copy.h
 
 
 def c_type(argument):
@@ -96,6 +95,37 @@ def if_touched(function, buffer):
     return f"{' && '.join(conditions)} ? {buffer.name} : nullptr"
 
 
+def sends_a_copy(function):
+    """See send_copy.h. A persistent request must read its buffer at each start."""
+    return (function.keeps_buffers and not function.name.endswith("_init") and function.name != "MPI_Ibsend"
+            and (not function.buffers[0].is_written or function.name == "MPI_Ibcast"))
+
+
+def sent_items(function):
+    """Expressions for a count and a datatype that cover all that this rank sends from the first buffer."""
+    name, buffer = function.name.lower(), function.buffers[0]
+    later = function.arguments[function.arguments.index(buffer):]
+    count = next(argument for argument in later if "count" in argument.name)
+    datatype = next(argument.name for argument in later if argument.kind == "Datatype")
+    if "collective" not in function.marks:
+        has_dest = any(argument.name == "dest" for argument in later)
+        return f"{'*dest == MPI_PROC_NULL ? 0 : ' if has_dest else ''}*{count.name}", f"*{datatype}"
+    conditions = [f"may_be_a_copy({buffer.name}, *comm)"]
+    if buffer.name == "sendbuf":
+        conditions.append("sendbuf != recvbuf")  # which the C function must still see, and refuse
+    if any(argument.name == "root" for argument in later):
+        conditions.append("is_root(*comm, *root)" if name.endswith(("bcast", "scatter", "scatterv")) else "*root >= 0")
+    blocks = "own_group_size" if "reduce_scatter" in name else "destinations" if "neighbor" in name else "peers"
+    if not count.shape:
+        items = f"*{count.name}" + (f" * MPI_Count{{{blocks}(*comm)}}" if "scatter" in name or "alltoall" in name else "")
+    elif "reduce_scatter" in name:
+        items = f"sum_of({count.name}, {blocks}(*comm))"
+    else:
+        displacements = later[later.index(count) + 1].name
+        items = f"end_of({count.name}, {displacements}, {'sendtypes, ' if name.endswith('w') else ''}{blocks}(*comm))"
+    return f"{' && '.join(conditions)} ? {items} : 0", "MPI_BYTE" if name.endswith("w") else f"*{datatype}"
+
+
 def plain_body(function):
     by_hand = "by_hand" in function.marks
     arguments = ", ".join(for_c(argument, by_hand) for argument in function.arguments)
@@ -109,10 +139,9 @@ def plain_body(function):
         return f"forget_buffers();\n  {finish(function, call)}"
     buffers = ", ".join(if_touched(function, buffer) for buffer in function.buffers)
     before, if_made = [], [f'watch_buffers("{function.name}", *request, {{{buffers}}});']
-    if function.name in SENDS_OF_SCALARS:
-        buffer, count, datatype = (argument.name for argument in function.arguments[:3])
-        before.append(f"ScalarCopy scalar({buffer}, *dest == MPI_PROC_NULL ? 0 : *{count}, *{datatype});")
-        if_made.append("scalar.give_to(*request);")
+    if sends_a_copy(function):
+        before.append(f"SendCopy copy({function.buffers[0].name}, {', '.join(sent_items(function))});")
+        if_made.append("copy.give_to(*request);")
     return "\n  ".join([*before, f"const int code = {call};",
                         f"if (code == MPI_SUCCESS) {{ {' '.join(if_made)} }}", finish(function, "code")])
 
@@ -174,9 +203,10 @@ def entry_points_of(function):
         yield f"int {extension_name(function)}();"
     if function.in_old_interfaces:
         yield from definition(function, old_names(function.name), plain_body(function))
-        if function.keeps_buffers:  # through the old name, which a profiling tool may have taken
-            names = [f"{old_name}fts{end}" for end in ("_", "", "__")]
-            yield from definition(function, names, descriptor_body(function, old_name), True)
+        if function.moves_data:  # through the old name, which a profiling tool may have taken
+            for name in old_name, f"p{old_name}":
+                names = [f"{name}fts{end}" for end in ("_", "", "__")]
+                yield from definition(function, names, descriptor_body(function, name), True)
     if not function.in_f08:
         return
     names = [f"{function.f08_name(profiling).lower()}_" for profiling in (False, True)]
@@ -204,18 +234,20 @@ def predefined_callbacks():
         yield f"void {spelling}() {{}}"
 
 
-def request_table():
-    """For inspect_sources.sh. MPI_Ibsend is done with its buffer when it returns."""
+def call_table():
+    """compiling/inspect.awk explains it. MPI_Ibsend is done with its buffer when it returns."""
     lines = []
     for function in functions():
-        if not function.keeps_buffers or function.name == "MPI_Ibsend":
+        if not function.moves_data:
             continue
         places = " ".join(str(function.arguments.index(buffer) + 1) for buffer in function.buffers)
-        scalars = "copies" if function.name in SENDS_OF_SCALARS else "keeps"
+        use = "keeps" if function.keeps_buffers and function.name != "MPI_Ibsend" else "uses"
+        if sends_a_copy(function) and not function.buffers[0].is_written:
+            use = "copies"
         names = [function.f08_name(profiling) for profiling in (False, True)]
         if function.in_old_interfaces:
             names += [f"{prefix}{function.name}{end}" for prefix in ("", "P") for end in ("", "_fts")]
-        lines += [f"{name.lower()} {scalars} {places}\n" for name in names]
+        lines += [f"{name.lower()} {use} {len(function.arguments) + 1} {places}\n" for name in names]
     return "".join(lines)
 
 
@@ -223,7 +255,7 @@ def source():
     return "\n".join([
         "// Generated from src/fortran/functions.txt.", "#include <bit>",
         *(f'#include "fortran/{name}.h"' for name in
-          ("arguments", "arrays", "buffer_use", "by_hand", "freed_buffers", "scalar_copy")),
+          ("arguments", "arrays", "buffer_use", "by_hand", "freed_buffers", "send_copy")),
         '#pragma GCC diagnostic ignored "-Wunused-parameter"', "using namespace sluice::fortran;",
         "#pragma GCC visibility push(default)", 'extern "C" {',
         *(text for function in functions() for text in entry_points_of(function)),

@@ -120,14 +120,18 @@ def interface_body(function, name, declare, error_declaration):
             *([] if function.result else [error_declaration]), f"end {keyword.split()[-1]}"]
 
 
+def descriptor_interface(function, name):
+    body = interface_body(function, f"{name}_fts", old_declaration, "integer :: ierror")
+    return [f"interface {name}", *body, "end interface"]
+
+
 def old_interfaces():
     """A blocking call with a buffer needs none: the compiler copies a section in and out."""
     for function in functions():
         if not function.in_old_interfaces or "extension" in function.marks or function.name == "MPI_Pcontrol":
             continue
         if function.keeps_buffers:
-            body = interface_body(function, f"{function.name}_fts", old_declaration, "integer :: ierror")
-            yield from (f"interface {function.name}", *body, "end interface")
+            yield from descriptor_interface(function, function.name)
         elif not function.buffers:
             body = interface_body(function, function.name, old_declaration, "integer :: ierror")
             yield from ("interface", *body, "end interface")
@@ -285,7 +289,29 @@ def mpi_f08_modules():
     yield from module("mpi_f08", ["pmpi_f08"], f08_interfaces(profiling=False))
 
 
+def f08_address_declaration(function, argument):
+    if argument.kind not in BUFFERS:
+        return f08_declaration(function, argument)
+    return f"!GCC$ ATTRIBUTES NO_ARG_CHECK :: {argument.name}\ntype(*), target :: {argument.name}(*)"
+
+
+def substitute_modules():
+    """The interfaces that compiling/redeclare.awk gives to single calls."""
+    descriptors, addresses = [], []
+    for function in functions():
+        if not function.moves_data or not function.in_old_interfaces:
+            continue
+        for name in function.name, f"P{function.name}":
+            descriptors += descriptor_interface(function, name)
+            addresses += interface_body(function, name, f08_address_declaration, "integer, optional :: ierror")
+    yield from module("sluice_pointers", [], [
+        "interface", 'subroutine sluice_skips_elements(flag) bind(c, name="MPII_Fortran_skips_elements")',
+        "use iso_c_binding, only: c_int", "integer(c_int), value :: flag", "end subroutine", "end interface"])
+    yield from module("sluice_descriptors", [], descriptors)
+    yield from module("sluice_f08_addresses", ["mpi_f08_types"], ["interface", *addresses, "end interface"])
+
+
 def source():
-    lines = "\n".join([*mpi_modules(), *mpi_f08_modules()]).splitlines()
+    lines = "\n".join([*mpi_modules(), *mpi_f08_modules(), *substitute_modules()]).splitlines()
     return "! Generated from src/fortran/functions.txt.\n" + "".join(
         " &\n".join(textwrap.wrap(line, 120, break_long_words=False)) + "\n" for line in lines)

@@ -61,6 +61,10 @@ class Function:
         return [argument for argument in self.arguments if argument.kind in BUFFERS]
 
     @property
+    def moves_data(self):
+        return any(buffer.kind in ("message", "buffer") for buffer in self.buffers)
+
+    @property
     def keeps_buffers(self):
         """Whether a request goes on using the buffers after the call."""
         return (any(buffer.kind != "location" for buffer in self.buffers)

@@ -1,6 +1,8 @@
 #include "mpi/compatibility/fortran_support.h"
 
 #include <algorithm>
+#include <bit>
+#include <cstring>
 #include <limits>
 
 #include "mpi/collectives/collective_call.h"
@@ -114,10 +116,30 @@ int MPII_Type_create_section(const FortranCall* call, const ArraySection* sectio
   });
 }
 
-std::uint64_t MPII_Type_dense_size(MPI_Datatype handle) {
+TouchedBytes MPII_Type_touched_bytes(MPI_Datatype handle, MPI_Count count) {
   const Datatype* type = Datatype::find_created(handle);
-  return type && type->is_contiguous() && type->true_lower_bound() == 0 ? type->size() : 0;
+  if (!type || type->size() == 0) return {};
+  MPI_Aint to_last = 0;
+  if (__builtin_mul_overflow(count - 1, type->extent(), &to_last)) return {};
+  const auto distance = static_cast<std::uint64_t>(to_last);
+  return {type->true_lower_bound() + std::min<MPI_Aint>(to_last, 0),
+          type->true_extent() + (to_last < 0 ? -distance : distance)};
 }
+
+void MPII_Type_copy(MPI_Datatype handle, MPI_Count count, std::uintptr_t from, std::uintptr_t to) {
+  const Datatype& type = Datatype::from(handle);
+  const TypeMap message = type.shape().map.repeated(count, type.extent());
+  message.visit_runs(0, 0, message.bytes(), [&](const Runs& runs) {
+    for (std::uint64_t index = 0; index < runs.count; ++index) {
+      const std::uintptr_t offset = runs.start + index * runs.stride;
+      std::memcpy(std::bit_cast<void*>(to + offset), std::bit_cast<const void*>(from + offset),
+                  runs.bytes);
+    }
+    return true;
+  });
+}
+
+bool MPII_Comm_exists(MPI_Comm handle) { return is_running() && Communicator::find(handle); }
 
 void MPII_Request_keep_copies(MPI_Request handle, BufferCopies* copies) {
   Call call("a nonblocking call", Call::CheckLater());

@@ -56,6 +56,12 @@ struct RequestIdentity {
   bool was_done;  // when this was taken
 };
 
+// From a message's lowest byte to its highest, with the gaps between them.
+struct TouchedBytes {
+  std::int64_t offset = 0;  // from the buffer's address
+  std::uint64_t bytes = 0;
+};
+
 // Whether the compiler has read its copy of a buffer, to put the data into the program's array.
 enum class CopiedBack : bool { kNotYet, kPerhaps };
 
@@ -70,9 +76,15 @@ int MPII_Refuse(const FortranCall* call, int error_class, const char* why);
 int MPII_Type_create_section(const FortranCall* call, const ArraySection* section, MPI_Count count,
                              MPI_Datatype type, MPI_Datatype* made);
 
-// The size of a datatype that was created, if an array of it is one run of bytes from the buffer's
-// address. It is 0 for any other handle.
-std::uint64_t MPII_Type_dense_size(MPI_Datatype handle);
+// For a count above 0. It gives no bytes for a handle that is not a created datatype's, and raises
+// no error, which would name another call than the program's.
+TouchedBytes MPII_Type_touched_bytes(MPI_Datatype handle, MPI_Count count);
+
+// Copies such a message from one buffer to the same places in another, and reads none of its gaps.
+void MPII_Type_copy(MPI_Datatype handle, MPI_Count count, std::uintptr_t from, std::uintptr_t to);
+
+// This raises no error either.
+bool MPII_Comm_exists(MPI_Comm handle);
 
 // The request, which has just been made, owns them from now on.
 void MPII_Request_keep_copies(MPI_Request handle, BufferCopies* copies);

@@ -1,0 +1,110 @@
+#include "fortran/send_copy.h"
+
+#include <pthread.h>
+
+#include <bit>
+#include <cstring>
+#include <mutex>
+#include <new>
+
+#include "fortran/markers.h"
+
+namespace sluice::fortran {
+namespace {
+
+constexpr std::size_t kWidestNumberBytes = 32;
+constexpr std::size_t kMostStackBytes = 64 * 1024;  // as in compiling/inspect.awk
+
+using Bytes = std::vector<std::byte>;
+
+struct Value final : mpi::BufferCopies {
+  void copy_in() override {}
+  void copy_out() override {}
+
+  std::array<std::byte, kWidestNumberBytes> few;
+  std::shared_ptr<const Bytes> many;
+};
+
+// Its handle holds its size.
+bool is_basic(MPI_Datatype type) { return type >> 16 == MPI_INTEGER >> 16; }
+
+// Whether they lie in the frames of this thread's callers.
+bool are_on_stack(std::uintptr_t start, std::size_t bytes) {
+  thread_local std::uintptr_t stack_end = 0;
+  thread_local std::size_t stack_bytes = 0;
+  const auto frame = std::bit_cast<std::uintptr_t>(__builtin_frame_address(0));
+  if (start < frame) return false;
+  pthread_attr_t attributes;
+  if (stack_end == 0 && pthread_getattr_np(pthread_self(), &attributes) == 0) {
+    void* lowest = nullptr;
+    pthread_attr_getstack(&attributes, &lowest, &stack_bytes);
+    stack_end = std::bit_cast<std::uintptr_t>(lowest) + stack_bytes;
+    pthread_attr_destroy(&attributes);
+  }
+  return start < stack_end && bytes <= stack_end - start && stack_end - frame <= stack_bytes;
+}
+
+// One local array may be sent to thousands of ranks, whose requests then share a copy.
+std::shared_ptr<const Bytes> share(Bytes data, std::uintptr_t address) {
+  struct Newest {
+    std::mutex mutex;
+    std::array<std::weak_ptr<const Bytes>, 61> by_address;
+  };
+  static Newest& newest = *new Newest;  // threads may send while the process exits
+  const std::scoped_lock lock(newest.mutex);
+  auto& slot = newest.by_address[address % newest.by_address.size()];
+  std::shared_ptr<const Bytes> copy = slot.lock();
+  if (!copy || copy->size() != data.size() ||
+      std::memcmp(copy->data(), data.data(), data.size()) != 0) {
+    slot = copy = std::make_shared<const Bytes>(std::move(data));
+  }
+  return copy;
+}
+
+}  // namespace
+
+bool may_be_a_copy(const void* buffer, MPI_Comm comm) {
+  return are_on_stack(std::bit_cast<std::uintptr_t>(buffer), 1) && mpi::MPII_Comm_exists(comm);
+}
+
+mpi::TouchedBytes touched_by(MPI_Count count, MPI_Datatype type) {
+  if (!is_basic(type)) return mpi::MPII_Type_touched_bytes(type, count);
+  return {0, static_cast<std::uint64_t>(count) * ((type >> 8) & 0xff)};
+}
+
+SendCopy::SendCopy(void*& buffer, MPI_Count count, MPI_Datatype type) {
+  if (count <= 0 || count > static_cast<MPI_Count>(kMostStackBytes) || !buffer) return;
+  const mpi::TouchedBytes touched = touched_by(count, type);
+  const auto address = std::bit_cast<std::uintptr_t>(buffer);
+  const bool is_short = touched.bytes <= kWidestNumberBytes;
+  if (touched.bytes == 0 || touched.bytes > kMostStackBytes) return;
+  if (!is_short && !are_on_stack(address + touched.offset, touched.bytes)) return;
+  if (c_buffer(buffer) != buffer) return;
+  const auto buffer_at = [&](const std::byte* first) {
+    return std::bit_cast<std::uintptr_t>(first) - touched.offset;
+  };
+  const auto fill = [&](std::byte* first) {
+    if (!is_basic(type)) return mpi::MPII_Type_copy(type, count, address, buffer_at(first));
+    std::memcpy(first, buffer, touched.bytes);
+  };
+  try {
+    auto value = std::make_unique<Value>();
+    if (is_short) {
+      fill(value->few.data());
+    } else {
+      Bytes data(touched.bytes);
+      fill(data.data());
+      value->many = share(std::move(data), address);
+    }
+    buffer = std::bit_cast<void*>(buffer_at(is_short ? value->few.data() : value->many->data()));
+    copy_ = std::move(value);
+  } catch (const std::bad_alloc&) {
+    return;  // without memory for a copy, a legal call must still work
+  }
+}
+
+void SendCopy::give_to(MPI_Request request) {
+  if (copy_) mpi::MPII_Request_keep_copies(request, copy_.release());
+}
+
+}  // namespace sluice::fortran
