@@ -12,9 +12,10 @@ timerfd (`os/agent_bell.h`), and a watcher thread is ended by `epoll_ctl`. Each 
 
 **Still open.** If the number goes to a socket of the program's, we can take its input, or send it a request that was meant for the agent: no such
 note exists for a receive, or for a local socket. A timerfd or an epoll set can be changed, and any descriptor can be closed as we give up ours.
-Only a thread with a private table of descriptors is safe from that. Every
-datagram and every piece of a large message would then have to pass through that thread, which is a new design of both paths, and is
-not possible where the kernel refuses such a table. It was not built.
+
+No check can mend what remains. `close` goes by the number alone, and takes no note, so a descriptor in the program's table cannot be given up safely.
+Nor can it be left open, since connections come and go. So no descriptor of the direct paths, libfabric's included, could be in that table. Every call on one would have to pass through a thread with a private
+table. That is a new design of all three paths, in which a spinning rank can no longer look at its socket. It is not possible where the kernel refuses such a table.
 
 **Test.** The three tests with `that_replaces` in their names, in `tests/launch/test_unruly.py`. That of a receive is expected to fail.
 
@@ -24,6 +25,10 @@ On a kernel without `CONFIG_CHECKPOINT_RESTORE`, waking the agent takes a timer'
 **What failed on the way.** We moved our numbers from near 1,000 to near 16,000. That only narrows the race, and only where `ulimit -n` is so high. And it brought a worse bug. A program that closes the
 first 1,024 numbers then takes libfabric's descriptors and leaves ours, by which we notice that. The provider went on, and harmed the program's files, in
 `descriptors_closed_in_the_middle_of_a_message` on both providers. So it was undone.
+
+We then built the private thread for the receives of datagrams and large messages alone. It took a copy of the descriptor with `pidfd_getfd`, checked the copy's mark, and received on the copy.
+Between two nodes of one host, with a core each, 8 bytes then took 8.2 to 8.6 µs and not 4.4 to 5.1, and 1 MiB took 394 to 495 µs and not 322 to 358. And the test of a receive still failed, since
+the line to the agent was not covered: the sockets that arrive on it would land in the private table. Every job would pay that, and the bug would stay open. So it was not kept.
 
 Other ideas fell to reasoning. A second check after the use cannot tell a replacement before it from a harmless one
 after it, and the harmless one is the likelier, since a thread is often preempted as it wakes another. Numbers above the soft limit on

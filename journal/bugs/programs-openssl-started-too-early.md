@@ -18,6 +18,10 @@ On x86 it hides the processor's AES from the library.
 **Cost.** Such a rank gets its tags from libsodium and Intel's library. By [earlier measurements](../link-mac.md), a datagram's tag takes about three times as long from 384 bytes on, and that
 of a frame of 32 KiB or more up to a third longer. This also holds if a library of the program's has loaded OpenSSL. Whole jobs were not timed.
 
+**What failed on the way.** Three ways to close the rest were considered, and none was built. Starting OpenSSL only at the first tag brings the crash back. Doing without the direct paths wherever the
+program has OpenSSL would slow every program that merely links it. A second copy of OpenSSL by `dlmopen` comes with a second C library, whose keys for thread-specific data collide with the program's.
+What is left to try is an AES-GMAC for ARM that needs no OpenSSL, such as libsodium's from 1.0.19 on. It needs an ARM machine to be tested on.
+
 **Review.** The reproduction passes. In 13 jobs, two ranks on two machines exchanged 3,000 messages of up to 2 MiB and checked every byte. One or both had OpenSSL from before `MPI_Init`, from just after it
 or from halfway, cleaned it up halfway, or were made to start it in `MPI_Init`. Each job sent about as many datagrams as the one without OpenSSL, and repeated no more, so the ranks agreed on their tags.
 The program's configuration was read unless it had loaded OpenSSL halfway, which is the second open case above. No ARM machine was tried.

@@ -34,6 +34,8 @@ std::uint64_t address_space_in_use() {
 
 }  // namespace
 
+bool is_address_space_limited() { return limit_on(RLIMIT_AS).has_value(); }
+
 void require_address_space(std::size_t bytes, const std::string& doing) {
   const std::optional<std::uint64_t> limit = limit_on(RLIMIT_AS);
   if (!limit) return;

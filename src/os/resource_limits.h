@@ -9,6 +9,8 @@
 
 namespace sluice::os {
 
+bool is_address_space_limited();
+
 // Throws std::system_error if `ulimit -v` leaves this process no room for that many more bytes.
 void require_address_space(std::size_t bytes, const std::string& doing);
 

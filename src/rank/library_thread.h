@@ -38,21 +38,26 @@ inline os::CpuSet cpus_for_moving_data(const auto& facts) {
   return facts.cores == shm::CoreSupply::kForRanks ? os::CpuSet() : facts.bound_to;
 }
 
-// Starts one of the library's threads. The program's signals belong to the program's threads, so it
-// blocks all but those `allowed`. It may run on any of `cpus`, so that it need not wait for the one
-// core to which its rank is bound.
+// What one of the library's threads runs. It may do so on any of `cpus`, so that it need not wait
+// for the one core to which its rank is bound.
+template <class Body>
+auto as_library_thread(const char* name, const os::CpuSet& cpus, Body body) {
+  return [name, cpus, body] {
+    const OwnThread counted;
+    cpus.confine_calling_thread();
+    pthread_setname_np(pthread_self(), name);
+    os::prefer_prompt_wakeups();
+    body();
+  };
+}
+
+// The program's signals belong to the program's threads, so it blocks all but those `allowed`.
 template <class Body>
 std::thread start_library_thread(const char* name, std::initializer_list<int> allowed,
                                  const os::CpuSet& cpus, Body body) {
   const BlockedSignals blocked(allowed);
   try {
-    return std::thread([name, cpus, body] {
-      const OwnThread counted;
-      cpus.confine_calling_thread();
-      pthread_setname_np(pthread_self(), name);
-      os::prefer_prompt_wakeups();
-      body();
-    });
+    return std::thread(as_library_thread(name, cpus, body));
   } catch (const std::system_error& error) {
     os::fail_to_make_thread(error.code().value());
   }

@@ -6,6 +6,7 @@
 #include <cstdlib>
 #include <tuple>
 
+#include "os/resource_limits.h"
 #include "pmi/client.h"
 #include "protocol/common/crypto/one_time_tags.h"
 #include "rank/hosted/dead_filter.h"
@@ -51,7 +52,7 @@ struct Runtime::Parts {
 };
 
 Runtime::Runtime() : parts_(std::make_unique<Parts>()) {
-  if (shape().nodes > 1) link::guard_against_the_programs_openssl();
+  if (shape().nodes > 1) link::guard_against_the_programs_openssl(os::is_address_space_limited());
   parts_->pass(*this, shm::RankPhase::kJoined, parts_->attachment.agent().started);
 }
 

@@ -15,11 +15,12 @@ SocketWatcher::SocketWatcher(const Attachment& attachment, const os::KeptDescrip
   epoll_event never{};
   os::checked(epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, sockets_.get(), &never), "epoll_ctl");
   os::checked(epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, quit_.get(), &never), "epoll_ctl");
-  thread_ =
-      start_library_thread("sluice-sockets", {}, cpus_for_moving_data(attachment.facts()), [this] {
+  const BlockedSignals blocked({});
+  thread_.emplace(
+      as_library_thread("sluice-sockets", cpus_for_moving_data(attachment.facts()), [this] {
         run();
         has_ended_.store(true);
-      });
+      }));
 }
 
 SocketWatcher::~SocketWatcher() {
@@ -27,7 +28,7 @@ SocketWatcher::~SocketWatcher() {
   // It is always writable. A write might hit a file that the program has just put in its place.
   epoll_event output{.events = EPOLLOUT};
   epoll_ctl(epoll_.get(), EPOLL_CTL_MOD, quit_.get(), &output);
-  thread_.join();
+  thread_.reset();
 }
 
 void SocketWatcher::set(bool on) {

@@ -8,9 +8,10 @@
 #pragma once
 
 #include <mutex>
-#include <thread>
+#include <optional>
 
 #include "os/kept_descriptor.h"
+#include "os/small_thread.h"
 #include "rank/attachment.h"
 
 namespace sluice {
@@ -48,7 +49,7 @@ class SocketWatcher {
   std::atomic<bool> is_on_ = false;
   std::atomic<bool> must_quit_ = false;
   std::atomic<bool> has_ended_ = false;
-  std::thread thread_;
+  std::optional<os::SmallThread> thread_;
 };
 
 }  // namespace sluice

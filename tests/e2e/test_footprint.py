@@ -5,7 +5,6 @@ import re
 import subprocess
 
 from job_test import BUILD, MIB, SLUICE, JobTest
-from open_bug import open_bug
 
 PROGRAMS_OWN_MIB = 16  # its C++ library and its messages
 
@@ -18,7 +17,6 @@ class Footprint(JobTest):
                             f"--stack={8 * MIB}", BUILD / "tests/e2e_timesteps", "2", "1"],
                            cwd=self.scratch, stdin=subprocess.DEVNULL, check=True, timeout=120)
 
-    @open_bug("direct-paths-take-address-space")
     def test_address_space_once_the_direct_paths_are_in_use(self):
         """The limit leaves room to spare, as it does for a program that allocates more later."""
         job = subprocess.run([SLUICE, "run", "-n", "3", "--local-nodes", "3", "prlimit", f"--as={1024 * MIB}",
@@ -26,6 +24,14 @@ class Footprint(JobTest):
                              stdin=subprocess.DEVNULL, capture_output=True, text=True, timeout=120)
         taken = max(map(int, re.findall(r"(\d+) MiB of address space", job.stdout)))
         self.assertLessEqual(taken, 120 + 4.2 + PROGRAMS_OWN_MIB)
+
+    def test_the_direct_paths_take_hardly_any_address_space(self):
+        """Two ranks have a core each even on a small host, and so use shortcuts too."""
+        job = subprocess.run([SLUICE, "run", "-n", "2", "--local-nodes", "2", "prlimit", f"--as={1024 * MIB}",
+                              BUILD / "tests/e2e_footprint"], cwd=self.scratch, check=True,
+                             stdin=subprocess.DEVNULL, capture_output=True, text=True, timeout=120)
+        since_init = max(map(int, re.findall(r"(\d+) since MPI_Init", job.stdout)))
+        self.assertLessEqual(since_init, 5, "two messages of 1 MiB are the program's own")
 
     def test_threads_and_descriptors(self):
         """Three ranks have a core each, and so use shortcuts. Sixteen use up their connections."""

@@ -17,11 +17,18 @@ long EntriesOf(const char* folder) {
   return std::distance(std::filesystem::directory_iterator(folder), {});
 }
 
+long MibOfAddressSpace() {
+  long pages = 0;
+  std::ifstream("/proc/self/statm") >> pages;
+  return pages * getpagesize() >> 20;
+}
+
 }  // namespace
 
 int main(int argc, char** argv) {
   MPI_Init(&argc, &argv);
   const long at_start = EntriesOf("/proc/self/fd");
+  const long mib_at_start = MibOfAddressSpace();
   Stream stream(1);
   for (int shift = 1; shift < Size(); ++shift) {
     for (int step = 0; step <= 100; ++step) {
@@ -37,8 +44,7 @@ int main(int argc, char** argv) {
     EXPECT(threads <= kMostThreads && further <= kMostFurtherDescriptors);
     MPI_Barrier(MPI_COMM_WORLD);
   }
-  long pages = 0;
-  std::ifstream("/proc/self/statm") >> pages;
-  std::printf("%ld MiB of address space\n", pages * getpagesize() >> 20);
+  const long mib = MibOfAddressSpace();
+  std::printf("%ld MiB of address space, %ld since MPI_Init\n", mib, mib - mib_at_start);
   return Finish();
 }

@@ -166,11 +166,11 @@ void prepare_cryptography() {
 // The cleanup waits for our uses only once we have started the library. But after that the program
 // can choose neither its version, nor its configuration or allocator, so we would rather do
 // without.
-void guard_against_the_programs_openssl() {
+void guard_against_the_programs_openssl([[maybe_unused]] bool is_space_limited) {
 #ifdef SLUICE_HAS_IPSEC_MB
   // Asking Intel's library itself would touch megabytes of code in ranks that never make a tag.
   const bool intel_can_stand_in = __builtin_cpu_supports("aes") && __builtin_cpu_supports("pclmul");
-  if (intel_can_stand_in) return shun_a_foreign_openssl();
+  if (intel_can_stand_in) return is_space_limited ? do_without_openssl() : shun_a_foreign_openssl();
 #endif
   load_openssl();
 }

@@ -18,6 +18,7 @@ namespace {
 std::atomic<bool> is_cleaning_up = false;
 std::atomic<int> uses = 0;
 std::atomic<bool> is_dispensable = false;
+std::atomic<bool> is_unwanted = false;
 
 std::string library_name() { return "libcrypto.so." + std::to_string(OPENSSL_SHLIB_VERSION); }
 
@@ -87,6 +88,7 @@ void build_tables(const OpenSsl& openssl) {
 }
 
 std::optional<OpenSsl> load() {
+  if (is_unwanted.load()) return std::nullopt;
   const bool is_foreign = is_openssl_loaded();
   void* library = dlopen(library_name().c_str(), RTLD_NOW | RTLD_LOCAL);
   const bool is_shunned = is_dispensable.load() && (is_foreign || !has_room_to_start());
@@ -141,6 +143,8 @@ bool is_openssl_loaded() {
 }
 
 void shun_a_foreign_openssl() { is_dispensable.store(true); }
+
+void do_without_openssl() { is_unwanted.store(true); }
 
 OpenSslUse::OpenSslUse() : openssl_(load_openssl()) {
   uses.fetch_add(1);  // either the cleanup sees this, or this thread sees the cleanup

@@ -43,6 +43,8 @@ bool is_openssl_loaded();
 // If somebody else has loaded it by the time that we want it, or memory is then short, every
 // OpenSslUse will be false.
 void shun_a_foreign_openssl();
+// Before the first load_openssl(), which then finds none.
+void do_without_openssl();
 
 // Holds OpenSSL's cleanup back while it lives, for up to 5 s. It is false if the library is missing
 // or has begun to clean up. Its contexts must then be left alone, and not even be freed.
