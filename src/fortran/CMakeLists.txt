@@ -34,6 +34,7 @@ file(GLOB sources CONFIGURE_DEPENDS *.cpp)
 add_library(mpichfort SHARED ${sources} entry_points.cpp modules.o)
 target_include_directories(mpichfort PRIVATE ${PROJECT_SOURCE_DIR}/src)
 target_link_libraries(mpichfort PRIVATE mpich gfortran ${CMAKE_DL_LIBS})
+sluice_use_private_cxx_library(mpichfort)
 target_link_options(mpichfort PRIVATE LINKER:--version-script=${CMAKE_CURRENT_SOURCE_DIR}/exports.map
                     LINKER:-z,nodelete) # requests and keys refer to its code
 set_target_properties(mpichfort PROPERTIES SOVERSION 12 BUILD_WITH_INSTALL_RPATH ON INSTALL_RPATH $ORIGIN

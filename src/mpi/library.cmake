@@ -8,6 +8,7 @@ file(CONFIGURE OUTPUT libmpich.cpp CONTENT "") # CMake wants every library to ha
 add_library(mpich SHARED ${CMAKE_CURRENT_BINARY_DIR}/libmpich.cpp)
 target_include_directories(mpich INTERFACE ${PROJECT_SOURCE_DIR}/include)
 target_link_libraries(mpich PRIVATE -Wl,--whole-archive sluice_mpi -Wl,--no-whole-archive)
+sluice_use_private_cxx_library(mpich)
 target_link_options(mpich PRIVATE LINKER:--version-script=${CMAKE_CURRENT_LIST_DIR}/exports.map
                     LINKER:-Bsymbolic-functions
                     LINKER:-z,nodelete) # OpenSSL calls back at exit, even after a dlclose()

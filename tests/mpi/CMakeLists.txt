@@ -66,7 +66,7 @@ endif()
 
 set(suites Interface Files Endings CollectiveLeftovers UnequalLengths)
 if(NOT SLUICE_SANITIZE)
-  list(APPEND suites Wrappers CollectivesWithoutMemory ProgramsOpenSsl)
+  list(APPEND suites Wrappers CollectivesWithoutMemory ProgramsOpenSsl ProgramsAllocator)
 endif()
 foreach(suite ${suites})
   sluice_python_test(mpi.${suite} test_library.${suite})

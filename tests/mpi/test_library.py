@@ -377,6 +377,32 @@ class ProgramsOpenSsl(InFolder):
         sluice_run(2, "--local-nodes", "2", self.folder / "late")
 
 
+class ProgramsAllocator(InFolder):
+    def assert_is_never_called(self, program):
+        result = sluice_run(2, "--local-nodes", "2", "--pool", "16K", program, self.folder / "file")
+        self.assertEqual(result.stdout, "0 calls\n" * 2)
+
+    def test_its_operator_new_is_never_called(self):
+        self.assert_is_never_called(BUILD / "tests/mpi/own_operator_new")
+
+    def test_nor_if_it_was_built_against_mpich(self):
+        run("mpicxx.mpich", "-std=c++17", SOURCE / "tests/mpi/special/own_operator_new.cpp",
+            "-o", self.folder / "program")
+        self.assert_is_never_called(self.folder / "program")
+
+    def test_the_libraries_share_only_the_handling_of_exceptions(self):
+        for library in LIBRARY, BUILD / "lib/libmpichfort.so.12":
+            imports = re.findall(r"U (.*)@(?:GLIBCXX|CXXABI)", run("nm", "-DCu", library).stdout)
+            self.assertIn("__cxa_throw", imports)
+            others = [name for name in imports if not re.search("__cxa|__gxx|exception|unwind|terminate", name)]
+            self.assertEqual(others, [])
+            self.assertEqual({name for name in exports(library) if re.match("_Z|__cxa|__dyn", name)}, set())
+
+    @open_bug("programs-malloc-on-our-threads")
+    def test_its_malloc_is_called_only_on_its_own_thread(self):
+        self.assert_is_never_called(BUILD / "tests/mpi/own_malloc")
+
+
 class Endings(unittest.TestCase):
     def end(self, how, *options):
         program = BUILD / "tests/mpi/endings"

@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <array>
 #include <atomic>
+#include <cerrno>
 #include <csignal>
 #include <functional>
 #include <new>
@@ -21,13 +22,32 @@ thread_local int allocations_left = -1;          // -1: any number
 thread_local std::int64_t blocks_allocated = 0;  // and not yet freed
 std::atomic<bool> no_thread_has_memory = false;
 
-}  // namespace
-
-// The library's allocations come here too.
-void* operator new(std::size_t bytes) {
-  if (allocations_left == 0 || no_thread_has_memory) throw std::bad_alloc();
+bool MayAllocate() {
+  if (allocations_left == 0 || no_thread_has_memory) return false;
   if (allocations_left > 0) --allocations_left;
   ++blocks_allocated;
+  return true;
+}
+
+}  // namespace
+
+// The library's allocations come here too: to malloc(), or under a sanitizer to operator new.
+#if !defined(__SANITIZE_ADDRESS__) && !defined(__SANITIZE_THREAD__)
+void* GlibcMalloc(std::size_t bytes) __asm__("__libc_malloc");
+void GlibcFree(void* block) __asm__("__libc_free");
+
+extern "C" [[gnu::visibility("default")]] void* malloc(std::size_t size) noexcept {
+  if (MayAllocate()) return GlibcMalloc(size);
+  errno = ENOMEM;
+  return nullptr;
+}
+extern "C" [[gnu::visibility("default")]] void free(void* ptr) noexcept {
+  blocks_allocated -= ptr ? 1 : 0;
+  GlibcFree(ptr);
+}
+#else
+void* operator new(std::size_t bytes) {
+  if (!MayAllocate()) throw std::bad_alloc();
   return std::malloc(std::max<std::size_t>(bytes, 1));
 }
 void* operator new[](std::size_t bytes) { return operator new(bytes); }
@@ -45,6 +65,7 @@ void* operator new(std::size_t bytes, const std::nothrow_t& /*tag*/) noexcept tr
 void operator delete(void* block, std::size_t /*bytes*/) noexcept { operator delete(block); }
 void operator delete[](void* block) noexcept { operator delete(block); }
 void operator delete[](void* block, std::size_t /*bytes*/) noexcept { operator delete(block); }
+#endif
 
 namespace {
 
