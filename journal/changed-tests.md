@@ -486,6 +486,5 @@ The reviewer wrote neither the links nor these changes, and read every change to
 | HS4 | `test_and_if_slurm_allows_no_further_step` and `test_nor_does_the_only_machine_of_a_job` are no longer expected to fail, and the second also demands its line. `instead_of_further_steps` has moved to `slurm.py`. `test_nor_does_one_that_ends_between_two_looks` is still expected to fail, and has 128 local nodes, since [it no longer showed its bug](bugs/clean-wrapper-runs-mpich-binary-alone.md) with one | Not yet reviewed. |
 | FT1 | In `test_fortran.py`, four calls that had to be refused must now compile and deliver the right data: a C pointer and `c_loc(x)` under `use mpi`, a string expression of 33 bytes, and `MPI_Iallreduce` of an expression, whose refusal is now demanded of `MPI_Allreduce_init`. The three refused calls of `associate_names.F90` now end a labelled loop, since [others are mended](bugs/fortran-compiler-hides-the-fault.md) | Not yet reviewed. |
 | FT2 | Six tests there are no longer expected to fail. Two of them, `a_section_of_a_pointer_to_a_component` and `nonblocking_under_mpif_h_without_our_wrapper`, demanded the right data, and now demand an error that names the call. `a_component_that_is_passed_to_a_procedure` makes its call from a subroutine. `deferred_strings.f90` also runs at `-O0`, and really makes its receive | Not yet reviewed. |
-| MP3 | `test_address_space_once_the_direct_paths_are_in_use` is no longer expected to fail. `e2e_footprint` also prints what a rank has taken since `MPI_Init` | Not yet reviewed. |
 | ON1 | `requests.cpp` refuses and counts allocations in `malloc` and `free`, since the library [no longer calls its `operator new`](bugs/programs-operator-new-on-our-threads.md). Under a sanitizer it does as before. No assertion has changed | Not yet reviewed. |
 | RL3 | `test_address_space_once_the_direct_paths_are_in_use` is no longer expected to fail. `e2e_footprint` also prints what a rank has taken since `MPI_Init` | Not yet reviewed. |
