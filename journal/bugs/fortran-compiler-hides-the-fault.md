@@ -37,6 +37,7 @@ The same fault of the compiler also still reaches a few direct calls of MPI:
 
 - A call that cannot get a `BLOCK`, since it ends a labelled loop, a macro hides its name, or its file is included by a name with a folder.
   Nor can a type with bound procedures have a descriptor. An associate name there is refused only if its first stride is a constant.
+- An associate name for an array that is not a buffer, such as the counts. That too is refused only if its first stride is a constant.
 - A section that begins at 0 or 1 of an array that begins lower, and a section of an associate name for a pointer to a component.
 
 Refusing those would strike calls that are right, which the intermediate code cannot tell from them.

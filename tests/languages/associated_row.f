@@ -5,7 +5,7 @@ C     As associated_sections.F90, in fixed form.
       DATA A /1, 2, 3, 4/
       CALL MPI_INIT(IERR)
       ASSOCIATE (R => A(1,:))
-      CALL MPI_ALLREDUCE(R, GOT, 2,
+      GOT = 0; CALL MPI_ALLREDUCE(R, GOT, 2,
 C     A comment
      &   MPI_INTEGER, MPI_SUM,
      !   MPI_COMM_SELF, IERR)

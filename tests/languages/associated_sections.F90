@@ -27,7 +27,8 @@ program associated_sections
     if (any(got /= field(2, 1:n))) error stop 'a stride that is not constant'
     call MPI_Allreduce(row(2:3), got, 1, MPI_2INTEGER, MPI_MAXLOC, MPI_COMM_SELF, error)
     if (any(got(:2) /= field(2, 2:3))) error stop 'a section of the name'
-    call PMPI_Allreduce(same, got, n, MPI_INTEGER, MPI_SUM, MPI_COMM_SELF, error)
+    select case (n); case (4); call PMPI_Allreduce(same, got, n, MPI_INTEGER, MPI_SUM, &
+      MPI_COMM_SELF, error); end select
     if (any(got /= view)) error stop 'a name for a pointer'
     goto 10
 10  call MPI_Allreduce(line, got, n / 4, MPI_INTEGER, MPI_SUM, MPI_COMM_SELF, error)
@@ -38,13 +39,17 @@ program associated_sections
     call MPI_Send(inner, 4, MPI_INTEGER, 0, 0, MPI_COMM_SELF, error)
     call MPI_Wait(request, MPI_STATUS_IGNORE, error)
     if (any(field(:3, 0) /= [rows(:2, :2)])) error stop 'two dimensions'
+#ifdef OLD_LOOP
+    do 20 i = 1, 1
+20  call MPI_Bcast(whole, n, MPI_INTEGER, 0, MPI_COMM_SELF, error)
+#endif
     field = 0
     call MPI_Irecv(row, 4, MPI_INTEGER, 0, 0, MPI_COMM_SELF, request, error)
     call MPI_Send([1, 2, 3, 4], 4, MPI_INTEGER, 0, 0, MPI_COMM_SELF, error)
     call MPI_Wait(request, MPI_STATUS_IGNORE, error)
     if (any(row /= [1, 2, 3, 4]) .or. sum(field) /= 10) error stop 'a receive'
   end associate
-  if (__LINE__ /= 47) error stop 'the lines have moved'
+  if (__LINE__ /= 52) error stop 'the lines have moved'
   call MPI_Finalize(error)
   print *, 'all is well'
 end program

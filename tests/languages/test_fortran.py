@@ -227,7 +227,8 @@ class Sections(FortranTest):
         self.assert_is_not_compiled("argument 1 of MPI_ISEND is a copy", source, "-frecursive")
 
     def test_associate_names_for_any_section(self):
-        for options in ("-DMPIF_H", "-O0", "-fno-automatic"), ("-O2", "-fopenmp", "-g", "-pipe"), ("-pedantic-errors",):
+        for options in ("-DMPIF_H", "-O0", "-fno-automatic"), ("-O2", "-fopenmp", "-g", "-pipe"), \
+                ("-pedantic-errors",), ("-DOLD_LOOP",):
             with self.subTest(options):
                 self.assert_passes(self.build(OURS, "associated_sections.F90", *options))
         self.assert_passes(self.build(OURS, "associated_row.f", "-std=f2003"))

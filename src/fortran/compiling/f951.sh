@@ -35,7 +35,7 @@ case " $* " in *" -nocpp "* | *" -fpreprocessed "*) line_marker="#" ;; esac
 scratch=$(mktemp -d) || exit
 trap 'rm -rf "$scratch"' EXIT
 trap 'exit 1' HUP INT TERM PIPE
-mkdir "$scratch/whole" "$scratch/edited" "$scratch/chosen"
+mkdir "$scratch/whole"
 name=$(basename -- "$source")
 
 # What can be read only once is kept in a file.
@@ -105,11 +105,13 @@ redeclare_included_files() {
         if [ -f "$folder/$base" ]; then printf '%s' "$folder/$base"; break; fi
       done)
     fi
-    [ -f "$path" ] && redeclare "$included" "$path" "$marker" && printf '%s\n' "$scratch/chosen/$base" "$path"
+    [ -f "$path" ] || continue
+    redeclare "$included" "$path" "$marker"
+    printf '%s\n' "$scratch/chosen/$base" "$path"
   done
 }
 
-: >"$scratch/edits"
+: >"$scratch/edits" && : >"$scratch/good_edits"
 chosen=$original
 inspect "$original" "" "$@"
 cp "$scratch/findings" "$scratch/verdict"
@@ -119,16 +121,33 @@ if $is_old_standard && grep -q '^edit ' "$scratch/findings"; then
   [ "$(intermediate_code "$@")" != "$(intermediate_code "$@" -std=f2008)" ] || set -- "$@" -std=f2008
 fi
 
+# try_edits ARGUMENT...: chooses the copy with the listed edits, if it differs and compiles.
+try_edits() {
+  rm -rf "$scratch/edited" && mkdir "$scratch/edited" && : >"$scratch/findings" || exit
+  redeclare_included_files >>"$scratch/copies"
+  redeclare "$source" "$original" "$line_marker" || [ "$(ls "$scratch/edited")" != "$name" ] || return
+  inspect "$scratch/edited/$name" "" "$@"
+  grep -q '^read$' "$scratch/findings" || return
+  chosen=$scratch/chosen/$name
+  rm -rf "$scratch/chosen" && mv "$scratch/edited" "$scratch/chosen" || exit
+  cp "$scratch/findings" "$scratch/verdict" && cp "$scratch/edits" "$scratch/good_edits" || exit
+}
+
 # An error can hide later ones, and hides all other findings, so this may take several rounds.
 while grep -q '^edit ' "$scratch/findings"; do
   found edit findings >>"$scratch/edits"
-  redeclare_included_files >"$scratch/copies"
-  redeclare "$source" "$original" "$line_marker" || [ -s "$scratch/copies" ] || break
-  inspect "$scratch/edited/$name" "" "$@"
-  grep -q '^read$' "$scratch/findings" || continue
-  chosen=$scratch/chosen/$name
-  cp -R "$scratch/edited/." "$scratch/chosen" && cp "$scratch/findings" "$scratch/verdict" || exit
+  try_edits "$@"
 done
+
+# One call that cannot be edited must not cost the others their edits.
+found edit >"$scratch/unmade"
+if grep -q '^read$' "$scratch/verdict"; then
+  while IFS= read -r edit; do
+    cp "$scratch/good_edits" "$scratch/edits" && printf '%s\n' "$edit" >>"$scratch/edits" || exit
+    try_edits "$@" </dev/null
+  done <"$scratch/unmade"
+  cp "$scratch/good_edits" "$scratch/edits"
+fi
 
 if grep -q '^refuse ' "$scratch/verdict"; then
   found refuse | sed 's/^/mpifort: /' >&2

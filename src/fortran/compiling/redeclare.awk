@@ -11,9 +11,11 @@
 #   skips          the call keeps its interface, and the library is told what arrays.cpp must know
 #   retry          as address, for a call that did not compile, provided that it is not mpi_f08's
 
-# Drops strings and comments. A string may go on in the next line, so `quote` lasts.
-function code_of(line,    code, place, character) {
-  for (place = 1; place <= length(line); place++) {
+# Drops strings and comments, and stops at a semicolon that has more code after it, whose place it
+# leaves in `semicolon`. A string may go on in the next line, so `quote` lasts.
+function code_of(line, start,    code, place, character) {
+  semicolon = 0
+  for (place = start; place <= length(line) && !semicolon; place++) {
     character = substr(line, place, 1)
     if (quote) {
       if (character == quote) quote = ""
@@ -21,11 +23,19 @@ function code_of(line,    code, place, character) {
       break
     } else if (character == "'" || character == "\"") {
       quote = character
+    } else if (character == ";" && may_split && substr(line, place + 1) ~ /^[ \t]*[A-Za-z]/) {
+      semicolon = place
     } else {
       code = code character
     }
   }
   return tolower(code)
+}
+
+function add(line) {
+  lines[++count] = line
+  files[count] = file
+  numbers[count] = number
 }
 
 function declaration(kinds, call) {
@@ -39,8 +49,8 @@ function skips(kinds, flag) {
 }
 
 # Under mpi_f08 no call takes these integers, so the copy does not compile, and its error stands.
-function probe(call,    zeros, count) {
-  for (count = argument_count[call]; count > 1; count--) zeros = zeros "0,"
+function probe(call,    zeros, left) {
+  for (left = argument_count[call]; left > 1; left--) zeros = zeros "0,"
   return "if(1<0)call " call "(" zeros "0)"
 }
 
@@ -77,10 +87,9 @@ BEGIN {
 NR == FNR { argument_count[$1] = $3; next }
 
 {
-  lines[FNR] = $0
   sub(/\r$/, "")
-  files[FNR] = file
-  numbers[FNR] = ++number
+  number++
+  add($0)
 }
 
 /^# *(line +)?[0-9]+/ {
@@ -94,21 +103,34 @@ form == "free" && /^[ \t]*!/ { next }
 form == "fixed" && (/^[cCdD*]/ || /^[ \t]*!/ && !/^     !/) { next }
 
 {
-  if (form == "fixed") continues = sub(/^(     [^ 0\t]|\t[1-9])/, "")
-  if (!continues) {
-    first = FNR
-    quote = ""
-  }
-  code = code_of($0)
-  statements[first] = statements[first] code
-  last_line[first] = FNR
-  if ((file ":" number) in wanted) kinds_of[first] = kinds_of[first] wanted[file ":" number]
-  continues = quote != "" || code ~ /&[ \t]*$/
+  if (form == "fixed") continues = match($0, /^(     [^ 0\t]|\t[1-9])/)
+  start = form == "fixed" && continues ? RLENGTH + 1 : 1
+  may_split = (file ":" number) in wanted || tolower($0) ~ /call *p?mpi_/
+  do {
+    if (!continues) {
+      first = count
+      quote = ""
+    }
+    code = code_of(lines[count], start)
+    statements[first] = statements[first] code
+    last_line[first] = count
+    if ((file ":" number) in wanted) kinds_of[first] = kinds_of[first] wanted[file ":" number]
+    continues = quote != "" || code ~ /&[ \t]*$/
+    # A later statement gets a line of its own, in which it keeps its columns.
+    if (semicolon && (form == "free" || semicolon < 72)) {
+      add(sprintf("%" semicolon "s", "") substr(lines[count], semicolon + 1))
+      lines[count - 1] = substr(lines[count - 1], 1, semicolon - 1)
+      is_split_off[count] = start = 1
+    } else {
+      semicolon = 0
+    }
+  } while (semicolon)
 }
 
 END {
   marker(ENVIRON["SOURCE"], 1)
-  for (line = 1; line in lines; line++) {
+  for (line = 1; line <= count; line++) {
+    if (line in is_split_off) marker(files[line], numbers[line])
     if (line in kinds_of && (text = opening(statements[line], kinds_of[line]))) {
       printf "%s", text
       marker(files[line], numbers[line])
