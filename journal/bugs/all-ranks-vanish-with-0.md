@@ -9,7 +9,8 @@ if all ranks of a job with wrappers that hide their codes are killed at the same
 
 **Fix.** `MPI_Init` has each loaded file's calls of `_exit` and `_Exit` lead to the library, which corrects the code as it does for `exit` (`rank/hosted/exit_code.h`).
 That exports no name, and works after `dlopen`. The handler for `exit` is added by the library's destructor, so it runs after the program's own, however
-the library was loaded. Under `srun`, machine 0's agent traces one wrapper from the start of the job, and not only once it has heard of a failure (`launch/hosted/exit_guard.h`).
+the library was loaded. Under `srun`, one wrapper is traced from the start of the job, and not only once an agent has heard of a failure. A process of its own does that, and
+aborts the job if machine 0's agent dies, which a wrapper could hide too (`launch/hosted/exit_keeper.h`).
 
 **Still open** in two cases.
 
@@ -17,9 +18,11 @@ the library was loaded. Under `srun`, machine 0's agent traces one wrapper from 
   The code is fixed from then on, and `srun` stops listening when its last task has exited. Only a tracer or a seccomp filter sees such a call in time. The first would lock debuggers out of the rank. The second
   cannot be taken off again, and would keep the rank's children from running `sudo` or a container.
 - Under `srun`, all ranks are killed at once behind wrappers that hide their codes, and machine 0's wrapper cannot be traced: it has several threads, or Yama's `ptrace_scope` forbids it.
-  The only other way to keep it from exiting is to stop it beforehand, and a sound job may need it to run. Nor is anybody left to abort a job whose agents have all been killed.
+  The only other way to keep it from exiting is to stop it beforehand, and a sound job may need it to run. Nor is anybody left to abort a job in which every process of ours has been killed.
 
-**What failed on the way.** The agent could keep its connection in every job. But MPICH's `mpiexec` would then kill the survivors whenever an agent and its first rank are gone, and `srun` would gain nothing.
+**What failed on the way.** At first `strace -f` as a wrapper was traced too, and it and the agent then waited for each other. Our own tracer is now left alone.
+
+The agent could keep its connection in every job. But MPICH's `mpiexec` would then kill the survivors whenever an agent and its first rank are gone, and `srun` would gain nothing.
 Three other ways were tried under MPICH's `mpiexec`, with a small client that finalizes PMI, exits with 0, and leaves a child behind as a rank leaves its agent. An abort on the same
 connection fails, since the launcher has closed it. SIGTERM to the launcher's proxy leaves the exit code at 0. SIGKILL gives 255, with a failed assertion of the launcher's. But a machine
 cannot know whether ranks elsewhere give a proper code, which that would replace, and Slurm's daemon is not ours to kill.
@@ -27,7 +30,7 @@ cannot know whether ranks elsewhere give a proper code, which that would replace
 **Test.** `test_ranks_that_exit_with_0_cannot_hide_a_failure` and the two after it in `tests/launch/hosted.py`, under all four launchers, and those in `tests/launch/test_slurm_ending.py`.
 `test_ranks_that_all_vanish_with_0_cannot_hide_a_failure` in `tests/launch/test_hydra_ending.py` makes the bare system call, and is expected to fail.
 
-**Cost.** Under `srun`, one wrapper of the job stops for the agent at each of its own system calls until `MPI_Finalize`, and no debugger can attach to it. Its children, and so the ranks, are not traced.
+**Cost.** Under `srun`, a job with wrappers has one more process, `sluice-keeper`. One wrapper of the job stops at each of its own system calls until `MPI_Finalize`, and no debugger can attach to it. Its children, and so the ranks, are not traced.
 A shell that waits for its program makes no calls. Open MPI's `mpirun` now kills the job at once after an early `_exit(0)`, as it does after `exit(0)`.
 
 **Review.** From before the fix. The case of `_exit(0)` was only read, and its test was run with the rest of its suite. The case under `srun` is the rule in a job of one rank. Behind `sh -c './prog; true'` such a job

@@ -79,6 +79,7 @@ ProcessState state_of(pid_t process) {
     // Its parent is collecting it at this moment.
     if (line.starts_with("State:\tX") || line == "Threads:\t0") state.life = Life::kEnded;
     if (line.starts_with("PPid:")) state.parent = std::atoi(line.data() + line.find('\t'));
+    if (line.starts_with("TracerPid:")) state.tracer = std::atoi(line.data() + line.find('\t'));
     if (line.starts_with("NSpid:")) state.own_id = std::atoi(line.data() + line.rfind('\t'));
     if (line.starts_with("SigCgt:") || line.starts_with("SigBlk:")) {
       const std::uint64_t signals = std::strtoull(line.data() + line.find('\t'), nullptr, 16);

@@ -19,6 +19,7 @@ struct ProcessState {
   pid_t parent = 0;              // 0 once the process has been collected
   std::uint64_t caught_signals = 0;
   pid_t own_id = 0;  // what getpid() gives it, which differs if it has a PID namespace of its own
+  pid_t tracer = 0;
 
   bool catches(int signal) const { return (caught_signals >> (signal - 1) & 1) != 0; }
 };

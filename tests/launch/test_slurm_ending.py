@@ -1,8 +1,10 @@
 """The end of a job under srun."""
 
 import os
+import shutil
 import signal
 import time
+import unittest
 
 import hosted
 import processes
@@ -22,6 +24,21 @@ class Slurm(hosted.EndingWithGrace, slurm.SlurmTest):
         time.sleep(1)
         processes.send_signal(agents, signal.SIGCONT)
         self.assert_fails(run)
+
+    def test_nor_the_death_of_the_only_agent(self):
+        for name, last in (("silent", "true"), ("honest", "exit 5")):
+            with self.subTest(name):
+                run = self.wrapped("a", f"PROGRAM until never; touch {name}; {last}", SLUICE_GRACE="8")
+                run.wait_ready(1)
+                os.kill(self.agents()[0], signal.SIGKILL)
+                self.assert_one_line(run, "the agent of machine 0 has died")
+                self.assertTrue((self.directory / name).exists())
+        self.assertEqual(run.code, 5)
+
+    @unittest.skipUnless(shutil.which("strace"), "it needs strace")
+    def test_a_wrapper_that_traces_the_agent_is_not_traced_in_turn(self):
+        self.assert_sums([self.wrapped("a", "exec strace -f -o /dev/null PROGRAM sum")], 1)
+        self.assert_fails(self.wrapped("a", "exec strace -f -o /dev/null PROGRAM abort 7"))
 
     def test_the_wrapper_of_a_sound_job_gets_its_signals(self):
         run = self.wrapped("a", "trap 'touch stop' USR1; echo wrapper $$; PROGRAM until stop & "

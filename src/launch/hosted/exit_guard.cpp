@@ -22,6 +22,7 @@ namespace sluice::launch {
 namespace {
 
 constexpr Duration kLookInterval = std::chrono::milliseconds(20);
+constexpr Duration kNewsOfALostAgent = std::chrono::seconds(30);  // has reached all ranks by then
 
 bool has_ended(pid_t process) {
   return os::state_of(process).life == os::ProcessState::Life::kEnded;
@@ -57,15 +58,21 @@ ExitGuard::ExitGuard(pmi::Client& launcher, const RunOptions& options, std::span
     const pid_t task = os::task_of(rank, launcher_.process());
     if (task != 0) tasks_.push_back({rank, task, os::open_process(task)});
   }
-  // If all ranks are killed at once, their wrappers may be gone before we hear of it. One machine
-  // is enough to abort the job.
-  if (launcher_.rank() != 0 || !pmi::is_srun(launcher_)) return;
-  if (const Task* wrapper = wrapper_to_hold(); wrapper && trap_successful_exit(wrapper->pid)) {
-    held_ = wrapper;
-  }
+  if (launcher_.rank() == 0 && pmi::is_srun(launcher_)) post_keeper();  // one can abort the job
+}
+
+void ExitGuard::post_keeper() try {
+  const Task* const wrapper = wrapper_to_hold();
+  if (!wrapper) return;
+  const Duration until_errors = options_.job.shape.nodes > 1 ? kNewsOfALostAgent : Duration{};
+  keeper_.emplace(launcher_, wrapper->pid, until_errors + options_.grace + kFarewellLimit);
+  if (keeper_->has_trapped_it()) held_ = wrapper;
+} catch (const std::system_error&) {  // the job is sound, and can do without
+  return;
 }
 
 void ExitGuard::on_success() {
+  keeper_.reset();
   if (is_needed()) finalize();
 }
 
@@ -93,9 +100,11 @@ void ExitGuard::signal_held_wrapper(int signal) const {
 }
 
 const ExitGuard::Task* ExitGuard::wrapper_to_hold() const {
+  // One that traces us, as `strace -f` does, would hold us in turn.
+  const pid_t tracer = os::state_of(getpid()).tracer;
   const Task* wrapper = nullptr;
   for (const Task& task : tasks_) {
-    if (task.pid == task.rank || task.has_ended()) continue;
+    if (task.pid == task.rank || task.pid == tracer || task.has_ended()) continue;
     wrapper = &task;
     if (!has_ended(task.rank)) break;  // this one cannot be about to exit
   }
@@ -114,10 +123,12 @@ void ExitGuard::see_failure_through() {
       // Lest it take our exit, or that of the wrapper, for the job's end before it has read that.
       os::wait_for_input(launcher_.socket(), os::now() + kDefaultSilenceLimit);
       signal_held_wrapper(SIGKILL);
+      keeper_.reset();
       return;
     }
     if (os::wait_for_input(launcher_.socket(), os::now() + kLookInterval)) break;  // it has gone
   }
+  keeper_.reset();
   signal_held_wrapper(SIGCONT);
   finalize();
 }
