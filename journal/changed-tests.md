@@ -488,3 +488,5 @@ The reviewer wrote neither the links nor these changes, and read every change to
 | FT2 | Six tests there are no longer expected to fail. Two of them, `a_section_of_a_pointer_to_a_component` and `nonblocking_under_mpif_h_without_our_wrapper`, demanded the right data, and now demand an error that names the call. `a_component_that_is_passed_to_a_procedure` makes its call from a subroutine. `deferred_strings.f90` also runs at `-O0`, and really makes its receive | Not yet reviewed. |
 | ON1 | `requests.cpp` refuses and counts allocations in `malloc` and `free`, since the library [no longer calls its `operator new`](bugs/programs-operator-new-on-our-threads.md). Under a sanitizer it does as before. No assertion has changed | Not yet reviewed. |
 | RL3 | `test_address_space_once_the_direct_paths_are_in_use` is no longer expected to fail. `e2e_footprint` also prints what a rank has taken since `MPI_Init` | Not yet reviewed. |
+| MP3 | `test_address_space_once_the_direct_paths_are_in_use` is no longer expected to fail. `e2e_footprint` also prints what a rank has taken since `MPI_Init` | Not yet reviewed. |
+| JN1 | `miss_a_job_that_fails` in `test_series.py` waited for the cut-off machine's rank to start, but that machine may now [fail in the join](bugs/long-cut-joins-the-next-job.md). It demands that the machine fails, that nothing was printed, and now also that its next launch completes the others' job. The long cut is no longer expected to fail. The `Middleman` of `test_join.py` relays the join's two new messages, and loses each once | Not yet reviewed. |

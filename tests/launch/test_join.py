@@ -10,7 +10,7 @@ import threading
 import time
 
 from harness import SECRET, LaunchTest, subject, wait_until
-from job_test import free_port
+from job_test import SLUICE, free_port
 
 GREETING_BYTES = 40
 # The generator of ristretto255, to get a stranger past the check of its greeting.
@@ -45,7 +45,8 @@ class Middleman:
                 self.relay(self.listener.accept()[0], connect(target), fault)
 
     def relay(self, guest, host, fault):
-        steps = [("greeting", host, guest), ("application", guest, host), ("roster", host, guest)]
+        steps = [("greeting", host, guest), ("introduction", guest, host), ("welcome", host, guest),
+                 ("application", guest, host), ("roster", host, guest)]
         for name, source, destination in steps:
             packet = bytearray(source.recv(65536))
             self.packets.append(bytes(packet))
@@ -92,8 +93,18 @@ class Joining(JoinTest):
         self.assertEqual(first.code, -signal.SIGINT)
         self.assert_sums([host, self.node(1), self.node(2)], 6)
 
+    def test_so_may_machine_zero(self):
+        first, guest = self.node(0), self.node(1)
+        ask = [SLUICE, "status", "--join", f"127.0.0.1:{self.port}"]
+        wait_until(lambda: b"waits for machine 2" in subprocess.run(
+            ask, env={**os.environ, "SLUICE_SECRET": SECRET}, capture_output=True).stderr, "machine 1")
+        os.kill(first.pid, signal.SIGKILL)
+        first.process.wait()
+        self.assert_sums([self.node(0), guest, self.node(2)], 6)
+
     def test_resets_and_damage_are_survived_and_the_secret_never_travels(self):
-        faults = ["lose greeting", "lose application", "lose roster", "damage roster"]
+        faults = ["lose greeting", "lose introduction", "lose welcome", "lose application",
+                  "lose roster", "damage roster"]
         middleman = Middleman(self.port, faults)
         self.assert_sums([self.node(0, nodes=2), self.node(1, nodes=2, port=middleman.port)], 6)
         middleman.thread.join()

@@ -136,9 +136,9 @@ class OnANetwork(LaunchTest):
             self.addCleanup(holder.wait)
             self.addCleanup(holder.kill)
 
-    def node(self, node, on, host=network.address(0)):
+    def node(self, node, on, host=network.address(0), under=()):
         return self.start_node(node, 3, 7000, "-n", 3, "--join-timeout", 40, subject(), "sum",
-                               host=host, under=self.network.on(on))
+                               host=host, under=(*self.network.on(on), *under))
 
     def unsent_to_first_guest(self):
         """The bytes in machine 0's socket for it, or None if there is no such socket."""
@@ -166,37 +166,51 @@ class OnANetwork(LaunchTest):
         wait_until(lambda: self.unsent_to_first_guest() is None, "machine 0 to notice")
         self.assert_late_sums([host, self.node(2, on=0), self.node(1, on=2)], 3)
 
-    def miss_a_job_that_fails(self, seconds):
+    def miss_a_job_that_fails(self, cut):
         """Machine 1 is cut off as the join ends, and the others go on to an equal command."""
         def launch(node):
             return self.start_node(
-                node, 3, 7000, "-n", 3, "sh", "-c",
-                f"echo ready $PMI_RANK 0 0; [ -e next ] || exit 3; exec {subject()} sum",
+                node, 3, 7000, "-n", 3, "sh", "-c", f"[ -e next ] || exit 3; exec {subject()} sum",
                 host=network.address(0), under=self.network.on(node))
 
         host, guest = launch(0), launch(1)
         wait_until(lambda: self.unsent_to_first_guest() == 0, "machine 1")
         time.sleep(1)
-        self.network.cut([1], seconds)
+        cut()
         last = launch(2)
         self.assertTrue(host.code and last.code)
         (self.directory / "next").touch()
-        ahead = launch(0), launch(2)
-        guest.wait_ready(1)
-        time.sleep(1)
-        printed = [run.out for run in ahead]
-        for run in guest, *ahead:
-            run.process.terminate()
-        for run in guest, *ahead:
-            run.process.wait(PATIENCE)
-        self.assertEqual(printed, ["", ""], "machine 1 has joined the next job")
+        ahead = [launch(0), launch(2)]
+        self.assertNotEqual(guest.code, 0, "machine 1 has joined the next job")
+        self.assertEqual([run.out for run in (guest, *ahead)], [""] * 3)
+        self.assert_late_sums([*ahead, launch(1)], 3)
 
     def test_a_machine_that_was_briefly_cut_off_stays_out_of_the_next_job(self):
-        self.miss_a_job_that_fails(7)
+        self.miss_a_job_that_fails(lambda: self.network.cut([1], 7))
 
-    @open_bug("long-cut-joins-the-next-job")
     def test_so_does_one_that_was_cut_off_for_long(self):
-        self.miss_a_job_that_fails(26)
+        self.miss_a_job_that_fails(lambda: self.network.cut([1], 26))
+
+    def test_so_does_one_to_which_machine_zero_could_not_send(self):
+        """The roster then never leaves, which TCP treats unlike a packet that was lost."""
+        self.miss_a_job_that_fails(lambda: network.run(*self.network.on(0), "nft", "-f", "-", script=f"""
+            table ip firewall {{
+                set barred {{ type ipv4_addr; flags timeout; elements = {{ {network.address(1)} timeout 9s }} }}
+                chain leaving {{ type filter hook output priority 0; ip daddr @barred drop; }}
+            }}\n"""))
+
+    def test_machine_zero_may_come_back_after_a_loss_of_power(self):
+        host, guest = self.node(0, on=0), self.node(1, on=1)
+        wait_until(lambda: self.unsent_to_first_guest() == 0, "machine 1")
+        time.sleep(1)
+        self.network.cut([0], 3)
+        self.network.reset_connections(0)  # its kernel forgets them, and nobody hears of it
+        host.process.kill()
+        host.process.wait()
+        (self.directory / "boot_id").write_text("another boot\n")
+        rebooted = ("unshare", "--mount", "sh", "-ec",
+                    'mount --bind boot_id /proc/sys/kernel/random/boot_id; exec "$@"', "sh")
+        self.assert_late_sums([self.node(0, on=0, under=rebooted), guest, self.node(2, on=2)], 3)
 
     def test_link_local_addresses_on_interfaces_with_different_names(self):
         for machine in range(3):

@@ -1,9 +1,10 @@
 // The join: how machines that were started separately, in any order, find each other.
 //
 // At first they know only the address of machine 0 and the job's secret. Every other machine, a
-// guest, calls machine 0 and sends an Application. When all have called, machine 0 (JoinHost)
-// answers each with the JoinRoster, from which they all derive the same addresses and the same key
-// for the job. If the job cannot start, it answers with a refusal instead.
+// guest, calls machine 0, introduces itself, gets a Welcome and sends an Application. When all have
+// applied, machine 0 (JoinHost) answers each with the JoinRoster, from which they all derive the
+// same addresses and the same key for the job. If the job cannot start, it answers with a refusal
+// instead.
 #pragma once
 
 #include <map>
@@ -35,8 +36,19 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Application, terms, commands, no
 inline Application introduction_of(const Application& whole) {
   return {.terms = {{kVersionTerm, whole.terms.at(kVersionTerm)}},
           .node = whole.node,
+          .attempt = whole.attempt,
           .host_name = whole.host_name};
 }
+
+// Machine 0's reply to an introduction. The guest applies only then, so no job begins with a guest
+// that could not tell it from the next one on the same port.
+struct Welcome {
+  std::string launch;  // machine 0's own `attempt`
+  std::string boot_id;
+  bool is_gathering = false;  // or else the job has begun, or the join has failed
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Welcome, launch, boot_id, is_gathering)
+inline constexpr const char* kWelcomeKey = "welcome";
 
 // Columns by machine, which keeps it small: everyone gets all of it.
 struct JoinRoster {

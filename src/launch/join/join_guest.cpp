@@ -72,9 +72,12 @@ class Guest {
 
   void call() try {
     bool closed = false;
+    welcome_.reset();
     const auto on_closed = [&](const SecureConnection::Closure& closure) {
       closed = true;
       trouble_ = closure.reason;
+      // Had the job begun with us, the roster would have come first. So machine 0 may restart.
+      if (closure.peer_hung_up && welcome_ && welcome_->is_gathering) applied_to_.reset();
       if (!closure.wrong_key) return;
       refusal_ = fmt::format(
           "machine 0 at {} has another secret; use the same SLUICE_SECRET or --secret-file on "
@@ -85,7 +88,6 @@ class Guest {
         loop_, start_connecting(applicant_.join_address), SecureConnection::Role::kCaller,
         applicant_.key, {[&](const Message& answer) { on_answer(answer, connection); }, on_closed});
     connection.send(introduction_of(applicant_.application));
-    connection.send(applicant_.application);
     const Time greeting_due =
         os::now() + greeting_limit(unanswered_calls_, options_.join->other_hosts.size() + 1);
     while (!closed && !roster_ && !refusal_) {
@@ -106,7 +108,9 @@ class Guest {
   }
 
   void on_answer(const Message& answer, SecureConnection& connection) {
-    if (answer.contains(kRollCallKey)) {
+    if (answer.contains(kWelcomeKey)) {
+      on_welcome(answer.at(kWelcomeKey).get<Welcome>(), connection);
+    } else if (answer.contains(kRollCallKey)) {
       connection.send(answer);
     } else if (answer.contains(kCallAgainKey)) {
       put_off_with_ = answer.at(kRefusalKey).get<std::string>();
@@ -116,6 +120,22 @@ class Guest {
     } else {
       roster_ = answer.at(kRosterKey).get<JoinRoster>();
     }
+  }
+
+  // A launch that has ended unheard may have been our job, and this one the next of a series. But
+  // no script goes on across a reboot, so after one this is machine 0's second try.
+  void on_welcome(const Welcome& welcome, SecureConnection& connection) {
+    if (applied_to_ && applied_to_->launch != welcome.launch &&
+        applied_to_->boot_id == welcome.boot_id) {
+      refusal_ = fmt::format(
+          "the job that this machine was joining has ended while machine 0 at {} was out of reach, "
+          "and another has taken its port; start this machine again if it belongs to that one",
+          where_);
+      return;
+    }
+    welcome_ = welcome;
+    if (welcome.is_gathering) applied_to_ = welcome;
+    connection.send(applicant_.application);
   }
 
   std::string timeout_line() const {
@@ -149,6 +169,8 @@ class Guest {
   Time deadline_;
   std::size_t unanswered_calls_ = 0;
   bool reached_ = false;
+  std::optional<Welcome> welcome_;     // of the latest call
+  std::optional<Welcome> applied_to_;  // the launch whose job may have begun with us
   std::string trouble_ = "no answer";
   std::optional<std::string> put_off_with_;  // the last refusal that said to call again
   Time put_off_at_{};

@@ -131,11 +131,26 @@ void JoinHost::fail_join(const std::string& line) {
   throw LaunchError(line);
 }
 
+bool JoinHost::has_seat(const Application& guest) const {
+  const auto seat = seats_.find(guest.node);
+  return guest.node != 0 && seat != seats_.end() &&
+         seat->second.application.attempt == guest.attempt;
+}
+
+void JoinHost::welcome(Door::Caller caller, const Application& guest) {
+  // It has given up its earlier call. It must be able to tell from this one alone whether the job
+  // has begun with it.
+  if (!outcome_ && has_seat(guest)) unseat(guest.node);
+  const Welcome welcome{own_.application.attempt, own_.application.boot_id, !outcome_};
+  door_.connection(caller).send({{kWelcomeKey, welcome}});
+}
+
 void JoinHost::on_application(Door::Caller caller, const Application& application) {
-  if (application.terms == introduction_of(own_.application).terms) return;  // the rest follows
   if (seat_of_.contains(caller)) return;  // a second seat would stay taken after it has hung up
+  if (application.terms == introduction_of(own_.application).terms)
+    return welcome(caller, application);
   const auto seat = seats_.find(application.node);
-  if (seat != seats_.end() && seat->second.application.attempt == application.attempt) {
+  if (has_seat(application)) {
     if (outcome_) return answer(caller, *outcome_);
     unseat(application.node);  // it has given up its earlier call
   } else if (outcome_) {

@@ -51,6 +51,8 @@ class JoinHost {
   };
 
   [[noreturn]] void fail_join(const std::string& line);
+  bool has_seat(const Application& guest) const;
+  void welcome(Door::Caller caller, const Application& guest);
   void on_application(Door::Caller caller, const Application& application);
   void on_latecomer(Door::Caller caller);
   void on_rival(Door::Caller caller, const Application& rival, Seat& seat);

@@ -140,7 +140,8 @@ void SecureConnection::receive() {
   if (count <= 0) {
     const int error = count == 0 ? 0 : errno;
     closure_ = Closure{.reason = error == 0 ? "the connection was closed" : std::strerror(error),
-                       .error = error};
+                       .error = error,
+                       .peer_hung_up = count == 0};
     return;
   }
   if (hanging_up_) return;
