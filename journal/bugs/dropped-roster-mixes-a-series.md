@@ -7,13 +7,13 @@ failed or was stopped meanwhile. Machine 1's first shot then formed a job with t
 
 **Cause.** That fix had machine 0 drop the connection that held the roster. The guest never learnt that its job had begun, and called again.
 
-**Fix.** That fix is undone. The kernel delivers the roster even after machine 0's launcher has exited, so the guest fails with its own job.
+**Fix.** That fix was undone, so that the kernel delivered the roster even after machine 0's launcher had exited. It has since come back, because a guest now [accepts no other launch](long-cut-joins-the-next-job.md).
 
-**Test.** `test_a_machine_that_was_briefly_cut_off_stays_out_of_the_next_job` in `tests/launch/test_series.py`.
+**Test.** `test_a_machine_that_was_briefly_cut_off_stays_out_of_the_next_job` and `test_so_does_one_to_which_machine_zero_could_not_send` in `tests/launch/test_series.py`.
 
-**Cost.** Two short cuts can again end a healthy start. After a job that failed during such a cut, the next one waits about 30 s longer for that machine.
+**Cost.** Until then, two short cuts could again end a healthy start.
 
 **Review.** No series was mixed by cuts of 4 to 18 s in the network, an unplugged guest, a pause of 9 s, or a machine 0 that was killed during a cut. But the later
 [repeats of every second](short-cuts-hold-the-roster-up.md) opened the bug again for another kind of cut, and were undone too. With an unreachable route or an outward firewall on machine 0 for 4 or 9 s, the series
 was mixed in 4 of 4 runs. Without the repeats it was in 0 of 6. The roster then never leaves, and the likely cause is that the kernel gives such a closed socket up as soon as its pauses have reached their maximum.
-After the undoing, a route that was unreachable for 4 s and a firewall of 9 s mixed nothing, in one run each. No test in this repository has such a cut.
+After the undoing, a route that was unreachable for 4 s and a firewall of 9 s mixed nothing, in one run each.

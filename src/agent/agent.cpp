@@ -92,7 +92,8 @@ struct Agent::Parts {
                  .credit = CreditLimits::for_pool(setup.job.pool_bytes),
                  .world_ranks = std::move(setup.world_ranks),
                  .start_timeout = setup.start_timeout,
-                 .has_path_to_root = setup.has_path_to_root},
+                 .has_path_to_root = setup.has_path_to_root,
+                 .is_late = setup.is_late},
                 network, ranks, os::now()) {
     SLUICE_CHECK(setup.addresses.size() <= segment.addresses().size());
     std::ranges::copy(setup.addresses, segment.addresses().begin());

@@ -40,6 +40,7 @@ struct AgentSetup {
   std::vector<os::CpuSet> rank_cpus;  // for each of our ranks, if the owner binds them
   Duration start_timeout = default_start_timeout(job.shape.nodes);  // for the links to come up
   bool has_path_to_root = false;                                    // see MachineConfig
+  bool is_late = false;                                             // likewise
 };
 
 class Agent {

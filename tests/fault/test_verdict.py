@@ -136,10 +136,10 @@ class HeldJoinTest(TrafficTest):
         processes.wait_until(lambda: guests() >= machines - 2, 30, "the guests to call", every=0.2)
         time.sleep(1)  # for them to take their seats
 
-    def join_all_but_the_last(self, network):
+    def join_all_but_the_last(self, network, **options):
         last = network.machines[-1]
         job = self.start(network, "ring", ready=None,
-                         under=lambda machine: self.LAST if machine == last else ())
+                         under=lambda machine: self.LAST if machine == last else (), **options)
         self.await_all_but_the_last(network, last + 1)
         return job
 
@@ -159,6 +159,24 @@ class SlowStart(HeldJoinTest):
                (8, lambda: strike(guest, SIGCONT)))
         self.assert_runs_on(job, 20)
         job.flag("go")
+        self.assert_ends_well(job, 60)
+
+    def test_two_cuts_catch_the_joins_answer_and_its_retries(self):
+        network = Network(3)
+        job = self.join_all_but_the_last(network)
+        # TCP tries again after about 6.5, 13 and 26 s.
+        follow((0, lambda: network.cut([1], 7.5)), (0, lambda: job.flag("join")),
+               (11, lambda: network.cut_beside(1, 4.5)))
+        self.assert_ends_well(job, 60)
+
+    def test_a_machine_that_gets_the_joins_answer_late_checks_in_at_once(self):
+        network = Network(9)
+        job = self.join_all_but_the_last(network, routing="relayed", tree_radix=2, recovery="local")
+        # Machine 7 has no other link to machine 0, whose own dials are too rare for a short gap.
+        network.drop_dials(0, 7)
+        network.cut([7], 21)  # stands for several cuts with unlucky gaps
+        network.cut([1], 28, others=[2])  # holds the start up
+        job.flag("join")
         self.assert_ends_well(job, 60)
 
 
@@ -316,17 +334,8 @@ class LongOverlaps(TrafficTest):
 
 
 class LongSlowStart(HeldJoinTest):
-    @open_bug("short-cuts-hold-the-roster-up")
-    def test_two_cuts_catch_the_joins_answer_and_its_retries(self):
-        network = Network(3)
-        job = self.join_all_but_the_last(network)
-        # TCP tries again after about 6.5, 13 and 26 s.
-        follow((0, lambda: network.cut([1], 7.5)), (0, lambda: job.flag("join")),
-               (11, lambda: network.cut_beside(1, 4.5)))
-        self.assert_ends_well(job, 60)
-
-    @open_bug("short-cuts-hold-the-roster-up")
     def test_three_cuts_leave_no_time_to_call_again(self):
+        """A busy host could miss the gaps between them."""
         network = Network(3)
         job = self.join_all_but_the_last(network)
         follow((0, lambda: network.cut([1], ONLY_DELAY_S)), (0, lambda: job.flag("join")),

@@ -246,6 +246,10 @@ class Network:
     def block_tcp(self):
         self._nft("add rule bridge faults forward meta l4proto tcp counter name hits drop")
 
+    def drop_dials(self, source, target):
+        self._nft(f"add rule bridge faults forward ip saddr {address(source)} ip daddr {address(target)} "
+                  "tcp flags & (syn | ack) == syn drop")
+
     def drop_ranks_dials(self):
         """They share the links' port, and are known by the start of their greeting."""
         self._nft(f"add rule bridge faults forward meta l4proto tcp @ih,0,64 0x{b'sluiceR1'.hex()} "

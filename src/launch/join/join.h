@@ -72,6 +72,10 @@ inline constexpr const char* kCallAgainKey = "call again";
 // Not an answer, but a question to a guest that waits for one. The guest sends it back.
 inline constexpr const char* kRollCallKey = "roll call";
 
+// Keep-alives that either end of a guest's call sends in vain before it gives up, after 11 s in
+// all.
+inline constexpr int kJoinProbes = 3;
+
 // The key of the join's port.
 Key join_key(const std::string& secret);
 

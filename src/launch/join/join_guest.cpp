@@ -1,5 +1,6 @@
 
 #include <fmt/format.h>
+#include <poll.h>
 #include <sodium.h>
 
 #include <thread>
@@ -21,9 +22,11 @@ constexpr Duration kAnswerAllowance = 2s;
 
 // A refused call costs machine 0's host about 0.15 ms. Together, the callers keep that to a third
 // of a core, and they do not call in step.
+Duration longest_pause(std::int32_t nodes) { return std::max<Duration>(100ms, nodes * 600us); }
+
 Duration pause_before_call(int failed_calls, std::int32_t nodes) {
-  const Duration longest = std::max<Duration>(100ms, nodes * 600us);
-  const Duration pause = std::min<Duration>(longest, 10ms * (1 << std::min(failed_calls, 10)));
+  const Duration pause =
+      std::min<Duration>(longest_pause(nodes), 10ms * (1 << std::min(failed_calls, 10)));
   return pause / 2 + pause * randombytes_uniform(500) / 1000;
 }
 
@@ -31,6 +34,21 @@ Duration pause_before_call(int failed_calls, std::int32_t nodes) {
 // also be queued behind a thousand others, and hanging up would only put it at the back again.
 Duration greeting_limit(std::size_t unanswered_calls, std::size_t addresses) {
   return 5s * (1 << std::min<std::size_t>(unanswered_calls / addresses, 2));
+}
+
+// TCP repeats a dial after a second or more, and would miss a short gap between two cuts. So a
+// fresh dial is made at each interval, while the first one stays for a path whose round trip is
+// longer. Returns the one that has been answered, or the first when the time is up.
+os::FileDescriptor dial_in_haste(const os::SocketAddress& address, Duration interval, Time until) {
+  os::FileDescriptor first = start_connecting(address);
+  os::FileDescriptor latest;
+  while (true) {
+    pollfd dials[] = {{first.get(), POLLOUT}, {latest.get(), POLLOUT}};
+    poll(dials, std::size(dials), static_cast<int>(interval / 1ms));
+    if (dials[0].revents != 0 || os::now() >= until) return first;
+    if (dials[1].revents != 0) return latest;
+    latest = start_connecting(address);
+  }
 }
 
 class Guest {
@@ -51,7 +69,9 @@ class Guest {
       if (!reached_) turn_to_address(failed_calls + 1);
       std::this_thread::sleep_for(pause_before_call(failed_calls, options_.job.shape.nodes));
     }
-    return applicant_.take_place_in(*roster_);
+    AgentSetup setup = applicant_.take_place_in(*roster_);
+    setup.is_late = welcome_ && !welcome_->is_gathering;
+    return setup;
   }
 
  private:
@@ -70,6 +90,16 @@ class Guest {
         resolve(index == 0 ? join.host : join.other_hosts[index - 1], join.port);
   }
 
+  os::FileDescriptor dial(Time until) const {
+    const os::SocketAddress& address = applicant_.join_address;
+    // If the job has begun, machine 0 takes us for lost unless we get through soon.
+    os::FileDescriptor socket =
+        applied_to_ ? dial_in_haste(address, longest_pause(options_.job.shape.nodes), until)
+                    : start_connecting(address);
+    probe_when_silent(socket, kJoinProbes);
+    return socket;
+  }
+
   void call() try {
     bool closed = false;
     welcome_.reset();
@@ -84,12 +114,12 @@ class Guest {
           "every machine",
           where_);
     };
-    SecureConnection connection(
-        loop_, start_connecting(applicant_.join_address), SecureConnection::Role::kCaller,
-        applicant_.key, {[&](const Message& answer) { on_answer(answer, connection); }, on_closed});
-    connection.send(introduction_of(applicant_.application));
     const Time greeting_due =
         os::now() + greeting_limit(unanswered_calls_, options_.join->other_hosts.size() + 1);
+    SecureConnection connection(
+        loop_, dial(std::min(deadline_, greeting_due)), SecureConnection::Role::kCaller,
+        applicant_.key, {[&](const Message& answer) { on_answer(answer, connection); }, on_closed});
+    connection.send(introduction_of(applicant_.application));
     while (!closed && !roster_ && !refusal_) {
       if (connection.was_greeted() && !std::exchange(reached_, true)) {
         deadline_ = os::now() + options_.start_timeout() + kAnswerAllowance;

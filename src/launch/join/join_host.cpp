@@ -22,6 +22,9 @@ constexpr Duration kDisagreementLimit = 3s;
 constexpr Duration kAnswerLimit = 1s;
 // A guest that answers later than this loses its seat, and nothing else: it calls again.
 constexpr Duration kRollCallLimit = 3s;
+// TCP repeats ever more seldom, so a few short cuts could hold an answer up until the guest passes
+// for lost. One whose call is dropped finds out within 11 s more, which is in time to call again.
+constexpr Duration kDeliveryLimit = 4s;
 constexpr std::size_t kSpareDescriptors = 16;
 constexpr std::size_t kAgentsDescriptors = 48;  // about 20, and room for a few dials
 // At both ports together. With a newcomer, which is accepted before another is dropped, that is
@@ -37,7 +40,7 @@ os::FileDescriptor listen_for_guests(const Applicant& own) {
   try {
     os::FileDescriptor listener = listen_on(own.listening_address(port));
     // The guests' sockets inherit it, so that one which has lost power gives up its seat.
-    probe_when_silent(listener, 3);
+    probe_when_silent(listener, kJoinProbes);
     return listener;
   } catch (const std::system_error& error) {
     throw LaunchError(fmt::format(
@@ -257,9 +260,9 @@ std::optional<std::string> JoinHost::reason_to_refuse(const Application& applica
   return std::nullopt;
 }
 
-// The kernel must go on repeating a roster that is held up, even after we have exited. A guest
-// whose call is dropped calls again, and may reach the next job on this port.
 void JoinHost::answer(Door::Caller caller, const Message& message) {
+  // A refusal has no deadline to meet, and we may not be here to repeat it.
+  if (message.contains(kRosterKey)) door_.connection(caller).limit_delivery_to(kDeliveryLimit);
   door_.connection(caller).send(message);
   door_.connection(caller).hang_up();
 }

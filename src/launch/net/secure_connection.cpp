@@ -1,5 +1,7 @@
 #include "launch/net/secure_connection.h"
 
+#include <netinet/in.h>
+#include <netinet/tcp.h>
 #include <sodium.h>
 #include <sys/epoll.h>
 #include <sys/socket.h>
@@ -121,6 +123,11 @@ void SecureConnection::send(const Message& message) {
 void SecureConnection::hang_up() {
   hanging_up_ = true;
   if (socket_) flush();
+}
+
+void SecureConnection::limit_delivery_to(Duration limit) {
+  const auto milliseconds = static_cast<unsigned>(limit / std::chrono::milliseconds(1));
+  setsockopt(socket_.get(), IPPROTO_TCP, TCP_USER_TIMEOUT, &milliseconds, sizeof milliseconds);
 }
 
 void SecureConnection::on_events() {

@@ -57,6 +57,9 @@ class SecureConnection {
   void send(const Message& message);
   // Nothing more is sent or handed up. The connection closes once all before has been written.
   void hang_up();
+  // TCP drops the connection once it has repeated something in vain for this long, even after a
+  // hang-up.
+  void limit_delivery_to(Duration limit);
 
  private:
   void on_events();

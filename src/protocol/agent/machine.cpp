@@ -34,7 +34,7 @@ struct Machine::Parts final : LinkListener, Recovery::Traffic, StatusPoll::Subje
         outflows(flow_config(config), grid, heavy_pairs, links, recovery),
         inflows(flow_config(config), links, ranks, heavy_pairs),
         lifecycle({config.job, config.self, config.host_names, config.world_ranks,
-                   config.start_timeout, config.has_path_to_root},
+                   config.start_timeout, config.has_path_to_root, config.is_late},
                   tree, links, ranks, now),
         digests(config.job.shape, config.self, tree, links, ranks, now),
         status_poll(config.job.shape, config.self, grid, links, *this) {

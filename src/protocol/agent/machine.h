@@ -49,6 +49,7 @@ struct MachineConfig {
   Duration start_timeout = default_start_timeout(job.shape.nodes);  // for the links to come up
   // Every machine has just reached machine 0, on the network that the links use.
   bool has_path_to_root = false;
+  bool is_late = false;  // machine 0's answer was lost at first, so the start may be slow already
 
   int world_rank(RankId rank) const { return world_rank_of(world_ranks, rank); }
 };

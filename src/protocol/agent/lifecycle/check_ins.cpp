@@ -11,12 +11,12 @@ constexpr Duration kCheckInInterval = std::chrono::milliseconds(500);
 
 }  // namespace
 
-CheckIns::CheckIns(std::int32_t nodes, NodeId self, LinkSet& links, Time joined_at)
+CheckIns::CheckIns(std::int32_t nodes, NodeId self, LinkSet& links, Time first)
     : self_(self),
       first_peer_(self == 0 ? 1 : 0),
       end_peer_(self == 0 ? nodes : 1),
       links_(links),
-      first_(joined_at == kNever ? kNever : joined_at + kSlowStart),
+      first_(first),
       next_(first_) {}
 
 void CheckIns::advance(Time now) {

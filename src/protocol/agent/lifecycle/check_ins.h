@@ -17,8 +17,8 @@ class CheckIns {
   // Together with the deadline for a silence, it must leave time for the news within P6's 30 s.
   static constexpr Duration kSlowStart = std::chrono::seconds(5);
 
-  // Without a join the time is kNever.
-  CheckIns(std::int32_t nodes, NodeId self, LinkSet& links, Time joined_at);
+  // Without a join the time of the first is kNever.
+  CheckIns(std::int32_t nodes, NodeId self, LinkSet& links, Time first);
 
   void advance(Time now);
   Time deadline() const { return next_; }

@@ -13,6 +13,11 @@ namespace {
 // when this machine falls silent.
 constexpr Duration kFailureLinger = std::chrono::seconds(4);
 
+Time first_check_in(const LifecycleConfig& config, Time now) {
+  if (!config.has_path_to_root) return kNever;
+  return config.is_late ? now : now + CheckIns::kSlowStart;
+}
+
 }  // namespace
 
 Lifecycle::Lifecycle(const LifecycleConfig& config, const Tree& tree, LinkSet& links,
@@ -23,8 +28,7 @@ Lifecycle::Lifecycle(const LifecycleConfig& config, const Tree& tree, LinkSet& l
       ranks_(ranks),
       roster_(config.job.shape, config.self),
       stages_(tree, config.self, links),
-      check_ins_(config.job.shape.nodes, config.self, links,
-                 config.has_path_to_root ? now : kNever),
+      check_ins_(config.job.shape.nodes, config.self, links, first_check_in(config, now)),
       started_at_(now),
       last_awake_(now),
       next_watch_(now) {

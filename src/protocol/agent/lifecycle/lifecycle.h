@@ -26,6 +26,7 @@ struct LifecycleConfig {
   const std::vector<RankId>& world_ranks;      // likewise, by RankId
   Duration start_timeout;                      // for the links to come up
   bool has_path_to_root;                       // see MachineConfig
+  bool is_late;                                // likewise
 };
 
 class Lifecycle {
