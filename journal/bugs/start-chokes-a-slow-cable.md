@@ -2,13 +2,20 @@
 
 **Found by.** A tester who tried to break the fix of [lost-before-links-are-up](lost-before-links-are-up.md).
 
-**How it showed.** Two racks of 16 machines start over a cable of 200 to 300 kbit/s. The job is still starting after 95 s, although `--join-timeout` is 68 s. Two that were left to run
-failed after 326 and 374 s. One at 200 kbit/s, with few descriptors at machine 0, was ended by the check-ins at 25 s.
-With 500 kbit/s it takes 8 to 12 s. `1c29f27` started one such job in 62 s, and ended two with "took no data".
+**How it showed.** Two racks of 16 machines start over a cable of 200 to 300 kbit/s. The job was still starting after 95 s, although `--join-timeout` is 68 s. Two that were left to run
+failed after 326 and 374 s. One at 200 kbit/s was ended by the check-ins at 25 s.
+With 500 kbit/s it took 8 to 12 s. `1c29f27` started one such job in 62 s, and ended two with "took no data".
 
-**Cause.** It has not been traced. Machine 0 holds up to five sockets for each link, so the links' own dials probably keep the queue full. The timeout ends only links that have never been up.
-The check-ins seem to add to the load, but are not the cause: without them one of three such jobs ended well within 90 s, and with them none.
+**Cause.** A trace showed that over half of what was offered to the cable were status digests and TCP's repeats of them. Every machine appended one each second, whether or not the last had arrived. Fifteen children
+need 100 kbit/s for that, so once the handshakes had held them up, their backlog never cleared. The records that end the start waited behind it.
 
-**Still open.** Neither checking in a sixth as often nor asking without haste on those links cured it, alone or together.
+**Fix.** A machine sends no digest while its last one is undelivered. The whole job then took 22 s over 300 kbit/s, and 50 to 75 s over 250 kbit/s.
 
-**Test.** `test_32_machines_start_over_250_kbit` in `tests/fault/test_verdict.py`, which `make test-verdict` runs, is expected to fail.
+**Still open.** Over 200 kbit/s the check-ins end the job at 25 s, in three runs of three. The handshakes of the 256 links that cross the cable fill it by themselves, and one machine does not complete its own with machine 0 in time.
+Raising `--silence-limit` moves that deadline.
+
+**Test.** The unit test `ColdStart.StatusDigestsDoNotPileUpOnALinkThatIsHeldUp`. `make test-verdict` runs `test_32_machines_start_over_250_kbit` in `tests/fault/test_verdict.py`, and the same over 200 kbit/s, which is expected to fail.
+
+**Cost.** Where a link of the tree takes over a second to deliver, the metrics and the history of the pools have fewer samples from below it.
+
+**What failed on the way.** Neither checking in a sixth as often nor asking without haste on those links cured it, alone or together. Holding digests back only during the start brought the links up, but they then piled up in the running job.

@@ -343,12 +343,18 @@ class LongSlowStart(HeldJoinTest):
                (20, lambda: network.cut([1], ONLY_DELAY_S)))
         self.assert_ends_well(job, 60)
 
-    @open_bug("start-chokes-a-slow-cable")
     def test_32_machines_start_over_250_kbit(self):
+        self.start_32_machines_over(0.25)
+
+    @open_bug("start-chokes-a-slow-cable")
+    def test_32_machines_start_over_200_kbit(self):
+        self.start_32_machines_over(0.2)
+
+    def start_32_machines_over(self, mbit):
         network = Network(32, far_rack=range(16, 32))
         network.spare_the_neighbour_table()
         job = self.join_all_but_the_last(network)
-        network.throttle(0.25, 30_000)
+        network.throttle(mbit, 30_000)
         job.flag("join")
         self.assert_ends_well(job, 120)
 

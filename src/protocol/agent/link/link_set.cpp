@@ -1,6 +1,7 @@
 #include "protocol/agent/link/link_set.h"
 
 #include "base/mark.h"
+#include "base/wrapping.h"
 #include "protocol/agent/link/connecting/first_dials.h"
 #include "protocol/agent/link/connecting/handshaker.h"
 
@@ -148,6 +149,14 @@ Bytes LinkSet::append(NodeId peer, std::size_t record_bytes) {
 bool LinkSet::is_delivered(NodeId peer) const {
   const link::Link* link = parts_->links.find(peer);
   return !link || link->stream().is_delivered();
+}
+
+std::uint64_t LinkSet::mark(NodeId peer) const {
+  return parts_->links.find(peer)->stream().outgoing().next_number();
+}
+
+bool LinkSet::is_delivered_up_to(NodeId peer, std::uint64_t mark) const {
+  return !precedes(parts_->links.find(peer)->stream().outgoing().acknowledged(), mark);
 }
 
 bool LinkSet::is_written(NodeId peer) const {

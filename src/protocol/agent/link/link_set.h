@@ -91,6 +91,9 @@ class LinkSet {
   Bytes append(NodeId peer, std::size_t record_bytes);
   // Whether the peer has acknowledged all that was appended.
   bool is_delivered(NodeId peer) const;
+  // For an open link: where its records end now, and whether all up to such a mark are delivered.
+  std::uint64_t mark(NodeId peer) const;
+  bool is_delivered_up_to(NodeId peer, std::uint64_t mark) const;
   // Whether the connection, if there is one, has taken all that was to be written.
   bool is_written(NodeId peer) const;
   // The job is ending: from now on, acknowledge at once.

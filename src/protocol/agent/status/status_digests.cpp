@@ -32,6 +32,8 @@ std::optional<DeadlockEvidence> StatusDigests::advance(Time now) {
   const bool has_heard_all = fresh_children_ == children_.size();
   const Duration wait = children_.empty() ? kInterval : has_heard_all ? kInterval / 2 : kTimeout;
   if (now - last_beat_ < wait) return std::nullopt;
+  // No credit bounds digests. Were they to pile up, they alone could keep a slow cable full.
+  if (last_sent_ && !links_.is_delivered_up_to(tree_.parent(), *last_sent_)) return std::nullopt;
 
   const Digest digest = gather(now);
   const Time previous_beat = std::exchange(last_beat_, now);
@@ -39,6 +41,7 @@ std::optional<DeadlockEvidence> StatusDigests::advance(Time now) {
   fresh_children_ = 0;
   if (!tree_.is_root()) {
     RecordWriter(links_, self_).send(tree_.parent(), RecordKind::kStatusDigest, digest);
+    last_sent_ = links_.mark(tree_.parent());
     return std::nullopt;
   }
   for (const Time at : {previous_beat, now}) history_.add(at - started_at_, digest.fullest_pools);

@@ -55,6 +55,7 @@ class StatusDigests {
   std::size_t fresh_children_ = 0;
   Time started_at_;
   Time last_beat_;
+  std::optional<std::uint64_t> last_sent_;  // the link's mark behind our last digest
   PoolHistory history_;
 };
 

@@ -19,6 +19,7 @@ class ReplayBuffer {
   Bytes append(std::size_t record_bytes);
   bool is_delivered() const { return acknowledged_ == next_number_; }
   std::uint64_t acknowledged() const { return acknowledged_; }
+  std::uint64_t next_number() const { return next_number_; }
   // Of the oldest unacknowledged frame; 0 if none has been closed.
   std::size_t oldest_record_bytes() const;
 

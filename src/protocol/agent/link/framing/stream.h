@@ -33,6 +33,7 @@ class Stream {
   void watch_always();
   LinkWatch watch() const { return watch_; }
   bool is_delivered() const { return outgoing_.is_delivered(); }
+  const ReplayBuffer& outgoing() const { return outgoing_; }
   bool is_written() const { return !connection_ || (!is_blocked_ && unacknowledged_bytes_ == 0); }
   // Nothing is on its way in either direction, as far as this end can tell.
   bool is_quiet() const;

@@ -35,6 +35,7 @@ std::size_t ColdNetwork::Host::write(ConnectionId id, std::span<const ConstBytes
       network.tell(id ^ 1, [&](LinkSet& links) { links.on_bytes(id ^ 1, bytes, network.now); });
     });
   }
+  bytes_written += bytes.size();
   return bytes.size();
 }
 

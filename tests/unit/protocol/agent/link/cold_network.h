@@ -46,6 +46,7 @@ class ColdNetwork {
     Time cut_until{};  // packets from it and to it wait until then, on warm paths too
     bool is_dead = false;
     std::size_t packets_delivered = 0;
+    std::size_t bytes_written = 0;
     std::size_t paths_opening = 0;
     std::size_t unanswered_dials = 0;
     Time next_turn{};

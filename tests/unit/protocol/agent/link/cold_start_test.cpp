@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "cold_network.h"
+#include "protocol/agent/status/status_digests.h"
 
 namespace sluice::testing {
 namespace {
@@ -138,6 +139,15 @@ TEST_F(ColdStart, IdleLinksStayWarmEvenIfTheyLoseTheirConnections) {
   EXPECT_EQ(paths_opened, opened);
   for (const NodeId peer : {42, 43, 44}) EXPECT_TRUE(is_warm(41, peer)) << peer;
   EXPECT_EQ(count_failed(), 0u);
+}
+
+TEST_F(ColdStart, StatusDigestsDoNotPileUpOnALinkThatIsHeldUp) {
+  start();
+  hosts[41].cut_until = now + 9s;
+  run(2s);
+  const std::size_t before = hosts[41].bytes_written;
+  run(6s);
+  EXPECT_LT(hosts[41].bytes_written - before, 2 * sizeof(StatusDigests::Digest));
 }
 
 class JoinedStart : public ColdStart {
