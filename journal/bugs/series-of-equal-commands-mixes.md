@@ -7,14 +7,25 @@ exited with 0. Working directories and input are not compared either.
 
 **Cause.** Nothing that `sluice run` is told says which job is meant.
 
-**Still open.** Two ideas were weighed, and each refuses healthy jobs without closing the hole.
+**Still open.** A series stays in step as long as every machine takes part in every join. A launch that has applied to a job and then missed its end [no longer enters the next](long-cut-joins-the-next-job.md).
+What remains are the launches that end, or never happen, while the others' join goes on or has yet to begin. Each such history has a twin that is healthy, and in which all of our processes see the same things at the same times.
 
-- Variables cannot be compared, since every host has its own, such as `HOSTNAME`, `SSH_CONNECTION` and `CUDA_VISIBLE_DEVICES`. Nothing tells `SHOT` from those.
-- A machine could remember that its last launch failed. But a launch that is repeated with a mended `PATH`, which must join, looks just like the next
-  one of a series. And after `fetch-input && sluice run ...` has failed in its first half, nothing of ours has run that could remember it.
+| A series that mixes | Its healthy twin |
+|---|---|
+| `fetch-input && sluice run` fails in its first half on one machine, which goes on to the next shot | That machine is slow to fetch its input, and then runs the same shot |
+| One machine's `sluice run` is killed in the join, times out or cannot find the program, and its script goes on. That may be machine 0 | That machine is restarted for the same shot, which [is promised to work](../../docs/launching.md#several-machines) |
+| A machine is late or cut off until the others' join has timed out, and so meets their next | The others try the same shot again, and now it is there |
+| Machine 0 reboots after its job has begun without a guest that was cut off, and goes on to the next shot | It has lost power just before that job began, and tries it again |
 
-Where only the input differs, the two launches are the same in all that we can see. So the user has to say it, with `--job-name`.
+The twins differ only in what the program will do. If the shot comes from a file or a queue that the program reads, there is nothing else to see, so any rule treats both alike, whatever it remembers on disk or asks of other machines.
+It either mixes the one or refuses the other. The first twin is an ordinary start, and so no rule that lets unnamed jobs run closes the hole.
 
-**Test.** `test_launches_that_differ_only_in_a_variable_form_no_job` in `tests/launch/test_series.py`, which is expected to fail.
+If the shot is in a variable or the working directory, there is a difference to see, but not what it means. Let the program take `SHOT` for the number of its graphics card, or the directory for its scratch space, and the same
+launches are a healthy job. Only that difference could be refused, and with it every job whose machines have settings or folders of their own. Comparing a variable only if it has changed since a failed launch would refuse fewer, but among them the launch
+that is repeated with a mended `PATH`. It would also miss the first row, where no launch has failed.
 
-**Review.** Only read. The argument holds for variables and input. Working directories could be compared, but that would refuse each job whose machines have scratch folders of their own.
+So the user has to say which job is meant, with `--job-name`. Demanding that of every job would close the hole only for those who then vary the name, and would refuse the usual command line.
+
+**Test.** `test_launches_that_differ_only_in_a_variable_form_no_job` in `tests/launch/test_series.py` is expected to fail. The test after it is its healthy twin.
+
+**Review.** Of an earlier and shorter form of the argument, which was only read. It holds for variables and input. Working directories could be compared, but that would refuse each job whose machines have scratch folders of their own.

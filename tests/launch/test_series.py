@@ -95,6 +95,13 @@ class Series(LaunchTest):
                                     under=("env", f"SHOT={shot}")) for node, shot in enumerate((7, 8))]:
             self.assertNotEqual(run.code, 0)
 
+    def test_machines_may_have_variables_and_folders_of_their_own(self):
+        for node in range(2):
+            (self.directory / f"scratch{node}").mkdir()
+        self.assert_sums([self.start_node(node, 2, self.port, "-n", 2, subject(), "sum",
+                                          under=("env", "-C", f"scratch{node}", f"CARD={7 + node}"))
+                          for node in range(2)], 2)
+
     def copy_as_another_build(self, name):
         own_id = re.search(rb'return "(\w+)"', (BUILD / "src/build_id.cpp").read_bytes())[1]
         copy = self.directory / "other" / name
