@@ -30,7 +30,10 @@ class Arrays {
   template <class Count>
   void* message(const Descriptor& array, Access access, Count& count, MPI_Datatype& type) {
     const std::optional<mpi::ArraySection> section = array.section();
-    if (!section || section->is_contiguous()) return buffer(array, access);
+    const bool is_read_later = access == Access::kRead && call_.lifetime == Lifetime::kRequest;
+    if (!section || section->is_contiguous() || (is_read_later && array.is_transposed())) {
+      return buffer(array, access);
+    }
     refuse_if_misplaced(array);
     type = make_type(*section, count, type);
     count = 1;

@@ -1,6 +1,7 @@
 // What gfortran passes for an argument that is declared TYPE(*), DIMENSION(..).
 #pragma once
 
+#include <cstdlib>
 #include <optional>
 
 #include "mpi/compatibility/fortran_support.h"
@@ -22,6 +23,13 @@ struct Descriptor {
   // an expression, and for a part of each element, such as points%x. gfortran 12 counts the indices
   // of a copy from 0, and those of the program's own arrays from 1, however they were declared.
   bool is_temporary() const { return rank > 0 && dimensions[0].lower_bound == 0; }
+
+  // Whether the array is the result of TRANSPOSE, for which the compiler only swaps the strides of
+  // the operand. Its bounds do not tell whether that operand is a temporary.
+  bool is_transposed() const {
+    return rank == 2 && dimensions[0].upper_bound > dimensions[0].lower_bound &&
+           std::abs(dimensions[0].stride) > std::abs(dimensions[1].stride);
+  }
 
   std::byte* base;
   std::ptrdiff_t offset;

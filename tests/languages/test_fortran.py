@@ -221,6 +221,25 @@ class Sections(FortranTest):
                 self.assert_passes(self.build(OURS, "short_expressions.F90", interface, "-DPREFIX='a'"))
                 self.assert_passes(self.build(OURS, "short_expressions.F90", interface, "-DPREFIX=repeat('a', 32)"))
 
+    def test_expressions_that_the_compiler_passes_like_variables(self):
+        for options in ("-O0",), ("-O2", "-DUSE_MPI"), ("-O2", "-fopenmp", "-finline-matmul-limit=99"):
+            with self.subTest(options):
+                self.assert_passes(self.build(OURS, "disguised_expressions.F90", *options))
+        self.assert_passes(self.build(OURS, "transposed_component.f"))
+
+    def test_a_transposed_temporary_in_a_program_that_was_built_against_mpich(self):
+        self.assert_passes(self.build(MPICHS, "disguised_expressions.F90", "-DONLY_TRANSPOSES"))
+
+    def test_an_optimised_expression_that_cannot_get_parentheses(self):
+        source = self.scratch / "hidden.F90"
+        source.write_text("#define SEND MPI_Isend\nuse mpi\nreal a(9,9)\n"
+                          "call SEND(matmul(a, a), 81, MPI_REAL, 0, 0, i, j, k)\nend\n")
+        self.assert_is_not_compiled("put it in parentheses", source)
+
+    @open_bug("fortran-transposed-temporary")
+    def test_a_transposed_component_in_a_program_of_mpichs(self):
+        self.assert_passes(self.build(MPICHS, "transposed_component.f"))
+
     def test_a_send_of_a_copy_that_is_too_long_to_copy_again(self):
         source = self.scratch / "long.f90"
         source.write_text("include 'mpif.h'\nreal a(20000)\ncall MPI_Isend(a + 1, 20000, MPI_REAL, 0, 0, i, j, k)\nend\n")

@@ -1,6 +1,6 @@
 # Reads gfortran's intermediate code for one source, and prints what f951.sh must do about it:
 #
-#   edit KIND FILE:LINE    that call needs another interface; see redeclare.awk
+#   edit KIND FILE:LINE    that call needs another interface, or parentheses; see redeclare.awk
 #   refuse TEXT            a call would lose data, or use other data
 #   option OPTION          to compile with
 #   limit OPTION           the same, unless it changes the count in the line "statics"
@@ -39,6 +39,9 @@ function without_underscores(name) {
 }
 
 function before(text, part) { return substr(text, 1, index(text, part) - 1) }
+
+# The descriptor &parm.1 has the address parm.1.data.
+function data_of(argument) { return argument ~ /^&/ ? substr(argument, 2) ".data" : argument }
 
 function edit(kind) {
   if (!(location in edited)) findings = findings "edit " kind " " location "\n"
@@ -168,6 +171,40 @@ is_a_call != FNR && match($0, /= .*atmp\.[0-9]+\.data/) {
     least_bytes = on_stack[name]
 }
 
+# ---- Expressions that gfortran 12 passes as if they were variables
+#
+# They are the result of TRANSPOSE, whose descriptor is filled in from its second dimension, and
+# the optimiser's variables, such as for MATMUL. In parentheses, each becomes a temporary like any
+# other. The transpose of points%x is even wrong without them.
+
+$1 ~ /^parm\.[0-9]+\.dim\[[01]\]\.lbound$/ && !((name = before($1, ".dim") ".data") in first_dimension) {
+  first_dimension[name] = $1
+  if ($1 ~ /\[1\]/) disguise[name] = "transpose"
+}
+$1 ~ /^parm\.[0-9]+\.data$/ && /&__var_[a-z0-9_]+\[|__var_[a-z0-9_]+\.data/ { disguise[$1] = "optimised" }
+$1 ~ /^D\.[0-9]+$/ && $3 == "_gfortran_internal_pack" && (name = data_of(substr(before($4, ")"), 2))) in disguise {
+  disguise[$1] = disguise[name]
+}
+# Parentheses are not to be trusted with these: the compiler crashes on some such strings.
+$1 ~ /^parm\.[0-9]+\.dtype$/ && (/type=10}/ || /type=6}/ && !/elem_len=[0-9]+,/) {
+  has_no_fixed_size[before($1, ".dtype") ".data"] = 1
+}
+/\);$/ && without_underscores($1) in rows {
+  call = without_underscores($1)
+  split(rows[call], row, " ")
+  split_arguments($0, arguments)
+  name = data_of(arguments[row[4]])
+  kind = name ~ /^__var_[a-z0-9_]+\.data$/ ? "optimised" : name in disguise ? disguise[name] : ""
+  calls_at[location]++
+  if (name in has_no_fixed_size) kind = ""
+  if (kind == "transpose" && call !~ /_(i|m|im|p)?recv|read|bcast|replace/) expressions_at[location]++
+  if (kind == "optimised" && row[2] != "uses") {
+    expressions_at[location]++
+    refuse("argument " row[4] " of " toupper(call) " is a value that the compiler discards when the" \
+      " call returns; put it in parentheses")
+  }
+}
+
 # ---- C pointers. In a descriptor, gfortran 12 puts a scalar's value where its address belongs.
 
 /^ *struct array00_void desc/ { is_c_pointer["&" before($3, ";")] = 1 }
@@ -258,6 +295,7 @@ $3 == "_gfortran_internal_pack" {
 /^}/ { split("", strided); split("", value); split("", constant); split("", is_c_pointer) }
 /^}/ { split("", element_bytes); split("", is_harmless); split("", is_local_length) }
 /^}/ { split("", is_of_a_pointer); split("", skips); split("", is_misplaced); split("", is_in_a_class) }
+/^}/ { split("", first_dimension); split("", disguise); split("", has_no_fixed_size) }
 
 END {
   if (!is_complete) {
@@ -274,6 +312,8 @@ END {
   if (packs && !packs_strings) print "option -fno-inline-arg-packing"
   if (must_pack_in_line) print "option -finline-arg-packing"
   if (packs_strings) for (location in packed_for_requests) edit("descriptor")
+  # A line that is included twice may pass a variable the other time.
+  for (location in expressions_at) if (expressions_at[location] == calls_at[location]) edit("parentheses")
   printf "%s", findings
   if (passes_copies) print "option -fno-stack-arrays"
   if (least_bytes) print "limit -fmax-stack-var-size=" least_bytes - 1

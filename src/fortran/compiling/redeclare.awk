@@ -9,25 +9,28 @@
 #   address        the call is the mpi module's, and gets none, as under mpif.h
 #   f08_address    the call is mpi_f08's, and gets one that takes plain addresses
 #   skips          the call keeps its interface, and the library is told what arrays.cpp must know
+#   parentheses    the call's first buffer is an expression, and is put in parentheses
 #   retry          as address, for a call that did not compile, provided that it is not mpi_f08's
 
-# Drops strings and comments, and stops at a semicolon that has more code after it, whose place it
+# Blanks strings, drops comments, and stops at a semicolon that has more code after it, whose place it
 # leaves in `semicolon`. A string may go on in the next line, so `quote` lasts.
 function code_of(line, start,    code, place, character) {
   semicolon = 0
-  for (place = start; place <= length(line) && !semicolon; place++) {
+  for (place = start; place <= length(line); place++) {
     character = substr(line, place, 1)
     if (quote) {
       if (character == quote) quote = ""
+      character = " "
     } else if (character == "!") {
       break
     } else if (character == "'" || character == "\"") {
       quote = character
+      character = " "
     } else if (character == ";" && may_split && substr(line, place + 1) ~ /^[ \t]*[A-Za-z]/) {
       semicolon = place
-    } else {
-      code = code character
+      break
     }
+    code = code character
   }
   return tolower(code)
 }
@@ -72,7 +75,49 @@ function opening(text, kinds,    call, seen, is_seen, probes, declarations) {
 
 function marker(file, line) {
   gsub(/[\\"]/, "\\\\&", file)
-  printf "%s %d \"%s\"\n", line_marker, line, file
+  return sprintf("%s %d \"%s\"\n", line_marker, line, file)
+}
+
+# Replaces a character of the statement by two. The line is broken between them, since it may be full.
+function widen(place, left, right,    line, column, joint) {
+  line = line_of[place]
+  column = column_of[place] + margins[line]
+  joint = marker(files[line], numbers[line])
+  if (form == "free") joint = "&\n" joint "&"
+  else joint = "\n" joint sprintf("%-" (column - 1 + (lines[line] ~ /^\t/ ? 6 - (margins[line] ? 2 : 1) : 0)) "s", "     &")
+  lines[line] = substr(lines[line], 1, column - 1) left joint right substr(lines[line], column + 1)
+}
+
+# A variable must never get parentheses, so this does nothing if it is in any doubt about the call.
+function parenthesise(first,    line, column, character, text, size, call, place, depth, start, position, argument) {
+  if (first < last_line[first] && (first in is_split_off || (last_line[first] + 1) in is_split_off)) return 0
+  for (line = first; line <= last_line[first]; line++) {
+    if (lines[line] ~ /^#/) return 0
+    for (column = 1; line in codes && column <= length(codes[line]); column++) {
+      if ((character = substr(codes[line], column, 1)) ~ /[ \t&]/) continue
+      text = text character
+      line_of[++size] = line
+      column_of[size] = column
+    }
+  }
+  if (text ~ /callp?mpi_.*callp?mpi_/ || !match(text, /callp?mpi_[a-z0-9_]+\(/)) return 0
+  call = substr(text, RSTART + 4, RLENGTH - 5)
+  if (!(call in buffer_place)) return 0
+  start = RSTART + RLENGTH - 1
+  for (place = start + 1; place <= size && depth >= 0; place++) {
+    character = substr(text, place, 1)
+    depth += (character ~ /[([]/) - (character ~ /[])]/)
+    if (depth > 0 || depth == 0 && character != ",") continue
+    argument = substr(text, start + 1, place - start - 1)
+    if (match(argument, /^[a-z0-9_]+=/) ? argument ~ /^(send|in)?buf=/ : ++position == buffer_place[call]) {
+      if (RLENGTH > 0) start += RLENGTH
+      widen(place, ")", character)
+      widen(start, substr(text, start, 1), "(")
+      return 1
+    }
+    start = place
+  }
+  return 0
 }
 
 BEGIN {
@@ -84,7 +129,7 @@ BEGIN {
   }
 }
 
-NR == FNR { argument_count[$1] = $3; next }
+NR == FNR { argument_count[$1] = $3; buffer_place[$1] = $4; next }
 
 {
   sub(/\r$/, "")
@@ -111,7 +156,8 @@ form == "fixed" && (/^[cCdD*]/ || /^[ \t]*!/ && !/^     !/) { next }
       first = count
       quote = ""
     }
-    code = code_of(lines[count], start)
+    code = codes[count] = code_of(lines[count], start)
+    margins[count] = start - 1
     statements[first] = statements[first] code
     last_line[first] = count
     if ((file ":" number) in wanted) kinds_of[first] = kinds_of[first] wanted[file ":" number]
@@ -128,12 +174,12 @@ form == "fixed" && (/^[cCdD*]/ || /^[ \t]*!/ && !/^     !/) { next }
 }
 
 END {
-  marker(ENVIRON["SOURCE"], 1)
+  printf "%s", marker(ENVIRON["SOURCE"], 1)
   for (line = 1; line <= count; line++) {
-    if (line in is_split_off) marker(files[line], numbers[line])
-    if (line in kinds_of && (text = opening(statements[line], kinds_of[line]))) {
-      printf "%s", text
-      marker(files[line], numbers[line])
+    if (line in is_split_off) printf "%s", marker(files[line], numbers[line])
+    if (line in kinds_of && gsub(/ parentheses/, "", kinds_of[line]) && parenthesise(line)) has_parentheses = 1
+    if (line in kinds_of && kinds_of[line] && (text = opening(statements[line], kinds_of[line]))) {
+      printf "%s%s", text, marker(files[line], numbers[line])
       for (digits = length(label); digits > 0; digits--) sub(/[0-9]/, " ", lines[line])
       closing_line = last_line[line]
       closing = skips(kinds_of[line], 0) indent "end block"
@@ -141,8 +187,8 @@ END {
     print lines[line]
     if (line == closing_line) {
       print closing
-      marker(files[line], numbers[line] + 1)
+      printf "%s", marker(files[line], numbers[line] + 1)
     }
   }
-  exit !closing_line
+  exit !(closing_line || has_parentheses)
 }
