@@ -54,11 +54,18 @@ void send_pulses(const Console& console) {
     ending = {.exit_code = kExitFailure, .cause = error.what()};
     console.say(ending.cause);
   }
-  const bool output_is_whole = console.finish(ending.interrupted);
+  const bool output_is_whole =
+      console.finish(ending.interrupted, ending.exit_code == 0 ? options.grace : Duration{});
   ending.interrupted |= console.was_interrupted();
   if (!output_is_whole && ending.exit_code == 0) {
     ending.exit_code = kExitFailure;
     ending.cause = kOutputWasLost;
+    // Of other losses the forwarder has told. This line would get stuck behind the same reader.
+    if (console.was_interrupted() && !output_and_error_are_one_file() && !options.is_below_srun) {
+      do_last_errand(ending, [&console] {
+        console.print(STDERR_FILENO, fmt::format("sluice: {}\n", kOutputWasLost));
+      });
+    }
   }
   report.finish(ending, console);
   if (options.is_below_srun) {

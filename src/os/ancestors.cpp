@@ -31,6 +31,13 @@ constexpr rlim_t kTag = 0x51ce;
 
 rlim_t heirloom_base(pid_t agent) { return (kTag * kIds + agent) * kIds; }
 
+// "slurmstepd: [12.0" for srun's tasks, and "slurmstepd: [12.batch" for a script.
+std::string step_title_of(pid_t slurmstepd) {
+  std::string title;
+  std::getline(std::ifstream(fmt::format("/proc/{}/cmdline", slurmstepd)), title, ']');
+  return title;
+}
+
 }  // namespace
 
 std::vector<pid_t> ancestors_of(pid_t process) {
@@ -42,10 +49,12 @@ std::vector<pid_t> ancestors_of(pid_t process) {
 bool is_launcher(pid_t process) {
   const std::string name = name_of(process);
   if (name != "slurmstepd") return std::ranges::count(kParentsOfRanks, name) > 0;
-  // Its title is "slurmstepd: [12.0]" for srun's tasks, and "[12.batch]" for a script.
-  std::string title;
-  std::getline(std::ifstream(fmt::format("/proc/{}/cmdline", process)), title, ']');
+  const std::string title = step_title_of(process);
   return !title.empty() && std::isdigit(static_cast<unsigned char>(title.back())) != 0;
+}
+
+bool is_keeper_of_a_batch_script(pid_t slurmstepd) {
+  return step_title_of(slurmstepd).ends_with(".batch");
 }
 
 pid_t nearest_known_launcher() {

@@ -11,6 +11,7 @@ std::vector<pid_t> ancestors_of(pid_t process);  // its parent first
 
 // These go by the names of the programs that start ranks.
 bool is_launcher(pid_t process);
+bool is_keeper_of_a_batch_script(pid_t slurmstepd);
 pid_t nearest_known_launcher();  // among this process's ancestors; 0 if there is none
 
 // The launcher's child that is this process or an ancestor of it. 0 if there is none.

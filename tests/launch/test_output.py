@@ -132,6 +132,19 @@ class Output(LaunchTest):
         self.assertEqual(len(run.process.communicate()[0].splitlines()), 4 * 200001)
         self.assert_succeeds(run)
 
+    def test_a_first_sigterm_after_the_job_leaves_a_slow_reader_the_grace(self):
+        for grace, code in ((600, 0), (0.2, 1)):
+            report = self.directory / f"report.{code}"
+            run = self.start("-n", 2, "--grace", grace, "--report", report, "seq", 10000,
+                             stdout=subprocess.PIPE)
+            wait_until(report.exists, "the job's end")
+            time.sleep(0.5)
+            os.kill(run.pid, signal.SIGTERM)
+            time.sleep(1) if code == 0 else run.process.wait()
+            lines = run.process.communicate()[0].splitlines()
+            self.assertEqual((run.code, len(lines) == 20000), (code, code == 0))
+            self.assertEqual("output was lost" in run.err, code != 0, run.err)
+
     def test_a_stalled_reader_delays_neither_the_failure_nor_an_interrupt(self):
         script = "mkdir first 2>/dev/null && exec yes; sleep 0.5; exit 3"
         run = self.start("-n", 2, "--grace", 0, "sh", "-c", script, stdout=subprocess.PIPE)

@@ -4,6 +4,7 @@ import json
 import os
 import random
 import signal
+import socket
 import subprocess
 import time
 
@@ -41,6 +42,70 @@ class Allocation(slurm.SlurmTest):
             self.assert_ends_with(run, 0)
             self.assertEqual(run.lines("checkpoint"),
                              [f"checkpoint {rank} on {number}: 15" for rank in range(6)])
+
+    def test_a_signal_is_tried_again_where_its_step_has_failed(self):
+        # The first try fails altogether, and the second on one node.
+        env = self.instead_of_further_steps(
+            'mkdir first && exit 1; mkdir second && for word; do shift; '
+            'set -- "$@" "$(echo "$word" | sed "/^for each/s/^/[ \\$SLURM_NODEID = 1 ] \\&\\& exit 1; /")"; done')
+        script = "trap 'echo got it' USR1; touch ready.$PMI_RANK; until [ -e stop ]; do sleep 0.05; done"
+        run = self.spread("-n", 3, "sh", "-c", script, env={**env, "SLURM_DEBUG": "1"})
+        wait_until(lambda: len(list(self.directory.glob("ready.*"))) == 3, "the ranks")
+        self.send(signal.SIGUSR1)
+        wait_until(lambda: run.out.count("got it") >= 3, "the signal to arrive")
+        time.sleep(1)
+        (self.directory / "stop").touch()
+        self.assert_ends_with(run, 0)
+        self.assertEqual(run.out, "got it\n" * 3)
+
+    def test_what_a_signals_step_prints_is_not_mixed_into_the_output(self):
+        env = self.instead_of_further_steps("echo noise >&2")
+        run = self.spread("-n", 3, subject(), "checkpoint", env=env)
+        run.wait_ready(3)
+        self.send(signal.SIGUSR1)
+        self.assert_ends_with(run, 0)
+        self.assertNotIn("noise", run.err)
+
+    def test_a_first_sigterm_after_the_job_leaves_a_slow_reader_the_grace(self):
+        run = self.spread("-n", 3, "--grace", 600, "seq", 20000, stdout=subprocess.PIPE)
+        wait_until((self.directory / "report").exists, "the job's end")
+        wait_until(lambda: "srun" not in self.processes().values(), "srun to finish")
+        self.send(signal.SIGTERM)
+        time.sleep(1)
+        self.assertEqual(len(run.process.communicate()[0].splitlines()), 3 * 20000)
+        self.assert_ends_with(run, 0)
+
+    def test_a_report_on_the_output_comes_last_and_knows_of_every_machine(self):
+        script = "[ $PMI_RANK != 2 ] || { (sleep 2; echo late; exec sleep 1000) & }"
+        run = self.in_salloc(3, SLUICE, "run", "-n", 3, "--report", "/dev/stdout", "sh", "-c", script)
+        self.assertEqual(run.code, 1)
+        self.assertTrue(run.out.startswith("late\n"), run.out)
+        self.assertEqual(json.loads(run.out.removeprefix("late\n"))["exit_code"], 1)
+
+    def test_an_error_on_the_input_does_not_pass_for_its_end(self):
+        for length in 100, 100_000:
+            ours, theirs = socket.socketpair()
+            with ours, theirs:
+                theirs.send(b"unread, so that closing resets the socket")
+                run = self.spread("-n", 3, "cat", stdin=theirs.fileno())
+                ours.sendall(b"x" * length)
+                wait_until(lambda: len(run.out) == length, "rank 0 to read")
+            self.assert_ends_with(run, 1)
+            self.assertIn("input was cut short", run.err)
+
+    def test_the_ranks_do_not_inherit_our_labels(self):
+        run = self.spread("-n", 3, "sh", "-c", 'echo "${SLURM_LABELIO-unset}"')
+        self.assert_ends_with(run, 0)
+        self.assertEqual(run.out, "unset\n" * 3)
+
+    def test_a_job_that_was_submitted_from_a_step_spreads_over_its_own_nodes(self):
+        job = f"{SLUICE} run -n 3 printenv SLURMD_NODENAME"
+        for submit in (("sbatch", "--wait", "-o", "out", "--wrap", job),
+                       ("salloc", "sh", "-c", f"{job} > out")):
+            run = self.start_command("srun", "-N", 1, submit[0], "--quiet", "-N", 3, *submit[1:])
+            self.assertEqual(run.code, 0, run.err)
+            self.assertEqual(sorted((self.directory / "out").read_text().split()),
+                             list(slurm.NODES.values()))
 
     def test_a_sigterm_that_the_machines_have_had_already_is_no_second_one(self):
         script = f"trap '' TERM; exec {subject()} until stop"

@@ -328,6 +328,7 @@ std::optional<RunOptions> parse_run_command(const RunRequest& request) {
   const std::string secret = take_secret_from_environment();
   const bool is_placed =
       values.nodes || values.node_id || values.join || values.local_nodes || request.stays_here;
+  forget_the_submitters_step();
   const std::optional<SlurmPlace> place = is_placed ? std::nullopt : place_in_slurm_step();
   if (place) {
     values.nodes.text = place->nodes;

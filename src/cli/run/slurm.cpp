@@ -66,6 +66,21 @@ std::string first_host_in(std::string_view list) {
   return host;
 }
 
+void forget_the_submitters_step() {
+  if (!is_in_step()) return;
+  for (const pid_t ancestor : os::ancestors_of(getpid())) {
+    const std::string name = os::name_of(ancestor);
+    if (name == "slurmstepd" && !os::is_keeper_of_a_batch_script(ancestor)) return;
+    if (name != "slurmstepd" && name != "salloc") continue;
+    if (name == "salloc") unsetenv("SLURMD_NODENAME");
+    for (const char* variable : {"SLURM_STEP_ID", "SLURM_STEPID", "SLURM_STEP_NUM_TASKS",
+                                 "SLURM_STEP_NUM_NODES", "SLURM_STEP_NODELIST"}) {
+      unsetenv(variable);
+    }
+    return;
+  }
+}
+
 std::optional<SlurmPlace> place_in_slurm_step() {
   const int nodes = number_in("SLURM_STEP_NUM_NODES").value_or(1);
   const char* const list = std::getenv("SLURM_STEP_NODELIST");
@@ -102,9 +117,12 @@ void spread_over_slurm_allocation(const launch::RunOptions& options, int nodes,
 }
 
 bool take_srun_mark_from_environment() {
-  const bool is_marked = std::getenv(launch::kBelowSrunVariable) != nullptr;
+  const char* const labels = std::getenv(launch::kBelowSrunVariable);
+  if (!labels) return false;
+  // Otherwise an srun of the ranks' own would label its output too.
+  *labels ? setenv(launch::kLabelVariable, labels, 1) : unsetenv(launch::kLabelVariable);
   unsetenv(launch::kBelowSrunVariable);
-  return is_marked;
+  return true;
 }
 
 }  // namespace sluice::cli

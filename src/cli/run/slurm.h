@@ -17,6 +17,9 @@ struct SlurmPlace {
   std::string step;  // "JOB.STEP"
 };
 
+// sbatch and salloc pass on the variables of a step from which they were called. Call this first.
+void forget_the_submitters_step();
+
 // If srun has started this process on each of several nodes. Throws LaunchError.
 std::optional<SlurmPlace> place_in_slurm_step();
 

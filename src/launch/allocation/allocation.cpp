@@ -1,6 +1,7 @@
 #include "launch/allocation/allocation.h"
 
 #include <fmt/format.h>
+#include <sys/mman.h>
 #include <sys/prctl.h>
 #include <sys/wait.h>
 
@@ -11,6 +12,7 @@
 #include <filesystem>
 
 #include "launch/allocation/lent_input.h"
+#include "launch/allocation/signal_queue.h"
 #include "launch/allocation/srun_output.h"
 #include "launch/ending.h"
 #include "launch/process/errands.h"
@@ -38,6 +40,9 @@ constexpr Duration kGreetingTimeout = 2s;
 // Beyond the ranks' own time: for Slurm to deliver a signal, and for the machines to end.
 constexpr Duration kSigtermSlack = 30s;
 constexpr Duration kInterruptSlack = 10s;
+// Between two tries at passing a signal on. It doubles, since an allocation has only so many steps.
+constexpr Duration kShortestRetry = 500ms;
+constexpr Duration kLongestRetry = 4s;
 // For an srun that has been told to kill the job.
 constexpr Duration kSrunEndLimit = 5s;
 constexpr Duration kTimeoutWhenInterrupted = 1s;
@@ -87,7 +92,6 @@ pid_t start_step(const std::string& name, const std::string& commands,
       R"(for each; do [ "${each%=*}" = "$SLURMD_NODENAME" ] && pid=${each##*=}; done; { )" +
       commands + "; } 2> /dev/null; exit 0";
   Command command{"srun",
-                  "--quiet",
                   "--overlap",
                   "--whole",
                   "--mem=0",
@@ -124,9 +128,11 @@ class AllocationLauncher {
            .on_child_exited = [this](pid_t child, int status) { on_child_exited(child, status); },
            .on_user_signal = [this](int signal) { relay(signal); }});
       while (!srun_status_) {
-        loop.run_once(to_relay_.empty() ? next_look_at_backlogs_ : os::now() + kLookEvery);
+        const bool has_signals = !to_relay_.empty() || !owed_.is_empty();
+        loop.run_once(has_signals ? os::now() + kLookEvery : next_look_at_backlogs_);
         look_at_backlogs();
-        relay_next_signal();
+        address_signals();
+        start_messenger();
         if (os::now() >= kill_at_) kill_job();
       }
     }
@@ -217,6 +223,10 @@ class AllocationLauncher {
   void on_packet_arrived(int /*machine*/, SrunPacket kind, std::string_view body) {
     if (kind == SrunPacket::kText) return;
     if (kind == SrunPacket::kInputTally) return input_.on_tally_opened(body);
+    if (kind == SrunPacket::kReport) {
+      if (Json::accept(body)) report_ = body;
+      return;
+    }
     int number = 0;
     std::from_chars(body.data(), body.data() + body.size(), number);
     if (kind == SrunPacket::kInputRead) return input_.on_read(number);
@@ -227,13 +237,12 @@ class AllocationLauncher {
 
   void on_output_lost(const std::string& why) {
     if (has_lost_output_.exchange(true)) return;
-    error_sink_.write(STDERR_FILENO, kLauncher,
-                      fmt::format("sluice: the ranks' output is being lost: {}\n", why));
+    say("the ranks' output is being lost: " + why);
   }
 
   void on_child_exited(pid_t child, int wait_status) {
     if (child == srun_) srun_status_ = wait_status;
-    if (child == messenger_) messenger_ = 0;
+    if (child == messenger_) on_messenger_ended();
     if (child == tally_reader_) {
       tally_reader_ = 0;
       is_tally_out_of_reach_ = true;
@@ -272,21 +281,46 @@ class AllocationLauncher {
     if (std::ranges::count(to_relay_, signal) == 0) to_relay_.push_back(signal);
   }
 
-  // Slurm can only signal every process of a step, which kills wrapper scripts and filters. So a
-  // step of its own, the messenger, signals just the `sluice run` on each node.
-  void relay_next_signal() {
-    if (to_relay_.empty() || messenger_ != 0) return;
+  void address_signals() {
+    if (to_relay_.empty()) return;
     const std::vector<std::string> machines = greetings_.all();
     if (std::ssize(machines) < nodes_ && os::now() < greeted_by_) return;
     const int signal = to_relay_.front();
     to_relay_.pop_front();
-    if (machines.empty()) {  // no rank has started, so there is nothing to save
-      if (!is_user_signal(signal)) kill_job();
+    owed_.add(signal, machines);
+    // If no rank has started, there is nothing to save.
+    if (machines.empty() && !is_user_signal(signal)) kill_job();
+  }
+
+  // Slurm can only signal every process of a step, which kills wrapper scripts and filters. So a
+  // step of its own, the messenger, signals just the `sluice run` on each node.
+  void start_messenger() {
+    if (owed_.is_empty() || messenger_ != 0 || os::now() < retry_at_) return;
+    confirmations_ = os::FileDescriptor(memfd_create("confirmations", MFD_CLOEXEC));
+    if (!confirmations_) return;
+    messenger_ = start_step("sluice-signal", SignalQueue::kCommands, owed_.take_errands(),
+                            confirmations_.get());
+    if (messenger_ == 0) on_messenger_ended();
+  }
+
+  void on_messenger_ended() {
+    messenger_ = 0;
+    std::string printed(std::max<off_t>(lseek(confirmations_.get(), 0, SEEK_END), 0), '\0');
+    std::ignore = pread(confirmations_.get(), printed.data(), printed.size(), 0);
+    if (owed_.settle(printed)) {
+      retry_after_ = {};
       return;
     }
-    messenger_ =
-        start_step("sluice-signal", fmt::format("kill -{} $pid", signal), machines, STDERR_FILENO);
-    if (messenger_ == 0) to_relay_.push_front(signal);
+    if (retry_after_ == Duration{}) {
+      lines_to_say_.add([this] { say("Slurm has not passed a signal on yet; trying again"); });
+    }
+    retry_after_ = std::clamp(2 * retry_after_, kShortestRetry, kLongestRetry);
+    retry_at_ = os::now() + retry_after_;
+  }
+
+  // It waits for the reader.
+  void say(const std::string& line) {
+    error_sink_.write(STDERR_FILENO, kLauncher, "sluice: " + line + "\n");
   }
 
   void look_at_backlogs() {
@@ -391,12 +425,13 @@ class AllocationLauncher {
   }
 
   // False if the user has not let us wait for a slow reader.
-  bool wait_for_output(bool is_user_waiting) const {
+  bool wait_for_output(bool is_user_waiting, Duration grace) const {
     Time deadline = is_user_waiting ? os::now() + kTimeoutWhenInterrupted : kNever;
     for (const Stream& stream : streams_) {
       while (!stream.copying.are_done_within(kLookEvery)) {
         if (os::now() >= deadline) return false;
-        if (wait_for_interrupt({}) != 0) deadline = os::now();
+        if (wait_for_interrupt({}) == 0) continue;
+        deadline = os::now() + (has_had_only_a_sigterm() ? grace : Duration{});
       }
     }
     return true;
@@ -415,6 +450,19 @@ class AllocationLauncher {
     // The path may be meant for machine 0's host.
   }
 
+  void print_report(Ending& ending) {
+    const auto error = std::make_shared<int>();
+    const auto print = [this, ending, error] {
+      const int fd = descriptor_named(options_.report_path).value_or(STDOUT_FILENO);
+      *error =
+          (fd == STDOUT_FILENO ? sinks_[0] : error_sink_)
+              .write(fd, kLauncher, corrected_report(*report_, ending.exit_code, ending.cause));
+      if (*error != 0) say(fmt::format("cannot write the report: {}", std::strerror(*error)));
+    };
+    if (do_last_errand(ending, print) && *error != 0 && ending.exit_code == 0)
+      ending.exit_code = kExitFailure;
+  }
+
   void wait_for_steps(Duration limit) const {
     const Time deadline = os::now() + limit;
     for (const pid_t step : {messenger_, lookout_, tally_reader_, examiner_}) {
@@ -429,7 +477,8 @@ class AllocationLauncher {
     }
     Ending ending{os::exit_code_of(*srun_status_)};
     ending.interrupted = is_user_waiting_ || (interrupted_by_ != 0 && ending.exit_code != 0);
-    const bool has_copied_all = wait_for_output(ending.interrupted);
+    const bool has_copied_all =
+        wait_for_output(ending.interrupted, ending.exit_code == 0 ? options_.grace : Duration{});
     // Without a lookout, srun may have dropped some.
     const bool is_whole = std::ranges::all_of(
         streams_, [this](const Stream& stream) { return stream.complete_machines == nodes_; });
@@ -467,7 +516,12 @@ class AllocationLauncher {
     } else if (ending.exit_code == 0 && (has_lost_output_ || !is_whole)) {
       ending = {kExitFailure, ending.interrupted || !has_copied_all, kOutputWasLost};
       if (!has_lost_output_) line = ending.cause;
+    } else if (ending.exit_code == 0 && input_.error() != 0) {
+      ending.exit_code = kExitFailure;
+      line = ending.cause =
+          fmt::format("rank 0's input was cut short: {}", std::strerror(input_.error()));
     }
+    if (has_copied_all && report_) is_report_ours = false;
     // Machine 0 does not know if another has lost output, or a wrapper, after the job's end.
     if (ending.exit_code != 0 && !options_.report_path.empty()) {
       do_last_errand(ending, [this, ending, is_report_ours] {
@@ -476,10 +530,9 @@ class AllocationLauncher {
       });
     }
     if (!line.empty() && has_copied_all) {
-      do_last_errand(ending, [this, line] {
-        error_sink_.write(STDERR_FILENO, kLauncher, "sluice: " + line + "\n");
-      });
+      do_last_errand(ending, [this, line] { say(line); });
     }
+    if (has_copied_all && report_) print_report(ending);
     wait_for_steps(ending.interrupted ? kTimeoutWhenInterrupted : kSrunEndLimit);
     return ending.exit_code;
   }
@@ -493,11 +546,17 @@ class AllocationLauncher {
   std::atomic<bool> has_lost_output_ = false;
   Greetings greetings_;
   std::array<Stream, 2> streams_;
+  std::optional<std::string> report_;  // for one of those streams; read it once they have ended
 
   pid_t srun_ = 0;
   std::optional<int> srun_status_;
-  pid_t messenger_ = 0;  // one at a time, so that signals keep their order
-  std::deque<int> to_relay_;
+  pid_t messenger_ = 0;       // one at a time, so that signals keep their order
+  std::deque<int> to_relay_;  // until the machines have greeted us
+  SignalQueue owed_;
+  os::FileDescriptor confirmations_;  // the messenger's output
+  Duration retry_after_{};
+  Time retry_at_{};
+  Errands lines_to_say_;
   Time greeted_by_ = kNever;  // a user signal waits for as long as the join takes
   pid_t lookout_ = 0;
   pid_t tally_reader_ = 0;
@@ -523,7 +582,8 @@ class AllocationLauncher {
 
 void run_in_allocation(const RunOptions& options, int nodes, const Command& arguments) {
   prepare_process();
-  setenv(kBelowSrunVariable, "1", 1);
+  const char* const labels = std::getenv(kLabelVariable);
+  setenv(kBelowSrunVariable, labels ? labels : "", 1);
   // These would have srun write our packets somewhere else, or in another way.
   for (const char* name : {"SLURM_STDOUTMODE", "SLURM_STDERRMODE", "SLURM_UNBUFFEREDIO",
                            "SRUN_OUTPUT", "SRUN_ERROR"}) {

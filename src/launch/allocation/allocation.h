@@ -7,7 +7,9 @@
 
 namespace sluice::launch {
 
-// Set for the `sluice` on each node.
+// srun sets this for its tasks, because we give it --label.
+inline constexpr const char* kLabelVariable = "SLURM_LABELIO";
+// Set for the `sluice` on each node. It holds the user's value of that one, or nothing.
 inline constexpr const char* kBelowSrunVariable = "SLUICE_BELOW_SRUN";
 
 // Runs `sluice` with these arguments on so many nodes, and ends this process with the job's exit

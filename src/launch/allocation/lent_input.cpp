@@ -32,9 +32,11 @@ bool wait_for(int fd, short event, int milliseconds = -1) {
   return wanted.revents != 0;
 }
 
-// Empty at the end. Whoever shares the file may have made it nonblocking.
+// Empty at the end, and errno then holds the error or 0. Whoever shares the file may have made it
+// nonblocking.
 std::string_view read_some(int fd, std::span<char> room) {
   while (true) {
+    errno = 0;
     const ssize_t count = read(fd, room.data(), room.size());
     if (count >= 0) return {room.data(), static_cast<std::size_t>(count)};
     if (errno != EAGAIN && errno != EINTR) return {};
@@ -42,10 +44,13 @@ std::string_view read_some(int fd, std::span<char> room) {
   }
 }
 
-void copy_the_rest(int source, int pipe) {
+// Returns 0, or the error with which the source has ended.
+int copy_the_rest(int source, int pipe) {
   std::vector<char> room(kUsualPipeBytes);
-  for (std::string_view text; !(text = read_some(source, room)).empty();) {
-    if (write_all(pipe, text) != 0) return;
+  while (true) {
+    const std::string_view text = read_some(source, room);
+    if (text.empty()) return errno;
+    if (write_all(pipe, text) != 0) return 0;
   }
 }
 
@@ -61,9 +66,11 @@ mode_t kind_of_input() {
   return input.st_mode & S_IFMT;
 }
 
-// Waits for input, and returns a copy of its beginning. Empty if there is none to be had that way.
+// Waits for input, and returns a copy of its beginning. Empty if there is none to be had that way,
+// and errno may then say why.
 std::string_view peek_at_input(std::span<char> room) {
   wait_for(STDIN_FILENO, POLLIN);
+  errno = 0;
   ssize_t count = 0;
   if (const mode_t kind = kind_of_input(); kind == S_IFREG) {
     count = pread(STDIN_FILENO, room.data(), room.size(), lseek(STDIN_FILENO, 0, SEEK_CUR));
@@ -85,7 +92,7 @@ const Pipe& tally() {
 
 bool InputLender::can_lend() {
   const mode_t kind = kind_of_input();
-  return kind == S_IFREG || kind == S_IFIFO || kind == S_IFSOCK;
+  return kind == S_IFREG || kind == S_IFDIR || kind == S_IFIFO || kind == S_IFSOCK;
 }
 
 void InputLender::lend(const os::FileDescriptor& pipe) {
@@ -93,13 +100,22 @@ void InputLender::lend(const os::FileDescriptor& pipe) {
   // A pipe may get its input a line at a time, so the loan may come in parts.
   while (lent_ < kLongestLoan) {
     const std::string_view part = peek_at_input(std::span(room).subspan(lent_));
-    if (part.empty()) break;
+    if (part.empty()) {
+      if (errno == ECONNRESET || errno == ETIMEDOUT)
+        note_error(errno);  // a socket says so only once
+      break;
+    }
     std::unique_lock lock(mutex_);
     lent_ += part.size();
     if (write_all(pipe.get(), part) != 0) return;
     changed_.wait(lock, [this] { return taken_ == lent_; });
   }
-  copy_the_rest(STDIN_FILENO, pipe.get());
+  note_error(copy_the_rest(STDIN_FILENO, pipe.get()));
+}
+
+// A job that wants no input may have a descriptor that is not for reading, or an unused socket.
+void InputLender::note_error(int error) {
+  if (error != 0 && error != EBADF && (lent_ > 0 || kind_of_input() != S_IFSOCK)) error_ = error;
 }
 
 void InputLender::on_read(std::size_t bytes_so_far) {

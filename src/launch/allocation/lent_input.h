@@ -9,6 +9,7 @@
 // its input. So machine 0 also puts them in a pipe, the tally, which another step can read.
 #pragma once
 
+#include <atomic>
 #include <condition_variable>
 #include <functional>
 #include <mutex>
@@ -32,8 +33,13 @@ class InputLender {
   void on_tally_opened(std::string_view place);
   // Where the tally is, as "NODE=PID/fd/N", if more input waits for a report.
   std::optional<std::string> awaited_tally();
+  // 0, or the error that has ended the input. To rank 0 it looked like the input's end.
+  int error() const { return error_; }
 
  private:
+  void note_error(int error);
+
+  std::atomic<int> error_ = 0;
   std::mutex mutex_;
   std::condition_variable changed_;
   std::optional<std::string> tally_;

@@ -74,13 +74,14 @@ void Console::tell_srun(SrunPacket kind, std::string_view body) const {
   for (const int fd : {STDOUT_FILENO, STDERR_FILENO}) write_all(fd, srun_packet(kind, body));
 }
 
-bool Console::finish(bool interrupted) {
+bool Console::finish(bool interrupted, Duration grace) {
   intake_ = {};
   Time deadline = interrupted ? os::now() + kTimeoutWhenInterrupted : kNever;
   os::EventLoop loop;
   const auto on_interrupt = [&](int) {
-    was_interrupted_ = true;
-    deadline = os::now();
+    const bool has_grace = has_had_only_a_sigterm() && grace > Duration{};
+    was_interrupted_ |= !has_grace;
+    deadline = os::now() + (has_grace ? grace : Duration{});
   };
   const SignalWatch signals(loop, {on_interrupt, [](pid_t, int) {}});
 
@@ -96,6 +97,7 @@ bool Console::finish(bool interrupted) {
   // In an agent that was forked, the forwarder is no child, and waitpid fails.
   const auto forwarding = [this] { return waitpid(forwarder_, nullptr, WNOHANG) == 0; };
   while ((speaking || forwarding()) && os::now() < deadline) loop.run_once(deadline);
+  was_interrupted_ |= os::now() >= deadline;
   if (forwarding()) {
     kill(forwarder_, SIGKILL);
     waitpid(forwarder_, nullptr, 0);

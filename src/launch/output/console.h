@@ -24,6 +24,7 @@ class Console {
   // Below the srun of a `sluice run` that has spread itself, all is written in packets.
   explicit Console(bool is_below_srun);
 
+  bool is_below_srun() const { return is_below_srun_; }
   pid_t forwarder() const { return forwarder_; }
 
   // Gives the forwarder a copy of a rank's pipes. False means that it is busy; try again soon.
@@ -42,9 +43,10 @@ class Console {
   }
 
   // Call it when the ranks are gone. Waits until all is written; if the user has interrupted us, or
-  // does so now, only briefly. The process must then end with _exit. Returns false if any output
-  // was lost, which only the process that made this object can tell.
-  bool finish(bool interrupted);
+  // does so now, only briefly. A first SIGTERM leaves it the grace. The process must then end with
+  // _exit. Returns false if any output was lost, which only the process that made this object can
+  // tell.
+  bool finish(bool interrupted, Duration grace = {});
   bool was_interrupted() const { return was_interrupted_; }  // during finish()
 
   // These are for after finish(). They may be called on any thread, and wait for the reader.

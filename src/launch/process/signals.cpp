@@ -29,16 +29,19 @@ sigset_t interrupts() {
 
 sigset_t watched_signals() { return set_of({SIGUSR1, SIGUSR2, SIGCHLD}, interrupts()); }
 
-// The interrupt that a signal stands for, or 0 if it only repeats an earlier request. The memory is
-// the process's, since an echo may arrive after its SignalWatch has gone.
+// This memory is the process's, since an echo may arrive after its SignalWatch has gone.
+int latest = 0;
+Time latest_at{};
+int interrupts_so_far = 0;
+
+// The interrupt that a signal stands for, or 0 if it only repeats an earlier request.
 int as_new_interrupt(int signal) {
-  static int latest = 0;
-  static Time latest_at{};
   if (signal == relayed_sigterm()) {
     if (latest != 0) return 0;
     signal = SIGTERM;
   }
   if (signal == latest && os::now() - latest_at < kEchoWindow) return 0;
+  ++interrupts_so_far;
   latest = signal;
   latest_at = os::now();
   return signal;
@@ -47,6 +50,8 @@ int as_new_interrupt(int signal) {
 }  // namespace
 
 int relayed_sigterm() { return SIGRTMIN + SIGTERM; }
+
+bool has_had_only_a_sigterm() { return interrupts_so_far == 1 && latest == SIGTERM; }
 
 void hold_user_signals() {
   const sigset_t signals = set_of({SIGUSR1, SIGUSR2});

@@ -25,6 +25,9 @@ void hold_signals();
 // For a process that has no more use for its loop. Returns the signal, or 0 if none came.
 int wait_for_interrupt(Duration timeout);
 
+// Whether this process's interrupts so far are just one SIGTERM, which asks for no haste.
+bool has_had_only_a_sigterm();
+
 // Call hold_signals() first. A process has one of these at a time, because it reaps every child.
 // The handlers run from the loop or from poll(), never in a signal handler, so they may do
 // anything.

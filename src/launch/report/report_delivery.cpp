@@ -42,6 +42,7 @@ void ReportDelivery::pass_to_stream(const Ending& ending, Console& console) cons
   json = corrected_report(json, ending.exit_code, ending.cause);
   const int descriptor = descriptor_named(path_).value_or(-1);
   if (descriptor != STDOUT_FILENO && descriptor != STDERR_FILENO) return write_report(path_, json);
+  if (console.is_below_srun()) return console.send_to_sruns_parent(SrunPacket::kReport, json);
   if (const int error = console.print(descriptor, json)) {
     throw std::system_error(error, std::generic_category(), "cannot write the report " + path_);
   }

@@ -1,0 +1,13 @@
+# In an allocation, a signal was dropped if its step failed once
+
+**Found by.** A tester of the operator's tools, on the running system. It came with the step that passes signals on.
+
+**How it showed.** With `SLURM_DEBUG` set, or with Slurm's controller away for 15 s, SIGUSR1 reached no rank, and the job exited with 0 and no checkpoint.
+
+**Cause.** The step was tried once, and its status ignored. It was also started with `--quiet`, which srun refuses beside that variable.
+
+**Fix.** Each node confirms its signal, and the others get theirs again, in order, until the job ends. The user is told once. No step is started with `--quiet`.
+
+**Test.** `test_a_signal_is_tried_again_where_its_step_has_failed` in `tests/launch/test_slurm_allocation.py`.
+
+**Cost.** A signal comes twice on a node whose step is killed between sending and confirming it.

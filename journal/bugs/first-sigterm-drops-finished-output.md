@@ -1,0 +1,13 @@
+# A first SIGTERM just after the job dropped its unread output
+
+**Found by.** A tester of the operator's tools, on the running system.
+
+**How it showed.** The reader was a second late, and SIGTERM came after the ranks had exited. Half of the lines were lost, and the run exited with 1 without a word.
+
+**Cause.** The last wait for the reader ended at any interrupt.
+
+**Fix.** After a job that went well, a first SIGTERM leaves the reader the grace. If that runs out, the loss is told, unless the line would have to wait for the same reader.
+
+**Test.** `test_a_first_sigterm_after_the_job_leaves_a_slow_reader_the_grace`, in `tests/launch/test_output.py` and in `test_slurm_allocation.py`.
+
+**Cost.** With a stalled reader, such a run ends up to `--grace` later.

@@ -1,0 +1,13 @@
+# A job that was submitted from a step ran all its ranks on one node
+
+**Found by.** A tester of the operator's tools, on the running system.
+
+**How it showed.** `sbatch -N3` was called in an srun shell. `sluice run` put every rank on the first node without a word. If a rank of a larger job had submitted it, the run was refused.
+
+**Cause.** sbatch and salloc pass on the submitter's variables, and we took those of its step for our own.
+
+**Fix.** They are dropped if a batch script's `slurmstepd`, or an `salloc`, is nearer among our ancestors than any step's.
+
+**Test.** `test_a_job_that_was_submitted_from_a_step_spreads_over_its_own_nodes` in `tests/launch/test_slurm_allocation.py`.
+
+**Cost.** None.
