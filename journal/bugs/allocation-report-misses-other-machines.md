@@ -14,7 +14,7 @@ the file of its own output.
 
 **Test.** The two tests whose names begin with `test_the_report` in `tests/launch/test_slurm_allocation.py`.
 
-**Cost.** A report on a stream has left by then, and has only machine 0's exit code.
+**Cost.** None. A report on a stream was [mended later](allocation-stream-report-says-0.md).
 
 **Review.** The reviewer reran the original reproduction, which no longer shows the bug, and the test. The change was read,
 and no variant was tried.

@@ -133,14 +133,18 @@ class Output(LaunchTest):
         self.assert_succeeds(run)
 
     def test_a_first_sigterm_after_the_job_leaves_a_slow_reader_the_grace(self):
-        for grace, code in ((600, 0), (0.2, 1)):
-            report = self.directory / f"report.{code}"
+        relayed = signal.SIGRTMIN + signal.SIGTERM  # as srun's parent passes it on
+        for number, grace, code in ((signal.SIGTERM, 600, 0), (relayed, 600, 0), (signal.SIGTERM, 0.2, 1)):
+            report = self.directory / f"report.{number}.{code}"
             run = self.start("-n", 2, "--grace", grace, "--report", report, "seq", 10000,
                              stdout=subprocess.PIPE)
             wait_until(report.exists, "the job's end")
             time.sleep(0.5)
-            os.kill(run.pid, signal.SIGTERM)
-            time.sleep(1) if code == 0 else run.process.wait()
+            os.kill(run.pid, number)
+            if code == 0:
+                time.sleep(1)
+            else:
+                run.process.wait()
             lines = run.process.communicate()[0].splitlines()
             self.assertEqual((run.code, len(lines) == 20000), (code, code == 0))
             self.assertEqual("output was lost" in run.err, code != 0, run.err)
