@@ -13,6 +13,7 @@
 #include "launch/net/sockets.h"
 #include "launch/node/node_supervisor.h"
 #include "launch/process/file_limit.h"
+#include "launch/process/signals.h"
 #include "launch/report/report_delivery.h"
 #include "launch/report/report_file.h"
 #include "os/host_name.h"
@@ -61,7 +62,8 @@ void send_pulses(const Console& console) {
     ending.exit_code = kExitFailure;
     ending.cause = kOutputWasLost;
     // Of other losses the forwarder has told. This line would get stuck behind the same reader.
-    if (console.was_interrupted() && !output_and_error_are_one_file() && !options.is_below_srun) {
+    const bool has_grace_run_out = console.was_interrupted() && has_had_only_a_sigterm();
+    if (has_grace_run_out && !output_and_error_are_one_file() && !options.is_below_srun) {
       do_last_errand(ending, [&console] {
         console.print(STDERR_FILENO, fmt::format("sluice: {}\n", kOutputWasLost));
       });
