@@ -479,7 +479,7 @@ The reviewer wrote neither the links nor these changes, and read every change to
 | VV5 | `test_two_cuts_catch_the_joins_answer_and_its_retries` is [no longer expected to fail](bugs/short-cuts-hold-the-roster-up.md), and is skipped before Linux 6.15 | **Stricter** from Linux 6.15 on, where it must pass, and did. Its cuts and its assertion are unchanged. Before that it is skipped, and an expected failure demanded nothing. That fix has since been undone, and the test is expected to fail again, with the same body. |
 | VV6 | `test_a_wrapper_cannot_hide_that_a_program_has_printed_to_a_dead_filter` had no filter at `MPI_Init`, so once only programs behind one [were guarded](bugs/dead-filter-kills-program-elsewhere.md) it tested a plain crash, and met [a known race](bugs/all-ranks-vanish-with-0.md) under `srun`. It now has a filter, and also demands the guard's line. Two tests that are expected to fail no longer showed their bugs: `..._leaves_at_once_cannot_hide_the_loss` gets a filter too, and the three jobs of `..._ends_between_two_looks` wait for different times | **Stricter about the filter, but looser about a crash. The old test was misnamed, not wrong.** The new one reaches the guard and demands its line. It passed under all four launchers, and gave 137 in 10 of 10 more runs under `srun`. But the old demand was fair: a job whose only rank dies behind a wrapper must not exit with 0. Under `srun` it did in 5 of 6 runs, and in 6 of 6 with SIGKILL, as at `1c29f27`. That case has since been given a test of its own, which is expected to fail. The other two keep their assertions, and each showed its bug in one run. |
 | RL1 | `test_a_removed_count_costs_no_record_if_its_label_was_refused` was expected to fail. It is now `files.pointers.no_count_is_made_anew_if_its_label_was_refused`, which also demands the error and a clean close | Not yet reviewed. |
-| HS1 | The mode `quit` of `subject.c` makes the bare system call, since `_exit(0)` [is now corrected](bugs/all-ranks-vanish-with-0.md), so its tests still meet a rank that exits with 0. `test_ranks_that_exit_with_0_cannot_hide_a_failure` also tries `_exit(0)`. `test_a_wrapper_cannot_hide_the_crash_of_the_only_rank` and `test_and_a_program_that_leaves_at_once_cannot_hide_the_loss` are no longer expected to fail | Not yet reviewed. |
+| HS1 | The mode `quit` of `subject.c` makes the bare system call, since `_exit(0)` [is now corrected](bugs/all-ranks-vanish-with-0.md), so its tests still meet a rank that exits with 0. `test_ranks_that_exit_with_0_cannot_hide_a_failure` also tries `_exit(0)`. `test_a_wrapper_cannot_hide_the_crash_of_the_only_rank` and `test_and_a_program_that_leaves_at_once_cannot_hide_the_loss` are no longer expected to fail, and the first has moved to `test_slurm_keeper.py` | Not yet reviewed. |
 | HS2 | `test_nor_another_launcher` and `test_a_second_program_is_refused_also_without_the_launchers_folder` are no longer expected to fail, and each tries one more case. The wrappers `CONTAINER` and `CLOSING_WRAPPER` have moved to `nested.py` | Not yet reviewed. |
 | RL2 | `processes.send_signal` skips a `Pid` whose process [has ended](bugs/signal-hits-a-reused-id.md). `descendants`, the launch harness and `RecordedJob` return such ids, and the audit ignores a session whose leader is a stranger. No assertion has changed | Not yet reviewed. |
 | HS3 | `base64` is now [known](bugs/filter-fails-unnoticed.md), so its case is an ordinary test under a new name. `test_an_unknown_program_that_fails_with_code_1_is_no_success` runs a copy of it under another name, and is still expected to fail | Not yet reviewed. |

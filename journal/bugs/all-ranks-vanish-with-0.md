@@ -17,8 +17,8 @@ aborts the job if machine 0's agent dies, which a wrapper could hide too (`launc
 - Every rank ends with 0 by a way that passes no code of ours: the bare system call, `quick_exit`, `execve` of another program, or `_exit` in a library that was loaded after `MPI_Init`.
   The code is fixed from then on, and `srun` stops listening when its last task has exited. Only a tracer or a seccomp filter sees such a call in time. The first would lock debuggers out of the rank. The second
   cannot be taken off again, and would keep the rank's children from running `sudo` or a container.
-- Under `srun`, all ranks are killed at once behind wrappers that hide their codes, and machine 0's wrapper cannot be traced: it has several threads, or Yama's `ptrace_scope` forbids it.
-  The only other way to keep it from exiting is to stop it beforehand, and a sound job may need it to run. Nor is anybody left to abort a job in which every process of ours has been killed.
+- Under `srun`, all ranks are killed at once behind wrappers that hide their codes, and machine 0's wrapper cannot be traced, as where Yama's `ptrace_scope` forbids it, or exits from another thread than its first.
+  Without tracing, the only way to keep it from exiting is to stop it beforehand, and a sound job may need it to run. Nor is anybody left to abort a job in which every process of ours has been killed.
 
 **What failed on the way.** At first `strace -f` as a wrapper was traced too, and it and the agent then waited for each other. Our own tracer is now left alone.
 
@@ -27,7 +27,7 @@ Three other ways were tried under MPICH's `mpiexec`, with a small client that fi
 connection fails, since the launcher has closed it. SIGTERM to the launcher's proxy leaves the exit code at 0. SIGKILL gives 255, with a failed assertion of the launcher's. But a machine
 cannot know whether ranks elsewhere give a proper code, which that would replace, and Slurm's daemon is not ours to kill.
 
-**Test.** `test_ranks_that_exit_with_0_cannot_hide_a_failure` and the two after it in `tests/launch/hosted.py`, under all four launchers, and those in `tests/launch/test_slurm_ending.py`.
+**Test.** `test_ranks_that_exit_with_0_cannot_hide_a_failure` and the two after it in `tests/launch/hosted.py`, under all four launchers, and those in `tests/launch/test_slurm_keeper.py`.
 `test_ranks_that_all_vanish_with_0_cannot_hide_a_failure` in `tests/launch/test_hydra_ending.py` makes the bare system call, and is expected to fail.
 
 **Cost.** Under `srun`, a job with wrappers has one more process, `sluice-keeper`. One wrapper of the job stops at each of its own system calls until `MPI_Finalize`, and no debugger can attach to it. Its children, and so the ranks, are not traced.

@@ -1,74 +1,8 @@
 """The end of a job under srun."""
 
-import os
-import shutil
-import signal
-import time
-import unittest
-
 import hosted
-import processes
 import slurm
 
 
 class Slurm(hosted.EndingWithGrace, slurm.SlurmTest):
-    def test_a_wrapper_cannot_hide_the_crash_of_the_only_rank(self):
-        self.assert_fails(self.wrapped("a", "PROGRAM crash; true"))
-
-    def test_not_even_if_the_agents_are_late_and_all_ranks_die(self):
-        run = self.wrapped("ab", "PROGRAM until never; true")
-        ranks = [pid for pid, _ in run.wait_ready(2).values()]
-        agents = self.agents().values()
-        processes.send_signal(agents, signal.SIGSTOP)
-        processes.send_signal(ranks, signal.SIGKILL)
-        time.sleep(1)
-        processes.send_signal(agents, signal.SIGCONT)
-        self.assert_fails(run)
-
-    def test_nor_the_death_of_the_only_agent(self):
-        for name, last in (("silent", "true"), ("honest", "exit 5")):
-            with self.subTest(name):
-                run = self.wrapped("a", f"PROGRAM until never; touch {name}; {last}", SLUICE_GRACE="8")
-                run.wait_ready(1)
-                os.kill(self.agents()[0], signal.SIGKILL)
-                self.assert_one_line(run, "the agent of machine 0 has died")
-                self.assertTrue((self.directory / name).exists())
-        self.assertEqual(run.code, 5)
-
-    @unittest.skipUnless(shutil.which("strace"), "it needs strace")
-    def test_a_wrapper_that_traces_the_agent_is_not_traced_in_turn(self):
-        self.assert_sums([self.wrapped("a", "exec strace -f -o /dev/null PROGRAM sum")], 1)
-        self.assert_fails(self.wrapped("a", "exec strace -f -o /dev/null PROGRAM abort 7"))
-
-    def test_the_wrapper_of_a_sound_job_gets_its_signals(self):
-        run = self.wrapped("a", "trap 'touch stop' USR1; echo wrapper $$; PROGRAM until stop & "
-                           "wait; wait")
-        run.wait_ready(1)
-        wrapper = int(run.lines("wrapper ")[0].split()[1])
-        for number in signal.SIGSTOP, signal.SIGCONT, signal.SIGUSR1:
-            os.kill(wrapper, number)
-            time.sleep(0.1)
-        self.assert_sums([run], 1)
-
-    def test_a_process_that_has_got_the_id_of_an_ended_wrapper_is_left_alone(self):
-        """Not of a machine's first task, whose id stays reserved for the process group of them all."""
-        run = self.wrapped("abb", "PROGRAM until stop & [ $PMI_RANK = 2 ] || { wait; exit 0; }; "
-                                  "echo wrapper $$; until [ -e go ]; do sleep 0.05; done")
-        ranks = run.wait_ready(3)
-        wrapper = int(processes.wait_until(lambda: run.lines("wrapper "), 30, "its id")[0].split()[1])
-        (self.directory / "go").touch()
-        processes.wait_until(lambda: not processes.status(wrapper), 30, "the wrapper to end")
-
-        def has_job_ended():
-            sleeper = processes.status(wrapper)
-            self.assertEqual(sleeper["TracerPid"], "0")
-            self.assertNotIn(sleeper["State"][0], "TZ")
-            return run.process.poll() is not None and not self.processes()
-
-        try:
-            with processes.sleeper_with_id(wrapper):
-                processes.send_signal([ranks[1][0]], signal.SIGKILL)
-                processes.wait_until(has_job_ended, 90, "the job to end", every=0.01)
-        finally:
-            (self.directory / "stop").touch()
-            processes.wait_until(lambda: not self.processes(), 90, "the job to end")
+    pass

@@ -92,7 +92,9 @@ void ExitGuard::hold_a_wrapper() {
     return;
   }
   held_ = wrapper_to_hold();
-  if (held_ && !trap_successful_exit(held_->pid)) signal_held_wrapper(SIGSTOP);
+  if (held_ && !(os::has_one_thread(held_->pid) && trap_successful_exit(held_->pid))) {
+    signal_held_wrapper(SIGSTOP);
+  }
 }
 
 void ExitGuard::signal_held_wrapper(int signal) const {
@@ -100,11 +102,12 @@ void ExitGuard::signal_held_wrapper(int signal) const {
 }
 
 const ExitGuard::Task* ExitGuard::wrapper_to_hold() const {
-  // One that traces us, as `strace -f` does, would hold us in turn.
+  // One that traces us, as `strace -f` does, would hold us in turn. Any of its threads may.
   const pid_t tracer = os::state_of(getpid()).tracer;
   const Task* wrapper = nullptr;
   for (const Task& task : tasks_) {
-    if (task.pid == task.rank || task.pid == tracer || task.has_ended()) continue;
+    if (task.pid == task.rank || task.has_ended()) continue;
+    if (access(fmt::format("/proc/{}/task/{}", task.pid, tracer).c_str(), F_OK) == 0) continue;
     wrapper = &task;
     if (!has_ended(task.rank)) break;  // this one cannot be about to exit
   }

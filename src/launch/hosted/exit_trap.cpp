@@ -9,8 +9,6 @@
 #include <system_error>
 #include <thread>
 
-#include "os/process_tree.h"
-
 namespace sluice::launch {
 namespace {
 
@@ -41,7 +39,6 @@ void follow(pid_t wrapper) {
 }  // namespace
 
 bool trap_successful_exit(pid_t wrapper) try {
-  if (!os::has_one_thread(wrapper)) return false;
   std::promise<bool> outcome;
   std::future<bool> is_trapped = outcome.get_future();
   // Only the thread that has seized a process can control it.

@@ -5,8 +5,8 @@
 
 namespace sluice::launch {
 
-// It lasts until this process ends. Returns false, and has done nothing, if the wrapper has several
-// threads or the system does not let us trace it.
+// It lasts until this process ends. Only the wrapper's first thread is trapped. Returns false, and
+// has done nothing, if the system does not let us trace it.
 bool trap_successful_exit(pid_t wrapper);
 
 }  // namespace sluice::launch
