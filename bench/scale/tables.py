@@ -11,6 +11,7 @@ from results import (Recoveries, Results, Stopwatch, agent_mebibytes, is_excused
 
 STALLS = {"timer": "its own timer fired {ms:.0f} ms late",
           "link": "its parent in the tree waited {ms:.0f} ms for it",
+          "alert": "its alert took {ms:.0f} ms to reach a root",
           "drain": "its data arrived {ms:.0f} ms after the stop"}
 RECOVERY_COLUMNS = ["recoveries", "p50 ms", "p99 ms", "max ms", "over 100 ms"]
 

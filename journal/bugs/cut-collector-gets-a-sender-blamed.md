@@ -7,13 +7,15 @@ had held the recovery up for 2 s. No message was harmed.
 
 **Cause.** Nobody waits for an alert, so nobody measured its delay. The collector did measure how late the sender's data came.
 
-**Fix.** If the alert took most of a recovery's time, that counts as a delay on the link of the machine that overflowed first.
+**Fix.** If the alert took most of a recovery's time, that is its stall. Who held it is known in one case only. Machine 0 gets a digest from each child every second, so if it has three or more
+and heard from nobody but the other root for 1.5 s, and for most of the alert's time, it was cut off, and is named. Otherwise the stall is of the new kind `alert`, and the summary says only that the alert from the collector was slow to reach a root.
 
-**Still open** if both roots were cut off instead. The alert is just as late then, and the sound machine that overflowed is named.
+**Test.** In `fault.fence.OnTheNetwork`: `a_collector_that_is_cut_off_is_blamed_for_its_late_alert`, `the_collector_is_not_blamed_for_roots_that_are_cut_off` and
+`an_alert_that_is_held_on_its_way_is_no_machines_stall`.
 
-**Test.** `fault.fence.OnTheNetwork.a_collector_that_is_cut_off_is_blamed_for_its_late_alert`. `the_collector_is_not_blamed_for_roots_that_are_cut_off` there is expected to fail.
+**Cost.** The report's `stall` has a fourth `kind`. No record between machines has grown, and no decision of a recovery has changed.
 
-**Cost.** None.
+**What failed on the way.** The first fix put every late alert down to the collector's link, and so blamed a sound machine when both roots were cut off. The review below is of that fix.
 
 **Review.** The reproduction and the test pass. Of seven machines, the right one was named when the collector was cut off for 3 or 6 s, or any of five others for 3 s. With machine 0 and one
 more cut off, one of those two was named, unless the other was the second root. Then the collector was named, in 3 of 3 runs. `1c29f27` names stalls of a few milliseconds there.

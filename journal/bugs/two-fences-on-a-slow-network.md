@@ -8,5 +8,8 @@ names those of both. No message is harmed.
 **Cause.** The roots' clocks are compared only to within a round trip. If that takes over 10 ms and the decisions were closer, nothing tells which was first.
 
 **Still open.** A guess would keep the report within 2%, but could leave out a machine that the job really went on without, which is worse than naming one too many.
+No better timing can close the gap. If one root's clock is shifted by half a round trip, and the delays to and from it by as much in opposite directions, every machine
+sees the same records at the same readings, but the other root has decided first. So the recovery itself would have to change. Either the roots agree, and then a frozen root holds the job up,
+or each gets half of the 2%, which below 100 machines leaves one of them nothing. Neither was built, since both would slow real recoveries for the sake of a report.
 
 **Test.** `fault.verdict.Simulated.a_recovery_names_one_fence_under_congestion`, which is expected to fail.

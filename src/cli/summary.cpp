@@ -82,10 +82,14 @@ void add_slowest_recovery(Lines& lines, const Json& job) {
   });
   if (slowest == slow.end() || slowest->at("stall").is_null()) return;
   const Json& stall = slowest->at("stall");
+  const std::string length = approximate_time(stall.at("ms"));
+  const std::string cause =
+      stall.at("kind") == "alert"
+          ? fmt::format("the alert from {} took {} to reach a root", name_machine(stall), length)
+          : fmt::format("{} held it up for {} ({})", name_machine(stall), length,
+                        text_of(stall.at("kind")));
   lines.push_back(
-      {"Slowest", fmt::format("at {}; {} held it up for {} ({})",
-                              approximate_time(slowest->at("began_ms")), name_machine(stall),
-                              approximate_time(stall.at("ms")), text_of(stall.at("kind")))});
+      {"Slowest", fmt::format("at {}; {}", approximate_time(slowest->at("began_ms")), cause)});
 }
 
 void add_figures(Lines& lines, const Json& job) {

@@ -9,7 +9,6 @@ from signal import SIGCONT, SIGKILL, SIGSTOP
 from check_record import ERROR_DEADLINE_S
 from job_test import JobTest
 from network import Network
-from open_bug import open_bug
 from puppet_job import POOL, SEND_LIMIT, PuppetJob
 
 # With 64 machines the grid is 8 by 8, and a recovery may fence one machine or link. The collector is
@@ -248,7 +247,6 @@ class OnTheNetwork(FenceTest):
         first, *_ = self.assert_ends_right(self.job)
         self.assertEqual(first["stall"]["machine"], self.SENDER)
 
-    @open_bug("cut-collector-gets-a-sender-blamed")
     def test_the_collector_is_not_blamed_for_roots_that_are_cut_off(self):
         job, bursts = self.job, 8
         self.network.cut([0, 4], FREEZE_S)
@@ -258,6 +256,17 @@ class OnTheNetwork(FenceTest):
             job.order_burst()
         first, *_ = self.assert_ends_right(job)
         self.assertIn(first["stall"]["machine"], (0, 4))
+
+    def test_an_alert_that_is_held_on_its_way_is_no_machines_stall(self):
+        """Only the paths to the roots are cut, and nothing shows at which end the fault is."""
+        job, bursts = self.job, 8
+        self.network.cut([0, 4], FREEZE_S, others=[job.collector])
+        job.pair(job.collector)[0].bursts_ordered = bursts
+        time.sleep(FREEZE_S)
+        for _ in range(bursts):
+            job.order_burst()
+        first, *_ = self.assert_ends_right(job)
+        self.assertEqual((first["stall"]["kind"], first["stall"]["machine"]), ("alert", job.collector))
 
     def test_a_collector_that_is_cut_off_is_blamed_for_its_late_alert(self):
         """The rank beside it overflows it, while a sound machine's data waits for the cut to heal."""

@@ -94,8 +94,9 @@ std::string tooltip_of(const Json& recovery) {
                         link.at("from").get<int>(), link.at("to").get<int>());
   }
   if (const Json& stall = recovery.at("stall"); !stall.is_null()) {
-    text += fmt::format("; longest delay: machine {}, {}", stall.at("machine").get<int>(),
-                        approximate_time(stall.at("ms")));
+    text += fmt::format("; longest delay: {}machine {}, {}",
+                        stall.at("kind") == "alert" ? "the alert from " : "",
+                        stall.at("machine").get<int>(), approximate_time(stall.at("ms")));
   }
   return text;
 }

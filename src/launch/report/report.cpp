@@ -11,9 +11,10 @@ namespace {
 Json describe(const Stall& stall, const Report& report) {
   if (stall.kind == Stall::Kind::kNone) return nullptr;
   Json json = describe_machine(stall.node, report);
-  json["kind"] = stall.kind == Stall::Kind::kTimer  ? "timer"
-                 : stall.kind == Stall::Kind::kLink ? "link"
-                                                    : "drain";
+  json["kind"] = stall.kind == Stall::Kind::kTimer   ? "timer"
+                 : stall.kind == Stall::Kind::kLink  ? "link"
+                 : stall.kind == Stall::Kind::kAlert ? "alert"
+                                                     : "drain";
   json["ms"] = milliseconds(stall.length);
   return json;
 }

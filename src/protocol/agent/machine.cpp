@@ -70,6 +70,7 @@ struct Machine::Parts final : LinkListener, Recovery::Traffic, StatusPoll::Subje
         "malformed record");
     const ConstBytes body = records.first(header.body_bytes);
     records = records.subspan(header.body_bytes);
+    recovery.on_any_record(peer, now);
     if (lifecycle.has_ended() && header.kind != RecordKind::kJobFailure) return;
     if (header.destination == config.self) return dispatch(peer, header, body, now);
 

@@ -54,6 +54,11 @@ class Recovery {
   Drain& drain() { return drain_; }
   void on_overflow(RankId rank, Time rejected_at);
   void on_record(NodeId from, RecordKind kind, ConstBytes body, Time now);
+  // A record of any kind has arrived, for this machine or another. The roots may be cut off
+  // together.
+  void on_any_record(NodeId via, Time now) {
+    if (via != fan_ins_[1].tree().root()) timing_.on_record_from_no_root(now);
+  }
   // A packet for this machine has arrived.
   void on_data(NodeId via, Time now);
 

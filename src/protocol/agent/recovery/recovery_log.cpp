@@ -21,7 +21,7 @@ std::size_t bucket_of(Duration time) {
 // A machine that stalls also delays its link and its data, so the more direct evidence counts more.
 Duration weight(const Stall& stall) {
   if (stall.kind == Stall::Kind::kTimer) return stall.length * 4;
-  return stall.length * (stall.kind == Stall::Kind::kLink ? 3 : 2);
+  return stall.length * (stall.kind == Stall::Kind::kDrain ? 2 : 3);
 }
 
 }  // namespace

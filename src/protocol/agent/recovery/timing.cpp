@@ -103,17 +103,6 @@ RecoveryRecord record_of(const RecoveryEvents& events, Time job_started) {
           .stall = events.stall};
 }
 
-// Nobody waits for a machine that is cut off before its alert is out, or once it is fenced. So
-// nobody measures its delay.
-void blame_a_late_alert_or_resume(RecoveryRecord& record, const JobShape& shape) {
-  if (record.resume >= record.alert + record.drain) {
-    record.stall.keep_weightier({Stall::Kind::kLink, record.last_machine, record.resume});
-  } else if (record.alert >= record.drain + record.resume) {
-    const NodeId collector = shape.node_of(record.first_rank);
-    record.stall.keep_weightier({Stall::Kind::kLink, collector, record.alert});
-  }
-}
-
 }  // namespace
 
 RecoveryTiming::RecoveryTiming(const JobShape& shape, const Tree& tree, NodeId self, LinkSet& links,
@@ -123,10 +112,11 @@ RecoveryTiming::RecoveryTiming(const JobShape& shape, const Tree& tree, NodeId s
       writer_(links, self),
       log_(log),
       job_started_(now),
+      quiet_spell_(now),
       children_(tree.child_count()) {}
 
 void RecoveryTiming::add(const RecoveryEvents& own, Time now) {
-  entries_.push_back({own, now + kQuestionDelay});
+  entries_.push_back({own, now + kQuestionDelay, quiet_spell_});
 }
 
 void RecoveryTiming::on_record(NodeId from, RecordKind kind, ConstBytes body, Time now) {
@@ -196,12 +186,30 @@ void RecoveryTiming::advance(std::uint64_t loggable, Time now) {
   }
   if (!tree_.is_root()) return answer(now);
   while (passed_on_ < std::min(newest_complete(), loggable)) {
-    const RecoveryEvents& events = entry(++passed_on_).events;
-    RecoveryRecord record = record_of(events, job_started_);
-    if (!children_.empty()) blame_a_late_alert_or_resume(record, shape_);
-    log_.add(std::move(record), earlier_root_of(events));
+    const Entry& timed = entry(++passed_on_);
+    RecoveryRecord record = record_of(timed.events, job_started_);
+    if (!children_.empty()) blame_a_late_alert_or_resume(record, timed.quiet_spell);
+    log_.add(std::move(record), earlier_root_of(timed.events));
   }
   forget_through(passed_on_);
+}
+
+// Nobody waits for a machine that is cut off before its alert is out, or once it is fenced. So
+// nobody measures its delay. An alert may have been held at its start, on its way or at the roots,
+// and only of itself can machine 0 know.
+void RecoveryTiming::blame_a_late_alert_or_resume(RecoveryRecord& record,
+                                                  const QuietSpell& quiet_spell) const {
+  using enum Stall::Kind;
+  if (record.resume >= record.alert + record.drain) {
+    record.stall.keep_weightier({kLink, record.last_machine, record.resume});
+  } else if (record.alert >= record.drain + record.resume) {
+    const NodeId collector = shape_.node_of(record.first_rank);
+    // One child may be the other root, and one may have been cut off with the collector.
+    const bool was_cut_off = children_.size() > 2 &&
+                             quiet_spell.covers_most_of(job_started_ + record.began, record.alert);
+    record.stall.keep_weightier(was_cut_off ? Stall{kLink, tree_.root(), record.alert}
+                                            : Stall{kAlert, collector, record.alert});
+  }
 }
 
 Time RecoveryTiming::deadline() const {

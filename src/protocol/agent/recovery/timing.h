@@ -16,6 +16,7 @@
 #include <vector>
 
 #include "protocol/agent/base/tree.h"
+#include "protocol/agent/recovery/quiet_spell.h"
 #include "protocol/agent/recovery/recovery_log.h"
 
 namespace sluice {
@@ -49,6 +50,8 @@ class RecoveryTiming {
     children_[tree_.index_of_child(child)].report_arrived_at = now;
   }
 
+  void on_record_from_no_root(Time now) { quiet_spell_.on_record(now); }
+
   // This machine's own part in the next recovery.
   void add(const RecoveryEvents& own, Time now);
   void on_record(NodeId from, RecordKind kind, ConstBytes body, Time now);
@@ -80,7 +83,8 @@ class RecoveryTiming {
   };
   struct Entry {
     RecoveryEvents events;
-    Time due{};  // for asking the children
+    Time due{};              // for asking the children
+    QuietSpell quiet_spell;  // as of the resume
   };
   struct Child {
     std::uint64_t known = 0;
@@ -101,6 +105,7 @@ class RecoveryTiming {
   void on_answer(std::size_t index, ConstBytes body, Time now);
   static Window window_of(const AnswerBody& answer, const Child& child, Time now);
   void answer(Time now);
+  void blame_a_late_alert_or_resume(RecoveryRecord& record, const QuietSpell& quiet_spell) const;
   void forget_through(std::uint64_t number);
 
   JobShape shape_;
@@ -108,6 +113,7 @@ class RecoveryTiming {
   RecordWriter writer_;
   RecoveryLog& log_;
   Time job_started_;
+  QuietSpell quiet_spell_;
   std::deque<Entry> entries_;  // of the recoveries after `forgotten_`
   std::uint64_t forgotten_ = 0;
   std::uint64_t passed_on_ = 0;
