@@ -73,8 +73,11 @@ pid_t task_of(pid_t process, pid_t launcher) {
 
 // The mark is a mapping of an empty file. Without it a tool is only refused, so errors are ignored.
 void mark_as_rank(pid_t agent) {
-  const FileDescriptor file(memfd_create(kMark, MFD_CLOEXEC));
-  if (file) std::ignore = mmap(nullptr, 1, PROT_NONE, MAP_PRIVATE, file.get(), 0);
+  // It is never unmapped, and a process may have only so many mappings.
+  [[maybe_unused]] static const bool is_mapped = [] {
+    const FileDescriptor file(memfd_create(kMark, MFD_CLOEXEC));
+    return file && mmap(nullptr, 1, PROT_NONE, MAP_PRIVATE, file.get(), 0) != MAP_FAILED;
+  }();
   rlimit locks{};
   if (agent == 0 || getrlimit(RLIMIT_LOCKS, &locks) != 0) return;
   locks.rlim_cur = heirloom_base(agent) + getpid();
