@@ -3,7 +3,7 @@
 **Problem.** 1,000 machines, started in any order, must learn each other's addresses and a fresh key
 within a few seconds. Machine 0 pays about 0.15 ms for each packet, and anyone can reach its port.
 
-**Design.** A star, with three messages: machine 0's nonce, the guest's application, and the roster. ([Two more](bugs/long-cut-joins-the-next-job.md) have since come before the application.)
+**Design.** A star, with three messages: machine 0's nonce, the guest's application, and the roster. ([A fourth](bugs/long-cut-joins-the-next-job.md) has since come before the roster.)
 That is about ten packets for each guest with TCP's own, so an estimated 1.5 s of machine 0's time if
 all come at once, and 25 MB of rosters. Passing the roster down a tree would save about 0.1 s and need
 a second kind of connection; it was not built. Guests that come before machine 0 call again after up

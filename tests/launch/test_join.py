@@ -29,6 +29,10 @@ def reset(connection):
     connection.close()
 
 
+def read_to_end(connection):
+    return b"".join(iter(lambda: connection.recv(65536), b""))
+
+
 class Middleman:
     """Passes one guest's calls on to machine 0, and records them. The first few lose a packet."""
 
@@ -45,10 +49,10 @@ class Middleman:
                 self.relay(self.listener.accept()[0], connect(target), fault)
 
     def relay(self, guest, host, fault):
-        steps = [("greeting", host, guest), ("introduction", guest, host), ("welcome", host, guest),
-                 ("application", guest, host), ("roster", host, guest)]
+        steps = [("greeting", host, guest), ("application", guest, host), ("roster", host, guest)]
         for name, source, destination in steps:
-            packet = bytearray(source.recv(65536))
+            # The word of the guest's seat may come before the roster, and the call ends after it.
+            packet = bytearray(read_to_end(source) if name == "roster" else source.recv(65536))
             self.packets.append(bytes(packet))
             if fault == f"lose {name}" or not packet:
                 break
@@ -103,8 +107,7 @@ class Joining(JoinTest):
         self.assert_sums([self.node(0), guest, self.node(2)], 6)
 
     def test_resets_and_damage_are_survived_and_the_secret_never_travels(self):
-        faults = ["lose greeting", "lose introduction", "lose welcome", "lose application",
-                  "lose roster", "damage roster"]
+        faults = ["lose greeting", "lose application", "lose roster", "damage roster"]
         middleman = Middleman(self.port, faults)
         self.assert_sums([self.node(0, nodes=2), self.node(1, nodes=2, port=middleman.port)], 6)
         middleman.thread.join()

@@ -206,6 +206,15 @@ class OnANetwork(LaunchTest):
                 chain leaving {{ type filter hook output priority 0; ip daddr @barred drop; }}
             }}\n"""))
 
+    def test_no_job_begins_with_a_machine_that_has_not_heard_of_its_seat(self):
+        # Of what machine 0 says in the join, only its greeting is shorter.
+        self.network.drop_longer_than(110, source=0, target=1)
+        runs = [self.start_node(node, 2, 7000, "-n", 2, "--join-timeout", 3, "echo", "begun",
+                                host=network.address(0), under=self.network.on(node)) for node in (1, 0)]
+        self.assert_refused(runs[1], "machine 1 is missing")
+        self.assertNotEqual(runs[0].code, 0)
+        self.assertEqual([run.out for run in runs], ["", ""])
+
     def test_machine_zero_may_come_back_after_a_loss_of_power(self):
         host, guest = self.node(0, on=0), self.node(1, on=1)
         wait_until(lambda: self.unsent_to_first_guest() == 0, "machine 1")

@@ -1,8 +1,8 @@
 // The join: how machines that were started separately, in any order, find each other.
 //
 // At first they know only the address of machine 0 and the job's secret. Every other machine, a
-// guest, calls machine 0, introduces itself, gets a Welcome and sends an Application. When all have
-// applied, machine 0 (JoinHost) answers each with the JoinRoster, from which they all derive the
+// guest, calls machine 0, sends an Application and is told at which launch it has a seat. When all
+// know that, machine 0 (JoinHost) answers each with the JoinRoster, from which they all derive the
 // same addresses and the same key for the job. If the job cannot start, it answers with a refusal
 // instead.
 #pragma once
@@ -17,6 +17,13 @@ namespace sluice::launch {
 
 inline constexpr const char* kVersionTerm = "Sluice version";
 
+// One run of machine 0's `sluice run`, among those that follow each other on a port.
+struct HostLaunch {
+  std::string attempt;
+  std::string boot_id;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HostLaunch, attempt, boot_id)
+
 struct Application {
   // What all machines must agree on, by the name that the user knows it by.
   std::map<std::string, std::string> terms;
@@ -27,28 +34,18 @@ struct Application {
   std::string boot_id;    // the same for machines that share their cores
   std::string link_host;  // empty: the address that this message comes from
   std::uint16_t link_port = 0;
+  HostLaunch seated_at;  // whose job may have begun with this guest; empty if there is none
 };
 // A field may be missing, so that another version is understood well enough to be refused.
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Application, terms, commands, node, attempt,
-                                                host_name, boot_id, link_host, link_port)
+                                                host_name, boot_id, link_host, link_port, seated_at)
 
 // A guest's first message, which proves the key and must be short. It has only the version's term.
 inline Application introduction_of(const Application& whole) {
   return {.terms = {{kVersionTerm, whole.terms.at(kVersionTerm)}},
           .node = whole.node,
-          .attempt = whole.attempt,
           .host_name = whole.host_name};
 }
-
-// Machine 0's reply to an introduction. The guest applies only then, so no job begins with a guest
-// that could not tell it from the next one on the same port.
-struct Welcome {
-  std::string launch;  // machine 0's own `attempt`
-  std::string boot_id;
-  bool is_gathering = false;  // or else the job has begun, or the join has failed
-};
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Welcome, launch, boot_id, is_gathering)
-inline constexpr const char* kWelcomeKey = "welcome";
 
 // Columns by machine, which keeps it small: everyone gets all of it.
 struct JoinRoster {
@@ -69,6 +66,9 @@ inline constexpr const char* kRosterKey = "roster";
 inline constexpr const char* kRefusalKey = "refusal";  // a line for the user
 // Beside a refusal that may not last, as when the port still belongs to the job before.
 inline constexpr const char* kCallAgainKey = "call again";
+// Not an answer, but the HostLaunch that has just seated the guest. Nothing is sent back: a machine
+// 0 that is killed with bytes unread resets its calls, which its guests could not tell from a cut.
+inline constexpr const char* kSeatedKey = "seated";
 // Not an answer, but a question to a guest that waits for one. The guest sends it back.
 inline constexpr const char* kRollCallKey = "roll call";
 

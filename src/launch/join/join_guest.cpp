@@ -70,7 +70,7 @@ class Guest {
       std::this_thread::sleep_for(pause_before_call(failed_calls, options_.job.shape.nodes));
     }
     AgentSetup setup = applicant_.take_place_in(*roster_);
-    setup.is_late = welcome_ && !welcome_->is_gathering;
+    setup.is_late = !was_seated_in_this_call_;
     return setup;
   }
 
@@ -93,21 +93,22 @@ class Guest {
   os::FileDescriptor dial(Time until) const {
     const os::SocketAddress& address = applicant_.join_address;
     // If the job has begun, machine 0 takes us for lost unless we get through soon.
+    const bool has_lost_its_call = !applicant_.application.seated_at.attempt.empty();
     os::FileDescriptor socket =
-        applied_to_ ? dial_in_haste(address, longest_pause(options_.job.shape.nodes), until)
-                    : start_connecting(address);
+        has_lost_its_call ? dial_in_haste(address, longest_pause(options_.job.shape.nodes), until)
+                          : start_connecting(address);
     probe_when_silent(socket, kJoinProbes);
     return socket;
   }
 
   void call() try {
     bool closed = false;
-    welcome_.reset();
+    was_seated_in_this_call_ = false;
     const auto on_closed = [&](const SecureConnection::Closure& closure) {
       closed = true;
       trouble_ = closure.reason;
       // Had the job begun with us, the roster would have come first. So machine 0 may restart.
-      if (closure.peer_hung_up && welcome_ && welcome_->is_gathering) applied_to_.reset();
+      if (closure.peer_hung_up && was_seated_in_this_call_) applicant_.application.seated_at = {};
       if (!closure.wrong_key) return;
       refusal_ = fmt::format(
           "machine 0 at {} has another secret; use the same SLUICE_SECRET or --secret-file on "
@@ -120,6 +121,7 @@ class Guest {
         loop_, dial(std::min(deadline_, greeting_due)), SecureConnection::Role::kCaller,
         applicant_.key, {[&](const Message& answer) { on_answer(answer, connection); }, on_closed});
     connection.send(introduction_of(applicant_.application));
+    connection.send(applicant_.application);
     while (!closed && !roster_ && !refusal_) {
       if (connection.was_greeted() && !std::exchange(reached_, true)) {
         deadline_ = os::now() + options_.start_timeout() + kAnswerAllowance;
@@ -138,8 +140,9 @@ class Guest {
   }
 
   void on_answer(const Message& answer, SecureConnection& connection) {
-    if (answer.contains(kWelcomeKey)) {
-      on_welcome(answer.at(kWelcomeKey).get<Welcome>(), connection);
+    if (answer.contains(kSeatedKey)) {
+      applicant_.application.seated_at = answer.at(kSeatedKey).get<HostLaunch>();
+      was_seated_in_this_call_ = true;
     } else if (answer.contains(kRollCallKey)) {
       connection.send(answer);
     } else if (answer.contains(kCallAgainKey)) {
@@ -150,22 +153,6 @@ class Guest {
     } else {
       roster_ = answer.at(kRosterKey).get<JoinRoster>();
     }
-  }
-
-  // A launch that has ended unheard may have been our job, and this one the next of a series. But
-  // no script goes on across a reboot, so after one this is machine 0's second try.
-  void on_welcome(const Welcome& welcome, SecureConnection& connection) {
-    if (applied_to_ && applied_to_->launch != welcome.launch &&
-        applied_to_->boot_id == welcome.boot_id) {
-      refusal_ = fmt::format(
-          "the job that this machine was joining has ended while machine 0 at {} was out of reach, "
-          "and another has taken its port; start this machine again if it belongs to that one",
-          where_);
-      return;
-    }
-    welcome_ = welcome;
-    if (welcome.is_gathering) applied_to_ = welcome;
-    connection.send(applicant_.application);
   }
 
   std::string timeout_line() const {
@@ -199,8 +186,7 @@ class Guest {
   Time deadline_;
   std::size_t unanswered_calls_ = 0;
   bool reached_ = false;
-  std::optional<Welcome> welcome_;     // of the latest call
-  std::optional<Welcome> applied_to_;  // the launch whose job may have begun with us
+  bool was_seated_in_this_call_ = false;
   std::string trouble_ = "no answer";
   std::optional<std::string> put_off_with_;  // the last refusal that said to call again
   Time put_off_at_{};

@@ -25,6 +25,7 @@ constexpr Duration kRollCallLimit = 3s;
 // TCP repeats ever more seldom, so a few short cuts could hold an answer up until the guest passes
 // for lost. One whose call is dropped finds out within 11 s more, which is in time to call again.
 constexpr Duration kDeliveryLimit = 4s;
+constexpr Duration kDeliveryCheckInterval = 1ms;  // no event tells of an acknowledgement
 constexpr std::size_t kSpareDescriptors = 16;
 constexpr std::size_t kAgentsDescriptors = 48;  // about 20, and room for a few dials
 // At both ports together. With a newcomer, which is accepted before another is dropped, that is
@@ -70,6 +71,16 @@ Message call_again(const std::string& reason) {
   return {{kRefusalKey, reason}, {kCallAgainKey, true}};
 }
 
+// A launch that has ended unheard may have been the guest's job, and ours the next of a series. But
+// no script goes on across a reboot, so after one ours is machine 0's second try.
+bool has_missed_its_job(const Application& ours, const Application& guest) {
+  return guest.seated_at.boot_id == ours.boot_id && guest.seated_at.attempt != ours.attempt;
+}
+
+constexpr const char* kMissedJobLine =
+    "the job that this machine was joining has ended while machine 0 was out of reach, and another "
+    "has taken its port; start this machine again if it belongs to that one";
+
 std::string other_commands_line(const Application& ours, const Application& theirs) {
   return fmt::format(
       "machine {} ({}) runs {}, but machine {} ({}) runs {}; if they belong to one job, give every "
@@ -114,13 +125,18 @@ JoinHost::JoinHost(const RunOptions& options, os::EventLoop& loop)
 AgentSetup JoinHost::gather() {
   StartNotice notice(options_);
   door_.hold_strangers_to(kMostStrangers);  // nobody is accepted at the links' port yet
-  while (std::ssize(seats_) < options_.job.shape.nodes || !roll_calls_.empty()) {
+  const auto are_all_seated = [&] { return std::ssize(seats_) == options_.job.shape.nodes; };
+  while (!are_all_seated() || !untold_.empty() || !roll_calls_.empty()) {
     if (roll_calls_.empty() && os::now() >= deadline()) fail_join(failure_line());
     if (notice.take_turn(os::now()) && !missing_machines().empty()) {
       notice.print("the join waits for " + name_machines(missing_machines()));
     }
-    loop_.run_once(std::min(roll_calls_.empty() ? deadline() : next_roll_call_due(), notice.due()));
+    loop_.run_once(std::min({roll_calls_.empty() ? deadline() : next_roll_call_due(), notice.due(),
+                             are_all_seated() ? os::now() + kDeliveryCheckInterval : kNever}));
     unseat_the_silent();
+    std::erase_if(untold_, [&](NodeId node) {
+      return door_.connection(seats_.at(node).caller).is_delivered();
+    });
   }
   const JoinRoster roster = make_roster();
   answer_everyone({{kRosterKey, roster}});
@@ -134,26 +150,14 @@ void JoinHost::fail_join(const std::string& line) {
   throw LaunchError(line);
 }
 
-bool JoinHost::has_seat(const Application& guest) const {
-  const auto seat = seats_.find(guest.node);
-  return guest.node != 0 && seat != seats_.end() &&
-         seat->second.application.attempt == guest.attempt;
-}
-
-void JoinHost::welcome(Door::Caller caller, const Application& guest) {
-  // It has given up its earlier call. It must be able to tell from this one alone whether the job
-  // has begun with it.
-  if (!outcome_ && has_seat(guest)) unseat(guest.node);
-  const Welcome welcome{own_.application.attempt, own_.application.boot_id, !outcome_};
-  door_.connection(caller).send({{kWelcomeKey, welcome}});
-}
-
 void JoinHost::on_application(Door::Caller caller, const Application& application) {
+  if (application.terms == introduction_of(own_.application).terms) return;  // the rest follows
   if (seat_of_.contains(caller)) return;  // a second seat would stay taken after it has hung up
-  if (application.terms == introduction_of(own_.application).terms)
-    return welcome(caller, application);
   const auto seat = seats_.find(application.node);
-  if (has_seat(application)) {
+  if (has_missed_its_job(own_.application, application)) {
+    return answer(caller, {{kRefusalKey, kMissedJobLine}});
+  }
+  if (seat != seats_.end() && seat->second.application.attempt == application.attempt) {
     if (outcome_) return answer(caller, *outcome_);
     unseat(application.node);  // it has given up its earlier call
   } else if (outcome_) {
@@ -166,6 +170,9 @@ void JoinHost::on_application(Door::Caller caller, const Application& applicatio
   seats_[application.node] = {application, host_of(door_.address(caller)), caller};
   seat_of_[caller] = application.node;
   disagreements_.erase(application.node);
+  door_.connection(caller).send(
+      {{kSeatedKey, HostLaunch{own_.application.attempt, own_.application.boot_id}}});
+  untold_.insert(application.node);
 }
 
 // It may be a machine that has left this job and has come for the next. Turned away for good, it
@@ -223,6 +230,7 @@ void JoinHost::unseat(NodeId node) {
   if (seat_of_.erase(caller) > 0) door_.connection(caller).hang_up();
   seats_.erase(node);
   roll_calls_.erase(node);
+  untold_.erase(node);
 }
 
 void JoinHost::on_status_request(Door::Caller caller, const Message& request) {
@@ -238,7 +246,7 @@ void JoinHost::on_status_request(Door::Caller caller, const Message& request) {
 std::vector<NodeId> JoinHost::missing_machines() const {
   std::vector<NodeId> missing;
   for (NodeId node = 0; node < options_.job.shape.nodes; ++node) {
-    if (!seats_.contains(node)) missing.push_back(node);
+    if (!seats_.contains(node) || untold_.contains(node)) missing.push_back(node);
   }
   return missing;
 }

@@ -51,8 +51,6 @@ class JoinHost {
   };
 
   [[noreturn]] void fail_join(const std::string& line);
-  bool has_seat(const Application& guest) const;
-  void welcome(Door::Caller caller, const Application& guest);
   void on_application(Door::Caller caller, const Application& application);
   void on_latecomer(Door::Caller caller);
   void on_rival(Door::Caller caller, const Application& rival, Seat& seat);
@@ -76,6 +74,8 @@ class JoinHost {
   const Time timeout_at_;
   std::map<NodeId, Seat> seats_;
   std::map<Door::Caller, NodeId> seat_of_;
+  // Seated, but they may not know at which launch. A job must not begin with such a guest.
+  std::set<NodeId> untold_;
   std::map<NodeId, RollCall> roll_calls_;
   std::map<NodeId, Disagreement> disagreements_;
   std::optional<NodeId> claimed_twice_;

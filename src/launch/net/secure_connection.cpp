@@ -1,9 +1,11 @@
 #include "launch/net/secure_connection.h"
 
+#include <linux/sockios.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
 #include <sodium.h>
 #include <sys/epoll.h>
+#include <sys/ioctl.h>
 #include <sys/socket.h>
 
 #include <algorithm>
@@ -118,6 +120,12 @@ void SecureConnection::send(const Message& message) {
   if (hanging_up_ || !socket_) return;
   Message::to_msgpack(message, unsealed_.emplace_back());
   if (was_greeted()) seal_queued();
+}
+
+bool SecureConnection::is_delivered() const {
+  int unacknowledged = 0;
+  ioctl(socket_.get(), SIOCOUTQ, &unacknowledged);
+  return unsealed_.empty() && outgoing_.empty() && unacknowledged == 0;
 }
 
 void SecureConnection::hang_up() {

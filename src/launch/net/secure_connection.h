@@ -55,6 +55,8 @@ class SecureConnection {
   // Queues a copy of the message, without limit. It must hold no floating-point number. Once the
   // connection has closed, this does nothing.
   void send(const Message& message);
+  // Whether the other end's kernel has acknowledged all that was sent.
+  bool is_delivered() const;
   // Nothing more is sent or handed up. The connection closes once all before has been written.
   void hang_up();
   // TCP drops the connection once it has repeated something in vain for this long, even after a

@@ -101,9 +101,12 @@ TEST_F(Join, ASecondApplicationTakesNoSeatAndAMalformedOneEndsTheCall) {
   const auto call = [&](const std::vector<Message>& messages) {
     Message answer;
     bool closed = false;
-    SecureConnection connection(
-        loop_, start_connecting(guest.join_address), SecureConnection::Role::kCaller, guest.key,
-        {[&](const Message& message) { answer = message; }, [&](auto) { closed = true; }});
+    SecureConnection connection(loop_, start_connecting(guest.join_address),
+                                SecureConnection::Role::kCaller, guest.key,
+                                {[&](const Message& message) {
+                                   if (!message.contains(kSeatedKey)) answer = message;
+                                 },
+                                 [&](auto) { closed = true; }});
     for (const Message& message : messages) connection.send(message);
     while (!closed) loop_.run_once(kNever);
     return answer;
@@ -118,6 +121,28 @@ TEST_F(Join, ASecondApplicationTakesNoSeatAndAMalformedOneEndsTheCall) {
   EXPECT_EQ(call({application_for(1), application_for(2), application_for(3.0), status}), nullptr);
   EXPECT_EQ(call({status}).at(kRefusalKey),
             "the job has not begun: the join waits for machines 1-3");
+}
+
+// It would have to be read, and a machine 0 that is killed before then would reset the call.
+TEST_F(Join, AGuestSendsNothingOnceItHasItsSeat) {
+  const RunOptions options = options_of(1);
+  const Applicant applicant(options);
+  int messages = 0;
+  bool closed = false;
+  Door door(loop_, listen_on(applicant.join_address), applicant.key, 1,
+            {[&](Door::Caller caller, const Message&) {
+               if (++messages != 2) return;
+               door.connection(caller).send({{kSeatedKey, HostLaunch{"attempt", "boot"}}});
+               door.connection(caller).send({{kRefusalKey, "no"}});
+             },
+             [&](Door::Caller) { closed = true; }});
+  auto guest = std::async([&] {
+    os::EventLoop loop;
+    return join_as_guest(options, loop);
+  });
+  while (!closed) loop_.run_once(kNever);
+  EXPECT_ANY_THROW(guest.get());
+  EXPECT_EQ(messages, 2);
 }
 
 TEST(ParseMessage, RefusesNestingThatWouldOverflowTheStack) {
