@@ -95,6 +95,7 @@ class Callers {
   void call_with(const Message& message) {
     answer_.reset();
     const auto on_message = [this](const Message& answer) {
+      if (answer.contains(kSeatedKey)) return;
       SLUICE_CHECK(answer.at(kRefusalKey).is_string());
       answer_ = answer;
     };
