@@ -359,6 +359,14 @@ class Arriving(Hosted):
         runs = [self.start_with("export STOP_BEFORE_INIT=1", form) for form in self.FORMS]
         self.assert_all_end_in_time(runs, "rank 1 has been stopped")
 
+    def test_a_failure_before_mpi_init_leaves_no_earlier_report_of_success(self):
+        report = self.directory / "report.json"
+        report.write_text('{"exit_code": 0}')
+        script = f"[ ${{PMI_RANK:-$PMIX_RANK}} = 0 ] && export STOP_BEFORE_INIT=1; exec {subject()} sum"
+        run = self.launch("ab", "sh", "-c", script, env={**LIBRARY, "SLUICE_REPORT": report.name})
+        self.assert_all_end_in_time([run], "rank 0 has been stopped")
+        self.assertFalse(report.exists())
+
     def test_tools_that_have_the_library_may_fail(self):
         self.assert_sums([self.start_with("PROGRAM tool 3", "PROGRAM sum; PROGRAM tool 3; true")], 2)
         self.assert_succeeds(self.start_with(":", "exec PROGRAM tool 0"))

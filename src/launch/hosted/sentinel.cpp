@@ -6,6 +6,8 @@
 
 #include "launch/hosted/hosted.h"
 #include "launch/hosted/pmix_session.h"
+#include "launch/process/errands.h"
+#include "launch/report/report_file.h"
 #include "os/ancestors.h"
 #include "os/clock.h"
 #include "os/exit_status.h"
@@ -52,6 +54,15 @@ bool is_being_ended() {
   return sigismember(&pending, SIGTERM) == 1 || sigismember(&pending, SIGINT) == 1;
 }
 
+// No agent may have come so far as to remove the report of an earlier job.
+void withdraw_earlier_report() {
+  const char* const path = std::getenv("SLUICE_REPORT");
+  if (!path) return;
+  Errands work;  // the job's end must not wait for a file server
+  work.add([path] { withdraw_report_of_success(path); });
+  if (!work.are_done_within(kExitLimit)) work.abandon();
+}
+
 class Sentinel {
  public:
   // While the program, our parent, still waits for us.
@@ -91,13 +102,14 @@ class Sentinel {
     // whether a PMIx task's MPI program is still to come.
     if (!speaks_pmi_ &&
         (has_called_launcher_ || is_wrapped || std::getenv("OMPI_COMM_WORLD_RANK"))) {
+      if (!is_wrapped && program_.known_status() != 0) withdraw_earlier_report();
       return;
     }
     const int status = program_.known_status();
     if (!has_called_launcher_) {
       if (status == 0 || (is_wrapped && !is_end_of_task(status))) return;
     }
-    if (is_being_ended()) return;
+    if (is_being_ended()) return withdraw_earlier_report();
     end_job(status == 0 ? "ended" : os::describe_exit(status),
             status == 0 ? kExitFailure : os::exit_code_of(status));
   }
@@ -114,6 +126,7 @@ class Sentinel {
       std::this_thread::sleep_for(kAbortLimit);
       _exit(kExitFailure);
     }).detach();
+    withdraw_earlier_report();
     pmi::speak_for_host(
         launcher_,
         fmt::format("rank {} {} while the job was starting",

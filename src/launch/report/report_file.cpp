@@ -159,6 +159,13 @@ void claim_report_path(const std::string& path, const JobSettings& job) try {
   throw cannot_write(path, error.code());
 }
 
+void withdraw_report_of_success(const std::string& path) try {
+  if (is_stream(path)) return;
+  if (Json::parse(std::ifstream(path)).at("exit_code") == 0) claim_report_path(path, {});
+} catch (const std::exception&) {
+  // There is no report, or it is not ours to remove.
+}
+
 void write_report(const std::string& path, std::string_view json) try {
   const Destination destination = find_destination(path);
   if (!destination.is_stream) return Draft(destination.path).publish(json);

@@ -20,6 +20,9 @@ bool is_stream(const std::string& path);
 // Before the job: sees that the report can be written, and does away with an earlier one. Throws
 // LaunchError, as write_report() does.
 void claim_report_path(const std::string& path, const JobSettings& job);
+// The same for a job that has failed too early for that, unless the file tells of a failure
+// already.
+void withdraw_report_of_success(const std::string& path);
 void write_report(const std::string& path, std::string_view json);
 
 // The exit code can change after the report was made. These two make the report agree with it. An

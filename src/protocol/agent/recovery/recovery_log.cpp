@@ -91,7 +91,10 @@ void RecoveryLog::add(RecoveryRecord record, std::optional<std::size_t> earlier_
   if (record.decisions.size() == 2) SLUICE_MARK("recovery: the log kept both roots' decisions");
   times_.add(record.total());
   strict_times_.add(record.strict_total());
-  quiesced_ += record.drain + record.resume;
+  // All recoveries that fence a machine which is cut off last until it is back, and so overlap.
+  const Duration stopped = std::max(record.began + record.alert, quiesced_until_);
+  quiesced_until_ = std::max(record.began + record.total(), stopped);
+  quiesced_ += quiesced_until_ - stopped;
 
   if (latest_.size() == kKept) latest_.pop_front();
   latest_.push_back(record);

@@ -137,6 +137,7 @@ class RecoveryLog {
   TimeHistogram times_;
   TimeHistogram strict_times_;
   Duration quiesced_{};
+  Duration quiesced_until_ = Duration::min();   // since the job started
   std::deque<std::vector<Fence>> unconfirmed_;  // the decisions of the epochs after `count_`
   std::map<NodeId, std::uint64_t> times_fenced_;
   std::uint64_t machines_fenced_ = 0;

@@ -22,6 +22,15 @@ TEST(RecoveryLog, TheJobStandsStillOnlyFromTheStop) {
   EXPECT_EQ(log.figures().quiesced, 6ms);
 }
 
+TEST(RecoveryLog, RecoveriesThatOverlapStopTheJobOnlyOnce) {
+  RecoveryLog log;
+  log.add({.began = 10ms, .drain = 2ms, .resume = 3s});
+  log.add({.began = 20ms, .drain = 2ms, .resume = 3s});
+  log.add({.began = 30ms, .drain = 2ms, .resume = 1ms});
+  log.add({.began = 5s, .drain = 2ms, .resume = 1ms});
+  EXPECT_EQ(log.figures().quiesced, 3015ms);
+}
+
 TEST(RecoveryLog, PercentilesAreRoundedUpByOnePercentAtMost) {
   constexpr int kCount = 4096;
   TimeHistogram times;

@@ -1,0 +1,13 @@
+# Under another launcher, a failure before `MPI_Init` left the last job's report
+
+**Found by.** A tester of the operator's tools, on the running system.
+
+**How it showed.** The ranks exited with 1 before `MPI_Init`, and `SLUICE_REPORT` still held the earlier job's `"exit_code": 0`.
+
+**Cause.** Machine 0's agent removes the earlier report, and `MPI_Init` starts that agent.
+
+**Fix.** A sentinel that sees the start fail removes a report that tells of success. It cannot do so as it starts, since a tool that has the library may run after the job's program.
+
+**Test.** `test_a_failure_before_mpi_init_leaves_no_earlier_report_of_success` in `tests/launch/hosted.py`.
+
+**Cost.** None.
