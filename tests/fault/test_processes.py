@@ -65,6 +65,7 @@ class Fatal(FaultTest):
         at = time.time()
         follow((0, lambda: strike(rank, SIGSTOP)), (10, lambda: strike(agent, SIGSTOP)),
                (FATAL_S, lambda: strike(rank, SIGCONT)), (12.5, lambda: strike(agent, SIGCONT)))
+        processes.wait_until(lambda: "job-fatal" in job.logs(), 5, "the job to fail")
         self.assert_fatal(job, at, [], rf"[Rr]ank {RANK}\b")
 
     def test_agent_killed(self):
