@@ -11,7 +11,7 @@ from pathlib import Path
 def parents():
     """Each process's parent, by process id."""
     found = {}
-    for stat in Path("/proc").glob("[0-9]*/stat"):
+    for stat in (folder / "stat" for folder in Path("/proc").glob("[0-9]*")):
         with contextlib.suppress(OSError, IndexError):
             found[int(stat.parent.name)] = int(stat.read_text().rpartition(")")[2].split()[1])
     return found

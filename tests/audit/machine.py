@@ -35,7 +35,8 @@ class Job:
 
 def all_processes():
     """Yields the pid, parent, session and name of each living process."""
-    for path in Path("/proc").glob("[0-9]*/stat"):
+    # A glob for the files themselves would fail on a process that is just ending.
+    for path in (folder / "stat" for folder in Path("/proc").glob("[0-9]*")):
         with contextlib.suppress(OSError, ValueError):
             head, _, tail = path.read_text().rpartition(") ")
             state, parent, _, session = tail.split()[:4]

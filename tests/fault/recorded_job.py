@@ -163,7 +163,9 @@ class FaultTest(JobTest):
         if not (job.folder / "finish").exists():
             job.advance()
             (job.folder / "finish").touch()
-        births = {pid: birth for pid in job.all_pids() if (birth := processes.birth(pid))}
+        # By now the job may have ended, and its ids may be other processes'.
+        births = job.births or {pid: processes.birth(pid) for pid in job.all_pids()}
+        births = {pid: birth for pid, birth in births.items() if birth}
         codes = [launcher.wait(60) for launcher in job.launchers.values()]
         self.assertFalse(any(codes), f"exit codes {codes}\n{job.logs()}")
         self.assertEqual([pid for pid in births if processes.birth(pid) == births[pid]], [],
