@@ -11,3 +11,5 @@
 **Test.** Those seeds, in `fault.verdict.Simulated`.
 
 **Cost.** None.
+
+**Review.** The seeds pass. On the real system, a path began to drop long packets in the middle of a cut of 9.4 s, or within 0.2 s of its end, with and without UDP. In all 16 runs every rank had its error within 22 s of that.

@@ -12,3 +12,6 @@ machine pinged a tenth as often, and missed the second gap.
 **Test.** That seed, in `fault.verdict.Simulated`.
 
 **Cost.** None.
+
+**Review.** The seed passes. On the real system, 16 running jobs survived three cuts of 9.4 s, with gaps of 120 ms, or of 300 ms without UDP, under light and heavy traffic. They did so before the fix too.
+Gaps of 50 ms were finer than the rig could time, and cuts during the start were not tried.

@@ -22,3 +22,9 @@ short ended a healthy job in seed 1465711, since a paused neighbour's kernel is 
 
 **Review.** Of the first two causes: their seeds pass. On the real system, 24 cuts and stops of 11.55 s were all fatal, among them one-way cuts of the root and of a leaf, but none had a stall beside it. Of some 400 random
 jobs with short faults, none was ended in a way that points to this fix.
+
+A second review, of the whole fix, found that **it ends healthy jobs more often.** Other traffic filled a queue of 2 or 3 s, and 2 to 4 s later the cable was cut once for 9.4 s. That ended 22 of 60 jobs, and 5 of 60 before the fix.
+The cause is the rule that a link which has had to ask wants an echo: of 40 such jobs, 19 were ended with it and 7 without. Without the cut, or without the traffic, none was.
+
+The four tests pass. With UDP, 16 of 18 cuts of 11.55 s beside a stall of TCP were fatal; the other two were one-way cuts of the root. One of those two cases was repeated, and survived in 1 of 6 runs, against 6 of 6 before the fix.
+Without UDP, where such a stall is a short cut elsewhere, 11 of 18 were fatal.

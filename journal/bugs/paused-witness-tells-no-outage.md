@@ -20,3 +20,8 @@ If both ends of the only such link sleep, nobody can know when the cut ended.
   that excuses the cut for everyone. The job went on in 11 of 11 runs, and had ended in 7 of 7 before this fix. Without that allowance all seven ended again, and the three cured cases stayed cured.
 
 After the undoing, a cut of 11.5 s and one of 18 s, each with a pause over its end, ended the job on all five machines within 19 s.
+
+A second review, of the telling by a kernel's answer: the fourth case now runs on, with a stop of 3 or 5 s and also without UDP, and those two long cuts stay fatal. Two variants still end a healthy job, as they did before:
+
+- The root is stopped in place of the leaf, until 1.7 s or more after the first cut has healed (9 of 9 runs). By reading, the news waits in the root, and an outage is dated by when its news arrives.
+- The leaf's stop begins over a second before the first cut (7 of 8 runs), even if it ends before that heals. By reading, the root takes the whole silence for that pause.

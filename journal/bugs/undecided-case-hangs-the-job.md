@@ -12,3 +12,6 @@ before the link could ask. A welcome counted as an answer only while the link ha
 **Test.** That seed, in `fault.verdict.Simulated`.
 
 **Cost.** None.
+
+**Review.** The seed passes. On the real system, 60 jobs of three to five machines finished during or just before overlapping cuts of 9.4 s, 37 of them without UDP. All ended well. None had a slow path,
+so they show that the fix does no harm there, and not that it cures the hang.
