@@ -484,8 +484,9 @@ The reviewer wrote neither the links nor these changes, and read every change to
 | RL2 | `processes.send_signal` skips a `Pid` whose process [has ended](bugs/signal-hits-a-reused-id.md). `descendants`, the launch harness and `RecordedJob` return such ids, and the audit ignores a session whose leader is a stranger. No assertion has changed | Not yet reviewed. |
 | HS3 | `base64` is now [known](bugs/filter-fails-unnoticed.md), so its case is an ordinary test under a new name. `test_an_unknown_program_that_fails_with_code_1_is_no_success` runs a copy of it under another name, and is still expected to fail | Not yet reviewed. |
 | HS4 | `test_and_if_slurm_allows_no_further_step` and `test_nor_does_the_only_machine_of_a_job` are no longer expected to fail, and the second also demands its line. `instead_of_further_steps` has moved to `slurm.py`. `test_nor_does_one_that_ends_between_two_looks` is still expected to fail, and has 128 local nodes, since [it no longer showed its bug](bugs/clean-wrapper-runs-mpich-binary-alone.md) with one | Not yet reviewed. |
-| FT1 | In `test_fortran.py`, four calls that had to be refused must now compile and deliver the right data: a C pointer and `c_loc(x)` under `use mpi`, a string expression of 33 bytes, and `MPI_Iallreduce` of an expression, whose refusal is now demanded of `MPI_Allreduce_init`. The three refused calls of `associate_names.F90` now end a labelled loop, since [others are mended](bugs/fortran-compiler-hides-the-fault.md) | Not yet reviewed. |
-| FT2 | Six tests there are no longer expected to fail. Two of them, `a_section_of_a_pointer_to_a_component` and `nonblocking_under_mpif_h_without_our_wrapper`, demanded the right data, and now demand an error that names the call. `a_component_that_is_passed_to_a_procedure` makes its call from a subroutine. `deferred_strings.f90` also runs at `-O0`, and really makes its receive | Not yet reviewed. |
+| FT1 | In `test_fortran.py`, four calls that had to be refused must now compile and deliver the right data: a C pointer and `c_loc(x)` under `use mpi`, a string expression of 33 bytes, and `MPI_Iallreduce` of an expression, whose refusal is now demanded of `MPI_Allreduce_init`. The three refused calls of `associate_names.F90` now end a labelled loop, since [others are mended](bugs/fortran-compiler-hides-the-fault.md) | As strict. The right data is more than a refusal, and each refusal that remains is still demanded of another call. |
+| FT2 | Six tests there are no longer expected to fail. Two of them, `a_section_of_a_pointer_to_a_component` and `nonblocking_under_mpif_h_without_our_wrapper`, demanded the right data, and now demand an error that names the call. `a_component_that_is_passed_to_a_procedure` makes its call from a subroutine. `deferred_strings.f90` also runs at `-O0`, and really makes its receive | Looser for `a_section_of_a_pointer_to_a_component`, whose call is legal; FT3 demands the right data again. The call of `nonblocking_under_mpif_h_without_our_wrapper` is one that the standard forbids, and the same error is demanded with the wrapper, so that is strict enough. The rest are as strict. |
+| FT3 | `a_section_of_a_pointer_to_a_component` and `such_a_section_in_a_program_of_mpichs` [demand the right data](bugs/fortran-right-sections-refused.md) in place of an error, and `pointer_sections.F90` has more cases and options. `an_optimised_expression_that_cannot_get_parentheses` hides its call by renaming it, since a call in a macro is now edited | Not yet reviewed. |
 | ON1 | `requests.cpp` refuses and counts allocations in `malloc` and `free`, since the library [no longer calls its `operator new`](bugs/programs-operator-new-on-our-threads.md). Under a sanitizer it does as before. No assertion has changed | Not yet reviewed. |
 | RL3 | `test_address_space_once_the_direct_paths_are_in_use` is no longer expected to fail. `e2e_footprint` also prints what a rank has taken since `MPI_Init` | Not yet reviewed. |
 | MP3 | `test_address_space_once_the_direct_paths_are_in_use` is no longer expected to fail. `e2e_footprint` also prints what a rank has taken since `MPI_Init` | Not yet reviewed. |

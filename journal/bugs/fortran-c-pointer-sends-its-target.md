@@ -25,3 +25,4 @@ datatype are constants of at most 8 bytes, it now gets the standard's answer in 
 
 **Review.** This is of an earlier fix, which refused the call under `use mpi`. A variable, an element, a component and a `value` argument are refused. An ordinary argument, a Fortran pointer and an allocatable one compile, and deliver the
 pointer. Ten kinds of `class(*)` buffer are not refused. But `c_loc(x)` [compiled and sent `x`](fortran-c-pointer-expression-escapes.md).
+Of the present fix, a later tester ran the tests, and found the faults that are listed with [the edits](fortran-compiler-hides-the-fault.md).

@@ -17,9 +17,9 @@ result is freed when the call returns, but has the lower bound that its function
 
 - A call on an associate name, or on a section of one, is put into a `BLOCK` that gives it an interface with descriptors. It then
   gets the right elements, whatever the strides are when it runs.
-- A call on a section of a pointer that skips elements tells the library so. If the descriptor then shows a pointer to a component,
-  the call fails with `MPI_ERR_BUFFER`. Neither the compiler nor the library could tell that alone.
-- A call on such a section of strings is refused. Where the compiler copies the section, it is made to do so in line, which is right.
+- A call on a section of a pointer that skips elements shows the pointer to the library, which [corrects the start](fortran-right-sections-refused.md).
+  Neither the compiler nor the library could do that alone.
+- A call on such a section of strings is refused, or fails if it turns out to skip any. Where the compiler copies the section, it is made to do so in line, which is right.
 - A result that is freed while its request is pending [ends the job](fortran-implicit-interface-loses-section.md).
 
 **Still open** where the argument goes to a procedure of the program's, and in binaries that were built with MPICH. Those are faults of
@@ -35,9 +35,10 @@ wrong call as from a right one:
 
 The same fault of the compiler also still reaches a few direct calls of MPI:
 
-- A call that cannot get a `BLOCK`, since it ends a labelled loop, a macro hides its name, or its file is included by a name with a folder.
+- A call that cannot get a `BLOCK`, [as when it ends a labelled loop](../../docs/mpi.md#what-mpifort-does-about-gfortran).
   Nor can a type with bound procedures have a descriptor. An associate name there is refused only if its first stride is a constant.
 - An associate name for an array that is not a buffer, such as the counts. That too is refused only if its first stride is a constant.
+- A section of a pointer whose name may call a function, as in `shots(next())%p(2:)` or `shots(order(k))%p(2:)`.
 - A section that begins at 0 or 1 of an array that begins lower, and a section of an associate name for a pointer to a component.
 
 Refusing those would strike calls that are right, which the intermediate code cannot tell from them.
@@ -46,10 +47,11 @@ Refusing those would strike calls that are right, which the intermediate code ca
 `a_section_of_such_strings_is_sent_rightly_or_refused` and `nonblocking_send_of_an_allocatable_result`. Two are expected to fail:
 `such_a_section_in_a_program_of_mpichs` and `an_associate_name_in_a_call_that_ends_a_loop`.
 
-**Cost.** A source with such a call is read a third time. A few of gfortran's messages at run time, such as that of a failed
-`allocate`, then name the temporary copy as their file, so two builds of it are not equal byte for byte. A section of strings is
-[refused even if its first index turns out to be the array's](fortran-harmless-calls-refused.md).
+**Cost.** A source with such a call is read a third time. A section of strings is
+[sometimes refused although its first index is the array's](fortran-harmless-calls-refused.md).
 
 **What failed on the way.** An interface with `NO_ARG_CHECK` gets the same bare address for an associate name as none does.
 
-**Review.** Of the fix for the result: its test passes. The others have not been reviewed.
+**Review.** Of the fix for the result: its test passes. A tester ran legal programs against the others, and against the two earlier builds. The edited copy
+[got variables of its own](fortran-edited-call-gets-its-own-variables.md), [found other files](fortran-edited-copy-finds-other-files.md) and
+[failed builds](fortran-edited-copy-fails-the-build.md), and [right sections were refused](fortran-right-sections-refused.md). That tester fixed those four.

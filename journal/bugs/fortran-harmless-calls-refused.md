@@ -24,7 +24,7 @@ that does not compile gets none, as in MPICH's module, if a trial call with inte
 **Still open** for calls that can go wrong, but need not:
 
 - A persistent call or `MPI_Ibcast` on a named constant of a derived type. The buffer is a copy on the stack, which later calls may overwrite.
-- A section of strings of deferred length whose first index is a variable or above 1, but is in fact the array's first.
+- A section of strings of deferred length whose first index is a constant above 1 or has parentheses, but is in fact the array's first.
 - A call that cannot get another interface, such as one that ends a labelled loop.
 
 An external procedure with one of MPI's names cannot be told from MPI's, and the standard reserves those names.
@@ -34,5 +34,6 @@ An external procedure with one of MPI's names cannot be told from MPI's, and the
 
 **Cost.** A module's procedure that has an MPI name and passes its buffer on to MPI is now as unchecked as any other.
 
-**Review.** This is of the names and the strings; the rest has not been reviewed. The reproduction passes. About 40 calls went through the inspection before and after the fix, under `use mpi` and `mpif.h`. No harmless one was newly refused, but
+**Review.** A later tester ran the tests of the other interfaces, and found the faults that are listed with
+[the edits](fortran-compiler-hides-the-fault.md). What follows is of the names and the strings. The reproduction passes. About 40 calls went through the inspection before and after the fix, under `use mpi` and `mpif.h`. No harmless one was newly refused, but
 six harmful ones [were newly let through](fortran-one-item-spans-two-elements.md). Three refusals were also checked with `-fno-underscoring` and `-fno-automatic`.

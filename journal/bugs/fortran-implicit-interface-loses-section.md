@@ -66,7 +66,9 @@ An `associate` around the call hides the array's constant size, and so moved the
 A plugin for GCC could see all of these copies, and was not tried. It loads only into the very build of the compiler that it was made for, and only if
 it declares a licence that suits the GPL, which Sluice has not chosen.
 
-**Review.** This is of the first two parts and the refusal; the rest has not been reviewed. A tester compiled 61 kinds of buffer in each interface. `mpifort` refused only real copies on the stack, though among
+**Review.** A later tester sent from the stack with cancels, freed requests, small pools and small send limits, and reduced `real(16)` with an
+operation of the program's. The data was right, but [the copies could take gigabytes](fortran-copies-of-the-stack-fill-memory.md). FindMPI got the script with Ninja and with
+Make. The limit on the stack was only read. What follows is of the first two parts and the refusal. A tester compiled 61 kinds of buffer in each interface. `mpifort` refused only real copies on the stack, though among
 them are a named constant of a derived type and `points(1:1)%x`. It also refuses a call of the program's own procedure with an MPI
 name. With 27 sets of options, among them `-MD`, `-J`, `-S`, `-flto`, `-fopenmp` and `-fcoarray`, it left as many lines of output
 as `gfortran` did, apart from `-save-temps` and `-time`. A program that frees and reallocates buffers around requests was not

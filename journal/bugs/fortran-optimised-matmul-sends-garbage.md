@@ -14,3 +14,5 @@ If it cannot edit the call, it refuses the source and asks for them. In code tha
 **Cost.** Two copies of the product.
 
 **What failed on the way.** `-fno-frontend-optimize` and `-finline-matmul-limit=0` would change all of the file's code, and a user's own options would undo them.
+
+**Review.** The reproduction and the tests pass. The rule that finds the optimiser's variables was only read.

@@ -15,3 +15,5 @@ under `mpi_f08` too. A strided section of them keeps its descriptor, which it ne
 **Test.** `languages.fortran.Sections.strings_of_deferred_length_in_a_class`.
 
 **Cost.** Such a source is read a third time.
+
+**Review.** Its test passes. But [`-Werror=implicit-interface` failed the edited call](fortran-edited-copy-fails-the-build.md).

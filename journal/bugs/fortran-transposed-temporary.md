@@ -23,3 +23,6 @@ on a transposed temporary on the stack also goes unseen.
 **What failed on the way.** Asking for the lower bound of a strided array too would not do: the transpose of a function's result begins at 1, and that of a variable may begin at 0.
 Parentheses around a function's allocatable result were tried too, and taken out: that call ends with a clear error, which a test demands, and gfortran 12 crashes on
 them if the result has strings of deferred length.
+
+**Review.** The reproduction passes. So did a freed send of `transpose(matmul(m,m))` between three ranks, with small pools and send limits. The parentheses were
+put into a copy that [could find other files](fortran-edited-copy-finds-other-files.md). The library's test of the strides was only read.

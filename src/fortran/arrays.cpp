@@ -1,5 +1,7 @@
 #include "fortran/arrays.h"
 
+#include "fortran/section_start.h"
+
 namespace sluice::fortran {
 namespace {
 
@@ -8,15 +10,7 @@ struct Refused {
   int code;
 };
 
-thread_local bool sections_skip_elements = false;
-
 }  // namespace
-
-// compiling/redeclare.awk puts this around a call that passes such a section of a pointer as p(2:).
-// NOLINTNEXTLINE(readability-identifier-naming)
-extern "C" [[gnu::visibility("default")]] void MPII_Fortran_skips_elements(int flag) {
-  sections_skip_elements = flag != 0;
-}
 
 int Arrays::run(const Call& call, FunctionRef<int(Arrays&)> body) {
   try {
@@ -45,7 +39,6 @@ Arrays::~Arrays() {
 void* Arrays::buffer(const Descriptor& array, Access access) {
   const std::optional<mpi::ArraySection> section = array.section();
   if (!section) return array.base;
-  refuse_if_misplaced(array);
   const bool goes_too_soon = array.is_temporary() && call_.lifetime != Lifetime::kCall;
   if (goes_too_soon && (access == Access::kWrite || call_.lifetime == Lifetime::kPersistent)) {
     refuse(MPI_ERR_BUFFER,
@@ -83,14 +76,11 @@ MPI_Datatype Arrays::make_type(const mpi::ArraySection& section, MPI_Count count
   return made;
 }
 
-// gfortran 12 skips elements by their size, even if the pointer is to a part of larger ones. Only
-// the compiler knows that it skips any, and only the descriptor shows what the pointer points to.
-void Arrays::refuse_if_misplaced(const Descriptor& array) const {
-  if (sections_skip_elements && array.span > static_cast<std::ptrdiff_t>(array.element_bytes)) {
-    refuse(MPI_ERR_BUFFER,
-           "the buffer is a section of a pointer to a component, which the compiler begins at the "
-           "wrong place; rebuild with a pointer to just those elements, as p => points(2:)%x");
-  }
+void Arrays::find_start(int which, const Descriptor& array) const {
+  if (correct_start(which, array)) return;
+  refuse(MPI_ERR_BUFFER,
+         "the buffer is a section of strings of deferred length, which the compiler begins at the "
+         "wrong place; rebuild with its first string, or a copy");
 }
 
 void Arrays::refuse(int error_class, const char* why) const {

@@ -26,6 +26,9 @@ class Arrays {
   // this return the error code.
   static int run(const Call& call, FunctionRef<int(Arrays&)> body);
 
+  // This comes first for each buffer that holds data. See section_start.h.
+  void find_start(int which, const Descriptor& array) const;
+
   // One for each kind of buffer in functions.txt. The first may replace the count and the datatype.
   template <class Count>
   void* message(const Descriptor& array, Access access, Count& count, MPI_Datatype& type) {
@@ -34,7 +37,6 @@ class Arrays {
     if (!section || section->is_contiguous() || (is_read_later && array.is_transposed())) {
       return buffer(array, access);
     }
-    refuse_if_misplaced(array);
     type = make_type(*section, count, type);
     count = 1;
     return array.base;
@@ -51,7 +53,6 @@ class Arrays {
  private:
   explicit Arrays(const Call& call) : call_(call) {}
   MPI_Datatype make_type(const mpi::ArraySection& section, MPI_Count count, MPI_Datatype type);
-  void refuse_if_misplaced(const Descriptor& array) const;
   [[noreturn]] void refuse(int error_class, const char* why) const;
 
   const Call& call_;

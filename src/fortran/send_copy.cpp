@@ -4,6 +4,7 @@
 
 #include <bit>
 #include <cstring>
+#include <map>
 #include <mutex>
 #include <new>
 
@@ -44,21 +45,39 @@ bool are_on_stack(std::uintptr_t start, std::size_t bytes) {
   return start < stack_end && bytes <= stack_end - start && stack_end - frame <= stack_bytes;
 }
 
-// One local array may be sent to thousands of ranks, whose requests then share a copy.
+// One local array may be sent to thousands of ranks, whose requests then share a copy. This is the
+// newest that is still in use for each address and length.
+struct SharedCopies {
+  using Place = std::pair<std::uintptr_t, std::size_t>;
+
+  std::mutex mutex;
+  std::map<Place, std::weak_ptr<const Bytes>> newest;
+};
+
+SharedCopies& shared_copies() {
+  static SharedCopies& copies = *new SharedCopies;  // threads may send while the process exits
+  return copies;
+}
+
 std::shared_ptr<const Bytes> share(Bytes data, std::uintptr_t address) {
-  struct Newest {
-    std::mutex mutex;
-    std::array<std::weak_ptr<const Bytes>, 61> by_address;
+  const SharedCopies::Place place{address, data.size()};
+  const auto discard = [place](const Bytes* bytes) {
+    delete bytes;
+    auto& [mutex, newest] = shared_copies();
+    const std::scoped_lock lock(mutex);
+    const auto entry = newest.find(place);
+    if (entry != newest.end() && entry->second.expired()) newest.erase(entry);
   };
-  static Newest& newest = *new Newest;  // threads may send while the process exits
-  const std::scoped_lock lock(newest.mutex);
-  auto& slot = newest.by_address[address % newest.by_address.size()];
-  std::shared_ptr<const Bytes> copy = slot.lock();
-  if (!copy || copy->size() != data.size() ||
-      std::memcmp(copy->data(), data.data(), data.size()) != 0) {
-    slot = copy = std::make_shared<const Bytes>(std::move(data));
-  }
-  return copy;
+  // These outlast the lock, which discarding either of them takes.
+  std::shared_ptr<const Bytes> fresh(new Bytes(std::move(data)), discard);
+  std::shared_ptr<const Bytes> earlier;
+  auto& [mutex, newest] = shared_copies();
+  const std::scoped_lock lock(mutex);
+  auto& entry = newest[place];
+  earlier = entry.lock();
+  if (earlier && std::memcmp(earlier->data(), fresh->data(), fresh->size()) == 0) return earlier;
+  entry = fresh;
+  return fresh;
 }
 
 }  // namespace
@@ -94,7 +113,7 @@ SendCopy::SendCopy(void*& buffer, MPI_Count count, MPI_Datatype type) {
     } else {
       Bytes data(touched.bytes);
       fill(data.data());
-      value->many = share(std::move(data), address);
+      value->many = share(std::move(data), address + touched.offset);
     }
     buffer = std::bit_cast<void*>(buffer_at(is_short ? value->few.data() : value->many->data()));
     copy_ = std::move(value);

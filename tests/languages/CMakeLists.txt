@@ -2,5 +2,6 @@
 sluice_job_tests(layers Fortran 4)
 sluice_job_tests(layers CxxBindings 4)
 sluice_job_tests(fortran Sections 4)
+sluice_job_tests(fortran EditedSources 4)
 sluice_job_tests(fortran Answers 4)
 sluice_job_tests(fortran BinaryInterface 1)

@@ -1,7 +1,11 @@
 ! gfortran 12 begins some sections of strings of deferred length at the array's first string.
+#ifndef START
+#define START 1
+#endif
 module names
   use INTERFACE
   character(:), allocatable :: global(:)
+  integer :: start = START
 contains
   subroutine send(dummy)
     type survey

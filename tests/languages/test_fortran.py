@@ -120,21 +120,15 @@ class Sections(FortranTest):
                 self.assertIn("MPI_Irecv: the buffer was a copy of an array section", job.stderr)
                 self.assert_passes(self.build(OURS, "discarded_copies.f90", level))
 
-    def assert_refuses_a_part_of_a_view(self, compiler):
-        job = subprocess.run(sluice_run(self.build(compiler, "odd_arguments.f90"), "part_of_view", ranks=1),
-                             capture_output=True, text=True, timeout=120)
-        self.assertNotEqual(job.returncode, 0)
-        self.assertIn("MPI_Issend: the buffer is a section of a pointer to a component", job.stderr)
-
     def test_a_section_of_a_pointer_to_a_component(self):
-        self.assert_refuses_a_part_of_a_view(OURS)
-        for interface in "-DMPIF_H", "-DUSE_MPI", "-DUSE_MPI_F08":
-            with self.subTest(interface):
-                self.assert_passes(self.build(OURS, "pointer_sections.F90", interface))
+        self.assert_passes(self.build(OURS, "odd_arguments.f90"), "part_of_view")
+        for options in ("-DMPIF_H", "-O0", "-fno-underscoring"), ("-DUSE_MPI", "-O2"), ("-DUSE_MPI_F08", "-fcheck=all"):
+            with self.subTest(options):
+                self.assert_passes(self.build(OURS, "pointer_sections.F90", *options))
 
     @open_bug("fortran-compiler-hides-the-fault")
     def test_such_a_section_in_a_program_of_mpichs(self):
-        self.assert_refuses_a_part_of_a_view(MPICHS)
+        self.assert_passes(self.build(MPICHS, "odd_arguments.f90"), "part_of_view")
 
     def test_nonblocking_send_of_an_allocatable_result(self):
         for compiler in OURS, MPICHS:
@@ -158,6 +152,17 @@ class Sections(FortranTest):
                 with self.subTest(module=module, section=section):
                     self.assert_passes(self.build(OURS, "string_sections.F90", module, f"-DSECTION={section}",
                                                   f"-DEXPECTED='{expected}'"))
+
+    def test_such_a_section_whose_start_is_known_only_when_it_runs(self):
+        for module in "-DINTERFACE=mpi", "-DINTERFACE=mpi_f08":
+            for array in "shots%names", "local", "view":
+                with self.subTest(module=module, array=array):
+                    options = module, f"-DSECTION={array}(start:start + 1)"
+                    self.assert_passes(self.build(OURS, "string_sections.F90", *options, "-DEXPECTED='aabb'"))
+                    program = self.build(OURS, "string_sections.F90", *options, "-DEXPECTED='bbcc'", "-DSTART=2")
+                    job = subprocess.run(sluice_run(program, ranks=1), capture_output=True, text=True, timeout=120)
+                    self.assertNotEqual(job.returncode, 0)
+                    self.assertIn("MPI_Allgather: the buffer is a section of strings", job.stderr)
 
     def test_nonblocking_receive_into_a_component_under_mpif_h(self):
         self.assert_is_not_compiled("in receive_into_component, argument 1 of MPI_IRECV is a copy",
@@ -190,6 +195,9 @@ class Sections(FortranTest):
             with self.subTest(compiler):
                 self.assert_passes(self.build(compiler, "sends_from_the_stack.f90", "-w"))
                 self.assert_passes(self.build(compiler, "collectives_from_the_stack.f90", "-w"), ranks=2)
+
+    def test_local_arrays_that_are_sent_many_times_are_copied_once(self):
+        self.assert_passes(self.build(OURS, "repeated_sends_from_the_stack.f90"))
 
     def test_a_copy_that_is_received_into_beside_one_that_is_sent(self):
         source = self.scratch / "both.f90"
@@ -232,8 +240,8 @@ class Sections(FortranTest):
 
     def test_an_optimised_expression_that_cannot_get_parentheses(self):
         source = self.scratch / "hidden.F90"
-        source.write_text("#define SEND MPI_Isend\nuse mpi\nreal a(9,9)\n"
-                          "call SEND(matmul(a, a), 81, MPI_REAL, 0, 0, i, j, k)\nend\n")
+        source.write_text("use mpi, send => MPI_Isend\nreal a(9,9)\n"
+                          "call send(matmul(a, a), 81, MPI_REAL, 0, 0, i, j, k)\nend\n")
         self.assert_is_not_compiled("put it in parentheses", source)
 
     @open_bug("fortran-transposed-temporary")
@@ -376,6 +384,64 @@ class Sections(FortranTest):
         for options in (), ("-lm", "-Wl,-z,now"), ("-no-pie", "-fno-plt", "-s"):
             with self.subTest(options):
                 self.assert_passes(self.build(MPICHS, "send_from_view.f90", *options))
+
+
+class EditedSources(FortranTest):
+    """A source with calls that mpifort edits must build and behave as any other does."""
+
+    def write(self, name, text):
+        path = self.scratch / name
+        path.parent.mkdir(exist_ok=True)
+        path.write_text(text)
+        return path
+
+    def program(self, name, checks=""):
+        return self.write(name, f"""
+            use mpi, only: MPI_INTEGER, MPI_COMM_SELF
+            integer, pointer :: p(:)
+            call MPI_Init(ierror)
+            i = 2
+            allocate (p(4))
+            call MPI_Bcast(p(i:), 1, MPI_INTEGER, 0, MPI_COMM_SELF, ierror)\n{checks}
+            call MPI_Finalize(ierror)
+            print *, 'all is well'
+            end\n""")
+
+    def test_the_same_headers_are_found(self):
+        self.write("source/config.h", "error stop 'a header beside the source'\n")
+        self.write("made/config.h", "")
+        self.assert_passes(self.build(OURS, self.program("source/main.F90", "#include <config.h>"), "-Imade"))
+
+    def test_the_same_files_are_found_for_a_preprocessed_source(self):
+        self.write("source/step.inc", "")
+        self.write("made/step.inc", "error stop 'a file beside the preprocessed source'\n")
+        text = subprocess.check_output([OURS, "-E", self.program("source/main.F90", "include 'step.inc'")], text=True)
+        self.assert_passes(self.build(OURS, self.write("made/main.f90", text), "-fpreprocessed"))
+
+    def test_only_the_sources_own_warnings_fail_it(self):
+        source = self.scratch / "strict.f90"
+        source.write_text((HERE / "strings_in_a_class.f90").read_text().split("subroutine report")[0])
+        self.build(OURS, source, "-c", "-Werror=implicit-interface")
+        self.build(OURS, self.program("main.f90"), "-Werror=use-without-only")
+        self.assert_is_not_compiled("-Werror=conversion", self.program("main.f90", "i = 1.5"), "-Werror=conversion")
+
+    def test_two_builds_are_equal(self):
+        source = self.program("main.F90")
+        first, second = (self.build(OURS, source, "-g", "-c").read_bytes() for _ in range(2))
+        self.assertEqual(first, second)
+
+    def test_a_folder_for_temporary_files_that_is_missing(self):
+        subprocess.run(["env", "TMPDIR=/nonexistent", OURS, "-c", self.program("main.f90")], cwd=self.scratch, check=True)
+
+    def test_a_variable_that_first_appears_in_an_edited_call(self):
+        checks = ("p = 7\ncall MPI_Allgather(p(i:), 1, MPI_INTEGER, igot, 1, MPI_INTEGER, MPI_COMM_SELF, ierror)\n"
+                  "if (igot /= 7) error stop 'the call had a variable of its own'")
+        self.assert_passes(self.build(OURS, self.program("main.f90", checks), "-fno-automatic"))
+
+    def test_statements_of_every_shape(self):
+        for options in ("-O0", "-g3", "-fcheck=all"), ("-O2", "-fopenmp", "-flto"), ("-fno-automatic",):
+            with self.subTest(options):
+                self.assert_passes(self.build(OURS, "edited_statements.F", *options))
 
 
 class Answers(FortranTest):

@@ -6,63 +6,73 @@
 # inspect.awk read the intermediate code first, and acts on what that prints: it refuses the source,
 # adds options, or compiles a copy in which redeclare.awk has given some calls another interface.
 # A source that needs none of that is compiled as it is.
+#
+# The copy is made from the text that the preprocessor has given to the compiler. Under
+# -fpreprocessed the compiler takes its first line for the source's name. So it finds the same
+# files and modules as for the source, and the copy's own place leaves no trace.
 here=$(dirname "$0")
 compiler=$(unset COMPILER_PATH; "${COLLECT_GCC:-gfortran}" -print-prog-name=f951) || exit
 source=$1
 case $source in *.[fF] | *.for | *.FOR | *.ftn | *.FTN | *.fpp | *.FPP) form=fixed ;; *) form=free ;; esac
-may_limit_stack=true is_old_standard=false line_marker="#"
-folders=$(dirname -- "$source") output= dependencies= previous=
+may_limit_stack=true is_old_standard=false is_preprocessed=false lists_dependencies=false columns=72
+folders= output= preprocessed= previous=
 
 for argument; do
   case $argument in
-    -E | -fsyntax-only | -fhelp* | --help* | --version | --target-help) exec "$compiler" "$@" ;;
-    -cpp=*) line_marker="#line" ;;
+    -E | -M | -MM | -fhelp* | --help* | --version | --target-help) exec "$compiler" "$@" ;;
+    -cpp=*) preprocessed=${argument#*=} ;;
+    -fpreprocessed) is_preprocessed=true ;;
+    -MD | -MMD) lists_dependencies=true ;;
     -std=f95 | -std=f2003) is_old_standard=true ;;
     -std=*) is_old_standard=false ;;
     -ffixed-form) form=fixed ;;
     -ffree-form) form=free ;;
+    -ffixed-line-length-none) columns=0 ;;
+    -ffixed-line-length-*) columns=${argument##*-} ;;
     -fopenmp* | -fopenacc | -frecursive | -fno-automatic | -fmax-stack-var-size=*) may_limit_stack=false ;;
   esac
   case $previous in
     -o) output=$argument ;;
-    -MD | -MMD | -MF) dependencies=$argument ;;
-    -I) folders=$(printf '%s\n' "$folders" "$argument") ;;
+    -I | -J | -fintrinsic-modules-path) folders="$folders
+$argument" ;;
   esac
   previous=$argument
 done
-case " $* " in *" -nocpp "* | *" -fpreprocessed "*) line_marker="#" ;; esac
 
-scratch=$(mktemp -d) || exit
+# The compiler itself does without a TMPDIR that cannot be used.
+scratch=$(mktemp -d 2>/dev/null || TMPDIR=/tmp mktemp -d 2>/dev/null || TMPDIR=. mktemp -d) || exit
 trap 'rm -rf "$scratch"' EXIT
 trap 'exit 1' HUP INT TERM PIPE
-mkdir "$scratch/whole"
+mkdir "$scratch/whole" "$scratch/edited" "$scratch/chosen" || exit
 name=$(basename -- "$source")
 
 # What can be read only once is kept in a file.
 original=$source
 if [ "$source" = - ] || [ -p "$source" ] || [ "$source" = /dev/stdin ]; then
   original=$scratch/whole/$name
-  { printf '%s 1 "%s"\n' "$line_marker" "$source" && cat -- "$source"; } >"$original" || exit
+  { printf '#%s 1 "%s"\n' "${preprocessed:+line}" "$source" && cat -- "$source"; } >"$original" || exit
 fi
 
 # compile FILE OUTPUT OPTIONS ARGUMENT...: the user's arguments come last, and so win.
 compile() {
-  file=$1 target=$2 options=$3 previous=
+  file=$1 target=$2 options=$3 previous= kind=copy
+  [ "$file" != "$original" ] || kind=original
   shift 3
   for argument; do
     shift
-    if [ "$previous" = -o ]; then
-      set -- "$@" "$target"
-    elif [ "$argument" = "$source" ] && [ "$previous" != -dumpbase ]; then
-      set -- "$@" "$file"
-    else
-      set -- "$@" "$argument"
-    fi
+    case $kind:$previous:$argument in
+      *:-o:*) set -- "$@" "$target" ;;
+      copy:*:-cpp=* | copy:*:-M* | copy:-M[DFQT]:* | copy:-MMD:* | copy:*:-[CHP] | copy:*:-CC | copy:*:-d[DIMNU]) ;;
+      *:-dumpbase:*) set -- "$@" "$argument" ;;
+      *:"$source") set -- "$@" "$file" ;;
+      *) set -- "$@" "$argument" ;;
+    esac
     previous=$argument
   done
-  if [ "$file" != "$source" ]; then
-    folder=$(dirname -- "$source")
-    set -- "-I${file%/*}" "-I$folder" "-fdebug-prefix-map=${file%/*}=$folder" "$@" "-I$here/../../include"
+  if [ "$file" != "$original" ]; then
+    set -- "$@" -fpreprocessed "-I$here/../../include"
+  elif [ "$file" != "$source" ]; then
+    set -- "-I$(dirname -- "$source")" "$@"
   fi
   "$compiler" $options "$@"
 }
@@ -86,29 +96,15 @@ intermediate_code() {
 
 found() { sed -n "s/^$1 //p" "$scratch/${2:-verdict}"; }
 
-# redeclare NAME PATH MARKER: NAME is the file as the edits and the compiler's messages call it.
-redeclare() {
-  SOURCE=$1 LC_ALL=C awk -v form=$form -v line_marker="$3" -v edits="$scratch/edits" \
-    -f "$here/redeclare.awk" "$here/calls.txt" - <"$2" >"$scratch/edited/${1##*/}"
-}
+refusals() { grep -c '^refuse ' "$scratch/$1"; }
 
-# The copy of an included file lies beside the source's, where the compiler looks first. That serves
-# if it is included by its bare name. This lists the copies and the files that they stand for.
-redeclare_included_files() {
-  sed 's/^[^ ]* //; s/:[0-9]*$//' "$scratch/edits" | sort -u | while IFS= read -r included; do
-    base=${included##*/} path= marker="#"
-    [ "$base" != "$name" ] || continue
-    if grep '^# *include' "$original" | grep -qF "\"$base\""; then
-      path=$included marker=$line_marker
-    elif [ "$base" = "$included" ]; then
-      path=$(printf '%s\n' "$folders" | while IFS= read -r folder; do
-        if [ -f "$folder/$base" ]; then printf '%s' "$folder/$base"; break; fi
-      done)
-    fi
-    [ -f "$path" ] || continue
-    redeclare "$included" "$path" "$marker"
-    printf '%s\n' "$scratch/chosen/$base" "$path"
-  done
+# The compiler looks for included files beside the source, which a preprocessed one names first.
+redeclare() {
+  named=
+  if $is_preprocessed; then named=$(sed -n '1s/^# 1 "\(.*\)".*/\1/p; 1q' "$original"); fi
+  SOURCE=$source FOLDERS=$(dirname -- "${named:-$source}")$folders LC_ALL=C awk -v form=$form \
+    -v columns="$columns" -v has_its_marker="${named:+1}" -v edits="$scratch/edits" \
+    -f "$here/redeclare.awk" "$here/calls.txt" - <"${preprocessed:-$original}" >"$scratch/edited/$name"
 }
 
 : >"$scratch/edits" && : >"$scratch/good_edits"
@@ -116,20 +112,27 @@ chosen=$original
 inspect "$original" "" "$@"
 cp "$scratch/findings" "$scratch/verdict"
 
+# Only the source's own readings list its dependencies. One that ends early lists nothing, so the
+# preprocessor then does what it can.
+if $lists_dependencies && ! grep -q '^read$' "$scratch/verdict"; then
+  compile "$original" /dev/null "" "$@" -E >/dev/null 2>&1
+  inspect "$original" "" "$@"
+fi
+
 # BLOCK needs Fortran 2008, whose new intrinsic procedures must not displace any of the program's.
 if $is_old_standard && grep -q '^edit ' "$scratch/findings"; then
   [ "$(intermediate_code "$@")" != "$(intermediate_code "$@" -std=f2008)" ] || set -- "$@" -std=f2008
 fi
 
-# try_edits ARGUMENT...: chooses the copy with the listed edits, if it differs and compiles.
+# try_edits ARGUMENT...: chooses the copy with the listed edits, if it compiles and is no worse.
 try_edits() {
-  rm -rf "$scratch/edited" && mkdir "$scratch/edited" && : >"$scratch/findings" || exit
-  redeclare_included_files >>"$scratch/copies"
-  redeclare "$source" "$original" "$line_marker" || [ "$(ls "$scratch/edited")" != "$name" ] || return
+  : >"$scratch/findings"
+  redeclare 2>/dev/null || return
   inspect "$scratch/edited/$name" "" "$@"
   grep -q '^read$' "$scratch/findings" || return
+  if grep -q '^read$' "$scratch/verdict" && [ "$(refusals findings)" -gt "$(refusals verdict)" ]; then return; fi
   chosen=$scratch/chosen/$name
-  rm -rf "$scratch/chosen" && mv "$scratch/edited" "$scratch/chosen" || exit
+  mv "$scratch/edited/$name" "$chosen" || exit
   cp "$scratch/findings" "$scratch/verdict" && cp "$scratch/edits" "$scratch/good_edits" || exit
 }
 
@@ -164,12 +167,20 @@ else
   limit=
 fi
 
-compile "$chosen" "$output" "$(found option) $limit" "$@" || exit
-
-# Make must find the user's files in the list, and not our copies.
-if [ "$chosen" != "$source" ] && [ -f "$dependencies" ]; then
-  printf '%s\n' "$chosen" "$source" >>"$scratch/copies"
-  awk 'NR == FNR { copy = $0; getline; gsub(/[ #]/, "\\\\&"); file_of[copy] = $0; file_of[copy ":"] = $0 ":"; next }
-       { for (word = 1; word <= NF; word++) if ($word in file_of) $word = file_of[$word]; print }' \
-    "$scratch/copies" "$dependencies" >"$scratch/list" && cat "$scratch/list" >"$dependencies"
+added="$(found option) $limit"
+if [ "$chosen" = "$original" ]; then
+  compile "$original" "$output" "$added" "$@"
+  exit
 fi
+
+# Under -Werror, only the source's own warnings may fail the build. So the copy is compiled again
+# without any if the source passes.
+compile "$chosen" "$output" "$added" "$@" 2>"$scratch/messages"
+status=$?
+if [ $status != 0 ] && compile "$original" /dev/null "$added" "$@" 2>"$scratch/own_messages"; then
+  cat "$scratch/own_messages" >&2
+  compile "$chosen" "$output" "$added" "$@" -w
+  exit
+fi
+cat "$scratch/messages" >&2
+exit $status

@@ -240,7 +240,16 @@ $1 ~ /^parm\.[0-9]+\.data$/ && match($0, /\[0:\]\[1:[^]]*\]|SAVE_EXPR <D\.[0-9]+
 # ---- Sections of pointers, which gfortran 12 begins rightly unless the pointer is to a component
 
 $1 ~ /^parm\.[0-9]+\.span$/ && $NF ~ /[.>]span;$/ { is_of_a_pointer[before($1, ".span") ".data"] = 1 }
-$1 in is_of_a_pointer && $2 == "=" && !/span|_size/ && skips_elements($0) { skips["&" before($1, ".data")] = 1 }
+# The second case is for a pointer in an element of an array, as in shots(k)%p(2:).
+$1 in is_of_a_pointer && $2 == "=" && !/span|_size/ &&
+    (skips_elements($0) || /([2-9]|[0-9][0-9]) - [^ ]*[[(][^ ]* .*\.lbound/) {
+  skips["&" before($1, ".data")] = 1
+}
+$1 ~ /^parm\.[0-9]+\.data$/ && $2 == "=" && /span|_size/ { skips_rightly["&" before($1, ".data")] = 1 }
+
+# What redeclare.awk has put before a call, for its first or second buffer.
+$1 ~ /^sluice_(section_of|misplaced)_*$/ { notice[substr($2, 2, 1)] = without_underscores($1) }
+$1 ~ /^sluice_called_*$/ { split("", notice) }
 
 # ---- Sections that gfortran's library copies
 
@@ -263,12 +272,17 @@ $3 == "_gfortran_internal_pack" {
   # Without an interface, nothing else would notice a missing argument.
   if (split_arguments($0, arguments) < row[3] && location in edited) is_incomplete = 1
   is_f08 = call ~ /_f08ts/
+  has_descriptors = call ~ /_f(08)?ts/
   for (sub(/_f(08)?ts.*/, "", call); field > 3; field--) {
     argument = arguments[row[field]]
     what = "argument " row[field] " of " toupper(call)
     if (argument in is_in_a_class) edit(is_f08 ? "f08_address" : "address")
-    if (argument in skips) edit("skips")
-    if (argument in skips && argument !~ /^&/) edit("descriptor")
+    if (argument in skips) edit("pointer" (field - 3))
+    if (argument in is_misplaced) edit("strings" (field - 3))
+    if ((argument in skips || argument in is_misplaced) && !has_descriptors) edit("descriptor")
+    # A line may have other calls, whose sections the compiler begins rightly.
+    if (notice[field - 3] == "sluice_section_of" && argument in skips_rightly) is_incomplete = 1
+    if (notice[field - 3] == "sluice_misplaced" && has_descriptors && !(argument in is_misplaced)) is_incomplete = 1
     if (argument in is_c_pointer) {
       # Under mpi_f08 a program may have come to rely on the fault, and must not change in silence.
       if (!is_f08) edit("address")
@@ -276,7 +290,7 @@ $3 == "_gfortran_internal_pack" {
       refuse(what " is a C pointer, for which the compiler passes what it points to; use an array" \
         " of them, or c_f_pointer if you mean that memory")
     }
-    if (argument in is_misplaced) {
+    if (argument in is_misplaced && !(has_descriptors && notice[field - 3] == "sluice_misplaced")) {
       refuse(what " is a section of strings of deferred length, which the compiler begins at the" \
         " wrong place; pass its first string, or a copy")
     }
@@ -295,7 +309,7 @@ $3 == "_gfortran_internal_pack" {
 /^}/ { split("", strided); split("", value); split("", constant); split("", is_c_pointer) }
 /^}/ { split("", element_bytes); split("", is_harmless); split("", is_local_length) }
 /^}/ { split("", is_of_a_pointer); split("", skips); split("", is_misplaced); split("", is_in_a_class) }
-/^}/ { split("", first_dimension); split("", disguise); split("", has_no_fixed_size) }
+/^}/ { split("", first_dimension); split("", disguise); split("", has_no_fixed_size); split("", skips_rightly) }
 
 END {
   if (!is_complete) {

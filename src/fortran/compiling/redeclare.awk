@@ -1,22 +1,36 @@
-# Copies a source, and puts some of its MPI calls into a BLOCK that gives them another interface.
-# No interface suits all buffers in gfortran 12, and a BLOCK's declaration hides the outer one,
-# whether that came from mpif.h, from our modules, or through a module of the program's.
-# The source's own lines keep their numbers. This fails if it changes nothing.
+# Copies a source that needs no more preprocessing, and puts some of its MPI calls into a BLOCK that
+# gives them another interface. No interface suits all buffers in gfortran 12, and a BLOCK's
+# declaration hides the outer one, whether that came from mpif.h, from our modules, or through a
+# module of the program's. The source's own lines keep their numbers, and in fixed form their
+# columns. An included file that has such calls is copied in. This fails if it finds no such call.
 #
 # Each line of the file `edits` is a kind and FILE:LINE, which is any line of the call:
 #
 #   descriptor     the call has no interface, and gets one that shows strides
 #   address        the call is the mpi module's, and gets none, as under mpif.h
 #   f08_address    the call is mpi_f08's, and gets one that takes plain addresses
-#   skips          the call keeps its interface, and the library is told what arrays.cpp must know
+#   pointerN       buffer N is a section of a pointer, which the library is shown (section_start.h)
+#   stringsN       the library is told if buffer N begins after the first string of its array
 #   parentheses    the call's first buffer is an expression, and is put in parentheses
-#   retry          as address, for a call that did not compile, provided that it is not mpi_f08's
+#   retry          the call did not compile. If it had edits, it is left as it was. If not, this is
+#                  as address, provided that the call is not mpi_f08's
 
-# Blanks strings, drops comments, and stops at a semicolon that has more code after it, whose place it
-# leaves in `semicolon`. A string may go on in the next line, so `quote` lasts.
-function code_of(line, start,    code, place, character) {
-  semicolon = 0
-  for (place = start; place <= length(line); place++) {
+# ---- Reading
+
+# In fixed form, a tab among the first six characters moves the rest to column 7, or a digit to 6.
+function tab_shift(line) {
+  if (form == "free" || !match(line, /^[ 0-9]*\t/) || RLENGTH > 6) return 0
+  return 6 - RLENGTH - (substr(line, RLENGTH + 1, 1) ~ /[1-9]/)
+}
+
+function within_margin(line) {
+  return form == "fixed" && columns > 0 ? substr(line, 1, columns - tab_shift(line)) : line
+}
+
+# Blanks strings and drops comments. A string may go on in the next line, so `quote` lasts.
+function code_of(line,    code, place, character) {
+  if (!quote && line !~ /['"!]/) return tolower(line)
+  for (place = 1; place <= length(line); place++) {
     character = substr(line, place, 1)
     if (quote) {
       if (character == quote) quote = ""
@@ -26,73 +40,90 @@ function code_of(line, start,    code, place, character) {
     } else if (character == "'" || character == "\"") {
       quote = character
       character = " "
-    } else if (character == ";" && may_split && substr(line, place + 1) ~ /^[ \t]*[A-Za-z]/) {
-      semicolon = place
-      break
     }
     code = code character
   }
   return tolower(code)
 }
 
-function add(line) {
-  lines[++count] = line
-  files[count] = file
-  numbers[count] = number
+function included_name(line) {
+  line = within_margin(line)
+  if (tolower(line) !~ /^[ \t]*include[ \t]*('[^']+'|"[^"]+")[ \t\r]*(!.*)?$/) return ""
+  match(line, /'[^']+'|"[^"]+"/)
+  return substr(line, RSTART + 1, RLENGTH - 2)
 }
 
-function declaration(kinds, call) {
-  if (kinds ~ / address| retry/) return indent "external " call "\n"
-  if (kinds ~ / descriptor/) return indent "use sluice_descriptors, only: " call "\n"
-  return kinds ~ / f08_address/ ? indent "use sluice_f08_addresses, only: " call "\n" : ""
-}
-
-function skips(kinds, flag) {
-  return kinds ~ / skips/ ? indent "call sluice_skips_elements(" flag "_4)\n" : ""
-}
-
-# Under mpi_f08 no call takes these integers, so the copy does not compile, and its error stands.
-function probe(call,    zeros, left) {
-  for (left = argument_count[call]; left > 1; left--) zeros = zeros "0,"
-  return "if(1<0)call " call "(" zeros "0)"
-}
-
-# The lines that go before a statement. Its label moves to the BLOCK, so that jumps still reach it.
-function opening(text, kinds,    call, seen, is_seen, probes, declarations) {
-  gsub(/[ \t&]/, "", text)
-  label = match(text, /^[0-9]+/) ? substr(text, 1, RLENGTH) : ""
-  if (kinds ~ / skips/) declarations = indent "use sluice_pointers\n"
-  while (match(text, /callp?mpi_[a-z0-9_]+/)) {
-    call = substr(text, RSTART + 4, RLENGTH - 4)
-    text = substr(text, RSTART + RLENGTH)
-    if (!(call in argument_count) || call in seen) continue
-    is_seen = seen[call] = 1
-    if (kinds ~ / retry/ && kinds !~ / descriptor/) probes = probes indent probe(call) "\n"
-    declarations = declarations declaration(kinds, call)
+# Loads the file that the compiler would take, and tells whether it leads to any call with edits.
+function has_edits(name,    folder, path, line, size, number) {
+  if (name in leads_to_edits) return leads_to_edits[name]
+  leads_to_edits[name] = name in edited_files
+  for (folder = 1; folder <= folder_count; folder++) {
+    path = name ~ /^\// ? name : folders[folder] "/" name
+    while ((status = (getline line <path)) > 0) included[name, ++size] = line
+    close(path)
+    if (status == 0) break
   }
-  return is_seen ? probes sprintf("%-6sblock\n", label) declarations skips(kinds, 1) : ""
+  for (number = 1; number <= size; number++) {
+    line = included_name(included[name, number])
+    if (line != "" && has_edits(line)) leads_to_edits[name] = 1
+  }
+  return leads_to_edits[name] = leads_to_edits[name] && size
 }
 
-function marker(file, line) {
+function copy_in(name,    outer_file, next_number, line) {
+  outer_file = file
+  next_number = number + 1
+  is_open[name] = 1
+  take(marker(name, 1))
+  for (line = 1; (name, line) in included; line++) take(included[name, line])
+  take(marker(outer_file, next_number))
+  delete is_open[name]
+}
+
+# A line and its continuation lines are a group, which goes by the number of its `first`.
+function take(line,    name) {
+  sub(/\r$/, "", line)
+  number++
+  if ((name = included_name(line)) != "" && !(name in is_open) && has_edits(name)) return copy_in(name)
+  lines[++count] = line
+  if (match(line, /^# *[0-9]+/)) {
+    number = substr(line, 2, RLENGTH - 1) - 1
+    if (match(line, /".*"/)) file = unescaped(substr(line, RSTART + 1, RLENGTH - 2))
+  }
+  line = within_margin(line)
+  if (line ~ /^#|^[ \t]*$/ || line ~ /^[ \t]*!/ && (form == "free" || line !~ /^     !/)) return
+  if (form == "fixed" && line ~ /^[cCdD*]/) return
+  if (form == "fixed") continues = match(line, /^(     [^ 0\t]|\t[1-9])/)
+  if (form == "fixed" && continues) line = sprintf("%" RLENGTH "s", "") substr(line, RLENGTH + 1)
+  if (!continues) {
+    first = count
+    quote = ""
+  }
+  codes[count] = code_of(line)
+  continues = quote != "" || codes[count] ~ /&[ \t]*$/
+  last_line[first] = count
+  markers[count] = marker(file, number)
+  if ((file ":" number) in wanted) kinds_of[count] = is_wanted[first] = wanted[file ":" number]
+}
+
+function unescaped(name,    plain, place) {
+  while ((place = index(name, "\\"))) {
+    plain = plain substr(name, 1, place - 1) substr(name, place + 1, 1)
+    name = substr(name, place + 2)
+  }
+  return plain name
+}
+
+function marker(file, number) {
   gsub(/[\\"]/, "\\\\&", file)
-  return sprintf("%s %d \"%s\"\n", line_marker, line, file)
+  return "# " number " \"" file "\""
 }
 
-# Replaces a character of the statement by two. The line is broken between them, since it may be full.
-function widen(place, left, right,    line, column, joint) {
-  line = line_of[place]
-  column = column_of[place] + margins[line]
-  joint = marker(files[line], numbers[line])
-  if (form == "free") joint = "&\n" joint "&"
-  else joint = "\n" joint sprintf("%-" (column - 1 + (lines[line] ~ /^\t/ ? 6 - (margins[line] ? 2 : 1) : 0)) "s", "     &")
-  lines[line] = substr(lines[line], 1, column - 1) left joint right substr(lines[line], column + 1)
-}
+# ---- Finding calls and their buffers. A place counts the characters of a group without its blanks.
 
-# A variable must never get parentheses, so this does nothing if it is in any doubt about the call.
-function parenthesise(first,    line, column, character, text, size, call, place, depth, start, position, argument) {
-  if (first < last_line[first] && (first in is_split_off || (last_line[first] + 1) in is_split_off)) return 0
+function flatten(first,    line, column, character, size) {
+  text = ""
   for (line = first; line <= last_line[first]; line++) {
-    if (lines[line] ~ /^#/) return 0
     for (column = 1; line in codes && column <= length(codes[line]); column++) {
       if ((character = substr(codes[line], column, 1)) ~ /[ \t&]/) continue
       text = text character
@@ -100,95 +131,174 @@ function parenthesise(first,    line, column, character, text, size, call, place
       column_of[size] = column
     }
   }
-  if (text ~ /callp?mpi_.*callp?mpi_/ || !match(text, /callp?mpi_[a-z0-9_]+\(/)) return 0
-  call = substr(text, RSTART + 4, RLENGTH - 5)
-  if (!(call in buffer_place)) return 0
-  start = RSTART + RLENGTH - 1
-  for (place = start + 1; place <= size && depth >= 0; place++) {
-    character = substr(text, place, 1)
+}
+
+# Splits at the commas that are in no brackets.
+function split_list(list, items,    size, depth, place, character) {
+  items[size = 1] = ""
+  for (place = 1; place <= length(list); place++) {
+    character = substr(list, place, 1)
     depth += (character ~ /[([]/) - (character ~ /[])]/)
-    if (depth > 0 || depth == 0 && character != ",") continue
-    argument = substr(text, start + 1, place - start - 1)
-    if (match(argument, /^[a-z0-9_]+=/) ? argument ~ /^(send|in)?buf=/ : ++position == buffer_place[call]) {
-      if (RLENGTH > 0) start += RLENGTH
-      widen(place, ")", character)
-      widen(start, substr(text, start, 1), "(")
-      return 1
-    }
-    start = place
+    if (character == "," && !depth) items[++size] = ""
+    else items[size] = items[size] character
   }
-  return 0
+  return size
+}
+
+# The call's first or second buffer, whose place this leaves in `buffer_start`.
+function buffer(which, open, end,    arguments, size, position, keyword) {
+  size = split_list(substr(text, open + 1, end - open - 1), arguments)
+  for (position = 1; position <= size; position++) {
+    keyword = match(arguments[position], /^[a-z0-9_]+=/) ? substr(arguments[position], 1, RLENGTH) : ""
+    buffer_start = open + 1 + length(keyword)
+    if (keyword ? keyword ~ buffer_keywords[which] : position == buffer_place[call, which])
+      return substr(arguments[position], length(keyword) + 1)
+    open += length(arguments[position]) + 1
+  }
+  return ""
+}
+
+# The array of which this is a section, if naming that a second time can call no function.
+function array_of(section,    array) {
+  if (!match(section, /^([a-z][a-z0-9_]*(\([^()]*\))?%)*[a-z][a-z0-9_]*\(/)) return ""
+  array = substr(section, 1, RLENGTH - 1)
+  section = substr(section, RLENGTH)
+  while (section !~ /^\([^()]*\)$/ && gsub(/\([^()]*\)/, "", section)) continue
+  return section ~ /^\([^()]*\)$/ ? array : ""
+}
+
+# ---- Writing
+
+function continuation() { return (form == "free" ? "&\n" : "\n") call_marker "\n     &" }
+
+# A statement of ours. It takes the call's line number, so that its errors lead back to the call.
+function statement(code,    broken) {
+  for (; length(code) > 60; code = substr(code, 61)) broken = broken substr(code, 1, 60) continuation()
+  return "\n" call_marker "\n      " broken code
+}
+
+# Replaces one character by `left` and `right`. The line is broken between them, since it may be full.
+# The places that follow it are no longer valid, so a group is edited from its end.
+function widen(place, left, right,    line, column, joint) {
+  line = line_of[place]
+  column = column_of[place]
+  if (form == "free") joint = "&\n" markers[line] "\n&" right
+  else joint = sprintf("\n%s\n     &%" (column + tab_shift(lines[line]) - 6) "s", markers[line], right)
+  lines[line] = substr(lines[line], 1, column - 1) left joint substr(lines[line], column + 1)
+}
+
+# gfortran makes an implicitly typed variable local to a BLOCK in which it first appears. So this
+# names all of the call's variables and constants before that, in a statement that never runs.
+function mentions(arguments,    name, names, is_named) {
+  gsub(/\.[a-z]+\.|(\[|\(\/)[a-z0-9_]+::/, "+", arguments)
+  while (match(arguments, /[.%]?[a-z0-9_$]+/)) {
+    name = substr(arguments, RSTART, RLENGTH)
+    arguments = substr(arguments, RSTART + RLENGTH)
+    if (name !~ /^[a-z]/ || name in is_named || arguments ~ /^=[^=]/) continue
+    if (arguments ~ /^\(/ && arguments !~ /^\([^()]*:/) continue
+    is_named[name] = 1
+    names = names ",storage_size(" name ")"
+  }
+  return statement("if(1<0)print*" names)
+}
+
+# Under mpi_f08 no call takes these integers, so the copy does not compile, and its error stands.
+function probe(    zeros, left) {
+  for (left = argument_count[call]; left > 1; left--) zeros = zeros "0,"
+  return statement("if(1<0)call " call "(" zeros "0)")
+}
+
+function declaration(kinds) {
+  if (kinds ~ / address| retry/) return statement("external " call)
+  if (kinds ~ / descriptor/) return statement("use sluice_descriptors, only: " call)
+  return kinds ~ / f08_address/ ? statement("use sluice_f08_addresses, only: " call) : ""
+}
+
+# A constant index above 1 is nearly always a wrong start, and is better refused at once.
+function check_of_strings(which, section, array,    size, subscripts, dimension, start, skips) {
+  size = split_list(substr(section, length(array) + 2, length(section) - length(array) - 2), subscripts)
+  for (dimension = 1; dimension <= size; dimension++) {
+    start = subscripts[dimension]
+    sub(/:.*/, "", start)
+    if (start ~ /[([]/ || start ~ /^[0-9]+$/ && start + 0 > 1) return ""
+    if (start != "") skips = skips ".or." start "/=lbound(" array "," dimension ")"
+  }
+  return skips ? statement("if(" substr(skips, 5) ")call sluice_misplaced(" which "_4)") : ""
+}
+
+function notices(kinds, open, end,    which, section, array, code) {
+  for (which = 1; which <= 2; which++) {
+    if ((array = array_of(section = buffer(which, open, end))) == "") continue
+    if (index(kinds, " strings" which)) code = code check_of_strings(which, section, array)
+    else if (index(kinds, " pointer" which)) code = code statement("call sluice_section_of(" which "_4," array ")")
+  }
+  return code
+}
+
+# The statement lies between these places. The BLOCK goes into an IF construct, which takes the statement's
+# label and condition. A bare BLOCK after a directive of OpenMP would be all of that directive's region.
+function edit_statement(from, end, has_neighbours,    code, start, open, line, kinds, told, head, tail, value, is_last) {
+  code = substr(text, from, end - from + 1)
+  if (code !~ /^[0-9]*(if\(.*\))?callp?mpi_[a-z0-9_]+\(.*\)$/ || !match(code, /callp?mpi_[a-z0-9_]+\(/)) return
+  start = from + RSTART - 1
+  open = start + RLENGTH - 1
+  call = substr(code, RSTART + 4, RLENGTH - 5)
+  for (line = line_of[from]; line <= line_of[end]; line++) if (line in kinds_of) kinds = kinds kinds_of[line]
+  if (!(call in argument_count) || kinds == "") return
+  has_found_a_call = 1
+  if (kinds ~ / retry/ && kinds !~ /^( retry)+$/) return
+  call_marker = markers[line_of[end]]
+
+  # A variable must never get parentheses, and these lines' edits may be meant for another call.
+  if (has_neighbours && line_of[from] != line_of[end]) gsub(/ parentheses/, "", kinds)
+  told = notices(kinds, open, end)
+  head = declaration(kinds)
+  if (told) head = statement("use sluice_sections, only: sluice_section_of, sluice_misplaced, sluice_called") head told
+  if (head) {
+    head = mentions(substr(text, open, end - open + 1)) (kinds ~ / retry/ ? probe() : "") statement("block") head
+    head = (code ~ /^[0-9]*if/ ? "" : "if" continuation() "(1>0)") "then" head
+    tail = (told ? statement("call sluice_called") : "") statement("end block") statement("end if")
+  }
+  value = kinds ~ / parentheses/ ? buffer(1, open, end) : ""
+  is_last = value != "" && buffer_start + length(value) == end
+  tail = (is_last ? "))" : ")") tail
+  if (tail != ")") widen(end, substr(tail, 1, length(tail) - 1), substr(tail, length(tail)))
+  if (value != "" && !is_last) widen(buffer_start + length(value), ")", ",")
+  if (value != "") widen(buffer_start - 1, substr(text, buffer_start - 1, 1), "(")
+  if (head) widen(start, head statement("c"), "")
+}
+
+function edit_group(first,    end, place) {
+  flatten(first)
+  end = length(text)
+  for (place = end; place >= 0; place--) {
+    if (place && substr(text, place, 1) != ";") continue
+    edit_statement(place + 1, end, text ~ /callp?mpi_.*callp?mpi_/)
+    end = place - 1
+  }
 }
 
 BEGIN {
-  indent = "      "
   file = ENVIRON["SOURCE"]
+  folder_count = split(ENVIRON["FOLDERS"], folders, "\n")
+  buffer_keywords[1] = "^(buffer|(send|in)?buf)="
+  buffer_keywords[2] = "^(recv|out|inout)buf="
   while ((getline <edits) > 0) {
     location = substr($0, length($1) + 2)
     wanted[location] = wanted[location] " " $1
+    sub(/:[0-9]+$/, "", location)
+    edited_files[location] = 1
   }
 }
 
-NR == FNR { argument_count[$1] = $3; buffer_place[$1] = $4; next }
+NR == FNR { argument_count[$1] = $3; buffer_place[$1, 1] = $4; buffer_place[$1, 2] = $5; next }
 
-{
-  sub(/\r$/, "")
-  number++
-  add($0)
-}
-
-/^# *(line +)?[0-9]+/ {
-  match($0, /[0-9]+/)
-  number = substr($0, RSTART, RLENGTH) - 1
-  if (match($0, /".*"/)) file = substr($0, RSTART + 1, RLENGTH - 2)
-}
-
-/^#/ || /^[ \t]*$/ { next }
-form == "free" && /^[ \t]*!/ { next }
-form == "fixed" && (/^[cCdD*]/ || /^[ \t]*!/ && !/^     !/) { next }
-
-{
-  if (form == "fixed") continues = match($0, /^(     [^ 0\t]|\t[1-9])/)
-  start = form == "fixed" && continues ? RLENGTH + 1 : 1
-  may_split = (file ":" number) in wanted || tolower($0) ~ /call *p?mpi_/
-  do {
-    if (!continues) {
-      first = count
-      quote = ""
-    }
-    code = codes[count] = code_of(lines[count], start)
-    margins[count] = start - 1
-    statements[first] = statements[first] code
-    last_line[first] = count
-    if ((file ":" number) in wanted) kinds_of[first] = kinds_of[first] wanted[file ":" number]
-    continues = quote != "" || code ~ /&[ \t]*$/
-    # A later statement gets a line of its own, in which it keeps its columns.
-    if (semicolon && (form == "free" || semicolon < 72)) {
-      add(sprintf("%" semicolon "s", "") substr(lines[count], semicolon + 1))
-      lines[count - 1] = substr(lines[count - 1], 1, semicolon - 1)
-      is_split_off[count] = start = 1
-    } else {
-      semicolon = 0
-    }
-  } while (semicolon)
-}
+{ take($0) }
 
 END {
-  printf "%s", marker(ENVIRON["SOURCE"], 1)
-  for (line = 1; line <= count; line++) {
-    if (line in is_split_off) printf "%s", marker(files[line], numbers[line])
-    if (line in kinds_of && gsub(/ parentheses/, "", kinds_of[line]) && parenthesise(line)) has_parentheses = 1
-    if (line in kinds_of && kinds_of[line] && (text = opening(statements[line], kinds_of[line]))) {
-      printf "%s%s", text, marker(files[line], numbers[line])
-      for (digits = length(label); digits > 0; digits--) sub(/[0-9]/, " ", lines[line])
-      closing_line = last_line[line]
-      closing = skips(kinds_of[line], 0) indent "end block"
-    }
-    print lines[line]
-    if (line == closing_line) {
-      print closing
-      printf "%s", marker(files[line], numbers[line] + 1)
-    }
-  }
-  exit !(closing_line || has_parentheses)
+  for (first in is_wanted) edit_group(first + 0)
+  # gfortran loses the first character of the second line, unless that is a marker too.
+  if (!has_its_marker) print marker(ENVIRON["SOURCE"], 1) "\n" marker(ENVIRON["SOURCE"], 1)
+  for (line = 1; line <= count; line++) print lines[line]
+  exit !has_found_a_call
 }

@@ -162,6 +162,7 @@ def descriptor_body(function, plain_name):
         given = [f"*{buffer.name}"]
         if buffer.kind in ("message", "buffer"):
             given.append("Access::kWrite" if buffer.is_written else "Access::kRead")
+            steps.append(f"arrays.find_start({function.buffers.index(buffer) + 1}, *{buffer.name});")
         if buffer.kind == "message":
             for argument in arguments[position + 1:position + 3]:
                 steps.append(f"auto own_{argument.name} = *{argument.name};")

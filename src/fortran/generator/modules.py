@@ -304,9 +304,11 @@ def substitute_modules():
         for name in function.name, f"P{function.name}":
             descriptors += descriptor_interface(function, name)
             addresses += interface_body(function, name, f08_address_declaration, "integer, optional :: ierror")
-    yield from module("sluice_pointers", [], [
-        "interface", 'subroutine sluice_skips_elements(flag) bind(c, name="MPII_Fortran_skips_elements")',
-        "use iso_c_binding, only: c_int", "integer(c_int), value :: flag", "end subroutine", "end interface"])
+    yield from module("sluice_sections", [], [
+        "interface", "subroutine sluice_section_of(which, array)", "integer(4), value :: which",
+        "type(*), intent(in) :: array(..)", "end subroutine",
+        "subroutine sluice_misplaced(which)", "integer(4), value :: which", "end subroutine",
+        "subroutine sluice_called()", "end subroutine", "end interface"])
     yield from module("sluice_descriptors", [], descriptors)
     yield from module("sluice_f08_addresses", ["mpi_f08_types"], ["interface", *addresses, "end interface"])
 
