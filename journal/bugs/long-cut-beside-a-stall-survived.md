@@ -1,4 +1,4 @@
-# A cut of 11.5 s that heals was survived beside another short fault
+# A cut of 11.5 s that heals is survived beside another short fault
 
 **Found by.** The simulator, in seed 75849. It came with the fix of [short-faults-add-up](short-faults-add-up.md).
 
@@ -10,20 +10,21 @@ before it was held up, so that a silence began late. In 436301, 825284 and 22750
 its pong passed for a late answer. In 966562 the cut split a frame, whose rest came in two reads and so seemed to have crawled in steadily.
 
 **Fix.** The first half second of a spell without contact no longer counts, and a link of the tree that has never had a datagram dials as soon as it is in doubt. A frame is no sign of
-life if those that come with it say that the peer has heard nothing since. Nor is one that may have queued, once a link of the tree has had to ask, unless it echoes something that was sent since. The
+life if those that come with it say that the peer has heard nothing since. The
 pong to a link's first ping is no answer. A frame that stood still for 2.5 s has not come in steadily.
 
-**Test.** The four tests named `a_long_cut_...` in `fault.verdict.Simulated`.
+**Still open** for seed 1067190, where the late frame comes alone. It looks just like one that slipped through a gap between two short cuts, which must be survived. A cut that lasts is still fatal.
 
-**Cost.** None was measured. A frame that comes late and alone still gives its own link that much longer, since it looks just like one that slipped through a gap between two short cuts.
+**Test.** The four tests named `a_long_cut_...` in `fault.verdict.Simulated`. `a_long_cut_is_fatal_although_a_frame_comes_late` is expected to fail.
 
 **What failed on the way.** For a while the simulator drew no stalls beside such a cut, which left the other promises unchecked in those jobs. And counting only spells of under 10.5 s as
-short ended a healthy job in seed 1465711, since a paused neighbour's kernel is dialled only once a second.
+short ended a healthy job in seed 1465711, since a paused neighbour's kernel is dialled only once a second. Distrusting late frames once a link had had to ask cured
+the last seed, and five million then passed. But it [ended healthy jobs](burst-before-a-short-cut-kills.md), and was undone.
 
 **Review.** Of the first two causes: their seeds pass. On the real system, 24 cuts and stops of 11.55 s were all fatal, among them one-way cuts of the root and of a leaf, but none had a stall beside it. Of some 400 random
 jobs with short faults, none was ended in a way that points to this fix.
 
-A second review, of the whole fix, found that **it ends healthy jobs more often.** Other traffic filled a queue of 2 or 3 s, and 2 to 4 s later the cable was cut once for 9.4 s. That ended 22 of 60 jobs, and 5 of 60 before the fix.
+A second review, with that distrust, found that **it ended healthy jobs more often.** Other traffic filled a queue of 2 or 3 s, and 2 to 4 s later the cable was cut once for 9.4 s. That ended 22 of 60 jobs, and 5 of 60 before the fix.
 The cause is the rule that a link which has had to ask wants an echo: of 40 such jobs, 19 were ended with it and 7 without. Without the cut, or without the traffic, none was.
 
 The four tests pass. With UDP, 16 of 18 cuts of 11.55 s beside a stall of TCP were fatal; the other two were one-way cuts of the root. One of those two cases was repeated, and survived in 1 of 6 runs, against 6 of 6 before the fix.

@@ -11,7 +11,7 @@ come from the peer meanwhile, but they proved no life, and so did not count.
 
 **Test.** `LinkVerdict.AnswersThatAreLostOnceAShortCutHasHealedDoNotDrawItOut`, and that seed in `fault.verdict.Simulated`.
 
-**Cost.** A cut that heals in one direction first counts as two faults for the end that hears again.
+**Cost.** A cut that heals in one direction first counts as two faults for the end that hears again. So does a one-way cut whose victim is stopped for its first 5 s, which a tester found.
 
 **Review.** Its test and its seed pass. On the real system, 260 random jobs with one or two short faults all ran on, some behind a congested cable and nearly half without UDP. The cost is wider than stated:
 if a leaf is stopped for the first 6 s of a one-way cut of 15 s, the job went on in 8 of 9 runs, and in 1 of 9 before. A short cut still ends a healthy job if the queue has only

@@ -7,11 +7,12 @@
 **Cause.** A link told of no outage after any pause of its own machine. And if one end slept through the end of the cut, the other took the whole silence for that pause.
 
 **Fix.** It tells of one if it was awake for 1.5 s of the silence. It also does as soon as the peer's kernel answers a dial, if earlier dials have gone unanswered, which they never do in a mere pause.
-If both ends of the only such link sleep, nobody can know when the cut ended.
+
+**Still open** if the news of the outage waits in a machine that sleeps, since it is dated by its arrival, or if the witness's pause begins before the cut. No fix was tried for those.
 
 **What failed on the way.** Taking such a pause off the outage's length let a tester's cuts of 11.5 to 18 s be survived in 11 of 11 runs, and did not cure that case either. It was undone, and `test_a_pause_over_the_end_of_a_long_cut_does_not_excuse_it` fails with it.
 
-**Test.** `LinkVerdict.AWitnessThatPausesStillTellsOfACutButNotOfItsPause` and `ACutIsToldOfAlthoughThePeerSleepsThroughItsEnd`. `make test-verdict` runs `test_cuts_of_two_racks_whose_witness_sleeps`.
+**Test.** `LinkVerdict.AWitnessThatPausesStillTellsOfACutButNotOfItsPause` and `ACutIsToldOfAlthoughThePeerSleepsThroughItsEnd`. `make test-verdict` runs `test_cuts_of_two_racks_whose_witness_sleeps`, and `test_cuts_of_two_racks_whose_root_sleeps`, which is expected to fail.
 
 **Review.** Of the first half of the fix: three of the four original cases now run on. Stops of 11.5 s stayed fatal beside a neighbour's pause, and so did cuts of 11.5 and 13 s with a pause in their middle. It found two faults, of which the second has since been undone.
 

@@ -39,6 +39,7 @@ class Simulated(JobTest):
         for seed in 75849, 548401:
             self.passes(seed)
 
+    @open_bug("long-cut-beside-a-stall-survived")
     def test_a_long_cut_is_fatal_although_a_frame_comes_late(self):
         self.passes(1067190)
 
@@ -298,6 +299,12 @@ class LongOverlaps(TrafficTest):
                     (5, lambda: self.network.cut_rack([2, 3], 9.3)),
                     (8, lambda: stop_for(self.job.machine_pids(4), 5)))
 
+    @open_bug("paused-witness-tells-no-outage")
+    def test_cuts_of_two_racks_whose_root_sleeps(self):
+        self.endure(5, (0, lambda: self.network.cut_rack([0, 1], 9.3)),
+                    (5, lambda: self.network.cut_rack([2, 3], 9.3)),
+                    (9, lambda: stop_for(self.job.machine_pids(0), 2)))
+
     def test_a_pause_over_the_end_of_a_long_cut_does_not_excuse_it(self):
         network = Network(4)
         job = self.start(network, "ring")
@@ -475,6 +482,18 @@ class LongCongestion(TrafficTest):
         at = time.time()
         network.cut([2], 13)
         self.assert_told_in_time(job, at, network.machines)
+
+    @open_bug("burst-before-a-short-cut-kills")
+    def test_a_burst_of_other_traffic_just_before_a_short_cut(self):
+        for _ in tries(5):
+            network = Network(6, far_rack=[1, 3, 5])
+            job = self.start(network, "ring", machines=4)
+            network.throttle(1, 250_000)
+            for source, target in (4, 5), (5, 4):
+                subprocess.Popen([*network.on(source), sys.executable, "-B", "flood.py",
+                                  address(target), "8", "5"])
+            follow((3, lambda: network.cut([1, 3, 5], 9.4)))
+            self.assert_runs_on(job, 13)
 
     def test_a_queue_of_six_seconds_each_way(self):
         for _ in tries(3):

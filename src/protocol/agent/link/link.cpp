@@ -366,9 +366,7 @@ void Link::on_bytes(ConstBytes bytes, Time now) {
   const bool awaits_receipts = awaits() == Awaits::kReceipts;
   const Stream::News news = stream_.on_bytes(bytes, now);
   // The kernel of a stopped machine goes on sending its backlog, for minutes if it is congested.
-  const bool are_evidence =
-      news.had_fresh_frame ||
-      (news.had_frame && health_.trusts_backlog(news.peer_lived_at, news.peer_is_deaf_now, now));
+  const bool are_evidence = news.had_fresh_frame || (news.had_frame && !health_.is_congested());
   if (are_evidence && (news.peer_is_alive || news.ours_have_moved)) {
     health_.on_frame(news.had_fresh_frame, news.peer_is_deaf_now, now);
     first_contact_.on_heard();

@@ -82,16 +82,20 @@ void Health::on_lost() {
 
 // Hearing the peer.
 
-// A full queue can lose question after question once a cut has healed. So the cut is over with the
-// first packet of any kind, and what follows is no part of it.
+// A full queue can lose question after question, before a cut and once it has healed. So the cut is
+// only the time without a packet of any kind. Where no pings pass, a frame that TCP has held back
+// would shorten a one-way cut in that way, so there its beginning is not moved.
 void Health::look_back(Time now) {
-  const Time last_cut_ended = cut_ended_;
-  if (has_been_quiet(now)) cut_ended_ = now;
+  Time cut_began = cut_ended_;
+  if (has_been_quiet(now)) {
+    if (context_.has_had_a_datagram()) cut_began = last_packet_;
+    cut_ended_ = now;
+  }
   last_packet_ = now;
   if (is_idle() || now < context_.patient_until || context_.closing) return;
   const Time limit = silence_.reaches(context_.silence_limit());
   if (now < limit) return;
-  const Duration left_out = std::max(question_put_off(), last_cut_ended - silence_.since());
+  const Duration left_out = std::max(question_put_off(), cut_began - silence_.since());
   hindsight_.look_back(silence_.since(), now - limit - left_out, watch_, now);
 }
 
@@ -103,14 +107,6 @@ void Health::on_ping(Time now) {
 
 bool Health::has_been_quiet(Time now) const {
   return !is_idle() && now - std::max(last_packet_, silence_.since()) > kLongestWait;
-}
-
-// A link of the tree that has had to ask wants a reply, since TCP may have held a frame back from
-// before a cut. One that is outdated is known to be such a frame, and on_frame() leaves it out.
-bool Health::trusts_backlog(Time peer_lived_at, bool is_outdated, Time now) const {
-  const Time asked = silence_.reaches(kMoment);
-  if (peer_lived_at >= asked) return true;
-  return !is_congested_ && (watch_ != LinkWatch::kAlways || now < asked || is_outdated);
 }
 
 // A frame may have waited in the network since before its sender died. So it cannot end a silence

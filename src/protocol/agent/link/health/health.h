@@ -61,8 +61,6 @@ class Health {
   void on_ping(Time now);
   void advance(Time now) { hindsight_.advance(now); }
   // The ways in which a peer is heard.
-  // Whether frames that may have queued are one of them.
-  bool trusts_backlog(Time peer_lived_at, bool is_outdated, Time now) const;
   void on_frame(bool is_fresh, bool is_outdated, Time now);
   void on_hello(bool shows_movement, Time now);
   void on_answer(Answer answer, Time now);

@@ -123,6 +123,29 @@ TEST(LinkVerdict, OneCutThatIsAsLongIsFatalOnceItHeals) {
   }
 }
 
+void drop_pongs(NodeId /*from*/, Blob& bytes) {
+  link::Ping datagram;
+  std::memcpy(&datagram, bytes.data(), sizeof datagram);
+  if (datagram.kind == link::Ping::kPong) bytes.clear();
+}
+
+TEST(LinkVerdict, AnswersThatAreLostBeforeAShortCutDoNotDrawItOut) {
+  FakeNetwork network;
+  network.open_both(LinkWatch::kAlways);
+  network.run(1s);
+  network.a->refuses = network.b->refuses = true;
+  network.tamper_with_datagram = drop_pongs;
+  network.reset_connections();
+  network.run(3s);
+  network.a->is_cut = network.b->is_cut = true;
+  network.a->refuses = network.b->refuses = false;
+  network.tamper_with_datagram = nullptr;
+  network.run(9500ms);
+  network.a->is_cut = network.b->is_cut = false;
+  network.run(10s);
+  EXPECT_FALSE(network.lost_anything());
+}
+
 TEST(LinkVerdict, AnswersThatAreLostOnceAShortCutHasHealedDoNotDrawItOut) {
   FakeNetwork network;
   network.open_both(LinkWatch::kAlways);
@@ -131,11 +154,7 @@ TEST(LinkVerdict, AnswersThatAreLostOnceAShortCutHasHealedDoNotDrawItOut) {
   network.run(9500ms);
   network.a->is_cut = network.b->is_cut = false;
   network.a->refuses = network.b->refuses = true;
-  network.tamper_with_datagram = [](NodeId, Blob& bytes) {
-    link::Ping datagram;
-    std::memcpy(&datagram, bytes.data(), sizeof datagram);
-    if (datagram.kind == link::Ping::kPong) bytes.clear();
-  };
+  network.tamper_with_datagram = drop_pongs;
   network.run(3s);
   network.a->refuses = network.b->refuses = false;
   network.tamper_with_datagram = nullptr;
