@@ -23,3 +23,6 @@ got one place. Making the hidden file in every open would close this too, but ev
 
 **Review.** Of the first fix only. The reproduction passes, and so do the two tests under TSan. The test of a removal failed at its last check, for the overwritten record. Four ranks on two nodes raced to append
 in each of 150 openings on ext4: no record was lost and no label was left. With the hidden files removed halfway, every opening that lacked a record gave an error, 77 of them in the close.
+
+A reviewer of the second fix reran the reproduction, and the new tests under ASan. All pass. With a real `chmod 444` and the hidden file removed, the late rank's write failed and the record stayed.
+With a stranger's lock on the folder as well, it [did not](folder-lock-hides-the-count.md). No real Lustre or GPFS was tried.

@@ -35,23 +35,32 @@ struct flock CountWitness::lock_request(short type) const {
   return {.l_type = type, .l_whence = SEEK_SET, .l_start = off_t(opening_ / 4), .l_len = 1};
 }
 
-// Whoever may read the folder may lock all of it, which must not pass for a sign.
-bool CountWitness::has_sign() {
-  if (file_.has_label(label_)) return true;
-  if (!file_.identity().is_on_own_disk) return folder_.has_label(label_);
+// Whoever may read the folder may lock all of it. The kernel tells of the oldest lock alone.
+CountWitness::OthersLock CountWitness::find_others_lock() {
   struct flock found = lock_request(F_WRLCK);
-  return folder_.control_lock(F_OFD_GETLK, found) == 0 && found.l_type != F_UNLCK &&
-         found.l_len == 1;
+  if (folder_.control_lock(F_OFD_GETLK, found) != 0 || found.l_type == F_UNLCK) {
+    return OthersLock::kNone;
+  }
+  return found.l_len == 1 ? OthersLock::kSign : OthersLock::kStrangers;
+}
+
+bool CountWitness::has_sign() {
+  return file_.has_label(label_) || folder_.has_label(label_) ||
+         (file_.identity().is_on_own_disk && find_others_lock() == OthersLock::kSign);
 }
 
 CountWitness::Sign CountWitness::leave_sign() {
   int error = file_.add_label(label_);
   if (error == 0) return Sign::kFilesLabel;
   if (error == EEXIST) return Sign::kNone;
-  const bool locks = file_.identity().is_on_own_disk;
   struct flock lock = lock_request(F_RDLCK);
-  error = locks ? folder_.control_lock(F_OFD_SETLK, lock) : folder_.add_label(label_);
-  if (error == 0) return locks ? Sign::kFoldersLock : Sign::kFoldersLabel;
+  if (file_.identity().is_on_own_disk && folder_.control_lock(F_OFD_SETLK, lock) == 0) {
+    const OthersLock other = find_others_lock();
+    if (other == OthersLock::kNone) return Sign::kFoldersLock;
+    if (other == OthersLock::kSign) return Sign::kNone;
+  }
+  error = folder_.add_label(label_);
+  if (error == 0) return Sign::kFoldersLabel;
   if (error == EEXIST) return Sign::kNone;
   fail(MPI_ERR_IO,
        "there is no shared file pointer, since neither {} nor its folder can be marked: {}",

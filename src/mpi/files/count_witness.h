@@ -5,6 +5,7 @@
 // That is a label on the real file. But since the open, that file may have become read-only or run
 // out of room for labels. Then the sign is on the folder of the hidden file: a read lock on a
 // machine's own disk, and a label on a cluster's, whose machines may not share a folder's locks.
+// It is a label too where a stranger's lock would hide ours.
 //
 // A lock on the real file would hang a program that locks all of that. One on a folder keeps nobody
 // waiting, since a folder cannot be locked for writing.
@@ -35,8 +36,10 @@ class CountWitness {
 
  private:
   enum class Sign : std::uint8_t { kNone, kFilesLabel, kFoldersLabel, kFoldersLock };
+  enum class OthersLock : std::uint8_t { kNone, kSign, kStrangers };
 
   struct flock lock_request(short type) const;
+  OthersLock find_others_lock();
   bool has_sign();
   Sign leave_sign();
 

@@ -1,4 +1,5 @@
 /* A file pointer gives each write a place of its own, and leaves no hole. */
+#define _GNU_SOURCE
 #include <glob.h>
 #include <linux/magic.h>
 #include <pthread.h>
@@ -202,6 +203,19 @@ static void locks_of_the_program_and_of_a_count_without_a_label_do_not_meet(void
   append_in_turn(2, 3);
   SUCCEEDS(MPI_File_close(&file));
   CHECK(holds("data", "abcd"));
+}
+
+/* The kernel tells of only one lock on a byte, which would be this one. */
+static void no_count_is_made_anew_in_a_folder_that_somebody_has_locked(void) {
+  struct flock all = {.l_type = F_RDLCK};
+  open_file("data");
+  CHECK(fcntl(open(".", O_RDONLY), F_OFD_SETLK, &all) == 0);
+  faults.is_forbidden = 1;
+  MPI_Barrier(WORLD);
+  append_in_turn(0, 1);
+  remove_the_hidden_files(1);
+  check_that_no_count_is_made_anew();
+  CHECK(!has_label("."));
 }
 
 static void open_to_read(const char* text) {
@@ -538,6 +552,7 @@ int main(int count, char** arguments) {
   CASE(no_count_is_made_anew_as_permissions_come_and_go);
   CASE(no_count_is_made_anew_in_a_new_folder);
   CASE(locks_of_the_program_and_of_a_count_without_a_label_do_not_meet);
+  CASE(no_count_is_made_anew_in_a_folder_that_somebody_has_locked);
   CASE(readers_whose_locks_are_not_shared_get_no_record_twice);
   CASE(readers_with_folders_of_their_own_get_no_record_twice);
   CASE(a_client_that_caches_in_spite_of_locks_loses_no_record);
