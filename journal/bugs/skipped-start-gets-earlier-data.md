@@ -17,3 +17,10 @@ call a collective on their `MPI_COMM_NULL`, and ignore the error, makes the same
 **Test.** The cases `skipped-start`, `all-starts-refused` and `skipped-root` of `mpi.CollectiveLeftovers`.
 
 **Cost.** A rank that alone was refused a start can no longer try again: that collective's later runs fail. No message is added or longer.
+
+**Review.** The new cases pass under ASan. A random program ran six rooted collectives and an allreduce, with up to 160 KB from each of 2, 5 and 9 ranks, half of them on intercommunicators. In 3,600 runs in all three forms, with starts that all ranks
+were refused alike, none failed. With starts that only some were refused, the large ones [hung](refused-start-hangs-a-large-collective.md). Once that was mended, 3,600 such runs gave no wrong data. The same program gets wrong data at `1c29f27`.
+
+The reviewer agrees that the call on an invalid handle is no open bug, though not because nothing could be done. A rank could spoil the stamps of all its communicators, and both programs would then get errors.
+But the standard calls a null or invalid handle an erroneous argument, and the rank is told so. It also matches a communicator's collectives by their order, and that call was made on none.
+So the next call gets just the data that the standard assigns to it, as if an `if` had skipped the first. Spoiling the stamps would fail jobs whose collectives are all in step. The same goes for an `MPI_Startall` with a negative count, which names no request.

@@ -180,7 +180,9 @@ class PersistentCollective final : public RequestTask {
   void go_on() {
     if (stage_ == Stage::kQueueing) {
       operation_->advance();
-      if (!operation_->done() || !queue().may_run(ticket_, *this)) return;
+      if (!operation_->done()) return;
+      if (!operation_->is_sound()) return end_run();
+      if (!queue().may_run(ticket_, *this)) return;
       stage_ = Stage::kRunning;
       operation_->start(what_->algorithm(*operation_));
     }
@@ -188,9 +190,13 @@ class PersistentCollective final : public RequestTask {
     operation_->note(mismatch_);
     modes_.advance(*operation_);
     if (!operation_->done()) return;
+    end_run();
+    if (is_queued_) queue().finish_turn();
+  }
+
+  void end_run() {
     mismatch_ = operation_->mismatch();
     stage_ = Stage::kIdle;
-    if (is_queued_) queue().finish_turn();
   }
 
   ScratchQueue& queue() const { return communicator_->collectives.scratch_queue; }

@@ -15,9 +15,10 @@ class ScratchQueue {
  public:
   using Ticket = std::uint64_t;
 
-  // Gives every rank the same ticket.
+  // Gives every rank the same ticket, or else a mismatch: a barrier tells all ranks of that.
   static collective::Step draw(collective::Operation& op, ScratchQueue& queue, Ticket& ticket) {
     co_await collective::barrier(op);
+    if (!op.is_sound()) co_return;
     if (op.self() == 0) ticket = queue.issued_++;
     co_await collective::broadcast(op, Buffer{reinterpret_cast<std::byte*>(&ticket), sizeof ticket},
                                    0);

@@ -165,6 +165,26 @@ static int persistent_rounds(int refused_ranks) {
 static void skipped_start(void) { persistent_rounds(1); }
 static void all_starts_refused(void) { CHECK(persistent_rounds(2) == 2); }
 
+/* A large collective draws a ticket before each run, in messages that bear its stamp too. Another
+   one must still get its turn afterwards. */
+static void skipped_large_start(void) {
+  enum { kCount = 100000 };
+  static int in[kCount], out[kCount];
+  MPI_Request requests[3] = {MPI_REQUEST_NULL};
+  for (int index = 1; index < 3; ++index) {
+    MPI_Allreduce_init(in, out, kCount, MPI_INT, MPI_SUM, WORLD, MPI_INFO_NULL, &requests[index]);
+  }
+  for (int round = 0; round < 3; ++round) {
+    if (round == 1 && rank == 1) CHECK_CLASS(MPI_ERR_REQUEST, MPI_Startall(2, requests));
+    MPI_Start(&requests[1]);
+    CHECK_CLASS(round == 0 ? MPI_SUCCESS : MPI_ERR_OTHER,
+                MPI_Wait(&requests[1], MPI_STATUS_IGNORE));
+    MPI_Start(&requests[2]);
+    CHECK(MPI_Wait(&requests[2], MPI_STATUS_IGNORE) == MPI_SUCCESS);
+  }
+  for (int index = 1; index < 3; ++index) MPI_Request_free(&requests[index]);
+}
+
 /* Four ranks on two machines. A call without a communicator leaves no trace in any. So rank 3's
    second broadcast meets the others' first, and it hears from rank 2 with either root. */
 static void skipped_root(void) {
@@ -195,6 +215,7 @@ int main(int argc, char** argv) {
                {"skipped-unequally", skipped_unequally},
                {"skipped-two-constructors", skipped_two_constructors},
                {"skipped-start", skipped_start},
+               {"skipped-large-start", skipped_large_start},
                {"skipped-root", skipped_root},
                {"all-starts-refused", all_starts_refused},
                {"all-refused", all_refused},
