@@ -4,6 +4,8 @@
 #
 # The copy leaves out the handling of exceptions, which takes its memory from malloc(). A program's
 # error handler may throw through our frames, so both sides must keep one record of exceptions.
+# The classes that describe types are part of that. If the program uses LLVM's C++ library, that one
+# handles our exceptions too, and it can match a type only by classes of its own.
 execute_process(COMMAND ${CMAKE_CXX_COMPILER} -print-file-name=libstdc++.a
                 OUTPUT_VARIABLE whole_cxx_library OUTPUT_STRIP_TRAILING_WHITESPACE)
 if(NOT IS_ABSOLUTE "${whole_cxx_library}")
@@ -12,7 +14,7 @@ endif()
 execute_process(COMMAND ${CMAKE_AR} t ${whole_cxx_library} OUTPUT_VARIABLE cxx_library_members
                 COMMAND_ERROR_IS_FATAL ANY)
 string(REGEX MATCHALL "[^\n]+" exception_members "${cxx_library_members}")
-list(FILTER exception_members INCLUDE REGEX "^eh_")
+list(FILTER exception_members INCLUDE REGEX "^(eh_|bad_|tinfo|dyncast)|_type_info")
 
 set(private_cxx_folder ${CMAKE_BINARY_DIR}/private_cxx)
 set(private_cxx_archive ${private_cxx_folder}/libprivate_cxx.a)

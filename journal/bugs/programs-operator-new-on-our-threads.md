@@ -19,3 +19,6 @@ longer reach the library.
 **What failed on the way.** Named as an ordinary library, the copy came before our own archives in the link, and some functions still came from the shared one.
 The test of imports showed that. A whole static libstdc++ was not tried: it would keep a second record of caught exceptions, and would give `free` an exception
 that the program had thrown from its emergency pool.
+
+**Review.** The reproduction passes. A program got three errors back and caught its handler's exception, when it was built with a static libstdc++, with the old string ABI, and with ASan.
+Built with libc++, it [aborted](llvm-programs-abort-on-an-error.md). `e2e.requests` and `mpi.throwing_handler` pass under ASan, where the library is linked as before.

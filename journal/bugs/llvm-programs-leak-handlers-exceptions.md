@@ -1,0 +1,12 @@
+# With LLVM's C++ library, an exception from an error handler is never freed
+
+**Found by.** A tester who tried to break the fix of [programs-operator-new-on-our-threads](programs-operator-new-on-our-threads.md).
+
+**How it showed.** A program was linked with libc++, and its error handler threw 200,000 exceptions, which it caught. The rank grew to 93 MiB, where it stays at 7 at `1c29f27` or with libstdc++. No result was wrong.
+
+**Cause.** The library keeps a thread's last such exception in a `std::exception_ptr`, to tell it from its own. In such a program libc++ takes the reference, and libstdc++ gives it back, to a count that lies elsewhere.
+
+**Still open.** Nothing was built. Keeping only the address would take a later exception of ours at that address for the program's. Calling libc++'s destructor would corrupt the heap
+of a program that has both libraries in the other order.
+
+**Test.** `test_its_handlers_exceptions_are_freed_with_llvms_cxx_library` in `mpi.ProgramsAllocator`, which is expected to fail.
