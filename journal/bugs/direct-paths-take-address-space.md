@@ -15,3 +15,6 @@ for which Intel's library can make the tags never loads OpenSSL. Any other has l
 **Test.** `address_space_once_the_direct_paths_are_in_use` and `the_direct_paths_take_hardly_any_address_space` in `e2e.footprint.Footprint`.
 
 **Cost.** Under `ulimit -v`, tags are as slow as [beside a program's own OpenSSL](programs-openssl-started-too-early.md). With another C library than glibc the stacks keep their usual size.
+
+**Review.** The reproduction passes, with 1 MiB taken after `MPI_Init`. With 3 MiB of thread-local variables both threads started. With variables that are aligned to 1 MiB they did not, and the job finished
+without the direct paths. Looking up the stack's size [hung a rank that was loading a plugin](plugin-constructor-hangs-the-rank.md). The two tests do not run under a sanitizer.

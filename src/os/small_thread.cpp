@@ -10,13 +10,18 @@
 namespace sluice::os {
 namespace {
 
+// Looked up now, since a thread of ours must not wait for the lock of the dynamic loader. The
+// program may hold that while it waits for messages, as in the constructor of a plugin.
+using AskLeastStack = std::size_t (*)(const pthread_attr_t*);
+const auto kAskLeastStack =
+    reinterpret_cast<AskLeastStack>(dlsym(RTLD_DEFAULT, "__pthread_get_minstack"));
+
 // The C library takes the program's thread-local variables out of each stack, however large they
 // are. If it will not tell how much that is, the stack keeps its usual size.
 void shorten_stack(pthread_attr_t& attributes) {
   constexpr std::size_t kOwnBytes = 256 * kKiB;
-  using Ask = std::size_t (*)(const pthread_attr_t*);
-  const auto least_bytes = reinterpret_cast<Ask>(dlsym(RTLD_DEFAULT, "__pthread_get_minstack"));
-  if (least_bytes) pthread_attr_setstacksize(&attributes, least_bytes(&attributes) + kOwnBytes);
+  if (!kAskLeastStack) return;
+  pthread_attr_setstacksize(&attributes, kAskLeastStack(&attributes) + kOwnBytes);
 }
 
 void* run(void* body) noexcept {

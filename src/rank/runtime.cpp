@@ -52,6 +52,7 @@ struct Runtime::Parts {
 };
 
 Runtime::Runtime() : parts_(std::make_unique<Parts>()) {
+  // A library that is loaded later would take address space that the program has counted on.
   if (shape().nodes > 1) link::guard_against_the_programs_openssl(os::is_address_space_limited());
   parts_->pass(*this, shm::RankPhase::kJoined, parts_->attachment.agent().started);
 }
@@ -70,6 +71,8 @@ bool Runtime::has_failed() const { return parts_->engine.has_failed(); }
 std::string Runtime::failure() const { return parts_->attachment.segment().failure_cause(); }
 
 void Runtime::expect_calls_from_any_thread() {
+  // Another thread may hold the dynamic loader's lock while it waits for this one.
+  if (shape().nodes > 1) link::guard_against_the_programs_openssl(/*must_load_nothing_later=*/true);
   const std::lock_guard lock(parts_->engine.mutex());
   parts_->engine.publisher().expect_calls_from_any_thread();
 }

@@ -55,6 +55,8 @@ foreach(source ${programs})
   add_mpi_program(${source})
 endforeach()
 
+set_target_properties(mpi_test_loads_a_plugin PROPERTIES ENABLE_EXPORTS ON)
+
 add_mpi_test(throwing_handler -n 1 ${CMAKE_CURRENT_BINARY_DIR}/throwing_handler)
 
 # It moves gigabytes, which would take too long under TSan and shows nothing about threads.
@@ -66,7 +68,7 @@ endif()
 
 set(suites Interface Files Endings CollectiveLeftovers UnequalLengths)
 if(NOT SLUICE_SANITIZE)
-  list(APPEND suites Wrappers CollectivesWithoutMemory ProgramsOpenSsl ProgramsAllocator)
+  list(APPEND suites Wrappers CollectivesWithoutMemory ProgramsOpenSsl ProgramsAllocator Plugins)
 endif()
 foreach(suite ${suites})
   sluice_python_test(mpi.${suite} test_library.${suite})

@@ -210,6 +210,11 @@ class CollectiveLeftovers(unittest.TestCase):
     def test_a_rank_that_skips_a_refused_start_does_not_get_its_data_in_the_next_run(self):
         sluice_run(2, BUILD / "tests/mpi/collective_leftovers", "skipped-start")
 
+    def test_a_large_collective_fails_on_all_ranks_after_one_was_refused_a_start(self):
+        for ranks, nodes in (2, "1"), (7, "3"):
+            sluice_run(ranks, "--local-nodes", nodes, "--on-deadlock", "abort",
+                       BUILD / "tests/mpi/collective_leftovers", "skipped-large-start")
+
     def test_ranks_whose_starts_are_refused_alike_go_on(self):
         sluice_run(2, BUILD / "tests/mpi/collective_leftovers", "all-starts-refused")
 
@@ -390,17 +395,72 @@ class ProgramsAllocator(InFolder):
             "-o", self.folder / "program")
         self.assert_is_never_called(self.folder / "program")
 
+    def link_with_llvms_cxx_library(self, *sources, **options):
+        """That library then handles our exceptions too, and compares their types in its own way."""
+        if "/" not in run("c++", "-print-file-name=libc++.so.1").stdout:
+            self.skipTest("libc++ is not installed")
+        run(BUILD / "bin/mpicxx", "-std=c++17", *sources, "-Wl,--no-as-needed", "-l:libc++.so.1",
+            "-l:libc++abi.so.1", "-o", self.folder / "program", **options)
+        return self.folder / "program"
+
+    def test_a_program_that_uses_llvms_cxx_library_gets_its_errors(self):
+        source = SOURCE / "tests/mpi/special/own_operator_new.cpp"
+        self.assert_is_never_called(self.link_with_llvms_cxx_library(source))
+
+    @open_bug("llvm-programs-leak-handlers-exceptions")
+    def test_its_handlers_exceptions_are_freed_with_llvms_cxx_library(self):
+        program = """
+            #include <mpi.h>
+            #include <exception>
+            int alive = 0;
+            struct Counted : std::exception { Counted() { ++alive; } ~Counted() { --alive; } };
+            void on_error(MPI_Comm*, int*, ...) { throw Counted(); }
+            int main() {
+              MPI_Init(0, 0);
+              MPI_Errhandler handler;
+              MPI_Comm_create_errhandler(on_error, &handler);
+              MPI_Comm_set_errhandler(MPI_COMM_WORLD, handler);
+              for (int round = 0; round < 10; ++round) {
+                try { MPI_Send(0, -1, MPI_INT, 0, 0, MPI_COMM_WORLD); } catch (const Counted&) {}
+              }
+              MPI_Finalize();
+              return alive - (alive > 0);
+            }
+        """
+        sluice_run(1, self.link_with_llvms_cxx_library("-xc++", "-", input=program))
+
     def test_the_libraries_share_only_the_handling_of_exceptions(self):
         for library in LIBRARY, BUILD / "lib/libmpichfort.so.12":
             imports = re.findall(r"U (.*)@(?:GLIBCXX|CXXABI)", run("nm", "-DCu", library).stdout)
             self.assertIn("__cxa_throw", imports)
-            others = [name for name in imports if not re.search("__cxa|__gxx|exception|unwind|terminate", name)]
+            self.assertIn("vtable for __cxxabiv1::__si_class_type_info", imports)
+            handling = r"__cxa|__gxx|exception|unwind|terminate|type_info|__dynamic_cast|std::bad_"
+            others = [name for name in imports if not re.search(handling, name)]
             self.assertEqual(others, [])
             self.assertEqual({name for name in exports(library) if re.match("_Z|__cxa|__dyn", name)}, set())
 
     @open_bug("programs-malloc-on-our-threads")
     def test_its_malloc_is_called_only_on_its_own_thread(self):
         self.assert_is_never_called(BUILD / "tests/mpi/own_malloc")
+
+
+class Plugins(InFolder):
+    """Their constructors run under the lock of the dynamic loader."""
+
+    def load_one(self, case, *wrapper):
+        plugin = "void while_loading(void); __attribute__((constructor)) static void f(void) { while_loading(); }"
+        run("cc", "-shared", "-fPIC", "-xc", "-", "-o", self.folder / "plugin.so", input=plugin)
+        sluice_run(2, "--local-nodes", "2", *wrapper, BUILD / "tests/mpi/loads_a_plugin", case,
+                   self.folder / "plugin.so")
+
+    def test_messages_move_while_a_constructor_computes(self):
+        self.load_one("overlap")
+
+    def test_so_they_do_without_openssl(self):
+        self.load_one("overlap", "prlimit", f"--as={2 ** 32}")
+
+    def test_another_thread_communicates_while_a_constructor_waits_for_it(self):
+        self.load_one("threads")
 
 
 class Endings(unittest.TestCase):

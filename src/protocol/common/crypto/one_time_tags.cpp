@@ -157,7 +157,7 @@ const std::optional<IntelGcm>& intel_gcm() {
 
 void prepare_cryptography() {
   SLUICE_CHECK(sodium_init() >= 0);
-  tags_many_short_messages.store(load_openssl() != nullptr);
+  tags_many_short_messages.store(true);
   poly1305(Key{}, std::array<std::byte, kKiB>{});
   gmac(Key{}, Key{});
   has_portable_gmac();
@@ -166,11 +166,13 @@ void prepare_cryptography() {
 // The cleanup waits for our uses only once we have started the library. But after that the program
 // can choose neither its version, nor its configuration or allocator, so we would rather do
 // without.
-void guard_against_the_programs_openssl([[maybe_unused]] bool is_space_limited) {
+void guard_against_the_programs_openssl([[maybe_unused]] bool must_load_nothing_later) {
 #ifdef SLUICE_HAS_IPSEC_MB
   // Asking Intel's library itself would touch megabytes of code in ranks that never make a tag.
   const bool intel_can_stand_in = __builtin_cpu_supports("aes") && __builtin_cpu_supports("pclmul");
-  if (intel_can_stand_in) return is_space_limited ? do_without_openssl() : shun_a_foreign_openssl();
+  if (intel_can_stand_in) {
+    return must_load_nothing_later ? do_without_openssl() : make_openssl_dispensable();
+  }
 #endif
   load_openssl();
 }

@@ -18,8 +18,8 @@ using FrameTag = std::array<std::byte, kTagBytes>;
 void prepare_cryptography();
 // For a rank as it starts. Its first tag may be made at any time, on any thread, and it must not
 // start using an OpenSSL that its program is cleaning up just then.
-// Nor may it later take address space that the program has counted on, if that `is_space_limited`.
-void guard_against_the_programs_openssl(bool is_space_limited = false);
+// It may be called again, to say that the rank `must_load_nothing_later` after all.
+void guard_against_the_programs_openssl(bool must_load_nothing_later = false);
 // A rank asks this before it relies on tags. If true, it can make them until its process ends, even
 // in an exit handler. This loads OpenSSL only if there is no other GMAC.
 bool can_make_tags();

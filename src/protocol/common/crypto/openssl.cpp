@@ -19,6 +19,8 @@ std::atomic<bool> is_cleaning_up = false;
 std::atomic<int> uses = 0;
 std::atomic<bool> is_dispensable = false;
 std::atomic<bool> is_unwanted = false;
+std::atomic<bool> has_tried_to_load = false;
+std::atomic<std::thread::id> only_loader;  // if it is dispensable
 
 std::string library_name() { return "libcrypto.so." + std::to_string(OPENSSL_SHLIB_VERSION); }
 
@@ -132,7 +134,12 @@ std::optional<OpenSsl> load() {
 }  // namespace
 
 const OpenSsl* load_openssl() {
+  if (!has_tried_to_load.load() && is_dispensable.load() &&
+      only_loader.load() != std::this_thread::get_id()) {
+    return nullptr;
+  }
   static std::optional<OpenSsl> openssl = load();  // not const, so that tests can remove a function
+  if (!has_tried_to_load.load()) has_tried_to_load.store(true);
   return openssl ? &*openssl : nullptr;
 }
 
@@ -142,7 +149,10 @@ bool is_openssl_loaded() {
   return library != nullptr;
 }
 
-void shun_a_foreign_openssl() { is_dispensable.store(true); }
+void make_openssl_dispensable() {
+  only_loader.store(std::this_thread::get_id());
+  is_dispensable.store(true);
+}
 
 void do_without_openssl() { is_unwanted.store(true); }
 

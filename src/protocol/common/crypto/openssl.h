@@ -41,8 +41,10 @@ const OpenSsl* load_openssl();
 // Whether anybody in this process has loaded the library.
 bool is_openssl_loaded();
 // If somebody else has loaded it by the time that we want it, or memory is then short, every
-// OpenSslUse will be false.
-void shun_a_foreign_openssl();
+// OpenSslUse will be false. And only the calling thread will load it, while others find none until
+// then. They might wait for ever for the dynamic loader's lock, if the program holds that in the
+// constructor of a plugin and needs them to go on.
+void make_openssl_dispensable();
 // Before the first load_openssl(), which then finds none.
 void do_without_openssl();
 
