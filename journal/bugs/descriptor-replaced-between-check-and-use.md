@@ -41,3 +41,6 @@ receives, but many containers and sites turn io_uring off, and a socket has a nu
 Another reviewer turned the guard off, and each case of its test failed. It also holds if the replacement is a local socket. Jobs with checked data finished
 when `SO_TXTIME` was refused, and when it was accepted and ignored, as a sandbox might; the ranks' own sends then fail, and the messages go through the agents. Queueing disciplines that
 heed the time, such as `fq`, were not available to try.
+
+A third reviewer only read the argument under "Still open". It holds for every check, since `close` and a receive go by the number alone. It does not show that no fix is possible: the private table would be one.
+It also leaves out that the library could stand in for `close`, `dup2` and their like, and refuse its own numbers. That would miss bare system calls, and every program that loads the library with `dlopen`. So the bug is rightly listed as open.
