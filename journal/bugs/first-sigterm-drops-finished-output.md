@@ -6,7 +6,7 @@
 
 **Cause.** The last wait for the reader ended at any interrupt.
 
-**Fix.** After a job that went well, a first SIGTERM leaves the reader the grace. If that runs out, the loss is told, unless the line would have to wait for the same reader.
+**Fix.** A first SIGTERM leaves the reader the grace. If that runs out, the loss is told, unless the line would have to wait for the same reader.
 
 **Test.** `test_a_first_sigterm_after_the_job_leaves_a_slow_reader_the_grace`, in `tests/launch/test_output.py` and in `test_slurm_allocation.py`.
 

@@ -8,6 +8,9 @@
 
 **Fix.** A sentinel that sees the start fail removes a report that tells of success. It cannot do so as it starts, since a tool that has the library may run after the job's program.
 
-**Test.** `test_a_failure_before_mpi_init_leaves_no_earlier_report_of_success` in `tests/launch/hosted.py`.
+**Still open** if no sentinel judges the failure. A script may fail before it starts its program, and then none of our code runs. A wrapper may also forgive its program or outlive it by a second, and under PMIx no wrapped
+program is judged. Such a program looks just like a tool that fails after the job, whose report must stay.
+
+**Test.** `test_a_failure_before_mpi_init_leaves_no_earlier_report_of_success` in `tests/launch/hosted.py`. The test after it is expected to fail.
 
 **Cost.** None.

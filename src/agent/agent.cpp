@@ -257,6 +257,24 @@ void Agent::expect_ranks_to_have_joined() {
 
 pid_t Agent::wrapped_program(RankId rank) const { return parts_->crashes.wrapped_program(rank); }
 
+std::optional<JobFailure> Agent::find_unfinished_program() const {
+  std::optional<JobFailure> found;
+  for (std::int32_t index = 0; index < parts_->segment.rank_count(); ++index) {
+    const shm::RankBoard& board = parts_->segment.board(index);
+    const shm::RankPhase phase = board.phase.load();
+    if (board.pid.load() == 0 || phase == shm::RankPhase::kFinalizing) continue;
+    const bool has_aborted = phase == shm::RankPhase::kAborted;
+    found = {
+        .exit_code = has_aborted && board.abort_code != 0 ? board.abort_code : 1,
+        .cause = fmt::format(
+            "rank {} exited before its MPI program, which then {}; have the wrapper wait for it",
+            parts_->segment.first_rank() + index,
+            has_aborted ? board.abort_reason.str() : "did not reach MPI_Finalize")};
+    if (has_aborted) break;  // the others may only be waiting for this one
+  }
+  return found;
+}
+
 void Agent::expect_lost_filters() { parts_->segment.agent().was_signalled.store(true); }
 
 bool Agent::has_lost_a_filter() const { return parts_->segment.machine().has_lost_a_filter.load(); }

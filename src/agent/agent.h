@@ -62,6 +62,9 @@ class Agent {
   void expect_ranks_to_have_joined();
   // The MPI program below the rank's wrapper script. 0 if there is none, or it has ended.
   pid_t wrapped_program(RankId rank) const;
+  // For when the job has ended well. A program that came to MPI_Init only after its rank had exited
+  // is no part of the job's verdict. This names one that has not come as far as MPI_Finalize.
+  std::optional<JobFailure> find_unfinished_program() const;
   // From now on a program outlives a filter of its output; see rank/lost_filter.h.
   void expect_lost_filters();
   bool has_lost_a_filter() const;

@@ -13,6 +13,7 @@ bool do_last_errand(Ending& ending, std::function<void()> errand) {
   Errands work;
   work.add(std::move(errand));
   Time deadline = ending.interrupted ? os::now() + time_when_interrupted : kNever;
+  const bool was_interrupted = ending.interrupted;
   int signal = 0;
   while (!work.are_done_within(kLookEvery)) {
     if (const int interrupt = wait_for_interrupt({})) {
@@ -28,6 +29,11 @@ bool do_last_errand(Ending& ending, std::function<void()> errand) {
       ending.cause = "sluice run was interrupted while it wrote the report";
     }
     return false;
+  }
+  // Filters and a slow reader are owed the grace, whatever we were doing when SIGTERM came.
+  if (signal != 0 && !was_interrupted && has_had_only_a_sigterm()) {
+    ending.interrupted = false;
+    put_back_the_sigterm();
   }
   return true;
 }

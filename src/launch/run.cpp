@@ -55,19 +55,20 @@ void send_pulses(const Console& console) {
     ending = {.exit_code = kExitFailure, .cause = error.what()};
     console.say(ending.cause);
   }
-  const bool output_is_whole =
-      console.finish(ending.interrupted, ending.exit_code == 0 ? options.grace : Duration{});
+  const bool output_is_whole = console.finish(ending.interrupted, options.grace);
+  const bool has_grace_run_out =
+      !ending.interrupted && console.was_interrupted() && has_had_only_a_sigterm();
   ending.interrupted |= console.was_interrupted();
   if (!output_is_whole && ending.exit_code == 0) {
     ending.exit_code = kExitFailure;
     ending.cause = kOutputWasLost;
-    // Of other losses the forwarder has told. This line would get stuck behind the same reader.
-    const bool has_grace_run_out = console.was_interrupted() && has_had_only_a_sigterm();
-    if (has_grace_run_out && !output_and_error_are_one_file() && !options.is_below_srun) {
-      do_last_errand(ending, [&console] {
-        console.print(STDERR_FILENO, fmt::format("sluice: {}\n", kOutputWasLost));
-      });
-    }
+  }
+  // Of other losses the forwarder has told. This line would get stuck behind the same reader.
+  if (!output_is_whole && has_grace_run_out && !output_and_error_are_one_file() &&
+      !options.is_below_srun) {
+    do_last_errand(ending, [&console] {
+      console.print(STDERR_FILENO, fmt::format("sluice: {}\n", kOutputWasLost));
+    });
   }
   report.finish(ending, console);
   if (options.is_below_srun) {

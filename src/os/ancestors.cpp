@@ -53,8 +53,25 @@ bool is_launcher(pid_t process) {
   return !title.empty() && std::isdigit(static_cast<unsigned char>(title.back())) != 0;
 }
 
-bool is_keeper_of_a_batch_script(pid_t slurmstepd) {
-  return step_title_of(slurmstepd).ends_with(".batch");
+SlurmParent nearest_slurm_parent() {
+  std::vector<pid_t> ancestors = ancestors_of(getpid());
+  // A process that has made itself a daemon has lost its own.
+  if (const char* const task = std::getenv("SLURM_TASK_PID")) {
+    std::ranges::copy(ancestors_of(std::atoi(task)), std::back_inserter(ancestors));
+  }
+  for (const pid_t ancestor : ancestors) {
+    const std::string name = name_of(ancestor);
+    if (name == "salloc") return SlurmParent::kSalloc;
+    if (name != "slurmstepd") continue;
+    return step_title_of(ancestor).ends_with(".batch") ? SlurmParent::kBatch : SlurmParent::kStep;
+  }
+  return SlurmParent::kUnknown;
+}
+
+bool is_in_a_slurm_jobs_own_shell() {
+  if (!std::getenv("SLURM_JOB_ID")) return false;
+  const SlurmParent parent = nearest_slurm_parent();
+  return parent == SlurmParent::kBatch || parent == SlurmParent::kSalloc;
 }
 
 pid_t nearest_known_launcher() {

@@ -11,8 +11,12 @@ std::vector<pid_t> ancestors_of(pid_t process);  // its parent first
 
 // These go by the names of the programs that start ranks.
 bool is_launcher(pid_t process);
-bool is_keeper_of_a_batch_script(pid_t slurmstepd);
 pid_t nearest_known_launcher();  // among this process's ancestors; 0 if there is none
+
+enum class SlurmParent { kUnknown, kStep, kBatch, kSalloc };
+SlurmParent nearest_slurm_parent();
+// A batch script or salloc's shell. Any variables of a step are then those of the job's submitter.
+bool is_in_a_slurm_jobs_own_shell();
 
 // The launcher's child that is this process or an ancestor of it. 0 if there is none.
 pid_t task_of(pid_t process, pid_t launcher);

@@ -10,14 +10,16 @@
 namespace sluice {
 namespace {
 
-// An mpiexec may itself run in a step of Slurm's, so that comes last.
-constexpr std::array kSizeVariables{"PMI_SIZE", "OMPI_COMM_WORLD_SIZE", "SLURM_STEP_NUM_TASKS"};
+constexpr std::array kSizeVariables{"PMI_SIZE", "OMPI_COMM_WORLD_SIZE"};
 
 std::optional<std::string> job_size_for(pid_t process) {
   for (const char* name : kSizeVariables) {
     if (auto size = os::variable_of(process, name)) return size;
   }
-  return std::nullopt;
+  // An mpiexec may itself run in a step of Slurm's, so that comes last.
+  std::optional<std::string> tasks = os::variable_of(process, "SLURM_STEP_NUM_TASKS");
+  if (tasks && os::is_in_a_slurm_jobs_own_shell()) return std::nullopt;
+  return tasks;
 }
 
 bool may_be_one_of_several_ranks() {

@@ -12,6 +12,7 @@ from pathlib import Path
 import processes
 from harness import FATAL, bad_rank_error, subject, wait_until, with_nothing_inherited
 from job_test import BUILD, SANITIZED
+from open_bug import open_bug
 
 LIBRARY = {"LD_LIBRARY_PATH": str(BUILD / "lib")}
 
@@ -104,6 +105,10 @@ class Running(Hosted):
     def test_a_bad_option_is_named_once(self):
         self.assert_one_line(self.job("abab", "sum", SLUICE_POOL="lots"), "pool", "lots")
         self.assert_one_line(self.job("abab", "sum", SLUICE_REPORT="/no/such/r.json"), "/no/such")
+
+    def test_a_report_is_not_written_to_a_descriptor_of_the_agents(self):
+        for path in "/dev/fd/4", "/dev/fd/6":
+            self.assert_one_line(self.job("abab", "sum", SLUICE_REPORT=path), path, "another launcher")
 
     def test_a_bad_option_is_named_by_machine_0_however_late_or_else_by_another(self):
         for rank_0_does, named in ("sleep 4; SLUICE_POOL=lots", "lots"), ("SLUICE_POOL=1M", "many"):
@@ -365,6 +370,15 @@ class Arriving(Hosted):
         script = f"[ ${{PMI_RANK:-$PMIX_RANK}} = 0 ] && export STOP_BEFORE_INIT=1; exec {subject()} sum"
         run = self.launch("ab", "sh", "-c", script, env={**LIBRARY, "SLUICE_REPORT": report.name})
         self.assert_all_end_in_time([run], "rank 0 has been stopped")
+        self.assertFalse(report.exists())
+
+    @open_bug("hosted-early-crash-keeps-old-report")
+    def test_nor_does_one_whose_wrapper_outlives_it(self):
+        report = self.directory / "report.json"
+        report.write_text('{"exit_code": 0}')
+        run = self.launch("a", "sh", "-c", f"{subject()} tool 1; sleep 2; exit 1",
+                          env={**LIBRARY, "SLUICE_REPORT": report.name})
+        self.assertNotEqual(run.code, 0)
         self.assertFalse(report.exists())
 
     def test_tools_that_have_the_library_may_fail(self):

@@ -49,6 +49,15 @@ class Filters(LaunchTest):
         self.assertEqual(endless.code, 1)
         self.assertIn("output may be lost", endless.err)
 
+    def test_an_mpi_program_that_outlives_its_rank_cannot_fail_unnoticed(self):
+        script = f"(until [ -e report ]; do sleep 0.02; done; exec {subject()} $0 $1) &"
+        for form in (), ("--local-nodes", 1):
+            for mode, code, words in (("abort", 3, "MPI_Abort"), ("crash", 1, "not reach MPI_Finalize")):
+                run = self.start("-n", 1, *form, "--report", "report", "sh", "-c", script, mode, 3)
+                self.assertEqual(run.code, code, run.err)
+                self.assertRegex(run.err, f"rank 0 exited before its MPI program.*{words}")
+                self.assertEqual(json.loads((self.directory / "report").read_text())["exit_code"], code)
+
     def test_monitors_that_are_never_all_asleep_do_not_fail_the_job(self):
         monitor = ("import os, time\nwhile True:\n"
                    "    if int(time.monotonic() * 2) % 3 == int(os.environ['PMI_RANK']): "
@@ -223,8 +232,8 @@ class Filters(LaunchTest):
             self.start("-n", 1, "bash", "-c", f"sleep 1000 | cat & sleep 1; {subject()} sum; "
                        "first=$(jobs -p); disown -a; kill -9 $! $first"))
 
-    def start_with_its_end_held(self, *arguments):
-        return self.start_command(SLUICE, "run", "-n", 1, *arguments, env={
+    def start_with_its_end_held(self, *arguments, **streams):
+        return self.start_command(SLUICE, "run", "-n", 1, *arguments, **streams, env={
             "LD_PRELOAD": str(BUILD / "tests" / "libhold_the_end.so"),
             "ASAN_OPTIONS": os.environ.get("ASAN_OPTIONS", "") + ":verify_asan_link_order=0"})
 
@@ -240,6 +249,23 @@ class Filters(LaunchTest):
             (self.directory / "slow").unlink()
             self.assertGreater(run.code, 0)
             self.assertRegex(run.err, "had killed a filter|output may be lost")
+
+    def test_a_first_sigterm_during_a_slow_report_leaves_filters_and_readers_the_grace(self):
+        late_filter = "seq 9 > >(until [ -e go ]; do sleep 0.05; done; cat)"
+        for number, script in ((signal.SIGTERM, "seq 20000"), (signal.SIGTERM, late_filter),
+                               (signal.SIGRTMIN + signal.SIGTERM, late_filter)):
+            (self.directory / "go").unlink(missing_ok=True)
+            run = self.start_with_its_end_held("--grace", 600, "--report", "report", "bash", "-c",
+                                               "touch slow; " + script, stdout=subprocess.PIPE)
+            wait_until(lambda: (self.directory / "slow").exists()
+                       and list(self.directory.glob("report.*.tmp")), "the report's draft")
+            os.kill(run.pid, number)
+            time.sleep(0.3)
+            (self.directory / "slow").unlink()
+            time.sleep(2)
+            (self.directory / "go").touch()
+            self.assertEqual(run.process.communicate()[0].split()[-1:], [script.split()[1].encode()])
+            self.assert_succeeds(run)
 
     def test_a_ctrl_c_as_the_job_ends_still_ends_the_wait_for_a_blocked_report(self):
         os.mkfifo(self.directory / "pipe")

@@ -149,6 +149,22 @@ class Output(LaunchTest):
             self.assertEqual((run.code, len(lines) == 20000), (code, code == 0))
             self.assertEqual("output was lost" in run.err, code != 0, run.err)
 
+    def test_so_it_does_if_the_ranks_exit_with_a_code_of_their_own(self):
+        for grace, is_whole in (600, True), (0.2, False):
+            report = self.directory / f"report.{grace}"
+            run = self.start("-n", 2, "--grace", grace, "--report", report, "sh", "-c",
+                             f"{subject()} sum > /dev/null; seq 10000; exit 3", stdout=subprocess.PIPE)
+            wait_until(report.exists, "the job's end")
+            time.sleep(0.5)
+            os.kill(run.pid, signal.SIGTERM)
+            if is_whole:
+                time.sleep(1)
+            else:
+                run.process.wait()
+            lines = run.process.communicate()[0].splitlines()
+            self.assertEqual((run.code, len(lines) == 20000), (3, is_whole))
+            self.assertEqual("output was lost" in run.err, not is_whole, run.err)
+
     def test_a_stalled_reader_delays_neither_the_failure_nor_an_interrupt(self):
         script = "mkdir first 2>/dev/null && exec yes; sleep 0.5; exit 3"
         run = self.start("-n", 2, "--grace", 0, "sh", "-c", script, stdout=subprocess.PIPE)

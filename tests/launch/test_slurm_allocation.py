@@ -10,8 +10,9 @@ import time
 
 import processes
 import slurm
-from harness import subject, wait_until
-from job_test import SLUICE
+from harness import subject, sums, wait_until
+from job_test import BUILD, SLUICE
+from open_bug import open_bug
 
 WRAPPER = ("sh", "-c", '"$@"; exit $?', "sh")
 
@@ -58,6 +59,17 @@ class Allocation(slurm.SlurmTest):
         self.assert_ends_with(run, 0)
         self.assertEqual(run.out, "got it\n" * 3)
 
+    @open_bug("allocation-signal-step-fails")
+    def test_a_signal_arrives_even_if_slurm_allows_no_further_step(self):
+        script = "trap 'echo got it' USR1; touch ready; until [ -e stop ]; do sleep 0.05; done"
+        run = self.spread("-n", 1, "sh", "-c", script, env=self.instead_of_further_steps("exit 1"))
+        wait_until((self.directory / "ready").exists, "the rank")
+        self.send(signal.SIGUSR1)
+        time.sleep(3)
+        (self.directory / "stop").touch()
+        self.assert_ends_with(run, 0)
+        self.assertEqual(run.out, "got it\n")
+
     def test_what_a_signals_step_prints_is_not_mixed_into_the_output(self):
         env = self.instead_of_further_steps("echo noise >&2")
         run = self.spread("-n", 3, subject(), "checkpoint", env=env)
@@ -74,6 +86,39 @@ class Allocation(slurm.SlurmTest):
         time.sleep(1)
         self.assertEqual(len(run.process.communicate()[0].splitlines()), 3 * 20000)
         self.assert_ends_with(run, 0)
+
+    def test_and_the_loss_is_told_if_that_runs_out(self):
+        run = self.spread("-n", 3, "--grace", 0.2, "seq", 20000, stdout=subprocess.PIPE)
+        wait_until((self.directory / "report").exists, "the job's end")
+        wait_until(lambda: "srun" not in self.processes().values(), "srun to finish")
+        self.send(signal.SIGTERM)
+        self.assert_ends_with(run, 1)
+        run.process.stdout.close()
+        self.assertIn("output was lost", run.err)
+
+    def test_a_reader_has_the_grace_also_if_the_ranks_save_and_exit_with_a_code_of_their_own(self):
+        script = f"{subject()} checkpoint >&2; seq 20000; exit 3"
+        run = self.spread("-n", 3, "--grace", 600, "sh", "-c", script, stdout=subprocess.PIPE)
+        wait_until(lambda: run.err.count("ready") == 3, "the ranks")
+        self.send(signal.SIGTERM)
+        wait_until(lambda: "srun" not in self.processes().values(), "srun to finish")
+        time.sleep(2)
+        self.assertEqual(len(run.process.communicate()[0].splitlines()), 3 * 20000)
+        self.assert_ends_with(run, 3)
+
+    def test_a_report_goes_to_any_descriptor_of_the_users(self):
+        command = f"{SLUICE} run -n 3 --report /dev/fd/4 echo line"
+        run = self.in_salloc(3, "sh", "-c", f"{command} 4> report")
+        self.assert_ends_with(run, 0)
+        self.assertEqual((run.out, run.err), ("line\n" * 3, ""))
+        self.assert_refused(self.in_salloc(3, "sh", "-c", f"{command} 4>&-"), "/dev/fd/4")
+
+    def test_nobody_waits_for_a_machine_that_has_failed_before_the_join(self):
+        run = self.in_salloc(3, SLUICE, "run", "-n", 3, "--join-timeout", 600, "--report",
+                             "/no/such/report", "true")
+        self.assertEqual(run.code, 1)
+        self.assertIn("cannot write the report /no/such/report", run.err)
+        wait_until(lambda: not self.processes(), "the job to end")
 
     def test_a_report_on_the_output_comes_last_and_knows_of_every_machine(self):
         script = "[ $PMI_RANK != 2 ] || { (sleep 2; echo late; exec sleep 1000) & }"
@@ -106,6 +151,22 @@ class Allocation(slurm.SlurmTest):
             self.assertEqual(run.code, 0, run.err)
             self.assertEqual(sorted((self.directory / "out").read_text().split()),
                              list(slurm.NODES.values()))
+
+    def test_nor_does_the_submitters_step_mislead_a_daemon_or_a_program_that_runs_alone(self):
+        spread = f"sleep 0.3; {SLUICE} run -n 3 printenv SLURMD_NODENAME"
+        (self.directory / "job").write_text(
+            f"#!/bin/sh\nLD_LIBRARY_PATH={BUILD}/lib {subject()} sum\nsetsid --fork sh -c '{spread}' | sort\n")
+        run = self.start_command("srun", "-N", 2, "sh", "-c",
+                                 "[ $SLURM_PROCID = 1 ] || sbatch --quiet --wait -N 3 -n 3 -o out job")
+        self.assertEqual(run.code, 0, run.err)
+        self.assertEqual((self.directory / "out").read_text().splitlines(),
+                         [*sums(1), *slurm.NODES.values()])
+
+    def test_an_salloc_in_a_batch_script_runs_a_job_of_one_machine_on_its_own_node(self):
+        job = f"salloc --quiet -w node10 {SLUICE} run -n 1 printenv SLURMD_NODENAME"
+        self.assert_succeeds(
+            self.start_command("sbatch", "--quiet", "--wait", "-w", "node08", "-o", "out", "--wrap", job))
+        self.assertEqual((self.directory / "out").read_text(), "node10\n")
 
     def test_a_sigterm_that_the_machines_have_had_already_is_no_second_one(self):
         script = f"trap '' TERM; exec {subject()} until stop"

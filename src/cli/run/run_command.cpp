@@ -9,6 +9,7 @@
 #include "cli/run/slurm.h"
 #include "cli/subcommand.h"
 #include "launch/option_values.h"
+#include "launch/report/report_file.h"
 
 namespace sluice::cli {
 namespace {
@@ -347,6 +348,11 @@ std::optional<RunOptions> parse_run_command(const RunRequest& request) {
   RunOptions options = read_options(values, std::move(applications), secret);
   if (place && !values.job_name) options.join->slurm_step = place->step;
   options.is_below_srun = take_srun_mark_from_environment();
+  // A descriptor is one of srun's parent, which gets the report by way of our standard error.
+  if (options.is_below_srun && (!options.join || options.join->self == 0) &&
+      descriptor_named(options.report_path)) {
+    options.report_path = "/dev/stderr";
+  }
   const int machines = machines_for(options.job.shape.ranks, available, request);
   if (!nodes && (machines > 1 || (!is_placed && is_outside_own_allocation()))) {
     spread_over_slurm_allocation(options, machines, hide_colons_from_srun(request.as_typed),

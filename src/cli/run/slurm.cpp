@@ -67,17 +67,11 @@ std::string first_host_in(std::string_view list) {
 }
 
 void forget_the_submitters_step() {
-  if (!is_in_step()) return;
-  for (const pid_t ancestor : os::ancestors_of(getpid())) {
-    const std::string name = os::name_of(ancestor);
-    if (name == "slurmstepd" && !os::is_keeper_of_a_batch_script(ancestor)) return;
-    if (name != "slurmstepd" && name != "salloc") continue;
-    if (name == "salloc") unsetenv("SLURMD_NODENAME");
-    for (const char* variable : {"SLURM_STEP_ID", "SLURM_STEPID", "SLURM_STEP_NUM_TASKS",
-                                 "SLURM_STEP_NUM_NODES", "SLURM_STEP_NODELIST"}) {
-      unsetenv(variable);
-    }
-    return;
+  if (!os::is_in_a_slurm_jobs_own_shell()) return;
+  if (os::nearest_slurm_parent() == os::SlurmParent::kSalloc) unsetenv("SLURMD_NODENAME");
+  for (const char* variable : {"SLURM_STEP_ID", "SLURM_STEPID", "SLURM_STEP_NUM_TASKS",
+                               "SLURM_STEP_NUM_NODES", "SLURM_STEP_NODELIST"}) {
+    unsetenv(variable);
   }
 }
 

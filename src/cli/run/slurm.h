@@ -17,7 +17,8 @@ struct SlurmPlace {
   std::string step;  // "JOB.STEP"
 };
 
-// sbatch and salloc pass on the variables of a step from which they were called. Call this first.
+// sbatch and salloc pass on the variables of the step or node where they were called. Call it
+// first.
 void forget_the_submitters_step();
 
 // If srun has started this process on each of several nodes. Throws LaunchError.

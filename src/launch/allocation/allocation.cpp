@@ -43,6 +43,8 @@ constexpr Duration kInterruptSlack = 10s;
 // Between two tries at passing a signal on. It doubles, since an allocation has only so many steps.
 constexpr Duration kShortestRetry = 500ms;
 constexpr Duration kLongestRetry = 4s;
+// For the other machines to give their own reasons, when one has failed before the join.
+constexpr Duration kLastWords = 3s;
 // For an srun that has been told to kill the job.
 constexpr Duration kSrunEndLimit = 5s;
 constexpr Duration kTimeoutWhenInterrupted = 1s;
@@ -230,6 +232,7 @@ class AllocationLauncher {
     int number = 0;
     std::from_chars(body.data(), body.data() + body.size(), number);
     if (kind == SrunPacket::kInputRead) return input_.on_read(number);
+    if (kind == SrunPacket::kHello) has_a_machine_joined_ = true;
     if (kind == SrunPacket::kFailure) worst_code_ = std::max(worst_code_.load(), number);
     if (kind == SrunPacket::kFailure || kind == SrunPacket::kGoodbye) has_a_machine_left_ = true;
     has_news_ = true;
@@ -352,10 +355,10 @@ class AllocationLauncher {
       if (have_all_joined) examine_silent_machines();
       return;
     }
-    if (silent_for_ < options_.job.silence_limit.with_slack() + options_.grace +
-                          (have_all_joined ? Duration{} : options_.start_timeout())) {
-      return;
-    }
+    const Duration patience = options_.job.silence_limit.with_slack() + options_.grace +
+                              (have_all_joined ? Duration{} : options_.start_timeout());
+    // The others would wait in vain for one that has left before the join.
+    if (silent_for_ < (has_a_machine_joined_ ? patience : kLastWords)) return;
     has_given_up_machines_ = true;
     kill_job();
   }
@@ -425,13 +428,18 @@ class AllocationLauncher {
   }
 
   // False if the user has not let us wait for a slow reader.
-  bool wait_for_output(bool is_user_waiting, Duration grace) const {
-    Time deadline = is_user_waiting ? os::now() + kTimeoutWhenInterrupted : kNever;
+  bool wait_for_output(const Ending& ending) const {
+    // Ranks that have saved their state after SIGTERM may well exit with a code of their own.
+    const bool has_grace = !is_user_waiting_ && !has_killed_job_ &&
+                           ending.exit_code != os::exit_code_for_signal(SIGTERM);
+    const Duration limit =
+        std::max(kTimeoutWhenInterrupted, has_grace ? options_.grace : Duration{});
+    Time deadline = ending.interrupted ? os::now() + limit : kNever;
     for (const Stream& stream : streams_) {
       while (!stream.copying.are_done_within(kLookEvery)) {
         if (os::now() >= deadline) return false;
         if (wait_for_interrupt({}) == 0) continue;
-        deadline = os::now() + (has_had_only_a_sigterm() ? grace : Duration{});
+        deadline = os::now() + (has_had_only_a_sigterm() ? options_.grace : Duration{});
       }
     }
     return true;
@@ -454,9 +462,10 @@ class AllocationLauncher {
     const auto error = std::make_shared<int>();
     const auto print = [this, ending, error] {
       const int fd = descriptor_named(options_.report_path).value_or(STDOUT_FILENO);
-      *error =
-          (fd == STDOUT_FILENO ? sinks_[0] : error_sink_)
-              .write(fd, kLauncher, corrected_report(*report_, ending.exit_code, ending.cause));
+      const std::string json = corrected_report(*report_, ending.exit_code, ending.cause);
+      *error = fd == STDOUT_FILENO   ? sinks_[0].write(fd, kLauncher, json)
+               : fd == STDERR_FILENO ? error_sink_.write(fd, kLauncher, json)
+                                     : write_all(fd, json);
       if (*error != 0) say(fmt::format("cannot write the report: {}", std::strerror(*error)));
     };
     if (do_last_errand(ending, print) && *error != 0 && ending.exit_code == 0)
@@ -477,8 +486,8 @@ class AllocationLauncher {
     }
     Ending ending{os::exit_code_of(*srun_status_)};
     ending.interrupted = is_user_waiting_ || (interrupted_by_ != 0 && ending.exit_code != 0);
-    const bool has_copied_all =
-        wait_for_output(ending.interrupted, ending.exit_code == 0 ? options_.grace : Duration{});
+    const bool has_copied_all = wait_for_output(ending);
+    ending.interrupted |= !has_copied_all;
     // Without a lookout, srun may have dropped some.
     const bool is_whole = std::ranges::all_of(
         streams_, [this](const Stream& stream) { return stream.complete_machines == nodes_; });
@@ -492,6 +501,8 @@ class AllocationLauncher {
           "every machine has been stopped for more than " + options_.job.silence_limit.text();
       line = os::fatal_line(ending.cause);
       is_report_ours = true;
+    } else if (has_given_up_machines_ && !has_a_machine_joined_) {
+      line = "a machine has failed before the job began, so srun has ended the others";
     } else if (has_given_up_machines_ && worst_code_ != 0) {
       line =
           "a machine was still silent after the job had failed, so srun has killed what was left";
@@ -514,7 +525,7 @@ class AllocationLauncher {
       line = os::fatal_line(ending.cause);
       is_report_ours = streams_[1].complete_machines == 0;
     } else if (ending.exit_code == 0 && (has_lost_output_ || !is_whole)) {
-      ending = {kExitFailure, ending.interrupted || !has_copied_all, kOutputWasLost};
+      ending = {kExitFailure, ending.interrupted, kOutputWasLost};
       if (!has_lost_output_) line = ending.cause;
     } else if (ending.exit_code == 0 && input_.error() != 0) {
       ending.exit_code = kExitFailure;
@@ -529,7 +540,11 @@ class AllocationLauncher {
         correct_report(options_.report_path, ending.exit_code, ending.cause);
       });
     }
-    if (!line.empty() && has_copied_all) {
+    if (line.empty() && !has_copied_all && has_had_only_a_sigterm()) line = kOutputWasLost;
+    // Otherwise it would get stuck behind the same reader.
+    const bool is_error_free =
+        !output_and_error_are_one_file() && streams_[1].copying.are_done_within({});
+    if (!line.empty() && (has_copied_all || is_error_free)) {
       do_last_errand(ending, [this, line] { say(line); });
     }
     if (has_copied_all && report_) print_report(ending);
@@ -546,7 +561,7 @@ class AllocationLauncher {
   std::atomic<bool> has_lost_output_ = false;
   Greetings greetings_;
   std::array<Stream, 2> streams_;
-  std::optional<std::string> report_;  // for one of those streams; read it once they have ended
+  std::optional<std::string> report_;  // for a descriptor of ours; read it once they have ended
 
   pid_t srun_ = 0;
   std::optional<int> srun_status_;
@@ -568,6 +583,7 @@ class AllocationLauncher {
   Time kill_at_ = kNever;  // in case no messenger gets through
   bool has_killed_job_ = false;
   std::atomic<int> worst_code_ = 0;  // of the machines that have said that they fail
+  std::atomic<bool> has_a_machine_joined_ = false;
   std::atomic<bool> has_a_machine_left_ = false;
   std::atomic<bool> has_news_ = false;
   Duration silent_for_{};
@@ -605,7 +621,8 @@ void run_in_allocation(const RunOptions& options, int nodes, const Command& argu
     if (!options.report_path.empty())
       claim_report_path(options.report_path, options.job);  // srun may fail
   } catch (const LaunchError&) {
-    // Machine 0 may be another host, and is the one to judge the path.
+    // Machine 0 may be another host, and is the one to judge any path but a descriptor's.
+    if (descriptor_named(options.report_path)) throw;
   }
   hold_signals();
   AllocationLauncher(options, nodes).run(arguments);

@@ -12,6 +12,7 @@
 #include "launch/net/keys.h"
 #include "launch/net/sockets.h"
 #include "launch/process/file_limit.h"
+#include "launch/report/report_file.h"
 #include "launch/run.h"
 #include "os/host_name.h"
 #include "pmi/meeting.h"
@@ -73,6 +74,16 @@ JoinOptions read_invitation(pmi::Client& launcher, NodeId self, const SealedPost
   return join;
 }
 
+// The agent inherits only the rank's output and error. Any other descriptor is one of its own.
+void refuse_report_on_a_descriptor(const std::string& path) {
+  const int descriptor = descriptor_named(path).value_or(STDOUT_FILENO);
+  if (descriptor == STDOUT_FILENO || descriptor == STDERR_FILENO) return;
+  throw LaunchError(
+      fmt::format("cannot write the report {} under another launcher; give SLUICE_REPORT a file, a "
+                  "named pipe, /dev/stdout or /dev/stderr",
+                  path));
+}
+
 void become_agent() {
   leave_rank("sluice-agent",
              [](pid_t agent) { send(pmi::kFirstRankSocket, &agent, sizeof agent, MSG_NOSIGNAL); });
@@ -96,7 +107,10 @@ class HostedMachine {
         ranks_(placement_.shape, self_) {}
 
   void start() {
-    if (self_ == 0) check_report_and_metrics(options_);
+    if (self_ == 0) {
+      refuse_report_on_a_descriptor(options_.report_path);
+      check_report_and_metrics(options_);
+    }
     launcher_.put(pmi::agent_key(self_), ranks_.socket_name());
     pass_first_barrier();
     AgentSetup setup = placement_.shape.nodes == 1 ? only_machine(options_) : join();

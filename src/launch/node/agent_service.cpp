@@ -25,6 +25,9 @@ class AgentService : public NodeService {
   bool is_terminating() override { return agent_.machine().is_terminating(); }
   bool watches_heartbeats() override { return agent_.has_started() && !agent_.has_finalized(); }
   pid_t wrapped_program(RankId rank) override { return agent_.wrapped_program(rank); }
+  std::optional<JobFailure> find_unfinished_program() override {
+    return agent_.find_unfinished_program();
+  }
   void expect_lost_filters() override { agent_.expect_lost_filters(); }
   bool has_lost_a_filter() override { return agent_.has_lost_a_filter(); }
   std::vector<ino_t> unread_pipes() override { return agent_.unread_pipes(); }

@@ -37,6 +37,8 @@ class NodeService {
   virtual bool watches_heartbeats() { return false; }
   // The MPI program below the rank's wrapper script, if one is known to be running; or else 0.
   virtual pid_t wrapped_program(RankId rank) = 0;
+  // An MPI program that a wrapper has left in the background, and that has failed or is not done.
+  virtual std::optional<JobFailure> find_unfinished_program() { return std::nullopt; }
   // A signal may have killed the filters of the ranks' output; and a program has found that it did.
   virtual void expect_lost_filters() {}
   virtual bool has_lost_a_filter() { return false; }

@@ -396,8 +396,18 @@ Ending NodeSupervisor::conclude() {
   final_report_.write_at_the_end(report, ending, launch_.console);
   let_filters_finish(ending);
   notice_late_losses(ending);
+  tell_of_unfinished_program(ending);
   tell_of_losses(ending);
   return ending;
+}
+
+void NodeSupervisor::tell_of_unfinished_program(Ending& ending) {
+  if (ending.exit_code != 0) return;
+  const std::optional<JobFailure> failure = service_->find_unfinished_program();
+  if (!failure) return;
+  ending.exit_code = shell_exit_code(failure->exit_code);
+  ending.cause = failure->cause;
+  launch_.console.say(ending.cause);
 }
 
 // A signal is left pending, since it must still end the wait for the output or the report.

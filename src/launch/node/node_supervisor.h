@@ -85,6 +85,7 @@ class NodeSupervisor {
   bool must_stay_for_neighbours();
   Ending conclude();
   void notice_late_losses(const Ending& ending);
+  void tell_of_unfinished_program(Ending& ending);
   void tell_of_losses(Ending& ending);
   void let_filters_finish(Ending& ending);
 

@@ -81,7 +81,7 @@ bool Console::finish(bool interrupted, Duration grace) {
   const auto on_interrupt = [&](int) {
     const bool has_grace = has_had_only_a_sigterm() && grace > Duration{};
     was_interrupted_ |= !has_grace;
-    deadline = os::now() + (has_grace ? grace : Duration{});
+    deadline = std::min(deadline, os::now() + (has_grace ? grace : Duration{}));
   };
   const SignalWatch signals(loop, {on_interrupt, [](pid_t, int) {}});
 

@@ -24,7 +24,7 @@ enum class SrunPacket : char {
   // These five are sent on standard error alone.
   kPulse = 'P',       // the machine's `sluice run` is not frozen
   kFailure = 'F',     // the exit code, other than 0, with which it is about to end
-  kReport = 'R',      // for one of the parent's streams, once all machines have ended
+  kReport = 'R',      // for a descriptor of the parent's, once all machines have ended
   kInputRead = 'I',   // how many bytes rank 0 has read; see allocation/lent_input.h
   kInputTally = 'C',  // "NODE=PID/fd/N": the pipe that has a copy of each of those reports
 };

@@ -6,6 +6,7 @@
 
 #include <csignal>
 
+#include "base/check.h"
 #include "os/clock.h"
 
 namespace sluice::launch {
@@ -52,6 +53,12 @@ int as_new_interrupt(int signal) {
 int relayed_sigterm() { return SIGRTMIN + SIGTERM; }
 
 bool has_had_only_a_sigterm() { return interrupts_so_far == 1 && latest == SIGTERM; }
+
+void put_back_the_sigterm() {
+  SLUICE_CHECK(has_had_only_a_sigterm());
+  interrupts_so_far = latest = 0;
+  kill(getpid(), SIGTERM);
+}
 
 void hold_user_signals() {
   const sigset_t signals = set_of({SIGUSR1, SIGUSR2});

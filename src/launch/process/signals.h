@@ -27,6 +27,8 @@ int wait_for_interrupt(Duration timeout);
 
 // Whether this process's interrupts so far are just one SIGTERM, which asks for no haste.
 bool has_had_only_a_sigterm();
+// Makes that SIGTERM pending again, and still the first, for whoever waits for interrupts next.
+void put_back_the_sigterm();
 
 // Call hold_signals() first. A process has one of these at a time, because it reaps every child.
 // The handlers run from the loop or from poll(), never in a signal handler, so they may do

@@ -7,6 +7,7 @@
 #include <cstdio>
 #include <thread>
 
+#include "os/ancestors.h"
 #include "os/clock.h"
 #include "os/local_socket.h"
 #include "pmi/application_number.h"
@@ -44,6 +45,8 @@ void refuse_unknown_protocols() {
   const auto* launcher = std::ranges::find_if(
       kUnknownProtocols, [](const UnknownProtocol& each) { return std::getenv(each.sign); });
   if (launcher == kUnknownProtocols.end() || pmi::number_in(launcher->size) == 1) return;
+  if (std::string_view(launcher->sign).starts_with("SLURM_") && os::is_in_a_slurm_jobs_own_shell())
+    return;
   std::fflush(nullptr);
   if (pmi::number_in(launcher->rank).value_or(0) == 0) {
     std::fprintf(stderr,
