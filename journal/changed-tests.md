@@ -483,7 +483,7 @@ The reviewer wrote neither the links nor these changes, and read every change to
 | HS2 | `test_nor_another_launcher` and `test_a_second_program_is_refused_also_without_the_launchers_folder` are no longer expected to fail, and each tries one more case. The wrappers `CONTAINER` and `CLOSING_WRAPPER` have moved to `nested.py` | Not yet reviewed. |
 | RL2 | `processes.send_signal` skips a `Pid` whose process [has ended](bugs/signal-hits-a-reused-id.md). `descendants`, the launch harness and `RecordedJob` return such ids, and the audit ignores a session whose leader is a stranger. No assertion has changed | **As strict, by reading.** A signal is left out only for a process that is dead or is another one. The audit passes over a session only if its leader lives and is not of that machine. `isolation` passes, and still finds a process that is left behind. |
 | HS3 | `base64` is now [known](bugs/filter-fails-unnoticed.md), so its case is an ordinary test under a new name. `test_an_unknown_program_that_fails_with_code_1_is_no_success` runs a copy of it under another name, and is still expected to fail | Not yet reviewed. |
-| HS4 | `test_and_if_slurm_allows_no_further_step` and `test_nor_does_the_only_machine_of_a_job` are no longer expected to fail, and the second also demands its line. `instead_of_further_steps` has moved to `slurm.py`. `test_nor_does_one_that_ends_between_two_looks` is still expected to fail, and has 128 local nodes, since [it no longer showed its bug](bugs/clean-wrapper-runs-mpich-binary-alone.md) with one | Not yet reviewed. |
+| HS4 | `test_and_if_slurm_allows_no_further_step` and `test_nor_does_the_only_machine_of_a_job` are no longer expected to fail, and the second also demands its line. `instead_of_further_steps` has moved to `slurm.py`. `test_nor_does_one_that_ends_between_two_looks` is still expected to fail, and has 128 local nodes, since [it no longer showed its bug](bugs/clean-wrapper-runs-mpich-binary-alone.md) with one | **Stricter.** Both must now pass, with the same input and limits, and the helper's text is unchanged. The last has the same assertion on a larger job, and an expected failure demands nothing. |
 | FT1 | In `test_fortran.py`, four calls that had to be refused must now compile and deliver the right data: a C pointer and `c_loc(x)` under `use mpi`, a string expression of 33 bytes, and `MPI_Iallreduce` of an expression, whose refusal is now demanded of `MPI_Allreduce_init`. The three refused calls of `associate_names.F90` now end a labelled loop, since [others are mended](bugs/fortran-compiler-hides-the-fault.md) | As strict. The right data is more than a refusal, and each refusal that remains is still demanded of another call. |
 | FT2 | Six tests there are no longer expected to fail. Two of them, `a_section_of_a_pointer_to_a_component` and `nonblocking_under_mpif_h_without_our_wrapper`, demanded the right data, and now demand an error that names the call. `a_component_that_is_passed_to_a_procedure` makes its call from a subroutine. `deferred_strings.f90` also runs at `-O0`, and really makes its receive | Looser for `a_section_of_a_pointer_to_a_component`, whose call is legal; FT3 demands the right data again. The call of `nonblocking_under_mpif_h_without_our_wrapper` is one that the standard forbids, and the same error is demanded with the wrapper, so that is strict enough. The rest are as strict. |
 | FT3 | `a_section_of_a_pointer_to_a_component` and `such_a_section_in_a_program_of_mpichs` [demand the right data](bugs/fortran-right-sections-refused.md) in place of an error, and `pointer_sections.F90` has more cases and options. `an_optimised_expression_that_cannot_get_parentheses` hides its call by renaming it, since a call in a macro is now edited | Not yet reviewed. |
@@ -496,3 +496,4 @@ The reviewer wrote neither the links nor these changes, and read every change to
 | AU2 | `assert_only_delay` noted the births of a job's processes only after it had told the job to end. After a soak of 125,000 steps, reading the ids from the records takes about a minute, and one was then reported as left behind. We infer that it had passed to a stranger: the host gave ids out again within seconds, but the process was not seen. The births are now those noted while the job ran | Not yet reviewed. |
 | AU3 | The audit's list of processes could end the whole pass with `ProcessLookupError`, if any process of the host ended while `glob` looked at its file. It now lists the folders, and reads each file where that error is ignored. No check has changed | Not yet reviewed. |
 | BM1 | `test_the_libraries_share_only_the_handling_of_exceptions` counts the classes that describe types, `dynamic_cast` and the `std::bad_` exceptions as part of that handling, and [demands that they are shared](bugs/llvm-programs-abort-on-an-error.md). Any import of an operator, a string or a stream still fails it | Not yet reviewed. |
+| BA1 | `start_with_its_end_held` in `test_filters.py` passes on optional streams. No old test gives any | Not yet reviewed. |

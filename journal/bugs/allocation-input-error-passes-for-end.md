@@ -11,3 +11,6 @@
 **Test.** `test_an_error_on_the_input_does_not_pass_for_its_end` in `tests/launch/test_slurm_allocation.py`.
 
 **Cost.** Input is read ahead, so a run can fail for an error that rank 0 would never have reached.
+
+**Review.** The reproduction no longer shows the bug, and the test passes under ASan and TSan too. A TCP connection that was reset after 10, 4,096, 4,097 or 300,000 bytes failed the run, with all of them delivered. It did not
+fail a job that read nothing, nor did a closed or write-only input. A folder does, as the cost says. A reset before the first byte passes for an empty input even if rank 0 reads, which the guide now says.

@@ -11,3 +11,6 @@
 **Test.** `test_the_ranks_do_not_inherit_our_labels` in `tests/launch/test_slurm_allocation.py`.
 
 **Cost.** None.
+
+**Review.** The reproduction no longer shows the bug, and the test passes under ASan and TSan too. A user's own `SLURM_LABELIO=1` reaches the ranks, and a rank's srun prints `42`. Beside a plain srun's
+tasks, the only other variable of Slurm's that ranks have is `SLURM_NTASKS_PER_NODE`.

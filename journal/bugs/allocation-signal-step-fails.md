@@ -13,3 +13,6 @@
 **Test.** `test_a_signal_is_tried_again_where_its_step_has_failed` in `tests/launch/test_slurm_allocation.py`. The test after it is expected to fail.
 
 **Cost.** A signal comes twice on a node whose step is killed between sending and confirming it.
+
+**Review.** The reproduction no longer shows the bug, and the test passes under ASan and TSan too. With one node's slurmd killed, or stopped, for 25 s, the other two nodes got SIGUSR1 meanwhile and the third
+afterwards, each exactly once. The reviewer added what is still open.

@@ -11,3 +11,6 @@
 **Test.** `test_a_report_on_the_output_comes_last_and_knows_of_every_machine` in `tests/launch/test_slurm_allocation.py`.
 
 **Cost.** A new kind of packet between `sluice run` and its copies.
+
+**Review.** The reproduction no longer shows the bug, and the test passes under ASan and TSan too. The report also arrived on `/dev/stderr`, and on the output of a job whose machines had all been stopped.
+[Other descriptors](report-on-another-descriptor.md) did not work.

@@ -15,3 +15,6 @@ Slurm's to give up, after `SlurmdTimeout`.
 **Test.** `test_nor_does_the_only_machine_of_a_job` and the two after it in `tests/launch/test_slurm_frozen.py`, of which the last is expected to fail.
 
 **Cost.** A silence uses a few of the allocation's steps.
+
+**Review.** The test passes, under ASan and TSan too, and the last one fails as expected. Three stopped machines were given up within 19 s, with a report, also with `SLURM_DEBUG` or
+`SLURM_WAIT` set. No sound job was ended by four stops of 9 s that were 0.7 s apart, by `scontrol suspend` for 27 s under a limit of 30 s, or by a stop of 22 s with the limit off.

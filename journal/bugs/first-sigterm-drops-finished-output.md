@@ -11,3 +11,6 @@
 **Test.** `test_a_first_sigterm_after_the_job_leaves_a_slow_reader_the_grace`, in `tests/launch/test_output.py` and in `test_slurm_allocation.py`.
 
 **Cost.** With a stalled reader, such a run ends up to `--grace` later.
+
+**Review.** The reproduction no longer shows the bug, and the test passes under ASan and TSan too. The reviewer tried readers that came before and after the grace's end, with and without Slurm. Output was still dropped in
+silence [after an exit code other than 0](sigterm-drops-output-of-a-nonzero-exit.md), and in an allocation when the grace ran out.

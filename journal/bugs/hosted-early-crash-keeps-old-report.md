@@ -14,3 +14,6 @@ program is judged. Such a program looks just like a tool that fails after the jo
 **Test.** `test_a_failure_before_mpi_init_leaves_no_earlier_report_of_success` in `tests/launch/hosted.py`. The test after it is expected to fail.
 
 **Cost.** None.
+
+**Review.** The reproduction no longer shows the bug, and the test passes under ASan and TSan too. Under srun with PMI and PMIx, and MPICH's mpiexec, the reviewer tried an exit and a crash behind four kinds of wrapper, and a script
+that fails first. Without a wrapper the earlier report always went. It stayed in the cases that the reviewer has added as still open. Open MPI's mpirun was left to the test.

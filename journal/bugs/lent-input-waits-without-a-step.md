@@ -15,3 +15,6 @@ looks just the same, and its job could use up the host's memory or disk.
 **Test.** `test_and_if_slurm_allows_no_further_step` in `tests/launch/test_slurm_input.py`. The test after it is expected to fail.
 
 **Cost.** Without further steps, a job with a slow reader and unread input can take 512 MiB on the host of `sluice run`.
+
+**Review.** The test passes, under ASan and TSan too, and the one after it fails as expected. With no further step, a job wrote 450 MB to a reader that was 20 s late, and left its input
+unread. Every line arrived, the input was left whole, and `sluice run` took 272 MB.

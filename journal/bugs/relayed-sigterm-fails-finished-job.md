@@ -11,3 +11,5 @@
 **Test.** `test_a_first_sigterm_after_the_job_leaves_a_slow_reader_the_grace` in `tests/launch/test_output.py` also sends the signal that stands for a relayed SIGTERM.
 
 **Cost.** None.
+
+**Review.** The reproduction no longer shows the bug, and the test passes under ASan and TSan too. With a slower disk the late copy came [during the writing of the report](sigterm-during-the-report-drops-output.md), and still failed 3 of 6 jobs.

@@ -11,3 +11,5 @@
 **Test.** `RecoveryLog.RecoveriesThatOverlapStopTheJobOnlyOnce`.
 
 **Cost.** None.
+
+**Review.** The reproduction now gives 3.2 s for a cut of 3 s in a job of 5.4 s, 2.3 s for a stop and 0.4 s with no fault. The change was read, and no further variant was tried.

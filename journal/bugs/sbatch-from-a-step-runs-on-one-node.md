@@ -11,3 +11,6 @@
 **Test.** `test_a_job_that_was_submitted_from_a_step_spreads_over_its_own_nodes` in `tests/launch/test_slurm_allocation.py`.
 
 **Cost.** None.
+
+**Review.** The reproduction no longer shows the bug, and the test passes under ASan and TSan too. Jobs that a rank or a step of two tasks had submitted spread over three nodes, with `sluice run`, `mpiexec` and an srun of their own.
+[Three other kinds of start](submitters-variables-still-mislead.md) were still misled.

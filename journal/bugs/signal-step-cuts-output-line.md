@@ -11,3 +11,5 @@
 **Test.** `test_what_a_signals_step_prints_is_not_mixed_into_the_output` in `tests/launch/test_slurm_allocation.py`.
 
 **Cost.** srun's reason for a failed step is not shown.
+
+**Review.** The reproduction no longer shows the bug, and the test passes under ASan and TSan too. A soak of 90 s with random signals, wrappers and slow readers cut no line.
