@@ -15,7 +15,7 @@ pong to a link's first ping is no answer. A frame that stood still for 2.5 s has
 
 **Still open** for seed 1067190, where the late frame comes alone. It looks just like one that slipped through a gap between two short cuts, which must be survived. A cut that lasts is still fatal.
 
-**Test.** The four tests named `a_long_cut_...` in `fault.verdict.Simulated`. `a_long_cut_is_fatal_although_a_frame_comes_late` is expected to fail.
+**Test.** The tests named `a_long_cut_...` in `fault.verdict.Simulated`. `a_long_cut_is_fatal_although_a_frame_comes_late` is expected to fail.
 
 **What failed on the way.** For a while the simulator drew no stalls beside such a cut, which left the other promises unchecked in those jobs. And counting only spells of under 10.5 s as
 short ended a healthy job in seed 1465711, since a paused neighbour's kernel is dialled only once a second. Distrusting late frames once a link had had to ask cured

@@ -11,6 +11,8 @@ come from the peer meanwhile, but they proved no life, and so did not count.
 
 **Test.** `LinkVerdict.AnswersThatAreLostOnceAShortCutHasHealedDoNotDrawItOut`, and that seed in `fault.verdict.Simulated`.
 
+**What failed on the way.** In seed 513291 a machine that had never had a datagram asked only by dials, and a stray ping of its own passed for the end of a one-way cut. Such a machine now also pings every 2.5 s.
+
 **Cost.** A cut that heals in one direction first counts as two faults for the end that hears again. So does a one-way cut whose victim is stopped for its first 5 s, which a tester found.
 
 **Review.** Its test and its seed pass. On the real system, 260 random jobs with one or two short faults all ran on, some behind a congested cable and nearly half without UDP. The cost is wider than stated:

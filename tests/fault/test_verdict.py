@@ -47,6 +47,9 @@ class Simulated(JobTest):
         for seed in 436301, 825284, 2275007:
             self.passes(seed)
 
+    def test_a_long_cut_is_fatal_although_its_victim_has_never_had_a_datagram(self):
+        self.passes(513291)
+
     def test_a_long_cut_is_fatal_although_it_splits_a_frame(self):
         self.passes(966562)
 

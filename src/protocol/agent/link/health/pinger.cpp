@@ -33,7 +33,7 @@ Duration Pinger::interval() const {
 }
 
 void Pinger::ping(Time now) {
-  last_turn_ = now;
+  last_turn_ = last_ping_ = now;
   send({.kind = Ping::kPing, .sent = now});
 }
 

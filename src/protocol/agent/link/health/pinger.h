@@ -25,6 +25,7 @@ class Pinger {
   bool has_asked_long() const;
   // Datagrams pass, behind a deep queue.
   bool is_late_but_answered() const;
+  Time last_ping() const { return last_ping_; }
   Time last_pong() const { return last_pong_; }
   void ping(Time now);
   // A ping that only shows whether datagrams pass. Its pong is no answer.
@@ -50,6 +51,7 @@ class Pinger {
   std::optional<std::uint64_t> peers_incarnation_;
   bool is_active_ = false;
   Time last_turn_{};
+  Time last_ping_{};
   Time last_answered_{};  // the latest ping that has had a pong
   Time last_pong_{};
   Time peers_last_ping_ = Time::min();  // on its own clock
