@@ -284,3 +284,24 @@ class OnTheNetwork(FenceTest):
         """No launcher is left to see it die, so the others must find out over the network."""
         self.fence(self.job, self.SENDER)
         self.assert_all_fail(self.job, self.SENDER, self.job.signal([self.SENDER], SIGKILL))
+
+
+class Blame(FenceTest):
+    """The last machine overflows itself while it is cut off."""
+
+    def stall_of(self, machines, cut_off):
+        network, bursts = Network(machines), 8
+        job = PuppetJob(self.scratch, machines, network)
+        network.cut(cut_off, PATIENCE_S)
+        job.pair(job.collector)[0].bursts_ordered = bursts
+        time.sleep(PATIENCE_S)
+        for _ in range(bursts):
+            job.order_burst()
+        first, *_ = self.assert_ends_right(job)
+        return first["stall"]
+
+    def test_a_root_that_is_cut_off_blames_none_of_its_children(self):
+        self.assertEqual(self.stall_of(3, [2])["machine"], 2)
+
+    def test_machine_0_is_not_blamed_for_two_children_that_are_cut_off(self):
+        self.assertIn(self.stall_of(4, [1, 3])["machine"], (1, 3))

@@ -97,6 +97,16 @@ void Recovery::hear_of_stop(std::uint64_t epoch, NodeId from, Time now) {
     if (fan_in.superior() == from) fan_in.on_superior_stopped(epoch);
   }
   if (must_stop()) stop(now);
+  if (is_stopped() && epoch >= epoch_ && answered_at_ == kNever) on_first_answer(now);
+}
+
+// A machine that stops for its own overflow while it is cut off finds all others late. A root is
+// named for that wait here, and for any other machine it shows as a late alert.
+void Recovery::on_first_answer(Time now) {
+  answered_at_ = now;
+  if (!as_root()) return;
+  events_.stall.keep_weightier(
+      {Stall::Kind::kLink, self_, now - stopped_at_ - limits_.drain_timeout});
 }
 
 void Recovery::on_report(NodeId from, ConstBytes body, Time now) {
@@ -110,7 +120,8 @@ void Recovery::on_report(NodeId from, ConstBytes body, Time now) {
   } else {
     if (fan_in.on_report(from, std::move(report)) && is_stopped() && head.epoch == epoch_) {
       const Duration allowed = limits_.timeout_at_height(fan_in.tree().height() - 1);
-      events_.stall.keep_weightier({Stall::Kind::kLink, from, now - stopped_at_ - allowed});
+      const Duration waited = now - std::min(answered_at_, now);
+      events_.stall.keep_weightier({Stall::Kind::kLink, from, waited - allowed});
     }
     if (head.tree == 0) timing_.on_report_from(from, now);
   }
@@ -148,9 +159,12 @@ void Recovery::advance(Time now) {
 }
 
 void Recovery::stop(Time now) {
+  const bool has_heard_of_it = newest_epoch_ > epoch_;
   newest_epoch_ = std::max(newest_epoch_, ++epoch_);
   traffic_.on_stop();
   stopped_at_ = now;
+  // Of two machines, either may be the one that is cut off.
+  answered_at_ = has_heard_of_it || job_.shape.nodes <= 2 ? now : kNever;
   freeze_watch_.set_stopped(true);
   own_stall_ = freeze_watch_.freeze_just_ended();
   events_ = {.root_stopped = as_root() ? now : kNever};

@@ -89,6 +89,7 @@ class Recovery {
 
   Time observe(Time now);
   void hear_of_stop(std::uint64_t epoch, NodeId from, Time now);
+  void on_first_answer(Time now);
   void on_report(NodeId from, ConstBytes body, Time now);
   void on_resume_record(NodeId from, ConstBytes body, Time now);
   bool must_stop() const {
@@ -125,6 +126,7 @@ class Recovery {
   Latecomers latecomers_{0};  // only a root has any
 
   Time stopped_at_{};
+  Time answered_at_{};    // since when another machine is known to have stopped too, or kNever
   Duration own_stall_{};  // the latest that its timer has been since the stop
   RecoveryEvents events_;
   Fence fence_;

@@ -21,7 +21,7 @@ struct Stall {
   enum class Kind : std::int32_t {
     kNone,
     kTimer,  // the machine's own timer fired this late
-    kLink,   // its report got out, or an alert or the resume reached it, this much too late
+    kLink,   // its report or stop got out, or an alert or the resume got in, this much too late
     kDrain,  // its data reached a neighbour this long after that one had stopped
     kAlert,  // its alert took this long to reach a root, by whose fault is not known
   };

@@ -204,8 +204,8 @@ void RecoveryTiming::blame_a_late_alert_or_resume(RecoveryRecord& record,
     record.stall.keep_weightier({kLink, record.last_machine, record.resume});
   } else if (record.alert >= record.drain + record.resume) {
     const NodeId collector = shape_.node_of(record.first_rank);
-    // One child may be the other root, and one may have been cut off with the collector.
-    const bool was_cut_off = children_.size() > 2 &&
+    // One child may be the other root, one the collector, and one may have been cut off with it.
+    const bool was_cut_off = children_.size() > 3 &&
                              quiet_spell.covers_most_of(job_started_ + record.began, record.alert);
     record.stall.keep_weightier(was_cut_off ? Stall{kLink, tree_.root(), record.alert}
                                             : Stall{kAlert, collector, record.alert});
