@@ -31,7 +31,8 @@ bits to 15 and its length to 17, which freed 32. A stamp only has to tell one la
 The ring's counters had no bits to spare. Shorter counters would let a paused writer's compare-exchange succeed
 a lap too late. Having the reader compare the tail with its head would fetch the writers' cache line for
 every packet. Instead the counters are stored through a one-to-one mixing function. Any change decodes to a
-random position, which the existing test for a full ring rejects, so the hot path has no new branch.
+random position, which the existing test for a full ring rejects, so the hot path has no new branch. Each counter has
+[a function of its own](bugs/wiped-ring-looks-empty.md), so that they do not agree after one `memset` over them all.
 
 A cleared stamp looks just like a writer that has reserved a cell and then met a slow page fault. No timeout
 can tell them apart. So a writer shows which ring it is in, with two plain stores to its own cache line, and the

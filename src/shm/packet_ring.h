@@ -203,7 +203,9 @@ class PacketRing {
     return ((cells_[position % kCells].seal.load() ^ (position + 1)) & kStampMask) == 0;
   }
   void set_counters(Position origin) {
-    for (Scrambled<Position>* count : {&tail_, &known_head_, &head_}) count->store(origin);
+    tail_.store(origin);
+    known_head_.store(origin);
+    head_.store(origin);
   }
 
   bool was_overtaken(const Reservation& room) const {
@@ -231,15 +233,15 @@ class PacketRing {
   //
   // The end of what has been reserved. Writers advance it by compare-and-swap, which gives them
   // their cell and bytes. So does the reader, in rewind().
-  alignas(2 * kCacheLine) Scrambled<Position> tail_;
+  alignas(2 * kCacheLine) Scrambled<Position, 1> tail_;
   // The writers' copy of `head_`, which spares them the reader's line. Any writer may store a value
   // that it has read there, with release order. A stale one only makes the ring look fuller.
-  Scrambled<Position> known_head_;
+  Scrambled<Position, 2> known_head_;
   // Any writer raises it; see commit(). Only its changes matter, so any value is safe.
   std::atomic<std::uint32_t> urgent_packets_;
   // The end of what has been read. Only the reader stores it, with at least release order, after
   // its last use of the packet. Writers may then reuse that room.
-  alignas(2 * kCacheLine) Scrambled<Position> head_;
+  alignas(2 * kCacheLine) Scrambled<Position, 3> head_;
   // A cell and its bytes belong to their writer until the commit, and then to the reader.
   alignas(2 * kCacheLine) std::array<Cell, kCells> cells_;
   std::array<std::byte, kDataBytes> data_;

@@ -26,8 +26,9 @@ class Flag {
 
 // An atomic word that is stored through a one-to-one mixing function. Any stray store, even of zero
 // or of one bit, turns it into a value that looks random, and so fails its reader's range check.
-// It must be stored to before it is first loaded.
-template <class Value>
+// Words that are checked against each other need different salts, or they would still agree after
+// one value had been written over them all. It must be stored to before it is first loaded.
+template <class Value, std::uint64_t kSalt = 0>
 class Scrambled {
  public:
   Scrambled() { store(Value{}); }
@@ -48,7 +49,7 @@ class Scrambled {
  private:
   static constexpr std::uint64_t kFactor = 0x9e3779b97f4a7c15;
   static constexpr std::uint64_t kInverse = 0xf1de83e19937733d;
-  static constexpr std::uint64_t kMask = 0x6a09e667f3bcc908;
+  static constexpr std::uint64_t kMask = 0x6a09e667f3bcc908 + kSalt * kFactor;
   static_assert(kFactor * kInverse == 1);
 
   static std::uint64_t fold(std::uint64_t word) { return word ^ word >> 32; }  // its own inverse

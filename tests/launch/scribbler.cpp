@@ -47,6 +47,7 @@ class Scribbler {
     for (std::size_t index = 0; index < rings_; ++index) {
       unsigned char* ring = boards.data() + boards.size() + index * sizeof(PacketRing);
       if (target == "counters") spoil({ring + std::array{0, 4, 8, 128, 132}[seed_ % 5], 4});
+      if (target == "all-counters") fill({ring, kCounterBytes}, seed_ * 85);
       for (std::size_t cell = 0; target == "headers" && cell < PacketRing::kCells; ++cell) {
         spoil({ring + kCounterBytes + cell * kCacheLine + seed_ % kHeaderWords * 4, 4});
       }
@@ -60,6 +61,11 @@ class Scribbler {
     for (std::size_t at = 0; how_ != 0 && at < place.size(); ++at) {
       bytes[at] = how_ == 1 ? 0 : random_();
     }
+  }
+
+  [[gnu::no_sanitize("address", "thread")]] static void fill(Span place, unsigned char value) {
+    volatile unsigned char* bytes = place.data();
+    for (std::size_t at = 0; at < place.size(); ++at) bytes[at] = value;
   }
 
   unsigned seed_;

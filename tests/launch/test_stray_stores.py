@@ -30,6 +30,9 @@ class StrayStores(LaunchTest):
         for target, seeds in (("headers", 24), ("counters", 15), ("boards", 24)):
             self.strike(target, seeds // 3 if SANITIZED else seeds, self.assert_named_or_harmless)
 
+    def test_of_one_value_over_all_of_a_rings_counters_is_named(self):
+        self.strike("all-counters", 4, lambda run: self.assert_fatal(run, "overwritten in shared memory"))
+
     def test_in_the_agents_words_or_next_to_the_segment_faults_in_the_rank_that_did_it(self):
         ending = "rank 1 exited" if SANITIZED else "rank 1 was killed by SIGSEGV"
         for target in ("agent", "before", "after"):

@@ -60,6 +60,19 @@ TEST_F(Ring, HoldsExactlyItsCellsOrItsBytesWhereverItsCountersStand) {
   }
 }
 
+// The writers' two counters lie in the first 16 bytes, and the reader's in the first 256.
+TEST_F(Ring, CountersThatAreOverwrittenAlikeDoNotAgree) {
+  for (const std::size_t bytes : {16, 256}) {
+    for (int value = 0; value < 256; ++value) {
+      ring->start_counting_at(0, 0);
+      ASSERT_TRUE(put(0, 0, 500));
+      std::memset(static_cast<void*>(ring.get()), value, bytes);
+      ASSERT_TRUE(ring->is_damaged([] { return false; })) << bytes << " bytes of " << value;
+      ASSERT_FALSE(reserve(500)) << bytes << " bytes of " << value;
+    }
+  }
+}
+
 // The agent wakes a rank that waits for room as soon as its outbox is half empty.
 TEST_F(Ring, TheLargestPacketFitsOnceItIsHalfEmpty) {
   std::mt19937 random(1);
