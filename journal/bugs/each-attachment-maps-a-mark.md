@@ -13,3 +13,6 @@
 **Cost.** None.
 
 **What failed on the way.** Nothing.
+
+**Review.** After 140,000 inputs the fuzzer had 252 mappings, and the test passes under ASan too. By reading: a forked child inherits the mark along with the note that it is mapped, and a first attempt that fails is not
+repeated, which a rank that attaches once cannot notice. Running for longer, the fuzzer found [a wiped ring that looks empty](wiped-ring-looks-empty.md).
