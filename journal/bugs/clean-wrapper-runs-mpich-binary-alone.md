@@ -34,3 +34,6 @@ linked to MPICH and never calls it ran with `--library system` and an intact env
 the cost above says. The search for a static MPICH came after that review.
 
 **Review of the second fix.** The short static program of the first test was refused in 12 runs of 12. Python and `gdb` ran below `env -i`. The reviewer sees no way to the case that stays open other than those named.
+
+**Review of the steady looks.** Thousands of short processes below the ranks, with and without `env -i`, among them `ldd` and `mpichversion`, raised no false alarm. A program that began after 3 s was refused. `sleep 8` took 0.27 s of
+processor time on 2 ranks and 0.66 s on 64, against 0.02 s and 0.18 s at `1c29f27`. Once a job had started, the launcher took under 5 ms in 3 s, with either library. That cost was left, since it ends with the start and prevents a wrong answer.

@@ -22,3 +22,5 @@ and sees the same processes, as in a sound job in which the launchers stand the 
 
 **Review.** Of the first part. The reproduction is refused below `sluice run`, and still shows below `mpiexec`. Of 26 commands that nest launchers, PID namespaces and changed variables, only
 one healthy one ran at `1c29f27` and fails now: `sluice run env PMI_PORT=localhost:1234 ./program`. An empty or removed `PMI_PORT`, one from outside, and `-genv` did no harm.
+
+**Review of the second part.** It was read, and the reproduction and `tests/launch/test_nested.py` were run. No new nesting was tried.

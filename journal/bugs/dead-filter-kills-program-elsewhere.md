@@ -29,3 +29,5 @@ at that time. To die in `MPI_Finalize` would close the latter for most programs,
 
 A second tester tried the rule that there is a handler only behind a filter, under MPICH's `mpiexec`. Without a filter there was none. Behind a dead pipeline, process substitution or named pipe, the program
 saved its file and exited with 141. A program that redirects its own output to a filter after `MPI_Init` is not guarded any more: it died of SIGPIPE before it had saved.
+
+A third reviewer read the correction of `_exit(0)` and ran its test. What else was tried against it is in [all-ranks-vanish-with-0](all-ranks-vanish-with-0.md).

@@ -36,3 +36,6 @@ added that. A pidfd would also tell of a background filter that its shell collec
 
 A second review, of the pidfds, ran ten pipelines that should succeed, also with the kernel's answer refused as before Linux 6.15. Eight exited with 0 both ways. The other two exited with 1 on a new kernel only, as
 documented: in each a `cat` had failed, for a missing file or for a closed pipe with SIGPIPE ignored, and a `grep` then found nothing.
+
+A third review, of the background filters, ran 14 wrappers with named pipes, coprocesses, `head`, `dd`, `timeout` and traps. `gzip` and `xz` on a full disk were caught. No sound wrapper that collected its own filter failed.
+Three that killed a filter or let it time out, and left it for the launcher to collect, got exit code 1 by the older rule.

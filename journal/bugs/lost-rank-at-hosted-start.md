@@ -18,6 +18,9 @@ ends the job for them:
 No fix is possible for the first two from within the job. All that another host can see is that PMI's barrier has not opened, and it sees just that while a healthy rank
 reads its input before `MPI_Init`. Any limit that gives the error within 30 s therefore [ends such a job](slow-rank-kills-hosted-job.md).
 
+The last two could be narrowed, and that has not been built. A program that calls `exit` with an error could tell its sentinel the code, and stay until the job has been aborted. That would not help after a crash. It would also
+change the commonest case, in which every rank finds the same bad argument: `srun` would kill the ranks that have yet to exit, and give 137 instead of the program's own code.
+
 A `sluice-pmix` that alone is stopped, and a host whose `/proc` hides the launcher, are not watched either.
 
 **Test.** `Arriving` in `tests/launch/hosted.py`, and `tests/launch/test_hydra_arrival.py`. There,

@@ -19,3 +19,5 @@ an old one could refuse a sound job. The launcher's own store will not do, since
 
 **What failed on the way.** A lock on one byte of the standard streams did refuse the second program, also from a container. It was taken out again, because it would block for ever a sound program that locks
 the whole of its output with `lockf`, and any process of the host that locks `/dev/null`.
+
+**Review.** It was read, and `tests/launch/test_nested.py` was run. The claim stops at the first ancestor that is not of the task, so it reaches neither the launcher nor the user's shell, and it differs for each job and rank. No new case was tried.

@@ -67,6 +67,7 @@ shm::MachineFacts facts_of(const AgentSetup& setup) {
           .rdma_key = setup.job.bulk.uses_libfabric ? rdma::key_for_tags(setup.key) : link::Key{},
           .grace = setup.grace,
           .agent_is_supervised = setup.is_supervised,
+          .deputy = setup.deputy,
           .broker_name = SocketExchange::make_name(),
           .clock_offset = os::time_namespace_offset()};
 }

@@ -34,6 +34,7 @@ struct AgentSetup {
   std::int32_t nodes_on_host = 1;             // how many of the job's machines share these cores
   Duration grace = std::chrono::seconds(10);  // a rank that lost its agent ends itself after this
   bool is_supervised = false;                 // someone else tells the user if this agent fails
+  std::optional<os::SocketAddress> deputy;    // who that is, if it may be lost as well
   bool owner_fails_ranks = false;     // a failure reaches the ranks only through fail_ranks()
   std::vector<RankId> world_ranks;    // by RankId; empty if they are the same
   std::vector<pid_t> rank_pids;       // this machine's, if another launcher has started them

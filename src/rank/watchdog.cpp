@@ -24,6 +24,10 @@ constexpr Duration kTimeToWake = std::chrono::seconds(5);
 // Under another launcher, the machines that watch this one must have announced its loss before a
 // rank here exits, or the launcher may kill them first.
 constexpr Duration kOtherMachinesHeadStart = 3 * kHeartbeatInterval;
+// Other machines give up an agent that has died after this long, whatever the silence limit is.
+constexpr Duration kLongestRefusal = SilenceLimit{}.deadline();
+// The deputy is called this long before it can give up our agent.
+constexpr Duration kDeputysTimeToAnswer = std::chrono::seconds(2);
 
 // With the agent gone, nobody may be reading; and this thread has yet to end the process.
 bool can_print_at_once() {
@@ -151,6 +155,7 @@ void Watchdog::watch_agent(Time now) {
   // announcement and making it.
   const std::unique_lock hold = engine_.hold_back_failure();
   const Loss loss = look_at_agent(now);
+  look_at_deputy(now);
   if (loss == Loss::kNone) return;
   if (const std::optional<AgentLine>& line = attachment_.agent_line()) line->kill_agent();
 
@@ -158,7 +163,7 @@ void Watchdog::watch_agent(Time now) {
   // A failure may end this process at once, so the line comes first. If another rank is printing
   // it, that one gets a tick in which to finish.
   const bool is_first_sight = give_up_at_ == kNever;
-  if (facts.agent_is_supervised || announce(cause) || !is_first_sight) {
+  if (does_another_announce() || announce(cause) || !is_first_sight) {
     attachment_.segment().declare_failure(attachment_.index(), cause);
   }
   // Nobody else is left to end this process after the grace period.
@@ -172,7 +177,10 @@ Watchdog::Loss Watchdog::look_at_agent(Time now) {
   if (line) {
     const AgentLine::State state = line->state();
     if (state == AgentLine::State::kFinished) return Loss::kNone;
-    if (state == AgentLine::State::kBroken && !facts.agent_is_supervised) return Loss::kDied;
+    if (state == AgentLine::State::kBroken) {
+      if (!facts.agent_is_supervised) return Loss::kDied;
+      dead_too_long_at_ = std::min(dead_too_long_at_, now + kLongestRefusal);
+    }
   } else if (has_agent_died(now)) {
     return Loss::kDied;
   }
@@ -180,13 +188,15 @@ Watchdog::Loss Watchdog::look_at_agent(Time now) {
   agent_seen_at_ = shm::last_sign_of_life(
       agent_seen_at_, [&] { return attachment_.agent().heartbeat.load(); },
       [&] { return os::is_first_thread_runnable(facts.agent_pid, facts.agent_birth); });
-  if (now - agent_seen_at_ <= longest_silence_) {
+  if (now - agent_seen_at_ <= longest_silence_ &&
+      now - kOtherMachinesHeadStart < dead_too_long_at_) {
     silence_counts_at_ = kNever;
   } else if (silence_counts_at_ == kNever) {
     silence_counts_at_ =
         std::max(now + (line ? kOtherMachinesHeadStart : Duration{}), awake_since_ + kTimeToWake);
   }
-  return now >= silence_counts_at_ ? Loss::kFellSilent : Loss::kNone;
+  if (now < silence_counts_at_) return Loss::kNone;
+  return dead_too_long_at_ != kNever ? Loss::kDied : Loss::kFellSilent;
 }
 
 // Below a wrapper our parent stays the same, so there we must ask the kernel.
@@ -196,6 +206,23 @@ bool Watchdog::has_agent_died(Time now) const {
   const bool is_late = now - attachment_.agent().heartbeat.load() > 2 * kHeartbeatInterval;
   return agent_is_ancestor_ && is_late &&
          os::state_of(agent).life == os::ProcessState::Life::kEnded;
+}
+
+void Watchdog::look_at_deputy(Time now) {
+  const shm::MachineFacts& facts = attachment_.facts();
+  if (!facts.deputy) return;
+  const Time verdict = std::min(agent_seen_at_ + facts.job.silence_limit.chosen, dead_too_long_at_);
+  if (now < verdict - kDeputysTimeToAnswer) {
+    deputy_call_.reset();
+  } else if (deputy_call_) {
+    deputy_call_->advance();
+  } else if (!attachment_.machine().has_failed()) {
+    deputy_call_.emplace(*facts.deputy);
+  }
+}
+
+bool Watchdog::does_another_announce() const {
+  return attachment_.facts().agent_is_supervised && (!deputy_call_ || deputy_call_->was_answered());
 }
 
 bool Watchdog::announce(const std::string& cause) const {

@@ -18,6 +18,7 @@
 
 #include "os/output_pipes.h"
 #include "rank/engine.h"
+#include "rank/hosted/deputy_call.h"
 
 namespace sluice {
 
@@ -40,6 +41,8 @@ class Watchdog {
   void watch_agent(Time now);
   Loss look_at_agent(Time now);
   bool has_agent_died(Time now) const;
+  void look_at_deputy(Time now);
+  bool does_another_announce() const;
   bool announce(const std::string& cause) const;
 
   const Attachment& attachment_;
@@ -55,7 +58,9 @@ class Watchdog {
   Time awake_since_{};
   Time agent_seen_at_;
   Time silence_counts_at_ = kNever;
+  Time dead_too_long_at_ = kNever;  // once the line to the agent has broken
   Time give_up_at_ = kNever;
+  std::optional<DeputyCall> deputy_call_;
   std::atomic<bool> has_started_ = false;
   std::atomic<bool> is_leaving_ = false;
   std::atomic<bool> quit_ = false;

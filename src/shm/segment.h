@@ -74,10 +74,11 @@ struct MachineFacts {
   os::CpuSet bound_to;  // the processors of all the ranks, if `sluice run` has bound them
   ShortcutFacts shortcuts;
   link::Key rdma_key{};
-  Duration grace{};                      // a rank that has lost its agent ends itself after this
-  bool agent_is_supervised = false;      // if not, a rank tells the user that the agent has failed
-  SocketName broker_name{};              // see broker_line.h
-  std::optional<Duration> clock_offset;  // the agent's os::time_namespace_offset()
+  Duration grace{};                  // a rank that has lost its agent ends itself after this
+  bool agent_is_supervised = false;  // if not, a rank tells the user that the agent has failed
+  std::optional<os::SocketAddress> deputy;  // or if this agent is lost too; see deputy_call.h
+  SocketName broker_name{};                 // see broker_line.h
+  std::optional<Duration> clock_offset;     // the agent's os::time_namespace_offset()
 };
 
 // A message for the user. It has one writer, who then stores an atomic word that publishes it.

@@ -8,6 +8,8 @@ add_library(stop_after_connect MODULE stop_after_connect.c)
 set_target_properties(stop_after_connect PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
 add_library(hold_the_end MODULE hold_the_end.c)
 set_target_properties(hold_the_end PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
+add_library(own_exit MODULE own_exit.c)
+set_target_properties(own_exit PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
 
 file(GLOB suites CONFIGURE_DEPENDS test_*.py)
 # Each of these mostly waits, so they are tests of their own.

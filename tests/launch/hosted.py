@@ -246,6 +246,16 @@ class Silence(Hosted):
         self.assert_fatal(run, FATAL + "machine 0 ")
         self.assertIn("machine 0 ", self.report()["fatal_error"])
 
+    def test_the_cause_is_told_though_the_deputy_is_lost_too(self):
+        for hosts, number, how in (("abab", signal.SIGKILL, "has died"), ("abc", signal.SIGSTOP, "has been silent")):
+            with self.subTest(how):
+                run = self.job(hosts, "until", "never")
+                run.wait_ready(len(hosts))
+                agents = self.agents()
+                processes.send_signal([agents[0], agents[1]], number)
+                self.assert_fatal(run, "the agent of machine 0 " + how)
+                wait_until(lambda: not self.processes(), "the job to end")
+
     def test_short_pause_of_an_agent_is_only_delay(self):
         run = self.job("abab", "until", "stop")
         run.wait_ready(4)
@@ -438,6 +448,10 @@ class Ending(Hosted):
             with self.subTest(mode):
                 self.assert_fails(self.job("aab", mode))
         self.assert_succeeds(self.job("aab", "at-exit"))
+
+    def test_nor_can_those_that_call_quick_exit(self):
+        self.assert_fails(self.job("aab", "quick-exit"))
+        self.assert_succeeds(self.job("aab", "at-quick-exit"))
 
     def in_python(self, ending):
         """It loads MPI by dlopen."""

@@ -277,6 +277,7 @@ int main(int argc, char** argv) {
   if (strcmp(argv[1], "last-words") == 0) puts("before");
   if (strcmp(argv[1], "buffering") == 0) setvbuf(stdout, NULL, atoi(argv[2]), 0);
   if (strcmp(argv[1], "at-exit") == 0) atexit(finalize);
+  if (strcmp(argv[1], "at-quick-exit") == 0) at_quick_exit(finalize);
   MPI_Init(&argc, &argv);
   MPI_Comm_rank(MPI_COMM_WORLD, &rank);
   MPI_Comm_size(MPI_COMM_WORLD, &size);
@@ -314,6 +315,7 @@ int main(int argc, char** argv) {
   if (strcmp(mode, "save-late") == 0) return save_after_finalize(argc > 2);
   if (strcmp(mode, "quit") == 0 && is_last) syscall(SYS_exit_group, 0); /* no library can tell */
   if (strcmp(mode, "vanish") == 0) _exit(0);
+  if (strcmp(mode, "quick-exit") == 0 || strcmp(mode, "at-quick-exit") == 0) quick_exit(0);
 
   MPI_Barrier(MPI_COMM_WORLD);
   MPI_Finalize();

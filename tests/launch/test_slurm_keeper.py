@@ -1,4 +1,4 @@
-"""srun stops listening when its last task has exited, so one wrapper is held from the start."""
+"""srun stops listening when its last task has exited, so one wrapper is watched from the start."""
 
 import os
 import shutil
@@ -10,6 +10,7 @@ import unittest
 import hosted
 import processes
 import slurm
+from harness import subject, sums, wait_until
 
 
 class Keeper(hosted.Hosted, slurm.SlurmTest):
@@ -56,6 +57,45 @@ class Keeper(hosted.Hosted, slurm.SlurmTest):
     def test_a_wrapper_that_traces_the_agent_is_not_traced_in_turn(self):
         self.assert_sums([self.wrapped("a", "exec strace -f -o /dev/null PROGRAM sum")], 1)
         self.assert_fails(self.wrapped("a", "exec strace -f -o /dev/null PROGRAM abort 7"))
+
+    @unittest.skipUnless(shutil.which("strace"), "it needs strace")
+    def test_nor_is_one_that_reads_what_our_tracer_prints(self):
+        script = "while read line; do case $line in *sluice*) sleep 0; esac; done < <(strace -f PROGRAM sum 2>&1 > out)"
+        self.assert_succeeds(self.launch("a", "bash", "-c", script.replace("PROGRAM", subject()), env=hosted.LIBRARY))
+        self.assertEqual((self.directory / "out").read_text().splitlines(), sums(1))
+
+    def test_the_wrapper_of_a_sound_job_is_not_traced_while_it_works(self):
+        """The shell reads its own state, after a wait in which it may have been traced."""
+        run = self.wrapped("a", "PROGRAM until stop & sh -c 'until [ -e go ]; do sleep 0.05; done'; "
+                           "while read line; do echo $line; done < /proc/self/status; touch stop; wait")
+        run.wait_ready(1)
+        (self.directory / "go").touch()
+        self.assert_sums([run], 1)
+        self.assertEqual(run.lines("TracerPid"), ["TracerPid: 0"])
+
+    def test_but_it_is_held_when_it_has_gone_back_to_waiting(self):
+        run = self.launch("a", "bash", "-c", f"echo wrapper $$; {subject()} until never & sleep 2; touch woke; wait; true",
+                          env={**hosted.LIBRARY, "SLUICE_GRACE": "2"})
+        rank = run.wait_ready(1)[0][0]
+        wrapper = int(run.lines("wrapper ")[0].split()[1])
+        wait_until((self.directory / "woke").exists, "its other child")
+        time.sleep(0.2)
+        wait_until(lambda: processes.status(wrapper)["TracerPid"] != "0", "the trap")
+        agents = self.agents().values()
+        processes.send_signal(agents, signal.SIGSTOP)
+        os.kill(rank, signal.SIGKILL)
+        time.sleep(1)
+        processes.send_signal(agents, signal.SIGCONT)
+        self.assert_fails(run)
+
+    def test_the_agent_holds_the_wrapper_if_the_keeper_has_been_killed(self):
+        run = self.wrapped("a", "PROGRAM until never; sleep 2; true")
+        rank = run.wait_ready(1)[0][0]
+        keepers = [pid for pid, name in self.processes().items() if name == "sluice-keeper"]
+        processes.send_signal(keepers, signal.SIGKILL)
+        wait_until(lambda: "sluice-keeper" not in self.processes().values(), "its end")
+        os.kill(rank, signal.SIGKILL)
+        self.assert_fails(run)
 
     def test_the_wrapper_of_a_sound_job_gets_its_signals(self):
         run = self.wrapped("a", "trap 'touch stop' USR1; echo wrapper $$; PROGRAM until stop & "

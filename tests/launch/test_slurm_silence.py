@@ -1,8 +1,31 @@
 """Processes that fall silent under srun."""
 
+import signal
+
 import hosted
+import processes
 import slurm
+from open_bug import open_bug
 
 
 class Slurm(hosted.Silence, slurm.SlurmTest):
-    pass
+    def test_the_ranks_of_a_dead_agent_get_their_error_even_without_a_limit(self):
+        for victims in (0,), (1,), (0, 1):
+            with self.subTest(victims):
+                run = self.job("ab", "survive", self.directory, SLUICE_SILENCE_LIMIT="off")
+                run.wait_ready(2)
+                agents = self.agents()
+                processes.send_signal([agents[each] for each in victims], signal.SIGKILL)
+                processes.wait_until(lambda: len(run.lines("survivor ")) == 2, 30, "both errors")
+                self.assert_fatal(run, f"machine {victims[0]} ")
+                processes.wait_until(lambda: not self.processes(), 60, "the job to end")
+
+    @open_bug("lost-deputy-leaves-no-line")
+    def test_a_third_machine_tells_the_cause_if_the_first_two_are_gone(self):
+        run = self.job("abc", "until", "never")
+        ranks, agents = run.wait_ready(3), self.agents()
+        victims = [agents[0], agents[1], ranks[0][0], ranks[1][0]]
+        processes.send_signal(victims, signal.SIGSTOP)
+        processes.send_signal(victims, signal.SIGKILL)
+        processes.wait_until(lambda: not self.processes(), 60, "the job to end")
+        self.assert_fatal(run, "machine ")

@@ -65,8 +65,8 @@ void ExitGuard::post_keeper() try {
   const Task* const wrapper = wrapper_to_hold();
   if (!wrapper) return;
   const Duration until_errors = options_.job.shape.nodes > 1 ? kNewsOfALostAgent : Duration{};
-  keeper_.emplace(launcher_, wrapper->pid, until_errors + options_.grace + kFarewellLimit);
-  if (keeper_->has_trapped_it()) held_ = wrapper;
+  keeper_.emplace(launcher_, wrapper->pid, wrapper->rank,
+                  until_errors + options_.grace + kFarewellLimit);
 } catch (const std::system_error&) {  // the job is sound, and can do without
   return;
 }
@@ -86,15 +86,14 @@ void ExitGuard::on_failure(int exit_code) {
 // this machine's tasks is left. Even if the wrapper must be stopped, its children, such as a
 // filter, run on.
 void ExitGuard::hold_a_wrapper() {
-  if (held_) {
-    // It is trapped, but only its first thread is.
-    if (!os::has_one_thread(held_->pid)) signal_held_wrapper(SIGSTOP);
-    return;
-  }
   held_ = wrapper_to_hold();
-  if (held_ && !(os::has_one_thread(held_->pid) && trap_successful_exit(held_->pid))) {
-    signal_held_wrapper(SIGSTOP);
-  }
+  if (!held_) return;
+  const pid_t wrapper = held_->pid;
+  // A trap is on the first thread only.
+  const bool is_trapped =
+      os::has_one_thread(wrapper) &&
+      (trap_successful_exit(wrapper) || (keeper_ && keeper_->hold_on_to(wrapper)));
+  if (!is_trapped) signal_held_wrapper(SIGSTOP);
 }
 
 void ExitGuard::signal_held_wrapper(int signal) const {
@@ -102,12 +101,11 @@ void ExitGuard::signal_held_wrapper(int signal) const {
 }
 
 const ExitGuard::Task* ExitGuard::wrapper_to_hold() const {
-  // One that traces us, as `strace -f` does, would hold us in turn. Any of its threads may.
-  const pid_t tracer = os::state_of(getpid()).tracer;
   const Task* wrapper = nullptr;
   for (const Task& task : tasks_) {
     if (task.pid == task.rank || task.has_ended()) continue;
-    if (access(fmt::format("/proc/{}/task/{}", task.pid, tracer).c_str(), F_OK) == 0) continue;
+    // One that traces us, as `strace -f` does, would hold us in turn.
+    if (os::is_traced_by(task.pid, getpid())) continue;
     wrapper = &task;
     if (!has_ended(task.rank)) break;  // this one cannot be about to exit
   }

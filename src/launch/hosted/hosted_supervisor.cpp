@@ -39,6 +39,7 @@ bool has_left(const os::SocketAddress& agent) try {
 
 AgentSetup for_hosting(AgentSetup setup) {
   setup.is_supervised = setup.job.shape.nodes > 1;  // by the other machines
+  if (setup.is_supervised && setup.self == 0) setup.deputy = setup.addresses[1];
   setup.owner_fails_ranks = true;
   return setup;
 }

@@ -8,12 +8,15 @@
 #include "os/exit_status.h"
 #include "os/loaded_file.h"
 #include "rank/hosted/dead_filter.h"
+#include "rank/hosted/linkage.h"
 
 namespace sluice {
 namespace {
 
 std::atomic<const Attachment*> guarded = nullptr;
 std::atomic<bool> is_hosted = false;
+std::atomic<bool> sees_quick_exit_last = false;
+std::atomic<int> quick_exit_code = EXIT_FAILURE;  // which needs no correction
 
 // A signal handler may call it, and so may a forked child.
 int corrected(int code) {
@@ -38,13 +41,31 @@ void correct_exit_code(int code, void* /*unused*/) {
   if (is_hosted.load()) on_exit(correct_exit_code, nullptr);
 }
 
-[[noreturn]] void exit_at_once(int code) { _exit(corrected(code)); }
+// Each calls the name that it stands in for, since a preloaded one may be written with the other.
+[[noreturn]] void instead_of_posix_exit(int code) { _exit(corrected(code)); }
+[[noreturn]] void instead_of_c_exit(int code) { std::_Exit(corrected(code)); }
+
+// Its handlers may yet call MPI_Finalize, and are not told the code.
+[[noreturn]] void instead_of_quick_exit(int code) {
+  quick_exit_code.store(code);
+  std::quick_exit(code);
+}
+
+void correct_quick_exit_code() {
+  const int code = quick_exit_code.load();
+  if (const int truth = corrected(code); truth != code) _exit(truth);
+}
+
+// It runs after the program's, unless the program has loaded us late.
+[[gnu::constructor]] void register_quick_handler() { std::at_quick_exit(correct_quick_exit_code); }
 
 // _exit() runs no handlers, so we stand in for it in each file but our own.
 void rebind_exits(const dl_phdr_info& loaded) try {
   const os::LoadedFile file(loaded);
   if (file.has_dynamic_section(_DYNAMIC)) return;
-  for (const char* name : {"_exit", "_Exit"}) file.rebind(name, exit_at_once);
+  file.rebind("_exit", instead_of_posix_exit);
+  file.rebind("_Exit", instead_of_c_exit);
+  if (sees_quick_exit_last) file.rebind("quick_exit", instead_of_quick_exit);
 } catch (const std::bad_alloc&) {  // the job can do without
   return;
 }
@@ -55,6 +76,7 @@ ExitCodeGuard::ExitCodeGuard(const Attachment& attachment) {
   if (!attachment.agent_line()) return;
   guarded.store(&attachment);
   is_hosted.store(true);
+  sees_quick_exit_last.store(is_linked_to_program());
   static std::atomic<std::uint64_t> files_seen = 0;
   while (!os::visit_new_files(files_seen, rebind_exits)) continue;
 }

@@ -1,6 +1,7 @@
 // Another launcher learns that the job has failed only from its ranks' exit codes. So a rank that
-// calls exit(0) or _exit(0) in a failed job, or without MPI_Finalize, exits with 1 instead. One
-// that has outlived its filter (dead_filter.h) gets the code that SIGPIPE would have given.
+// calls exit(0), _exit(0) or quick_exit(0) in a failed job, or without MPI_Finalize, exits with 1
+// instead. One that has outlived its filter (dead_filter.h) gets the code that SIGPIPE would have
+// given.
 #pragma once
 
 #include "rank/attachment.h"

@@ -1,0 +1,16 @@
+# Under another launcher, nobody told the cause if the first two agents were lost
+
+**Found by.** The author of the fix of [all-ranks-vanish-with-0](all-ranks-vanish-with-0.md).
+
+**How it showed.** All agents of a job of two machines were killed. It failed after 12 s, with no line from Sluice.
+
+**Cause.** Only machine 0's agent speaks, or machine 1's if that is lost. A rank that had lost its agent relied on them.
+
+**Fix.** Two seconds before machine 1 can give up machine 0's agent, the ranks of machine 0 call machine 1's, and see whether it hangs up (`rank/hosted/deputy_call.h`). If not, one of them prints the line.
+
+**Still open** if the ranks of machine 0 are lost along with those two agents, or the second agent is lost in those last seconds. The job still fails.
+Another machine cannot tell an agent that has spoken and left from one that has died, so it would often print the line again.
+
+**Test.** `test_the_cause_is_told_though_the_deputy_is_lost_too` in `tests/launch/hosted.py`. `test_a_third_machine_tells_the_cause_if_the_first_two_are_gone` in `tests/launch/test_slurm_silence.py` is expected to fail.
+
+**Cost.** If machine 1's agent is paused during that call, or the ranks could not make it in time, the line may come twice.

@@ -1,0 +1,13 @@
+# Under another launcher and without a silence limit, the ranks of a dead agent waited for ever
+
+**Found by.** A tester who tried to break the fix of [all-ranks-vanish-with-0](all-ranks-vanish-with-0.md).
+
+**How it showed.** With `SLUICE_SILENCE_LIMIT=off` under `srun`, one agent of two was killed. The other machine failed after 20 s. The dead agent's rank still had no error after 36 s, and `srun` waited for it.
+
+**Cause.** In a job of several machines, a rank lets the others announce its agent's death first. It did so by waiting for the silence limit, however high.
+
+**Fix.** It waits no longer than the 20 s after which the others give up a machine that refuses connections, and their head start (`rank/watchdog.cpp`). Its error now says that the agent has died, and not that it was silent.
+
+**Test.** `test_the_ranks_of_a_dead_agent_get_their_error_even_without_a_limit` in `tests/launch/test_slurm_silence.py`.
+
+**Cost.** None.
