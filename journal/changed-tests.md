@@ -479,23 +479,16 @@ The reviewer wrote neither the links nor these changes, and read every change to
 | VV5 | `test_two_cuts_catch_the_joins_answer_and_its_retries` is [no longer expected to fail](bugs/short-cuts-hold-the-roster-up.md), and is skipped before Linux 6.15 | **Stricter** from Linux 6.15 on, where it must pass, and did. Its cuts and its assertion are unchanged. Before that it is skipped, and an expected failure demanded nothing. That fix has since been undone, and the test is expected to fail again, with the same body. |
 | VV6 | `test_a_wrapper_cannot_hide_that_a_program_has_printed_to_a_dead_filter` had no filter at `MPI_Init`, so once only programs behind one [were guarded](bugs/dead-filter-kills-program-elsewhere.md) it tested a plain crash, and met [a known race](bugs/all-ranks-vanish-with-0.md) under `srun`. It now has a filter, and also demands the guard's line. Two tests that are expected to fail no longer showed their bugs: `..._leaves_at_once_cannot_hide_the_loss` gets a filter too, and the three jobs of `..._ends_between_two_looks` wait for different times | **Stricter about the filter, but looser about a crash. The old test was misnamed, not wrong.** The new one reaches the guard and demands its line. It passed under all four launchers, and gave 137 in 10 of 10 more runs under `srun`. But the old demand was fair: a job whose only rank dies behind a wrapper must not exit with 0. Under `srun` it did in 5 of 6 runs, and in 6 of 6 with SIGKILL, as at `1c29f27`. That case has since been given a test of its own, which is expected to fail. The other two keep their assertions, and each showed its bug in one run. |
 | RL1 | `test_a_removed_count_costs_no_record_if_its_label_was_refused` was expected to fail. It is now `files.pointers.no_count_is_made_anew_if_its_label_was_refused`, which also demands the error and a clean close | **Stricter.** It has the same four ranks and faults. It demands the whole text and not its beginning, and it can now fail CI. It passes under ASan. |
-| RL2 | `processes.send_signal` skips a `Pid` whose process [has ended](bugs/signal-hits-a-reused-id.md). `descendants`, the launch harness and `RecordedJob` return such ids, and the audit ignores a session whose leader is a stranger. No assertion has changed | **As strict, by reading.** A signal is left out only for a process that is dead or is another one. The audit passes over a session only if its leader lives and is not of that machine. `isolation` passes, and still finds a process that is left behind. |
-| RL1 | `test_a_removed_count_costs_no_record_if_its_label_was_refused` was expected to fail. It is now `files.pointers.no_count_is_made_anew_if_its_label_was_refused`, which also demands the error and a clean close | Not yet reviewed. |
 | HS1 | The mode `quit` of `subject.c` makes the bare system call, since `_exit(0)` [is now corrected](bugs/all-ranks-vanish-with-0.md), so its tests still meet a rank that exits with 0. `test_ranks_that_exit_with_0_cannot_hide_a_failure` also tries `_exit(0)`. `test_a_wrapper_cannot_hide_the_crash_of_the_only_rank` and `test_and_a_program_that_leaves_at_once_cannot_hide_the_loss` are no longer expected to fail, and the first has moved to `test_slurm_keeper.py` | As strict. The bare call still gives every old test a rank that really exits with 0, and the others only demand more. |
 | HS2 | `test_nor_another_launcher` and `test_a_second_program_is_refused_also_without_the_launchers_folder` are no longer expected to fail, and each tries one more case. The wrappers `CONTAINER` and `CLOSING_WRAPPER` have moved to `nested.py` | Stricter. Both keep their old case and assertions, and the wrappers are unchanged. |
-| RL2 | `processes.send_signal` skips a `Pid` whose process [has ended](bugs/signal-hits-a-reused-id.md). `descendants`, the launch harness and `RecordedJob` return such ids, and the audit ignores a session whose leader is a stranger. No assertion has changed | Not yet reviewed. |
+| RL2 | `processes.send_signal` skips a `Pid` whose process [has ended](bugs/signal-hits-a-reused-id.md). `descendants`, the launch harness and `RecordedJob` return such ids, and the audit ignores a session whose leader is a stranger. No assertion has changed | **As strict, by reading.** A signal is left out only for a process that is dead or is another one. The audit passes over a session only if its leader lives and is not of that machine. `isolation` passes, and still finds a process that is left behind. |
+| HS3 | `base64` is now [known](bugs/filter-fails-unnoticed.md), so its case is an ordinary test under a new name. `test_an_unknown_program_that_fails_with_code_1_is_no_success` runs a copy of it under another name, and is still expected to fail | Stricter. The old case must now pass, and the copy keeps the open one. |
 | HS4 | `test_and_if_slurm_allows_no_further_step` and `test_nor_does_the_only_machine_of_a_job` are no longer expected to fail, and the second also demands its line. `instead_of_further_steps` has moved to `slurm.py`. `test_nor_does_one_that_ends_between_two_looks` is still expected to fail, and has 128 local nodes, since [it no longer showed its bug](bugs/clean-wrapper-runs-mpich-binary-alone.md) with one | **Stricter.** Both must now pass, with the same input and limits, and the helper's text is unchanged. The last has the same assertion on a larger job, and an expected failure demands nothing. |
 | FT1 | In `test_fortran.py`, four calls that had to be refused must now compile and deliver the right data: a C pointer and `c_loc(x)` under `use mpi`, a string expression of 33 bytes, and `MPI_Iallreduce` of an expression, whose refusal is now demanded of `MPI_Allreduce_init`. The three refused calls of `associate_names.F90` now end a labelled loop, since [others are mended](bugs/fortran-compiler-hides-the-fault.md) | As strict. The right data is more than a refusal, and each refusal that remains is still demanded of another call. |
 | FT2 | Six tests there are no longer expected to fail. Two of them, `a_section_of_a_pointer_to_a_component` and `nonblocking_under_mpif_h_without_our_wrapper`, demanded the right data, and now demand an error that names the call. `a_component_that_is_passed_to_a_procedure` makes its call from a subroutine. `deferred_strings.f90` also runs at `-O0`, and really makes its receive | Looser for `a_section_of_a_pointer_to_a_component`, whose call is legal; FT3 demands the right data again. The call of `nonblocking_under_mpif_h_without_our_wrapper` is one that the standard forbids, and the same error is demanded with the wrapper, so that is strict enough. The rest are as strict. |
 | FT3 | `a_section_of_a_pointer_to_a_component` and `such_a_section_in_a_program_of_mpichs` [demand the right data](bugs/fortran-right-sections-refused.md) in place of an error, and `pointer_sections.F90` has more cases and options. `an_optimised_expression_that_cannot_get_parentheses` hides its call by renaming it, since a call in a macro is now edited | Not yet reviewed. |
 | ON1 | `requests.cpp` refuses and counts allocations in `malloc` and `free`, since the library [no longer calls its `operator new`](bugs/programs-operator-new-on-our-threads.md). Under a sanitizer it does as before. No assertion has changed | **As strict, by reading.** Whatever `operator new` refused or counted, `malloc` now does, and it refuses the C library too. The release build and ASan each take their own branch, and the tests pass in both. |
 | RL3 | `test_address_space_once_the_direct_paths_are_in_use` is no longer expected to fail. `e2e_footprint` also prints what a rank has taken since `MPI_Init` | **Stricter.** The limit is the same, its pattern still finds the total, and it can now fail CI. It passes. |
-| HS3 | `base64` is now [known](bugs/filter-fails-unnoticed.md), so its case is an ordinary test under a new name. `test_an_unknown_program_that_fails_with_code_1_is_no_success` runs a copy of it under another name, and is still expected to fail | Stricter. The old case must now pass, and the copy keeps the open one. |
-| FT1 | In `test_fortran.py`, four calls that had to be refused must now compile and deliver the right data: a C pointer and `c_loc(x)` under `use mpi`, a string expression of 33 bytes, and `MPI_Iallreduce` of an expression, whose refusal is now demanded of `MPI_Allreduce_init`. The three refused calls of `associate_names.F90` now end a labelled loop, since [others are mended](bugs/fortran-compiler-hides-the-fault.md) | Not yet reviewed. |
-| FT2 | Six tests there are no longer expected to fail. Two of them, `a_section_of_a_pointer_to_a_component` and `nonblocking_under_mpif_h_without_our_wrapper`, demanded the right data, and now demand an error that names the call. `a_component_that_is_passed_to_a_procedure` makes its call from a subroutine. `deferred_strings.f90` also runs at `-O0`, and really makes its receive | Not yet reviewed. |
-| ON1 | `requests.cpp` refuses and counts allocations in `malloc` and `free`, since the library [no longer calls its `operator new`](bugs/programs-operator-new-on-our-threads.md). Under a sanitizer it does as before. No assertion has changed | Not yet reviewed. |
-| RL3 | `test_address_space_once_the_direct_paths_are_in_use` is no longer expected to fail. `e2e_footprint` also prints what a rank has taken since `MPI_Init` | Not yet reviewed. |
-| MP3 | `test_address_space_once_the_direct_paths_are_in_use` is no longer expected to fail. `e2e_footprint` also prints what a rank has taken since `MPI_Init` | Not yet reviewed. |
 | JN1 | `miss_a_job_that_fails` in `test_series.py` waited for the cut-off machine's rank to start, but that machine may now [fail in the join](bugs/long-cut-joins-the-next-job.md). It demands that the machine fails, that nothing was printed, and now also that its next launch completes the others' job. The long cut is no longer expected to fail. The `Middleman` of `test_join.py` relays the join's new message together with the roster. `ASecondApplicationTakesNoSeat...` and the join's fuzzer do not take that message for an answer | Not yet reviewed. |
 | JN2 | `test_two_cuts_catch_the_joins_answer_and_its_retries` and `test_three_cuts_leave_no_time_to_call_again` are [no longer expected to fail](bugs/short-cuts-hold-the-roster-up.md), and CI runs the first. Their bodies are unchanged | Not yet reviewed. |
 | JN3 | `test_32_machines_start_over_250_kbit` is [no longer expected to fail](bugs/start-chokes-a-slow-cable.md), and shares its unchanged body with a new test over 200 kbit/s. `ColdNetwork` counts the bytes that a machine writes | Stricter: the body is the same, and must now pass. The counter changes no assertion. |
