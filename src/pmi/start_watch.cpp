@@ -1,6 +1,7 @@
 #include "pmi/start_watch.h"
 
 #include <fmt/format.h>
+#include <poll.h>
 
 #include <algorithm>
 #include <csignal>
@@ -60,6 +61,11 @@ void StartWatch::add_agent(pid_t agent, NodeId node) {
   node_ = node;
 }
 
+void StartWatch::watch_own_rank(int rank, int socket) {
+  own_rank_ = rank;
+  own_ranks_socket_ = socket;
+}
+
 void StartWatch::kill_stopped_agent() const {
   // It was stopped at the last look and has not run since, so the pid is still its own.
   const auto stop = stops_.find(agent_);
@@ -106,6 +112,9 @@ Duration StartWatch::look() {
 // By name, since the launcher may adopt a rank's own children, which may end as they like.
 void StartWatch::look_for_ended(const std::vector<pid_t>& tasks) {
   for (const auto& [task, name] : names_) ended_since_.try_emplace(name, os::now());
+  if (pollfd line{.fd = own_ranks_socket_}; poll(&line, 1, 0) == 1) {
+    ended_since_.try_emplace(fmt::format("rank {}", own_rank_), os::now());
+  }
   std::map<pid_t, std::string> names;
   for (const pid_t task : tasks) {
     if (task == agent_ || !is_alive(task)) continue;

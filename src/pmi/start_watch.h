@@ -29,6 +29,8 @@ class StartWatch {
 
   void expect_all_tasks();  // once the launcher has answered, and so has started them
   void add_agent(pid_t agent, NodeId node);
+  // For an agent, whose rank may end before the first look. Pass -1 once the socket is handed on.
+  void watch_own_rank(int rank, int socket);
   // A running agent leaves when its rank does. A stopped one cannot, and the launcher may miss it.
   void kill_stopped_agent() const;
 
@@ -49,6 +51,8 @@ class StartWatch {
   const char* rank_variable_;
   pid_t agent_ = 0;
   NodeId node_ = 0;
+  int own_rank_ = 0;
+  int own_ranks_socket_ = -1;
   std::ptrdiff_t expected_tasks_ = 0;
   Time lacking_since_ = kNever;
   std::map<pid_t, Stop> stops_;

@@ -112,8 +112,10 @@ class HostedMachine {
       check_report_and_metrics(options_);
     }
     launcher_.put(pmi::agent_key(self_), ranks_.socket_name());
+    launcher_.watch().watch_own_rank(launcher_.rank(), pmi::kFirstRankSocket);
     pass_first_barrier();
     AgentSetup setup = placement_.shape.nodes == 1 ? only_machine(options_) : join();
+    launcher_.watch().watch_own_rank(launcher_.rank(), -1);
     ranks_.gather(options_.start_timeout());
     ranks_.share_their_cores();
     setup.rank_pids = ranks_.pids();
