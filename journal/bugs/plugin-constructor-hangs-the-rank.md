@@ -14,4 +14,6 @@ library make the same tags. A rank without Intel's library has loaded it in `MPI
 
 **Cost.** On x86, tags are as slow as [beside a program's own OpenSSL](programs-openssl-started-too-early.md) under `MPI_THREAD_MULTIPLE`, or if the thread that called `MPI_Init` never makes one. Whole jobs were not timed.
 
-Below `MPI_THREAD_MULTIPLE`, an MPI call may still load OpenSSL. So a constructor on a second thread must not wait for the first, which is as true when that one calls `getpwnam` or `iconv_open`.
+**Review.** The reproduction passes. A second thread's constructor waited while the main one made small and large reductions, a nonblocking collective write and a failing open. That finished under `MPI_THREAD_MULTIPLE`,
+with TCP and with libfabric. At the two levels below, it [still hung](funneled-rank-hangs-beside-a-constructor.md). The library registers no destructor of a thread-local variable, which would take the same lock.
+Fortran programs were not tried. The cases of `mpi.Plugins` pass under TSan when run by hand.

@@ -70,9 +70,12 @@ bool Runtime::has_failed() const { return parts_->engine.has_failed(); }
 
 std::string Runtime::failure() const { return parts_->attachment.segment().failure_cause(); }
 
-void Runtime::expect_calls_from_any_thread() {
+void Runtime::expect_other_threads() {
   // Another thread may hold the dynamic loader's lock while it waits for this one.
   if (shape().nodes > 1) link::guard_against_the_programs_openssl(/*must_load_nothing_later=*/true);
+}
+
+void Runtime::expect_calls_from_any_thread() {
   const std::lock_guard lock(parts_->engine.mutex());
   parts_->engine.publisher().expect_calls_from_any_thread();
 }

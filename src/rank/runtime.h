@@ -41,6 +41,8 @@ class Runtime {
   bool has_failed() const;
   std::string failure() const;
 
+  // Above MPI_THREAD_SINGLE: the rank then loads no library later.
+  void expect_other_threads();
   // MPI_THREAD_MULTIPLE: the rank is then not blocked while any of its threads is outside a wait.
   void expect_calls_from_any_thread();
 

@@ -462,6 +462,9 @@ class Plugins(InFolder):
     def test_another_thread_communicates_while_a_constructor_waits_for_it(self):
         self.load_one("threads")
 
+    def test_so_it_does_if_no_other_may_call_mpi(self):
+        self.load_one("funneled")
+
 
 class Endings(unittest.TestCase):
     def end(self, how, *options):

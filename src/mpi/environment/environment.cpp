@@ -28,6 +28,7 @@ void initialize(int thread_level) {
   if (this_process.stage != Stage::kNotStarted) fail(MPI_ERR_OTHER, "MPI can start only once");
   this_process.runtime = new Runtime;
   this_process.thread_level = std::clamp(thread_level, MPI_THREAD_SINGLE, MPI_THREAD_MULTIPLE);
+  if (this_process.thread_level != MPI_THREAD_SINGLE) runtime().expect_other_threads();
   if (this_process.thread_level == MPI_THREAD_MULTIPLE) runtime().expect_calls_from_any_thread();
   main_thread = std::this_thread::get_id();
   Datatype::create_predefined_types();

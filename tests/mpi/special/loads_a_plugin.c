@@ -48,9 +48,12 @@ static void exchange_while_a_thread_loads(char* plugin) {
 
 int main(int argc, char** argv) {
   int provided = 0;
-  has_threads = strcmp(argv[1], "threads") == 0;
+  const int level = strcmp(argv[1], "threads") == 0    ? MPI_THREAD_MULTIPLE
+                    : strcmp(argv[1], "funneled") == 0 ? MPI_THREAD_FUNNELED
+                                                       : MPI_THREAD_SINGLE;
+  has_threads = level != MPI_THREAD_SINGLE;
   alarm(kSecondsForAll);
-  MPI_Init_thread(&argc, &argv, has_threads ? MPI_THREAD_MULTIPLE : MPI_THREAD_SINGLE, &provided);
+  MPI_Init_thread(&argc, &argv, level, &provided);
   MPI_Comm_rank(WORLD, &rank);
   if (has_threads) {
     exchange_while_a_thread_loads(argv[2]);
