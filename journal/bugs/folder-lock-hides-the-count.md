@@ -12,3 +12,6 @@ write then succeeded, on top of the first record. Only the close failed.
 **Test.** `files.pointers.no_count_is_made_anew_in_a_folder_that_somebody_has_locked`.
 
 **Cost.** One more system call when a count starts. The first `_shared` call fails if the folder is so locked, and both it and the file refuse the label.
+
+**Review.** The reproduction passes. With a real `chmod 444` and the hidden file removed, the late rank's write failed and the record stayed, both if the stranger came after the first write and if it left after it.
+If it [widened an older lock](widened-lock-hides-the-count.md), the record was overwritten. And a rank that could leave no sign [kept its lock](failed-claim-keeps-its-lock.md). `files.pointers` passes under TSan.

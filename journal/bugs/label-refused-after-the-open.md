@@ -7,8 +7,8 @@ open for writing, every `MPI_File_write_shared` failed with `MPI_ERR_ACCESS`. Bo
 
 **Cause.** The open finds that the file can bear an extended attribute, but only the first `_shared` call adds it, and failed if it could not. ext4 has room for about 70.
 
-**Fix.** If the file refuses the attribute, the sign that a count exists goes on the hidden file's folder (`count_witness.h`). On a machine's own disk it is a read lock on one
-byte, which needs no room, keeps nobody waiting, and ends with its process. On Lustre and GPFS, whose machines may not share a folder's locks, it is the attribute. A rank
+**Fix.** If the file refuses the attribute, the sign that a count exists goes on the hidden file's folder (`count_witness.h`). It is [the attribute if the folder takes that](widened-lock-hides-the-count.md), and otherwise a read lock on one
+byte, which needs no room, keeps nobody waiting, and ends with its process. Lustre and GPFS get no such lock, since their machines may not share a folder's. A rank
 looks for all signs before it starts a count, and does so only in the folder that the first rank saw in the open. If no sign can be left, the call fails and moves no data.
 
 **Test.** In `files.pointers`: `many_openings_of_one_file_each_have_a_pointer`, `a_label_that_is_refused_after_the_open_fails_no_call`,

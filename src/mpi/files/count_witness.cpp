@@ -35,7 +35,7 @@ struct flock CountWitness::lock_request(short type) const {
   return {.l_type = type, .l_whence = SEEK_SET, .l_start = off_t(opening_ / 4), .l_len = 1};
 }
 
-// Whoever may read the folder may lock all of it. The kernel tells of the oldest lock alone.
+// Whoever may read the folder may lock all of it. The kernel tells of only one lock on a byte.
 CountWitness::OthersLock CountWitness::find_others_lock() {
   struct flock found = lock_request(F_WRLCK);
   if (folder_.control_lock(F_OFD_GETLK, found) != 0 || found.l_type == F_UNLCK) {
@@ -52,6 +52,8 @@ bool CountWitness::has_sign() {
 CountWitness::Sign CountWitness::leave_sign() {
   int error = file_.add_label(label_);
   if (error == 0) return Sign::kFilesLabel;
+  if (error != EEXIST) error = folder_.add_label(label_);
+  if (error == 0) return Sign::kFoldersLabel;
   if (error == EEXIST) return Sign::kNone;
   struct flock lock = lock_request(F_RDLCK);
   if (file_.identity().is_on_own_disk && folder_.control_lock(F_OFD_SETLK, lock) == 0) {
@@ -59,9 +61,7 @@ CountWitness::Sign CountWitness::leave_sign() {
     if (other == OthersLock::kNone) return Sign::kFoldersLock;
     if (other == OthersLock::kSign) return Sign::kNone;
   }
-  error = folder_.add_label(label_);
-  if (error == 0) return Sign::kFoldersLabel;
-  if (error == EEXIST) return Sign::kNone;
+  folder_.close();  // or our lock would pass for a sign once the stranger's has gone
   fail(MPI_ERR_IO,
        "there is no shared file pointer, since neither {} nor its folder can be marked: {}",
        file_.path(), std::generic_category().message(error));

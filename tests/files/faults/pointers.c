@@ -218,6 +218,45 @@ static void no_count_is_made_anew_in_a_folder_that_somebody_has_locked(void) {
   CHECK(!has_label("."));
 }
 
+/* The kernel lists a new lock beside its owner's older ones, and so before ours. */
+static void lose_the_count_behind_a_widened_lock(atomic_int* refusal) {
+  struct flock lock = {.l_type = F_RDLCK, .l_len = 2};
+  open_file("data");
+  const int folder = open(".", O_RDONLY);
+  CHECK(fcntl(folder, F_OFD_SETLK, &lock) == 0);
+  *refusal = 1;
+  MPI_Barrier(WORLD);
+  append_in_turn(0, 1);
+  lock.l_len = 0;
+  CHECK(fcntl(folder, F_OFD_SETLK, &lock) == 0);
+  *refusal = 0;
+  remove_the_hidden_files(1);
+  check_that_no_count_is_made_anew();
+}
+
+static void no_count_is_made_anew_behind_a_widened_lock(void) {
+  lose_the_count_behind_a_widened_lock(&faults.is_forbidden);
+  CHECK(!has_label("."));
+}
+
+static void nor_if_the_folder_refused_its_label_too(void) {
+  lose_the_count_behind_a_widened_lock(&faults.has_no_extended_attributes);
+}
+
+static void a_count_can_start_once_a_strangers_lock_has_gone(void) {
+  struct flock all = {.l_type = F_RDLCK};
+  open_file("data");
+  const int folder = open(".", O_RDONLY);
+  CHECK(fcntl(folder, F_OFD_SETLK, &all) == 0);
+  faults.has_no_extended_attributes = 1;
+  if (rank == 1) CHECK_CLASS(MPI_ERR_IO, append("x"));
+  CHECK(close(folder) == 0);
+  MPI_Barrier(WORLD);
+  append_in_turn(0, 3);
+  SUCCEEDS(MPI_File_close(&file));
+  CHECK(holds("data", "abcd"));
+}
+
 static void open_to_read(const char* text) {
   if (rank == 0) make_file("data", text);
   SUCCEEDS(try_to_open("data", MPI_MODE_RDONLY, NULL, NULL));
@@ -553,6 +592,9 @@ int main(int count, char** arguments) {
   CASE(no_count_is_made_anew_in_a_new_folder);
   CASE(locks_of_the_program_and_of_a_count_without_a_label_do_not_meet);
   CASE(no_count_is_made_anew_in_a_folder_that_somebody_has_locked);
+  CASE(no_count_is_made_anew_behind_a_widened_lock);
+  /* An open bug, which mpi.Files runs: */ CASE(nor_if_the_folder_refused_its_label_too);
+  CASE(a_count_can_start_once_a_strangers_lock_has_gone);
   CASE(readers_whose_locks_are_not_shared_get_no_record_twice);
   CASE(readers_with_folders_of_their_own_get_no_record_twice);
   CASE(a_client_that_caches_in_spite_of_locks_loses_no_record);

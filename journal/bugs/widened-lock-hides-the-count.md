@@ -1,0 +1,17 @@
+# A stranger's widened lock on the folder hides the sign of a shared pointer's count
+
+**Found by.** A tester who tried to break the fix of [folder-lock-hides-the-count](folder-lock-hides-the-count.md).
+
+**How it showed.** A process held a read lock on the first bytes of a folder. A file there became read-only after its open. After the first `MPI_File_write_shared` the process locked the whole folder, and the hidden
+file was removed. Another rank's write then succeeded, on top of the first record. Only the close failed.
+
+**Cause.** The sign was a lock on one byte of the folder, and the kernel tells of only the first lock that it lists for a byte. It lists a new lock beside its owner's older ones, and so before ours.
+
+**Fix.** The folder now gets a label, and the lock only if it refuses that. A late rank that can leave no label either, and meets a stranger's lock, fails.
+
+**Still open.** The lock can still be hidden if the file and the folder both refuse the first rank's label, and one of them takes the late rank's. Failing whenever a stranger's lock is seen would let any
+reader of a folder fail healthy jobs. `/proc/locks` was not tried: it is read in pieces, and can skip a lock while others come and go.
+
+**Test.** `files.pointers.no_count_is_made_anew_behind_a_widened_lock`. The rest is shown by `test_no_lock_on_a_folder_without_labels_hides_that_a_count_was_removed` in `mpi.Files`, which is expected to fail.
+
+**Cost.** A job that is killed leaves such a label on the folder, where a lock ended with its process.
