@@ -11,3 +11,8 @@
 **Test.** `test_a_program_that_uses_llvms_cxx_library_gets_its_errors` in `mpi.ProgramsAllocator`. It is skipped without libc++abi, but the test of the imports beside it is not.
 
 **Cost.** None.
+
+**Review.** The reproduction passes. One program got errors back, also while it unwound, and caught four kinds of exception from the handlers of a communicator and a file, on two threads and with a locale of its own. It passed when built by Clang with
+libc++'s headers, with that library before ours, after it or static, and by GCC with a shared or static libstdc++, with ASan, and against MPICH. valgrind found no bad access. With `--leak-check=full` it calls each thread's last exception from a handler,
+which we keep on purpose, possibly lost. Python passed with ctypes, and with mpi4py after either C++ library had been loaded globally. The reproductions that run short of memory do so by resource limits, which the hidden copy obeys: three of them
+printed the same with a library that was linked without it. `mpi.ProgramsAllocator` does not run under a sanitizer. `mpi.throwing_handler` passes under TSan.

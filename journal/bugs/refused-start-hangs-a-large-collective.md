@@ -11,3 +11,6 @@
 **Test.** The case `skipped-large-start` of `mpi.CollectiveLeftovers`.
 
 **Cost.** None.
+
+**Review.** The reproduction passes. Its random program was run with blocks of up to 280 KB on 3, 6 and 13 ranks, on up to four nodes and once with a pool of 16 KiB. Where only some ranks were refused, 720 runs gave no hang and no wrong data.
+Where all were refused alike, none of 720 failed. `mpi.CollectiveLeftovers` passes under TSan.

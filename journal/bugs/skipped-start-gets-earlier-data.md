@@ -24,3 +24,7 @@ were refused alike, none failed. With starts that only some were refused, the la
 The reviewer agrees that the call on an invalid handle is no open bug, though not because nothing could be done. A rank could spoil the stamps of all its communicators, and both programs would then get errors.
 But the standard calls a null or invalid handle an erroneous argument, and the rank is told so. It also matches a communicator's collectives by their order, and that call was made on none.
 So the next call gets just the data that the standard assigns to it, as if an `if` had skipped the first. Spoiling the stamps would fail jobs whose collectives are all in step. The same goes for an `MPI_Startall` with a negative count, which names no request.
+
+A second reviewer had one rank make twelve kinds of bad call, and go on to its next round. With an invalid datatype, operation, root, buffer or place for the request, or an invalid request beside the right one, that round failed.
+With a null or freed communicator, a null request alone or a negative count of requests, it got the earlier data. MPICH gave the earlier data in all twelve. This reviewer agrees too, for the second reason alone. Being erroneous does not set these calls apart, since
+the others are as well. But they name nothing whose order they could be part of, so the data is what the standard assigns to the next call.
