@@ -156,7 +156,7 @@ void SecureConnection::receive() {
     const int error = count == 0 ? 0 : errno;
     closure_ = Closure{.reason = error == 0 ? "the connection was closed" : std::strerror(error),
                        .error = error,
-                       .peer_hung_up = count == 0};
+                       .peer_hung_up = count == 0 && incoming_.empty()};
     return;
   }
   if (hanging_up_) return;

@@ -35,7 +35,7 @@ class SecureConnection {
     bool wrong_key = false;
     std::string reason;
     int error = 0;              // the socket's, if that was the reason
-    bool peer_hung_up = false;  // so all that it had written has arrived
+    bool peer_hung_up = false;  // between messages, so all that it had written has arrived
   };
   // These run from the loop, never from within a call here. Only on_closed may destroy this object.
   // If on_message throws Message::exception, the message counts as malformed and the connection

@@ -145,6 +145,33 @@ TEST_F(Join, AGuestSendsNothingOnceItHasItsSeat) {
   EXPECT_EQ(messages, 2);
 }
 
+// Machine 0 may exit before its kernel has taken all of a long roster.
+TEST_F(Join, AHangUpInTheMiddleOfAnAnswerDoesNotReleaseAGuest) {
+  const RunOptions options = options_of(1);
+  const Applicant applicant(options);
+  // Each is a launch of machine 0, which ends as soon as it has begun to answer.
+  const auto answer_with = [&](const std::string& line) {
+    std::optional<Application> application;
+    Door door(loop_, listen_on(applicant.join_address), applicant.key, 1,
+              {[&](Door::Caller caller, const Message& message) {
+                 if (message.get<Application>().attempt.empty()) return;  // the introduction
+                 application = message.get<Application>();
+                 door.connection(caller).send({{kSeatedKey, HostLaunch{"first", "boot"}}});
+                 door.connection(caller).send({{kRefusalKey, line}});
+               },
+               [](Door::Caller) {}});
+    while (!application) loop_.run_once(kNever);
+    return *application;
+  };
+  auto guest = std::async([&] {
+    os::EventLoop loop;
+    return join_as_guest(options, loop);
+  });
+  answer_with(std::string(48 * kMiB, 'x'));
+  EXPECT_EQ(answer_with("no").seated_at.attempt, "first");
+  EXPECT_ANY_THROW(guest.get());
+}
+
 TEST(ParseMessage, RefusesNestingThatWouldOverflowTheStack) {
   for (const std::string_view opening : {"\x91", "\x81\xa1k"}) {  // an array, and a map
     const auto nested = [&](int depth) {
