@@ -9,6 +9,7 @@
 #include "launch/allocation/lent_input.h"
 #include "launch/join/join.h"
 #include "launch/join/join_host.h"
+#include "launch/join/launch_notes.h"
 #include "launch/local_nodes/local_nodes.h"
 #include "launch/net/sockets.h"
 #include "launch/node/node_supervisor.h"
@@ -95,7 +96,9 @@ void send_pulses(const Console& console) {
       host->check_wholeness_with(
           std::bind_front(&StatusService::ask_whether_whole, &*status_service));
     }
-    return supervisor.run();
+    Ending ending = supervisor.run();
+    if (ending.exit_code == 0 && !is_machine_zero(options)) remove_note(kLastJobNote);
+    return ending;
   });
 }
 

@@ -1,5 +1,6 @@
 """Jobs that follow each other on one port, and machines that come back to a join."""
 
+import ctypes
 import os
 import re
 import signal
@@ -9,6 +10,8 @@ import network
 from harness import PATIENCE, LaunchTest, subject, wait_until
 from job_test import BUILD, free_port
 from open_bug import open_bug
+
+WITH_ANOTHER_KEYRING = ("unshare", "--user", "--map-root-user")
 
 
 class Series(LaunchTest):
@@ -147,6 +150,11 @@ class OnANetwork(LaunchTest):
         return self.start_node(node, 3, 7000, "-n", 3, "--join-timeout", 40, subject(), "sum",
                                host=host, under=(*self.network.on(on), *under))
 
+    def require_a_keyring(self):
+        keyctl, get_keyring_id, users = {"x86_64": 250, "aarch64": 219}[os.uname().machine], 0, -4
+        if ctypes.CDLL(None).syscall(keyctl, get_keyring_id, users, 1) < 0:
+            self.skipTest("the kernel's keyrings are out of reach here")
+
     def unsent_to_first_guest(self):
         """The bytes in machine 0's socket for it, or None if there is no such socket."""
         row = network.run(*self.network.on(0), "ss", "-Htn", "state", "established",
@@ -215,7 +223,8 @@ class OnANetwork(LaunchTest):
         self.assertNotEqual(runs[0].code, 0)
         self.assertEqual([run.out for run in runs], ["", ""])
 
-    def test_machine_zero_may_come_back_after_a_loss_of_power(self):
+    def kill_machine_zero_unheard(self):
+        """Returns machine 1, which had a seat there."""
         host, guest = self.node(0, on=0), self.node(1, on=1)
         wait_until(lambda: self.unsent_to_first_guest() == 0, "machine 1")
         time.sleep(1)
@@ -223,10 +232,54 @@ class OnANetwork(LaunchTest):
         self.network.reset_connections(0)  # its kernel forgets them, and nobody hears of it
         host.process.kill()
         host.process.wait()
+        return guest
+
+    def test_machine_zero_may_be_restarted_during_a_cut(self):
+        self.require_a_keyring()
+        guest = self.kill_machine_zero_unheard()
+        runs = [self.node(0, on=0), self.node(2, on=2)]
+        self.assertEqual(guest.code, 0, guest.err)
+        self.assert_late_sums([guest, *runs], 3)
+
+    @open_bug("restart-during-a-cut-loses-a-guest")
+    def test_so_it_may_in_a_new_container(self):
+        guest = self.kill_machine_zero_unheard()
+        runs = [self.node(0, on=0, under=WITH_ANOTHER_KEYRING), self.node(2, on=2)]
+        if guest.code != 0:
+            runs.append(self.node(1, on=1))
+        for run in runs:
+            run.process.wait(PATIENCE)
+        self.assertEqual(guest.code, 0, guest.err)
+
+    def test_machine_zero_may_come_back_after_a_loss_of_power(self):
+        guest = self.kill_machine_zero_unheard()
+        self.assert_late_sums([self.node(0, on=0, under=self.rebooted()), guest, self.node(2, on=2)], 3)
+
+    def rebooted(self):
         (self.directory / "boot_id").write_text("another boot\n")
-        rebooted = ("unshare", "--mount", "sh", "-ec",
-                    'mount --bind boot_id /proc/sys/kernel/random/boot_id; exec "$@"', "sh")
-        self.assert_late_sums([self.node(0, on=0, under=rebooted), guest, self.node(2, on=2)], 3)
+        return (*WITH_ANOTHER_KEYRING, "--mount", "sh", "-ec",
+                'mount --bind boot_id /proc/sys/kernel/random/boot_id; exec "$@"', "sh")
+
+    def test_a_machine_that_has_missed_its_job_stays_out_of_the_next_after_a_reboot(self):
+        def launch(node, under=()):
+            return self.start_node(
+                node, 3, 7000, "-n", 3, "sh", "-c", f"[ -e next ] || exit 3; exec {subject()} sum",
+                host=network.address(0), under=(*self.network.on(node), *under))
+
+        self.require_a_keyring()
+        host, guest = launch(0), launch(1)
+        wait_until(lambda: self.unsent_to_first_guest() == 0, "machine 1")
+        time.sleep(1)
+        self.network.cut([1], 7)
+        # Other tests' jobs would replace its note in the keyring that they share.
+        witness = launch(2, under=(*WITH_ANOTHER_KEYRING, "sh", "-c",
+                                   '"$@" || touch failed; until [ -e next ]; do sleep 0.02; done; "$@"', "sh"))
+        self.assertNotEqual(host.code, 0)
+        wait_until((self.directory / "failed").exists, "machine 2 to fail")
+        (self.directory / "next").touch()
+        ahead = [launch(0, under=self.rebooted()), witness]
+        self.assertNotEqual(guest.code, 0, "machine 1 has joined the next job")
+        self.assert_late_sums([*ahead, launch(1)], 3)
 
     def test_link_local_addresses_on_interfaces_with_different_names(self):
         for machine in range(3):

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/build_id.h"
+#include "launch/join/launch_notes.h"
 #include "launch/net/interfaces.h"
 #include "launch/net/sockets.h"
 #include "launch/option_values.h"
@@ -98,6 +99,12 @@ os::SocketAddress Applicant::listening_address(std::uint16_t port) const {
   const bool stays_here =
       is_loopback(join_address) && (host == "localhost" || host == host_of(join_address));
   return with_port(stays_here ? join_address : any_interface(join_address), port);
+}
+
+void Applicant::tell_next_launch(const std::string& note, const std::string& text) const {
+  if (options.join->is_by_invitation) return;  // another launcher restarts no single machine
+  // The last guest to come waits for a whole timeout from then.
+  leave_note(note, text, 2 * options.start_timeout());
 }
 
 AgentSetup Applicant::take_place_in(const JoinRoster& roster) {

@@ -24,6 +24,9 @@ struct HostLaunch {
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HostLaunch, attempt, boot_id)
 
+// The attempt of the HostLaunch whose job a guest has begun, and has not ended well.
+inline constexpr const char* kLastJobNote = "sluice:last-job";
+
 struct Application {
   // What all machines must agree on, by the name that the user knows it by.
   std::map<std::string, std::string> terms;
@@ -35,10 +38,12 @@ struct Application {
   std::string link_host;  // empty: the address that this message comes from
   std::uint16_t link_port = 0;
   HostLaunch seated_at;  // whose job may have begun with this guest; empty if there is none
+  std::string last_job;  // the text of kLastJobNote on its host
 };
 // A field may be missing, so that another version is understood well enough to be refused.
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Application, terms, commands, node, attempt,
-                                                host_name, boot_id, link_host, link_port, seated_at)
+                                                host_name, boot_id, link_host, link_port, seated_at,
+                                                last_job)
 
 // A guest's first message, which proves the key and must be short. It has only the version's term.
 inline Application introduction_of(const Application& whole) {
@@ -88,6 +93,8 @@ struct Applicant {
 
   // Where this machine should listen for a given port.
   os::SocketAddress listening_address(std::uint16_t port) const;
+  // Leaves one of launch_notes.h, for as long as a guest of this join may still be calling.
+  void tell_next_launch(const std::string& note, const std::string& text) const;
   // Ends the join on this side. Call it once.
   AgentSetup take_place_in(const JoinRoster& roster);
 

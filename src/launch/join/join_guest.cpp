@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "launch/join/join.h"
+#include "launch/join/launch_notes.h"
 #include "launch/net/sockets.h"
 #include "launch/option_values.h"
 #include "launch/start_notice.h"
@@ -62,6 +63,7 @@ class Guest {
         deadline_(os::now() + options.start_timeout()) {}
 
   AgentSetup join() {
+    applicant_.application.last_job = read_note(kLastJobNote).value_or("");
     for (int failed_calls = 0; call(), !roster_; ++failed_calls) {
       if (refusal_) throw LaunchError(*refusal_);
       if (os::now() >= deadline_) throw LaunchError(timeout_line());
@@ -69,6 +71,7 @@ class Guest {
       if (!reached_) turn_to_address(failed_calls + 1);
       std::this_thread::sleep_for(pause_before_call(failed_calls, options_.job.shape.nodes));
     }
+    applicant_.tell_next_launch(kLastJobNote, applicant_.application.seated_at.attempt);
     AgentSetup setup = applicant_.take_place_in(*roster_);
     setup.is_late = !was_seated_in_this_call_;
     return setup;

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "base/check.h"
+#include "launch/join/launch_notes.h"
 #include "launch/join/same_launch.h"
 #include "launch/net/sockets.h"
 #include "launch/option_values.h"
@@ -71,10 +73,16 @@ Message call_again(const std::string& reason) {
   return {{kRefusalKey, reason}, {kCallAgainKey, true}};
 }
 
+// A launch of machine 0 has this note for as long as it has answered nobody.
+std::string unanswered_note(const std::string& attempt) {
+  return fmt::format("sluice:unanswered:{:02x}", fmt::join(std::as_bytes(std::span(attempt)), ""));
+}
+
 // A launch that has ended unheard may have been the guest's job, and ours the next of a series. But
-// no script goes on across a reboot, so after one ours is machine 0's second try.
+// ours passes for machine 0's second try if that one answered nobody, or after a reboot.
 bool has_missed_its_job(const Application& ours, const Application& guest) {
-  return guest.seated_at.boot_id == ours.boot_id && guest.seated_at.attempt != ours.attempt;
+  return guest.seated_at.boot_id == ours.boot_id && guest.seated_at.attempt != ours.attempt &&
+         !read_note(unanswered_note(guest.seated_at.attempt));
 }
 
 constexpr const char* kMissedJobLine =
@@ -123,6 +131,7 @@ JoinHost::JoinHost(const RunOptions& options, os::EventLoop& loop)
              [this](Door::Caller caller) { on_closed(caller); }}) {}
 
 AgentSetup JoinHost::gather() {
+  own_.tell_next_launch(unanswered_note(own_.application.attempt), "yes");
   StartNotice notice(options_);
   door_.hold_strangers_to(kMostStrangers);  // nobody is accepted at the links' port yet
   const auto are_all_seated = [&] { return std::ssize(seats_) == options_.job.shape.nodes; };
@@ -134,6 +143,7 @@ AgentSetup JoinHost::gather() {
     loop_.run_once(std::min({roll_calls_.empty() ? deadline() : next_roll_call_due(), notice.due(),
                              are_all_seated() ? os::now() + kDeliveryCheckInterval : kNever}));
     unseat_the_silent();
+    if (are_all_seated()) refuse_those_whose_job_has_begun();
     std::erase_if(untold_, [&](NodeId node) {
       return door_.connection(seats_.at(node).caller).is_delivered();
     });
@@ -225,6 +235,18 @@ void JoinHost::unseat_the_silent() {
   }
 }
 
+// After a reboot, only the other guests can know of that.
+void JoinHost::refuse_those_whose_job_has_begun() {
+  std::set<std::string> begun;
+  for (const auto& [node, seat] : seats_) begun.insert(seat.application.last_job);
+  begun.erase("");
+  for (const auto& [caller, node] : std::map(seat_of_)) {
+    if (!begun.contains(seats_.at(node).application.seated_at.attempt)) continue;
+    answer(caller, {{kRefusalKey, kMissedJobLine}});
+    unseat(node);
+  }
+}
+
 void JoinHost::unseat(NodeId node) {
   const Door::Caller caller = seats_.at(node).caller;
   if (seat_of_.erase(caller) > 0) door_.connection(caller).hang_up();
@@ -276,6 +298,9 @@ void JoinHost::answer(Door::Caller caller, const Message& message) {
 }
 
 void JoinHost::answer_everyone(const Message& message) {
+  const std::string note = unanswered_note(own_.application.attempt);
+  remove_note(note);
+  SLUICE_CHECK(!read_note(note));
   outcome_ = message;
   for (const auto& [caller, node] : std::exchange(seat_of_, {})) answer(caller, message);
   const Time limit = os::now() + kAnswerLimit;

@@ -57,6 +57,7 @@ class JoinHost {
   void on_roll_call_answered(Door::Caller caller);
   Time next_roll_call_due() const;
   void unseat_the_silent();
+  void refuse_those_whose_job_has_begun();
   void unseat(NodeId node);
   void on_status_request(Door::Caller caller, const Message& request);
   std::vector<NodeId> missing_machines() const;
