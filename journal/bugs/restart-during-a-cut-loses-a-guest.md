@@ -3,7 +3,7 @@
 **Found by.** A tester who tried to break the fix of [long-cut-joins-the-next-job](long-cut-joins-the-next-job.md). Its author had named it as a cost.
 
 **How it showed.** Machine 1 waited in the join, and was cut off for 9 s or more. Meanwhile machine 0's `sluice run` was killed and started again. Machine 1 then failed, with a line that told the user to start it again.
-If machine 0 was the one that was cut off, so would every machine that had come. Cuts of up to 7 s did no harm, and a loop that restarted the failed machine cured it. At `1c29f27` the job started.
+It also did if machine 0 was the one that was cut off. Cuts of up to 7 s did no harm, and a loop that restarted the failed machine cured it. At `1c29f27` the job started.
 
 **Cause.** The guest sees the same as if it had missed its job. But machine 0's host has seen the difference, and nothing remembered it.
 

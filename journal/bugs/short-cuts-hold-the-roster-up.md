@@ -17,3 +17,5 @@ as often as the job's size allows. A guest that gets its roster on such a later 
 
 **What failed on the way.** The same drop was tried before guests knew their launch, and was undone because [the second call could reach the next job](dropped-roster-mixes-a-series.md). So was a fix that had the kernel
 repeat the roster every second: where machine 0's own kernel refused to send, it gave the closed connection up too. Neither cured three cuts that were less than 2 s apart.
+
+**Review.** The reproduction passes, under ASan too, and so do the three tests. The cuts, routes and firewalls that had let the two earlier fixes mix a series mixed none. Large jobs were not tried with cuts.

@@ -19,3 +19,6 @@ Raising `--silence-limit` moves that deadline.
 **Cost.** Where a link of the tree takes over a second to deliver, the metrics and the history of the pools have fewer samples from below it.
 
 **What failed on the way.** Neither checking in a sixth as often nor asking without haste on those links cured it, alone or together. Holding digests back only during the start brought the links up, but they then piled up in the running job.
+
+**Review.** The reproduction started in 46 s, and the test over 250 kbit/s passed. In a tree of seven machines, a far leaf's counters reached the metrics nearly every second, also through resets of its connections and over a full cable of 2 Mbit/s, as at `1c29f27`.
+After a cut of 8 s they caught up within 2 s. `sluice status` answered throughout, the reports had the final counts, and a deadlock after a cut was announced. The `status` tests pass.
