@@ -500,3 +500,4 @@ The reviewer wrote neither the links nor these changes, and read every change to
 | BM1 | `test_the_libraries_share_only_the_handling_of_exceptions` counts the classes that describe types, `dynamic_cast` and the `std::bad_` exceptions as part of that handling, and [demands that they are shared](bugs/llvm-programs-abort-on-an-error.md). Any import of an operator, a string or a stream still fails it | Looser only by the imports that the fix needs, and stricter in demanding one. The reviewer read both libraries' imports, and found none that calls `operator new`. A library that was linked without the hidden copy imports that operator, which the pattern does not let pass |
 | BN1 | `loads_a_plugin.c` takes a third case, [for `MPI_THREAD_FUNNELED`](bugs/funneled-rank-hangs-beside-a-constructor.md). The other two ask for the same levels as before | Not yet reviewed. |
 | BA1 | `start_with_its_end_held` in `test_filters.py` passes on optional streams. No old test gives any | Not yet reviewed. |
+| LF1 | `test_a_long_cut_is_fatal_although_a_frame_comes_late` is now expected to fail, since the rule that made it pass [ended healthy jobs](bugs/burst-before-a-short-cut-kills.md) and was undone. `AnswersThatAreLostOnceAShortCutHasHealedDoNotDrawItOut` shares its way of dropping pongs with a new test | **The first is looser, and rightly so.** Its seed and body are unchanged, the bug is among the known issues, and the undone rule did more harm. The second is as strict as before. |

@@ -14,3 +14,13 @@ in 22 of 60 runs with that fix, in 5 of 60 before it, and in 4 of 4 at `1c29f27`
 **Test.** `LinkVerdict.AnswersThatAreLostBeforeAShortCutDoNotDrawItOut`. `test_a_burst_of_other_traffic_just_before_a_short_cut`, which `make test-verdict` runs, is expected to fail.
 
 **Cost.** A one-way cut that turns into a full one counts as two faults for the end that heard until then.
+
+**Review.** On the real system, side by side with `02b6347`, no case ended healthy jobs more often. The original burst ended none of 24 jobs, against 1 of 24. What is open still shows: in 1 of 12 jobs with twice that
+traffic (against 3), 2 of 12 on the slow cable (3), and 2 of 12 without UDP (4), where a cut's beginning is not moved at all. Seventy random jobs with short faults all ran on. Seventy single cuts and stops of 11.55 s were all fatal, and 17 lasting
+faults, most of them behind a backlog, were told within 21 s. The unit test fails without the fix, and the links' unit tests pass under ASan. The expected-to-fail tests of `make test-verdict` were not run.
+
+**The cost is wider than stated.** Any gap of 5 s in the peer's pings splits a one-way cut. Where the network passed only 2 or 5 datagrams a second, a single one-way cut of 11.55 s was survived in 12 of 20 runs, against
+none at `02b6347`, and 6 with the cut's beginning left where it was.
+
+Cuts were also begun at chosen packets of a job's start. All 64 jobs with one short cut ended well, and so did 81 with a second short fault. In both builds a long cut that heals is survived if it begins before all links are up. And if
+machine 0 is cut off for good while it sends the roster, the guests that lack it wait until `--join-timeout`.

@@ -29,3 +29,5 @@ The cause is the rule that a link which has had to ask wants an echo: of 40 such
 
 The four tests pass. With UDP, 16 of 18 cuts of 11.55 s beside a stall of TCP were fatal; the other two were one-way cuts of the root. One of those two cases was repeated, and survived in 1 of 6 runs, against 6 of 6 before the fix.
 Without UDP, where such a stall is a short cut elsewhere, 11 of 18 were fatal.
+
+A third review, once the distrust was undone, found that the open part is common on the real system. Of 24 one-way cuts of 11.55 s that began during a stall of TCP of 1.5 or 2 s, 16 were survived, and 14 at `02b6347`. Six two-way cuts were all fatal.
