@@ -316,6 +316,15 @@ class LongOverlaps(TrafficTest):
         follow((0, lambda: network.cut([0], 13)), (8, lambda: stop_for(job.machine_pids(2), 5.3)))
         self.assert_told_in_time(job, at, network.machines)
 
+    @open_bug("sparse-pings-excuse-a-one-way-cut")
+    def test_a_long_one_way_cut_during_which_the_pings_stop(self):
+        network = Network(3)
+        job = self.start(network, "ring")
+        time.sleep(1)
+        at = time.time()
+        follow((0, lambda: network.cut([1], 15, outward=False)), (6, network.block_datagrams))
+        self.assert_told_in_time(job, at, network.machines)
+
     def test_two_machines_lose_tcp(self):
         self.endure(4, (0, lambda: self.network.cut_rack([0], 9, "tcp")),
                     (8.5, lambda: self.network.cut_rack([2], 9, "tcp")))
@@ -344,6 +353,15 @@ class LongOverlaps(TrafficTest):
 
 
 class LongSlowStart(HeldJoinTest):
+    @open_bug("machine-zero-lost-in-the-join")
+    def test_machine_zero_is_cut_off_before_a_guest_has_the_roster(self):
+        network = Network(3)
+        job = self.join_all_but_the_last(network)
+        network.cut([0], FOR_GOOD_S, others=[1])
+        job.flag("join")
+        processes.wait_until(lambda: job.launchers[1].poll() is not None, ERROR_DEADLINE_S,
+                             "the guest's error", every=0.2)
+
     def test_three_cuts_leave_no_time_to_call_again(self):
         """A busy host could miss the gaps between them."""
         network = Network(3)
