@@ -494,7 +494,7 @@ The reviewer wrote neither the links nor these changes, and read every change to
 | JN3 | `test_32_machines_start_over_250_kbit` is [no longer expected to fail](bugs/start-chokes-a-slow-cable.md), and shares its unchanged body with a new test over 200 kbit/s. `ColdNetwork` counts the bytes that a machine writes | Stricter: the body is the same, and must now pass. The counter changes no assertion. |
 | JN4 | `test_machine_zero_may_come_back_after_a_loss_of_power` shares its first half with two new tests. Its machine 0 now also comes back with another keyring, as after a real reboot, so that [the note](bugs/restart-during-a-cut-loses-a-guest.md) cannot make it pass | Not yet reviewed. |
 | AU1 | `test_the_collector_is_not_blamed_for_roots_that_are_cut_off` is [no longer expected to fail](bugs/cut-collector-gets-a-sender-blamed.md). Its body is unchanged | Stricter: the body is the same, and now must pass. It did in release and under ASan. It would also pass if the second root were named, which was cut off too |
-| AU2 | `assert_only_delay` noted the births of a job's processes only after it had told the job to end. After a soak of 125,000 steps, reading the ids from the records takes about a minute, and one was then reported as left behind. We infer that it had passed to a stranger: the host gave ids out again within seconds, but the process was not seen. The births are now those noted while the job ran | As strict. With a stranger given an ended rank's id, the old form reports it and the new one passes. With a launcher that leaves before its job, the new one fails. Neither looks at the process that forwards output. So 96 short jobs ran under a subreaper, a third of them with one process frozen across the end, and none left any process |
+| AU2 | `assert_only_delay` noted the births of a job's processes only after it had told the job to end. After a soak of 125,000 steps, reading the ids from the records takes about a minute, and one was then reported as left behind. We infer that it had passed to a stranger: the host gave ids out again within seconds, but the process was not seen. The births are now those noted while the job ran | As strict. With a stranger given an ended rank's id, the old form reports it and the new one passes. With a launcher that leaves before its job, the new one fails. Neither looks at the process that forwards output. So 96 short jobs ran under a subreaper, a third of them with one process frozen across the end, and none left any process. Nor did a second long soak, whose 34 processes were watched from outside. None of its ids was seen in use in the next two minutes, so the cause of the first failure is still inferred |
 | AU3 | The audit's list of processes could end the whole pass with `ProcessLookupError`, if any process of the host ended while `glob` looked at its file. It now lists the folders, and reads each file where that error is ignored. No check has changed | As strict: the same files are read. Beside two loops that forked, the old listing failed 20 times in 167,054, and the new one never in 67,635 |
 | AU4 | `scribbler` has a new target, `all-counters`, for [a new test](bugs/wiped-ring-looks-empty.md). Its other targets and their random numbers are unchanged | Not yet reviewed. |
 | BM1 | `test_the_libraries_share_only_the_handling_of_exceptions` counts the classes that describe types, `dynamic_cast` and the `std::bad_` exceptions as part of that handling, and [demands that they are shared](bugs/llvm-programs-abort-on-an-error.md). Any import of an operator, a string or a stream still fails it | Looser only by the imports that the fix needs, and stricter in demanding one. The reviewer read both libraries' imports, and found none that calls `operator new`. A library that was linked without the hidden copy imports that operator, which the pattern does not let pass |
