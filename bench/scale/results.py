@@ -136,7 +136,9 @@ class Stopwatch:
 
 def is_excused(recovery):
     """By P3: one machine or link is shown to have stalled for at least the excess over 100 ms."""
-    return bool(recovery["stall"]) and recovery["stall"]["ms"] >= recovery["total_ms"] - 100
+    stall = recovery["stall"]
+    names_one = bool(stall) and stall.get("kind") != "alert"
+    return names_one and stall["ms"] >= recovery["total_ms"] - 100
 
 
 def resent_percent(*records):
