@@ -11,7 +11,7 @@ of our `mpi` module have such arguments.
 
 **Fix.** [`mpifort` gives such a call an interface that takes addresses](../../docs/mpi.md#what-mpifort-does-about-gfortran), also under
 FindMPI. Under `mpi_f08`, a program that means the memory behind the pointer has always worked, although it is not legal, and must not change
-in silence. So there the call is mended only if a constant count and datatype fit the pointer's 8 bytes, and is refused otherwise.
+in silence. So there the call is mended only if [its count and datatype are those of an address](fortran-c-pointer-changes-its-meaning.md), and is refused otherwise.
 
 **Still open** in code that was compiled without our options, as with MPICH's `mpi_f08`. The compiler does the same with no MPI involved:
 for a plain subroutine with such an argument, the descriptor held the target's address. The library gets the same descriptor as for a
@@ -21,7 +21,7 @@ for a plain subroutine with such an argument, the descriptor held the target's a
 `languages.fortran.Sections`. `a_c_pointer_under_mpichs_mpi_f08` is expected to fail.
 
 **Cost.** Under `mpi_f08`, a call that means the memory behind the pointer must be rewritten with `c_f_pointer`. If its count and
-datatype are constants of at most 8 bytes, it now gets the standard's answer in place of the one that it meant.
+datatype are 8 of `MPI_BYTE` or 1 of `MPI_AINT`, it now gets the standard's answer in place of the one that it meant.
 
 **Review.** This is of an earlier fix, which refused the call under `use mpi`. A variable, an element, a component and a `value` argument are refused. An ordinary argument, a Fortran pointer and an allocatable one compile, and deliver the
 pointer. Ten kinds of `class(*)` buffer are not refused. But `c_loc(x)` [compiled and sent `x`](fortran-c-pointer-expression-escapes.md).

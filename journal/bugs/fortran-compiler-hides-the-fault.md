@@ -39,6 +39,7 @@ The same fault of the compiler also still reaches a few direct calls of MPI:
   Nor can a type with bound procedures have a descriptor. An associate name there is refused only if its first stride is a constant.
 - An associate name for an array that is not a buffer, such as the counts. That too is refused only if its first stride is a constant.
 - A section of a pointer whose name may call a function, as in `shots(next())%p(2:)` or `shots(order(k))%p(2:)`.
+- A call on a section of a pointer to a component, if a function among its arguments makes such a call too.
 - A section that begins at 0 or 1 of an array that begins lower, and a section of an associate name for a pointer to a component.
 
 Refusing those would strike calls that are right, which the intermediate code cannot tell from them.

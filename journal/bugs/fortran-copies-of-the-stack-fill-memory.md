@@ -13,3 +13,5 @@
 **Cost.** One more allocation for each copy, which was not timed. A copy still includes the gaps of its datatype, so each row of a local matrix that is sent with a vector type takes up to 64 KiB.
 
 **What failed on the way.** Nothing.
+
+**Review.** A tester read the code for the order of its locks, and ran its test, but tried nothing else.

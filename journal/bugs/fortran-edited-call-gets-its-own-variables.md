@@ -15,3 +15,5 @@ keeps the `BLOCK` from being taken for the whole region of an OpenMP directive, 
 **Cost.** None when the program runs.
 
 **What failed on the way.** Nothing.
+
+**Review.** A tester ran implicit variables, implied loops and statement functions in edited calls, under `-fno-automatic`, `-finit-local-zero` and `-fopenmp` with `default(none)`. All were right.

@@ -15,3 +15,5 @@ the copy without warnings.
 **Cost.** Such a source is compiled three times.
 
 **What failed on the way.** Nothing.
+
+**Review.** A tester built edited sources under three settings of `-std`, with `-pedantic` and `-Werror=all`, and about 200 small programs with both `mawk` and `gawk`. None newly failed, and the two agreed. The missing `TMPDIR` was tried only by its test.

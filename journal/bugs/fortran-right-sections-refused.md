@@ -18,3 +18,6 @@ the right start. So such a section now delivers its data, wherever it begins. Fo
 **Cost.** A wrong `names(i:j)` is now found when the call runs, and not when it is compiled. Objects that the previous commits edited must be rebuilt.
 
 **What failed on the way.** Nothing.
+
+**Review.** A tester ran about 45 kinds of pointer, associate name and second buffer against `1c29f27`. The corrected starts were right, unless a function among the arguments made such a call too.
+[`%VAL` had broken](fortran-edited-call-breaks-percent-val.md), and an older fix had [broken polymorphic arrays](fortran-polymorphic-array-loses-its-extension.md). An erroneous receive whose count exceeds a strided section of a pointer now fails under `mpif.h` too.

@@ -31,6 +31,14 @@ struct Descriptor {
            std::abs(dimensions[0].stride) > std::abs(dimensions[1].stride);
   }
 
+  // Then the span is the size of an element, and element_bytes only that of its declared type. A
+  // pointer to a component of a derived type looks the same; see section_start.h for that.
+  bool may_be_polymorphic() const { return type == kDerived || type == kUnlimitedPolymorphic; }
+
+  static constexpr std::uint8_t kUnknown = 0;
+  static constexpr std::uint8_t kDerived = 5;
+  static constexpr std::uint8_t kUnlimitedPolymorphic = 10;
+
   std::byte* base;
   std::ptrdiff_t offset;
   std::size_t element_bytes;

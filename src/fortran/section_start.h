@@ -4,6 +4,9 @@
 // - In a section of a pointer, such as p(2:), it skips elements by their size, even if the pointer
 //   is to a part of larger ones. The pointer's own descriptor gives the right place.
 // - In a section of strings of deferred length it skips nothing, and we can only refuse the call.
+//
+// The program also tells us of a pointer of a derived type. If that is to a component, it would
+// otherwise be taken for a polymorphic array, whose elements fill their spans.
 #pragma once
 
 #include "fortran/descriptor.h"

@@ -130,6 +130,21 @@ class Sections(FortranTest):
     def test_such_a_section_in_a_program_of_mpichs(self):
         self.assert_passes(self.build(MPICHS, "odd_arguments.f90"), "part_of_view")
 
+    def test_polymorphic_arrays(self):
+        for compiler in OURS, MPICHS:
+            for interface in "-DUSE_MPI", "-DUSE_MPI_F08":
+                with self.subTest(compiler=compiler, interface=interface):
+                    self.assert_passes(self.build(compiler, "polymorphic_arrays.F90", interface), "polymorphic")
+
+    def test_a_pointer_to_a_component_of_a_derived_type(self):
+        for interface in "-DUSE_MPI", "-DUSE_MPI_F08":
+            with self.subTest(interface):
+                self.assert_passes(self.build(OURS, "polymorphic_arrays.F90", interface), "components")
+
+    @open_bug("fortran-polymorphic-array-loses-its-extension")
+    def test_such_a_pointer_in_a_procedure_of_the_programs(self):
+        self.assert_passes(self.build(OURS, "polymorphic_arrays.F90"), "components_in_a_procedure")
+
     def test_nonblocking_send_of_an_allocatable_result(self):
         for compiler in OURS, MPICHS:
             with self.subTest(compiler):
@@ -315,6 +330,14 @@ class Sections(FortranTest):
         self.assert_is_not_compiled("argument 1 of MPI_ISEND is a C pointer", "c_pointers.F90",
                                     "-DUSE_MPI_F08", "-DBUFFER=scalar", "-DCOUNT=800")
 
+    def test_a_call_that_may_mean_the_target_of_a_c_pointer_is_refused(self):
+        source = self.scratch / "target.f90"
+        for call in ("MPI_Bcast(p, 1, MPI_DOUBLE_PRECISION, 0, c)", "MPI_Allreduce(p, i, 1, MPI_INTEGER, MPI_SUM, c)",
+                     "MPI_Sendrecv(p, 8, MPI_BYTE, 0, 0, q, 16, MPI_BYTE, 0, 0, c, MPI_STATUS_IGNORE)"):
+            with self.subTest(call):
+                source.write_text(f"use mpi_f08\nuse iso_c_binding\ntype(c_ptr) p, q\ntype(MPI_Comm) c\ncall {call}\nend\n")
+                self.assert_is_not_compiled("is a C pointer", source)
+
     @open_bug("fortran-c-pointer-sends-its-target")
     def test_a_c_pointer_under_mpichs_mpi_f08(self):
         self.assert_passes(self.build(MPICHS, "c_pointers.F90", "-DUSE_MPI_F08", "-DBUFFER=scalar"))
@@ -342,7 +365,7 @@ class Sections(FortranTest):
         compiler, *options = subprocess.check_output([OURS, "-show"], text=True).split()
         self.assert_ends_for_a_lost_copy("MPI_Irecv", self.build(compiler, "receive_into_face.F90", *options))
 
-    def test_a_project_that_uses_findmpi(self):
+    def build_with_findmpi(self, wrapper):
         (self.scratch / "CMakeLists.txt").write_text(f"""
             cmake_minimum_required(VERSION 3.22)
             project(User LANGUAGES Fortran)
@@ -350,10 +373,29 @@ class Sections(FortranTest):
             link_libraries(MPI::MPI_Fortran)
             add_executable(face {HERE}/receive_into_face.F90)
             add_executable(names {HERE}/associated_sections.F90)""")
-        for command in (["-G", "Ninja", "-B", "build", "-DCMAKE_BUILD_TYPE=Release", f"-DMPI_Fortran_COMPILER={OURS}"],
+        for command in (["-G", "Ninja", "-B", "build", "-DCMAKE_BUILD_TYPE=Release", f"-DMPI_Fortran_COMPILER={wrapper}"],
                         ["--build", "build"]):
             subprocess.run(["cmake", *command], cwd=self.scratch, check=True)
+
+    def test_a_project_that_uses_findmpi(self):
+        self.build_with_findmpi(OURS)
         self.assert_ends_for_a_lost_copy("MPI_Irecv", self.scratch / "build/face")
+        self.assert_passes(self.scratch / "build/names")
+
+    def build_under_a_path_with_spaces(self):
+        prefix = self.scratch / "with spaces"
+        (prefix / "bin").mkdir(parents=True)
+        for folder in "include", "lib", "libexec":
+            (prefix / folder).symlink_to(BUILD / folder)
+        self.build_with_findmpi(shutil.copy(OURS, prefix / "bin"))
+
+    def test_findmpi_under_a_path_with_spaces(self):
+        self.build_under_a_path_with_spaces()
+        self.assertIn("with spaces/lib/libmpichfort", subprocess.check_output(["ldd", self.scratch / "build/names"], text=True))
+
+    @open_bug("findmpi-fails-under-a-path-with-spaces")
+    def test_such_a_build_is_mended_too(self):
+        self.build_under_a_path_with_spaces()
         self.assert_passes(self.scratch / "build/names")
 
     def test_copies_on_the_heap_are_seen_whoever_built_the_program(self):
@@ -437,6 +479,11 @@ class EditedSources(FortranTest):
         checks = ("p = 7\ncall MPI_Allgather(p(i:), 1, MPI_INTEGER, igot, 1, MPI_INTEGER, MPI_COMM_SELF, ierror)\n"
                   "if (igot /= 7) error stop 'the call had a variable of its own'")
         self.assert_passes(self.build(OURS, self.program("main.f90", checks), "-fno-automatic"))
+
+    def test_an_address_that_is_passed_by_value(self):
+        checks = ("p = 7\nigot = 0\ncall MPI_Allgather(p(i:), 1, MPI_INTEGER, %val(loc(igot)), 1, MPI_INTEGER, MPI_COMM_SELF, ierror)\n"
+                  "if (igot /= 7) error stop 'the address was taken for a descriptor'")
+        self.assert_passes(self.build(OURS, self.program("main.f90", checks), "-O0"))
 
     def test_statements_of_every_shape(self):
         for options in ("-O0", "-g3", "-fcheck=all"), ("-O2", "-fopenmp", "-flto"), ("-fno-automatic",):

@@ -64,6 +64,12 @@ function stays_within(call, place, bytes) {
     (fits(place + 1, bytes) || fits(place + 2, bytes) || call ~ /reduce|scan/ && fits(3, bytes))
 }
 
+# Whether the call moves nothing, or just what a C pointer is: 8 of MPI_BYTE, or 1 of MPI_AINT.
+function is_one_address(call, place) {
+  return stays_within(call, place, 0) || stays_within(call, place, 8) &&
+    (constant[arguments[place + 1]] constant[arguments[place + 2]]) ~ /^(8;1275068685|1;1275070531);$/
+}
+
 # Whether an address names an element that may not be the array's first. Few arrays begin below 1.
 function skips_elements(address,    start) {
   while (match(address, /[^ ([]+ - [^ ]*\.lbound/)) {
@@ -247,9 +253,23 @@ $1 in is_of_a_pointer && $2 == "=" && !/span|_size/ &&
 }
 $1 ~ /^parm\.[0-9]+\.data$/ && $2 == "=" && /span|_size/ { skips_rightly["&" before($1, ".data")] = 1 }
 
+# ---- Pointers of a derived type. To the library, one to a component looks like a polymorphic array.
+
+$1 ~ /^parm\.[0-9]+\.span$/ && /[.>](_size|_data\.span);$/ { is_polymorphic["&" before($1, ".span")] = 1 }
+$1 ~ /^parm\.[0-9]+\.dtype$/ && /\.type=5}/ && ((name = before($1, ".dtype")) ".data") in is_of_a_pointer {
+  if (!(("&" name) in is_polymorphic)) is_typed["&" name] = 1
+}
+# Without an interface a whole pointer is packed as it is, and its type shows only after the call.
+$1 == "if" && $2 == "((struct" && (name = before($NF, ")")) in packed_as {
+  location = packed_at[name]
+  edit("typed" packed_as[name])
+  edit("descriptor")
+}
+
 # What redeclare.awk has put before a call, for its first or second buffer.
 $1 ~ /^sluice_(section_of|misplaced)_*$/ { notice[substr($2, 2, 1)] = without_underscores($1) }
-$1 ~ /^sluice_called_*$/ { split("", notice) }
+$1 ~ /^sluice_typed_*$/ { is_said_to_be_typed[substr($2, 2, 1)] = 1 }
+$1 ~ /^sluice_called_*$/ { split("", notice); split("", is_said_to_be_typed) }
 
 # ---- Sections that gfortran's library copies
 
@@ -260,6 +280,7 @@ $3 == "_gfortran_internal_pack" {
   if (("&" $4) in is_misplaced) must_pack_in_line = 1
   if (("&" $4) in is_misplaced && is_misplaced["&" $4] == "always") is_misplaced[$1] = "always"
   if (("&" $4) in skips) skips[$1] = 1
+  if (("&" $4) in is_typed || $4 !~ /^(parm\.|atmp\.|__tmp_)/) may_be_typed[$1] = 1
   if ($4 in may_be_deferred) packs_strings = 1
   is_packed[$1] = 1
 }
@@ -280,13 +301,20 @@ $3 == "_gfortran_internal_pack" {
     if (argument in skips) edit("pointer" (field - 3))
     if (argument in is_misplaced) edit("strings" (field - 3))
     if ((argument in skips || argument in is_misplaced) && !has_descriptors) edit("descriptor")
+    if (argument in is_typed) edit("typed" (field - 3))
+    if (argument in may_be_typed) {
+      packed_as[argument] = field - 3
+      packed_at[argument] = location
+    }
+    if ((field - 3) in is_said_to_be_typed && argument in is_polymorphic) is_incomplete = 1
     # A line may have other calls, whose sections the compiler begins rightly.
     if (notice[field - 3] == "sluice_section_of" && argument in skips_rightly) is_incomplete = 1
     if (notice[field - 3] == "sluice_misplaced" && has_descriptors && !(argument in is_misplaced)) is_incomplete = 1
     if (argument in is_c_pointer) {
       # Under mpi_f08 a program may have come to rely on the fault, and must not change in silence.
       if (!is_f08) edit("address")
-      if (is_f08 && stays_within(call, row[field], 8)) edit("f08_address")
+      else if (is_one_address(call, row[field])) moves_an_address[location] = 1
+      else may_mean_a_target[location] = 1
       refuse(what " is a C pointer, for which the compiler passes what it points to; use an array" \
         " of them, or c_f_pointer if you mean that memory")
     }
@@ -309,6 +337,7 @@ $3 == "_gfortran_internal_pack" {
 /^}/ { split("", strided); split("", value); split("", constant); split("", is_c_pointer) }
 /^}/ { split("", element_bytes); split("", is_harmless); split("", is_local_length) }
 /^}/ { split("", is_of_a_pointer); split("", skips); split("", is_misplaced); split("", is_in_a_class) }
+/^}/ { split("", is_typed); split("", is_polymorphic); split("", may_be_typed); split("", packed_as) }
 /^}/ { split("", first_dimension); split("", disguise); split("", has_no_fixed_size); split("", skips_rightly) }
 
 END {
@@ -326,6 +355,7 @@ END {
   if (packs && !packs_strings) print "option -fno-inline-arg-packing"
   if (must_pack_in_line) print "option -finline-arg-packing"
   if (packs_strings) for (location in packed_for_requests) edit("descriptor")
+  for (location in moves_an_address) if (!(location in may_mean_a_target)) edit("f08_address")
   # A line that is included twice may pass a variable the other time.
   for (location in expressions_at) if (expressions_at[location] == calls_at[location]) edit("parentheses")
   printf "%s", findings

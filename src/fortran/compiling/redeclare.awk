@@ -11,6 +11,7 @@
 #   f08_address    the call is mpi_f08's, and gets one that takes plain addresses
 #   pointerN       buffer N is a section of a pointer, which the library is shown (section_start.h)
 #   stringsN       the library is told if buffer N begins after the first string of its array
+#   typedN         buffer N is a pointer of a derived type, and the library is told so
 #   parentheses    the call's first buffer is an expression, and is put in parentheses
 #   retry          the call did not compile. If it had edits, it is left as it was. If not, this is
 #                  as address, provided that the call is not mpi_f08's
@@ -228,6 +229,7 @@ function check_of_strings(which, section, array,    size, subscripts, dimension,
 
 function notices(kinds, open, end,    which, section, array, code) {
   for (which = 1; which <= 2; which++) {
+    if (index(kinds, " typed" which)) code = code statement("call sluice_typed(" which "_4)")
     if ((array = array_of(section = buffer(which, open, end))) == "") continue
     if (index(kinds, " strings" which)) code = code check_of_strings(which, section, array)
     else if (index(kinds, " pointer" which)) code = code statement("call sluice_section_of(" which "_4," array ")")
@@ -246,6 +248,8 @@ function edit_statement(from, end, has_neighbours,    code, start, open, line, k
   for (line = line_of[from]; line <= line_of[end]; line++) if (line in kinds_of) kinds = kinds kinds_of[line]
   if (!(call in argument_count) || kinds == "") return
   has_found_a_call = 1
+  # The compiler would pass these extensions as they are, where the library expects a descriptor.
+  if (code ~ /[(,]%(val|ref|loc)\(/) return
   if (kinds ~ / retry/ && kinds !~ /^( retry)+$/) return
   call_marker = markers[line_of[end]]
 
@@ -253,7 +257,7 @@ function edit_statement(from, end, has_neighbours,    code, start, open, line, k
   if (has_neighbours && line_of[from] != line_of[end]) gsub(/ parentheses/, "", kinds)
   told = notices(kinds, open, end)
   head = declaration(kinds)
-  if (told) head = statement("use sluice_sections, only: sluice_section_of, sluice_misplaced, sluice_called") head told
+  if (told) head = statement("use sluice_sections, only: " notifiers) head told
   if (head) {
     head = mentions(substr(text, open, end - open + 1)) (kinds ~ / retry/ ? probe() : "") statement("block") head
     head = (code ~ /^[0-9]*if/ ? "" : "if" continuation() "(1>0)") "then" head
@@ -281,6 +285,7 @@ function edit_group(first,    end, place) {
 BEGIN {
   file = ENVIRON["SOURCE"]
   folder_count = split(ENVIRON["FOLDERS"], folders, "\n")
+  notifiers = "sluice_section_of, sluice_misplaced, sluice_typed, sluice_called"
   buffer_keywords[1] = "^(buffer|(send|in)?buf)="
   buffer_keywords[2] = "^(recv|out|inout)buf="
   while ((getline <edits) > 0) {

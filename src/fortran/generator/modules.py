@@ -308,6 +308,7 @@ def substitute_modules():
         "interface", "subroutine sluice_section_of(which, array)", "integer(4), value :: which",
         "type(*), intent(in) :: array(..)", "end subroutine",
         "subroutine sluice_misplaced(which)", "integer(4), value :: which", "end subroutine",
+        "subroutine sluice_typed(which)", "integer(4), value :: which", "end subroutine",
         "subroutine sluice_called()", "end subroutine", "end interface"])
     yield from module("sluice_descriptors", [], descriptors)
     yield from module("sluice_f08_addresses", ["mpi_f08_types"], ["interface", *addresses, "end interface"])

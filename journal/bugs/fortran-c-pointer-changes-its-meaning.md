@@ -1,0 +1,16 @@
+# A short call that meant the target of a C pointer got the pointer
+
+**Found by.** A tester who tried to break the fix of [fortran-c-pointer-sends-its-target](fortran-c-pointer-sends-its-target.md).
+
+**How it showed.** Under `mpi_f08`, `MPI_Allreduce(c_loc(x), sum, 1, MPI_INTEGER, ...)` added up halves of addresses without an error. It had added up `x`, as it does on MPICH, although the standard
+says otherwise. A `MPI_Sendrecv` of 8 bytes from one pointer and 16 into another changed for both.
+
+**Cause.** `mpifort` took any constant count that fits a pointer's 8 bytes as a sign that the pointer is meant, and one such buffer decided for its whole line.
+
+**Fix.** It takes only 8 of `MPI_BYTE`, 1 of `MPI_AINT` and a count of 0 for that, and only if every C pointer on the line has one of them. It refuses the other calls.
+
+**Test.** `languages.fortran.Sections.a_call_that_may_mean_the_target_of_a_c_pointer_is_refused`.
+
+**Cost.** A call that means the target with exactly 8 of `MPI_BYTE` or 1 of `MPI_AINT` still gets the standard's answer, since a legal call has the same text.
+
+**What failed on the way.** Nothing.

@@ -1,0 +1,23 @@
+# A polymorphic array lost the components of its dynamic type
+
+**Found by.** A tester who tried to break the fix of [fortran-right-sections-refused](fortran-right-sections-refused.md).
+
+**How it showed.** `class(point), pointer :: p(:)` held elements of an extended type. Under `mpi_f08`, a call on `p` moved only the `point` of each element. Within
+`select type`, any procedure with an array of explicit shape got a copy of just those parts, and read and wrote beyond it. That took no MPI call, and also struck
+binaries that were built with MPICH. There was no error. `1c29f27` and MPICH give the right answers.
+
+**Cause.** The library took every array whose span is above its element's size for a pointer to a component. But gfortran 12 gives a polymorphic array the size of its declared type
+and the span of its dynamic one, and both stay in a pointer that is assigned from it.
+
+**Fix.** Elements of a derived type fill their spans, as MPICH and gfortran's library assume. Where a call of MPI has a pointer of a derived type that is not polymorphic,
+`mpifort` tells the library so, and a pointer to a component still delivers its data.
+
+**Still open** for a pointer to a component that is itself of a derived type, as after `places => shots%place`, wherever `mpifort` edits no call: in binaries that were built with MPICH, in calls of the program's
+own procedures, as a function's result, and if the type has bound procedures. The two descriptors are equal, so the library can serve only one, and it serves the one that works without Sluice.
+Also, the compiler itself copies only the declared parts of a dummy argument that is a polymorphic pointer, as it does for MPICH.
+
+**Test.** `polymorphic_arrays` and `a_pointer_to_a_component_of_a_derived_type` in `languages.fortran.Sections`. `such_a_pointer_in_a_procedure_of_the_programs` is expected to fail.
+
+**Cost.** Those pointers had been right for a time, and are now wrong as at `1c29f27`. More sources are edited.
+
+**What failed on the way.** Nothing.
