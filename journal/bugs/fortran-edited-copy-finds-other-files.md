@@ -18,4 +18,4 @@ dependencies may lack modules.
 **What failed on the way.** Under `-fpreprocessed`, gfortran loses the first character of the second line unless that line is a marker too.
 
 **Review.** A tester built a source whose edited call is in an included file with CMake's Ninja and Makefile generators, with Meson, and with `-MD`, `-MMD -MP`, `-pipe` and `-save-temps`. Answers and dependencies were right, but its module file got a new date each time.
-The objects of over 250 of ScaLAPACK's sources equalled those of `1c29f27`. FindMPI [failed under a path with spaces](findmpi-fails-under-a-path-with-spaces.md).
+Of 26 odd forms of source, one [changed its answer](fortran-edited-line-outgrows-its-margin.md). The objects of over 250 of ScaLAPACK's sources equalled those of `1c29f27`. FindMPI [failed under a path with spaces](findmpi-fails-under-a-path-with-spaces.md).

@@ -485,6 +485,10 @@ class EditedSources(FortranTest):
                   "if (igot /= 7) error stop 'the address was taken for a descriptor'")
         self.assert_passes(self.build(OURS, self.program("main.f90", checks), "-O0"))
 
+    def test_text_beyond_the_margin_stays_unread(self):
+        checks = "call MPI_Bcast(p(i:), 1, MPI_INTEGER, 0, MPI_COMM_SELF, ierror)".ljust(132) + "; error stop"
+        self.assert_passes(self.build(OURS, self.program("main.f90", checks), "-Wno-line-truncation"))
+
     def test_statements_of_every_shape(self):
         for options in ("-O0", "-g3", "-fcheck=all"), ("-O2", "-fopenmp", "-flto"), ("-fno-automatic",):
             with self.subTest(options):

@@ -15,7 +15,7 @@ compiler=$(unset COMPILER_PATH; "${COLLECT_GCC:-gfortran}" -print-prog-name=f951
 source=$1
 case $source in *.[fF] | *.for | *.FOR | *.ftn | *.FTN | *.fpp | *.FPP) form=fixed ;; *) form=free ;; esac
 may_limit_stack=true is_old_standard=false is_preprocessed=false lists_dependencies=false columns=72
-folders= output= preprocessed= previous=
+free_columns=132 folders= output= preprocessed= previous=
 
 for argument; do
   case $argument in
@@ -29,6 +29,8 @@ for argument; do
     -ffree-form) form=free ;;
     -ffixed-line-length-none) columns=0 ;;
     -ffixed-line-length-*) columns=${argument##*-} ;;
+    -ffree-line-length-none) free_columns=0 ;;
+    -ffree-line-length-*) free_columns=${argument##*-} ;;
     -fopenmp* | -fopenacc | -frecursive | -fno-automatic | -fmax-stack-var-size=*) may_limit_stack=false ;;
   esac
   case $previous in
@@ -38,6 +40,8 @@ $argument" ;;
   esac
   previous=$argument
 done
+
+[ $form = fixed ] || columns=$free_columns
 
 # The compiler itself does without a TMPDIR that cannot be used.
 scratch=$(mktemp -d 2>/dev/null || TMPDIR=/tmp mktemp -d 2>/dev/null || TMPDIR=. mktemp -d) || exit

@@ -127,6 +127,8 @@ function flatten(first,    line, column, character, size) {
   for (line = first; line <= last_line[first]; line++) {
     for (column = 1; line in codes && column <= length(codes[line]); column++) {
       if ((character = substr(codes[line], column, 1)) ~ /[ \t&]/) continue
+      # Breaking this line would bring back what the compiler cuts off.
+      if (columns > 0 && column > columns) return text = ""
       text = text character
       line_of[++size] = line
       column_of[size] = column
