@@ -9,8 +9,7 @@ if all ranks of a job with wrappers that hide their codes are killed at the same
 
 **Fix.** `MPI_Init` has each loaded file's calls of `_exit` and `_Exit` lead to the library, which corrects the code as it does for `exit` (`rank/hosted/exit_code.h`).
 That exports no name, and works after `dlopen`. So it does with `quick_exit` in a program that is linked to MPI, whose code is corrected after the program's handlers have run. The handler for `exit` is added by the library's destructor, so it runs after the program's own, however
-the library was loaded. Under `srun`, one wrapper is watched from the start of the job, [while it waits for a child](traced-wrapper-fails-sound-job.md), and not only once an agent has heard of a failure. A process of its own does that, and
-aborts the job if machine 0's agent dies, which a wrapper could hide too (`launch/hosted/exit_keeper.h`).
+the library was loaded.
 
 **Still open** in two cases.
 
@@ -19,21 +18,21 @@ aborts the job if machine 0's agent dies, which a wrapper could hide too (`launc
   a handler that it added before it loaded us would run after ours, and might yet call `MPI_Finalize`. The last are the bare system call and `execve` of another program.
   The code is fixed from then on, and `srun` stops listening when its last task has exited. Only a tracer or a seccomp filter sees a bare call in time. The first would lock debuggers out of the rank. The second
   cannot be taken off again, and would keep the rank's children from running `sudo` or a container.
-- Under `srun`, all ranks are killed at once behind wrappers that hide their codes, and machine 0's wrapper cannot be traced, as where Yama's `ptrace_scope` forbids it, was not asleep in a wait for a child, or exits from another thread than its first.
-  Without tracing, the only way to keep it from exiting is to stop it beforehand, and a sound job may need it to run. Nor is anybody left to abort a job in which every process of ours has been killed.
+- Under `srun`, all ranks are killed at once behind wrappers that hide their codes, as when a job's only rank crashes, and the wrappers exit before an agent has heard of it. Or all agents are killed, so that nobody is left to abort the job.
+  A wrapper can be kept from exiting in time only by tracing or stopping it while the job is sound.
 
-**What failed on the way.** At first `strace -f` as a wrapper was traced too, and it and the agent then waited for each other. Our own tracer is now left alone.
+**What failed on the way.** A process named `sluice-keeper` traced one wrapper from the start, and aborted the job if machine 0's agent died. That closed most of the second case, but both of its versions [hung or failed sound jobs](traced-wrapper-fails-sound-job.md), so it was taken out.
+At first `strace -f` as a wrapper was traced too, and it and the agent then waited for each other. Our own tracer is now left alone.
 
 The agent could keep its connection in every job. But MPICH's `mpiexec` would then kill the survivors whenever an agent and its first rank are gone, and `srun` would gain nothing.
 Three other ways were tried under MPICH's `mpiexec`, with a small client that finalizes PMI, exits with 0, and leaves a child behind as a rank leaves its agent. An abort on the same
 connection fails, since the launcher has closed it. SIGTERM to the launcher's proxy leaves the exit code at 0. SIGKILL gives 255, with a failed assertion of the launcher's. But a machine
 cannot know whether ranks elsewhere give a proper code, which that would replace, and Slurm's daemon is not ours to kill.
 
-**Test.** `test_ranks_that_exit_with_0_cannot_hide_a_failure` and the three after it in `tests/launch/hosted.py`, under all four launchers, and those in `tests/launch/test_slurm_keeper.py`.
-`test_ranks_that_all_vanish_with_0_cannot_hide_a_failure` in `tests/launch/test_hydra_ending.py` makes the bare system call, and is expected to fail.
+**Test.** `test_ranks_that_exit_with_0_cannot_hide_a_failure` and the three after it in `tests/launch/hosted.py`, under all four launchers.
+`test_ranks_that_all_vanish_with_0_cannot_hide_a_failure` in `tests/launch/test_hydra_ending.py` makes the bare system call, and is expected to fail. So are the first four tests in `tests/launch/test_slurm_wrappers.py`, which show the second case.
 
-**Cost.** Under `srun`, a job with wrappers has one more process, `sluice-keeper`. No debugger can attach to one wrapper of the job while it waits for its program. Its children, and so the ranks, are not traced.
-Open MPI's `mpirun` now kills the job at once after an early `_exit(0)`, as it does after `exit(0)`.
+**Cost.** Open MPI's `mpirun` now kills the job at once after an early `_exit(0)`, as it does after `exit(0)`.
 
 **Review.** From before the fix. The case of `_exit(0)` was only read, and its test was run with the rest of its suite. The case under `srun` is the rule in a job of one rank. Behind `sh -c './prog; true'` such a job
 exited with 0 in 6 of 6 runs after SIGKILL, as it did at `1c29f27`, and in 5 of 6 after SIGPIPE. With a second rank that survived, it exited with 137 in 5 of 5.

@@ -14,7 +14,7 @@ might have ended a second or more before. The audit killed whatever had the sess
 
 A few microseconds remain between each check and its signal, in which the process would have to be collected and all ids used once. Before Linux 5.3 there are no pidfds, and the agent still goes by the id.
 
-**Test.** The two tests with `has_got_the_id` in their names, in `launch.slurm_keeper` and `isolation`. They need root. The changes to the allocation and the audit have none.
+**Test.** The two tests with `has_got_the_id` in their names, in `launch.slurm_wrappers` and `isolation`. They need root. The changes to the allocation and the audit have none.
 
 **Cost.** None.
 

@@ -26,7 +26,7 @@ bool has_line(pid_t process, const char* name, std::string_view wanted) {
 }
 
 bool only_waits_for_a_child(pid_t process) {
-  return waits_for_a_child(process) && has_one_thread(process);
+  return has_line(process, "wchan", "do_wait") && has_one_thread(process);
 }
 
 // `is_needed` says that the rank cannot go on unless this wrapper does.
@@ -67,8 +67,6 @@ std::vector<pid_t> family_of(pid_t process) {
 }
 
 bool has_one_thread(pid_t process) { return has_line(process, "status", "Threads:\t1"); }
-
-bool waits_for_a_child(pid_t process) { return has_line(process, "wchan", "do_wait"); }
 
 bool is_traced_by(pid_t tracer, pid_t process) {
   const pid_t thread = state_of(process).tracer;

@@ -14,7 +14,6 @@ std::vector<pid_t> children_of(pid_t process);
 // The process and all below it, each before its own children.
 std::vector<pid_t> family_of(pid_t process);
 bool has_one_thread(pid_t process);
-bool waits_for_a_child(pid_t process);           // its first thread is asleep in such a call
 bool is_traced_by(pid_t tracer, pid_t process);  // by any of its threads
 
 // Whether it has loaded an MPI library. This waits for the process's memory lock.

@@ -22,7 +22,6 @@ namespace sluice::launch {
 namespace {
 
 constexpr Duration kLookInterval = std::chrono::milliseconds(20);
-constexpr Duration kNewsOfALostAgent = std::chrono::seconds(30);  // has reached all ranks by then
 
 bool has_ended(pid_t process) {
   return os::state_of(process).life == os::ProcessState::Life::kEnded;
@@ -58,21 +57,9 @@ ExitGuard::ExitGuard(pmi::Client& launcher, const RunOptions& options, std::span
     const pid_t task = os::task_of(rank, launcher_.process());
     if (task != 0) tasks_.push_back({rank, task, os::open_process(task)});
   }
-  if (launcher_.rank() == 0 && pmi::is_srun(launcher_)) post_keeper();  // one can abort the job
-}
-
-void ExitGuard::post_keeper() try {
-  const Task* const wrapper = wrapper_to_hold();
-  if (!wrapper) return;
-  const Duration until_errors = options_.job.shape.nodes > 1 ? kNewsOfALostAgent : Duration{};
-  keeper_.emplace(launcher_, wrapper->pid, wrapper->rank,
-                  until_errors + options_.grace + kFarewellLimit);
-} catch (const std::system_error&) {  // the job is sound, and can do without
-  return;
 }
 
 void ExitGuard::on_success() {
-  keeper_.reset();
   if (is_needed()) finalize();
 }
 
@@ -87,13 +74,7 @@ void ExitGuard::on_failure(int exit_code) {
 // filter, run on.
 void ExitGuard::hold_a_wrapper() {
   held_ = wrapper_to_hold();
-  if (!held_) return;
-  const pid_t wrapper = held_->pid;
-  // A trap is on the first thread only.
-  const bool is_trapped =
-      os::has_one_thread(wrapper) &&
-      (trap_successful_exit(wrapper) || (keeper_ && keeper_->hold_on_to(wrapper)));
-  if (!is_trapped) signal_held_wrapper(SIGSTOP);
+  if (held_ && !trap_successful_exit(held_->pid)) signal_held_wrapper(SIGSTOP);
 }
 
 void ExitGuard::signal_held_wrapper(int signal) const {
@@ -124,12 +105,10 @@ void ExitGuard::see_failure_through() {
       // Lest it take our exit, or that of the wrapper, for the job's end before it has read that.
       os::wait_for_input(launcher_.socket(), os::now() + kDefaultSilenceLimit);
       signal_held_wrapper(SIGKILL);
-      keeper_.reset();
       return;
     }
     if (os::wait_for_input(launcher_.socket(), os::now() + kLookInterval)) break;  // it has gone
   }
-  keeper_.reset();
   signal_held_wrapper(SIGCONT);
   finalize();
 }

@@ -1,12 +1,11 @@
 // Keeps another launcher from exiting with 0 after a failed job whose ranks run below wrappers.
 #pragma once
 
-#include <optional>
 #include <span>
 #include <vector>
 
-#include "launch/hosted/exit_keeper.h"
 #include "launch/run_options.h"
+#include "os/file_descriptor.h"
 #include "pmi/client.h"
 
 namespace sluice::launch {
@@ -38,7 +37,6 @@ class ExitGuard {
     bool has_ended() const;
   };
 
-  void post_keeper();
   void hold_a_wrapper();
   const Task* wrapper_to_hold() const;
   void signal_held_wrapper(int signal) const;
@@ -50,7 +48,6 @@ class ExitGuard {
   pmi::Client& launcher_;
   const RunOptions& options_;
   std::vector<Task> tasks_;
-  std::optional<ExitKeeper> keeper_;
   const Task* held_ = nullptr;
   int exit_code_ = 0;
   Time grace_ends_at_{};

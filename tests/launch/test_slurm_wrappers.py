@@ -1,4 +1,4 @@
-"""srun stops listening when its last task has exited, so one wrapper is watched from the start."""
+"""srun stops listening when its last task has exited, so one wrapper is held, but only after a failure."""
 
 import os
 import shutil
@@ -11,47 +11,65 @@ import hosted
 import processes
 import slurm
 from harness import subject, sums, wait_until
+from open_bug import open_bug
 
 
-class Keeper(hosted.Hosted, slurm.SlurmTest):
+class Wrappers(hosted.Hosted, slurm.SlurmTest):
     wrapped = hosted.Ending.wrapped
-    assert_fails = hosted.Ending.assert_fails
 
-    def test_a_wrapper_cannot_hide_the_crash_of_the_only_rank(self):
-        self.assert_fails(self.wrapped("a", "PROGRAM crash; true"))
+    def assert_fails(self, run):
+        """It waits for the job's end even if the code is wrong, as an open bug's test must."""
+        code = run.code
+        wait_until(lambda: not self.processes(), "the job to end")
+        self.assertNotEqual(code, 0, run.err)
 
-    def test_nor_can_one_that_has_threads(self):
-        wrapper = (f"exec {sys.executable} -c 'import os, threading as t; "
-                   "t.Thread(target=t.Event().wait, daemon=True).start(); os.system(\"PROGRAM MODE\"); os._exit(0)'")
-        self.assert_sums([self.wrapped("a", wrapper.replace("MODE", "sum"))], 1)
-        run = self.wrapped("a", wrapper.replace("MODE", "until never"))
-        rank = run.wait_ready(1)[0][0]
-        agents = self.agents().values()
-        processes.send_signal(agents, signal.SIGSTOP)
-        os.kill(rank, signal.SIGKILL)
-        time.sleep(1)
-        processes.send_signal(agents, signal.SIGCONT)
-        self.assert_fails(run)
-
-    def test_not_even_if_the_agents_are_late_and_all_ranks_die(self):
-        run = self.wrapped("ab", "PROGRAM until never; true")
-        ranks = [pid for pid, _ in run.wait_ready(2).values()]
+    def kill_ranks_while_agents_are_late(self, run, count):
+        ranks = [pid for pid, _ in run.wait_ready(count).values()]
         agents = self.agents().values()
         processes.send_signal(agents, signal.SIGSTOP)
         processes.send_signal(ranks, signal.SIGKILL)
         time.sleep(1)
         processes.send_signal(agents, signal.SIGCONT)
+
+    def with_threads(self, mode):
+        return self.wrapped("a", f"exec {sys.executable} -c 'import os, threading as t; "
+                            "t.Thread(target=t.Event().wait, daemon=True).start(); "
+                            f"os.system(\"PROGRAM {mode}\"); os._exit(0)'")
+
+    def kill_the_only_agent(self, last_command):
+        run = self.wrapped("a", f"PROGRAM until never; touch saved; {last_command}", SLUICE_GRACE="8")
+        run.wait_ready(1)
+        os.kill(self.agents()[0], signal.SIGKILL)
+        self.assert_fails(run)
+        self.assert_one_line(run, "the agent of machine 0 has died")
+        self.assertTrue((self.directory / "saved").exists())
+        return run
+
+    @open_bug("all-ranks-vanish-with-0")
+    def test_a_wrapper_cannot_hide_the_crash_of_the_only_rank(self):
+        self.assert_fails(self.wrapped("a", "PROGRAM crash; true"))
+
+    @open_bug("all-ranks-vanish-with-0")
+    def test_nor_can_one_that_has_threads(self):
+        run = self.with_threads("until never")
+        self.kill_ranks_while_agents_are_late(run, 1)
         self.assert_fails(run)
 
+    @open_bug("all-ranks-vanish-with-0")
+    def test_not_even_if_the_agents_are_late_and_all_ranks_die(self):
+        run = self.wrapped("ab", "PROGRAM until never; true")
+        self.kill_ranks_while_agents_are_late(run, 2)
+        self.assert_fails(run)
+
+    @open_bug("all-ranks-vanish-with-0")
     def test_nor_the_death_of_the_only_agent(self):
-        for name, last in (("silent", "true"), ("honest", "exit 5")):
-            with self.subTest(name):
-                run = self.wrapped("a", f"PROGRAM until never; touch {name}; {last}", SLUICE_GRACE="8")
-                run.wait_ready(1)
-                os.kill(self.agents()[0], signal.SIGKILL)
-                self.assert_one_line(run, "the agent of machine 0 has died")
-                self.assertTrue((self.directory / name).exists())
-        self.assertEqual(run.code, 5)
+        self.kill_the_only_agent("true")
+
+    def test_an_honest_wrapper_keeps_its_code_when_the_only_agent_dies(self):
+        self.assertEqual(self.kill_the_only_agent("exit 5").code, 5)
+
+    def test_a_wrapper_with_threads_can_succeed(self):
+        self.assert_sums([self.with_threads("sum")], 1)
 
     @unittest.skipUnless(shutil.which("strace"), "it needs strace")
     def test_a_wrapper_that_traces_the_agent_is_not_traced_in_turn(self):
@@ -73,28 +91,22 @@ class Keeper(hosted.Hosted, slurm.SlurmTest):
         self.assert_sums([run], 1)
         self.assertEqual(run.lines("TracerPid"), ["TracerPid: 0"])
 
-    def test_but_it_is_held_when_it_has_gone_back_to_waiting(self):
-        run = self.launch("a", "bash", "-c", f"echo wrapper $$; {subject()} until never & sleep 2; touch woke; wait; true",
-                          env={**hosted.LIBRARY, "SLUICE_GRACE": "2"})
-        rank = run.wait_ready(1)[0][0]
-        wrapper = int(run.lines("wrapper ")[0].split()[1])
-        wait_until((self.directory / "woke").exists, "its other child")
-        time.sleep(0.2)
-        wait_until(lambda: processes.status(wrapper)["TracerPid"] != "0", "the trap")
-        agents = self.agents().values()
-        processes.send_signal(agents, signal.SIGSTOP)
-        os.kill(rank, signal.SIGKILL)
-        time.sleep(1)
-        processes.send_signal(agents, signal.SIGCONT)
-        self.assert_fails(run)
+    def test_nor_while_it_waits_for_its_program(self):
+        run = self.wrapped("a", 'PROGRAM system "grep TracerPid /proc/$$/status"; exit $?')
+        self.assert_succeeds(run)
+        self.assertEqual(run.out.split(), ["TracerPid:", "0"])
 
-    def test_the_agent_holds_the_wrapper_if_the_keeper_has_been_killed(self):
+    def test_a_wrapper_may_pause_all_that_its_program_has_started(self):
+        pause = "until [ -s paused ]; do sleep 0.05; done; sleep 1.5; kill -STOP $(cat paused); sleep 0.3"
+        run = self.wrapped("a", f"PROGRAM until stop & sh -c '{pause}'; kill -CONT $(cat paused); touch stop; wait")
+        run.wait_ready(1)
+        (self.directory / "paused").write_text(" ".join(
+            str(pid) for pid, name in self.processes().items() if name.startswith(("subject", "sluice-"))))
+        self.assert_sums([run], 1)
+
+    def test_a_wrapper_that_is_still_there_cannot_hide_the_crash_of_the_only_rank(self):
         run = self.wrapped("a", "PROGRAM until never; sleep 2; true")
-        rank = run.wait_ready(1)[0][0]
-        keepers = [pid for pid, name in self.processes().items() if name == "sluice-keeper"]
-        processes.send_signal(keepers, signal.SIGKILL)
-        wait_until(lambda: "sluice-keeper" not in self.processes().values(), "its end")
-        os.kill(rank, signal.SIGKILL)
+        os.kill(run.wait_ready(1)[0][0], signal.SIGKILL)
         self.assert_fails(run)
 
     def test_the_wrapper_of_a_sound_job_gets_its_signals(self):
