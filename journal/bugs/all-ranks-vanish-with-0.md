@@ -39,4 +39,7 @@ exited with 0 in 6 of 6 runs after SIGKILL, as it did at `1c29f27`, and in 5 of 
 
 **Review of the fix.** Thirteen sound wrappers ran under `srun` beside `1c29f27`. `gdb`, `strace`, `perf stat`, `timeout`, an `exec` and a short suspension of every process did no harm. But tracing from the start
 [hung, failed or slowed others](traced-wrapper-fails-sound-job.md), and the reviewer narrowed it. Setuid wrappers and long runs were not tried. `_exit(0)` stayed 0 in children of `fork`, `vfork`, `clone`, `daemon`, `posix_spawn`, `system`, `popen` and Python's `multiprocessing`,
-and after `MPI_Finalize` in a signal handler or a thread, with three ways of linking. A [preloaded `_exit`](preloaded-exit-calls-itself.md) crashed. The reviewer added `quick_exit`, which nobody else has reviewed.
+and after `MPI_Finalize` in a signal handler or a thread, with three ways of linking. A [preloaded `_exit`](preloaded-exit-calls-itself.md) crashed. The reviewer added `quick_exit`.
+
+Another reviewer tried that under MPICH's `mpiexec`. It gave 0 after `MPI_Finalize`, with that call in a handler, and in a forked child. Without that call it gave 1 for 0 and 256, also from a second thread, and 5 for 5.
+But it [skips a handler that is older than ours](early-quick-exit-handler-is-skipped.md). That reviewer also took the keeper out.

@@ -11,3 +11,5 @@
 **Test.** `test_a_preloaded_library_may_have_its_own_way_to_exit` in `tests/launch/test_hydra_ending.py`.
 
 **Cost.** None.
+
+**Review.** Three more preloaded libraries were tried under MPICH's `mpiexec`: an `_Exit` that calls `_exit`, the same with an `_exit` that looks up the next one, and a `quick_exit` and an `_exit` that call `_Exit`. With each, all three ways out gave 0 after `MPI_Finalize`, and `_exit(0)` without it gave 1.

@@ -6,8 +6,11 @@
 
 **Cause.** In a job of several machines, a rank lets the others announce its agent's death first. It did so by waiting for the silence limit, however high.
 
-**Fix.** It waits no longer than the 20 s after which the others give up a machine that refuses connections, and their head start (`rank/watchdog.cpp`). Its error now says that the agent has died, and not that it was silent.
+**Fix.** With the limit off, it waits no longer than the 20 s after which the others give up a machine that refuses connections, and their head start (`rank/watchdog.cpp`). Its error now says that the agent has died, and not that it was silent.
 
 **Test.** `test_the_ranks_of_a_dead_agent_get_their_error_even_without_a_limit` in `tests/launch/test_slurm_silence.py`.
 
 **Cost.** None.
+
+**Review.** Under `srun` with the limit off, the first agent of three was killed, and then all three in another job. Each job failed after 22 s with one line. An agent that was paused for 27 s, and a program that closed every descriptor and ran on for 30 s, did no harm.
+But with a raised limit the ranks [left too early](dead-agents-ranks-leave-too-early.md).

@@ -24,10 +24,13 @@ constexpr Duration kTimeToWake = std::chrono::seconds(5);
 // Under another launcher, the machines that watch this one must have announced its loss before a
 // rank here exits, or the launcher may kill them first.
 constexpr Duration kOtherMachinesHeadStart = 3 * kHeartbeatInterval;
-// Other machines give up an agent that has died after this long, whatever the silence limit is.
-constexpr Duration kLongestRefusal = SilenceLimit{}.deadline();
 // The deputy is called this long before it can give up our agent.
 constexpr Duration kDeputysTimeToAnswer = std::chrono::seconds(2);
+
+// Other machines have given up an agent that has died after this long, even if the limit is off.
+Duration longest_refusal(SilenceLimit limit) {
+  return (limit.chosen == SilenceLimit::kOff ? SilenceLimit{} : limit).deadline();
+}
 
 // With the agent gone, nobody may be reading; and this thread has yet to end the process.
 bool can_print_at_once() {
@@ -179,7 +182,8 @@ Watchdog::Loss Watchdog::look_at_agent(Time now) {
     if (state == AgentLine::State::kFinished) return Loss::kNone;
     if (state == AgentLine::State::kBroken) {
       if (!facts.agent_is_supervised) return Loss::kDied;
-      dead_too_long_at_ = std::min(dead_too_long_at_, now + kLongestRefusal);
+      dead_too_long_at_ =
+          std::min(dead_too_long_at_, now + longest_refusal(facts.job.silence_limit));
     }
   } else if (has_agent_died(now)) {
     return Loss::kDied;

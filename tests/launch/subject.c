@@ -238,6 +238,13 @@ static void abort_together(int code, const char* awaited_file) {
 
 static void finalize(void) { MPI_Finalize(); }
 
+/* As the constructor of a library does that is started before MPI's. */
+static void add_the_first_handler(int argc, char** argv) {
+  if (argc > 1 && strcmp(argv[1], "first-at-quick-exit") == 0) at_quick_exit(finalize);
+}
+__attribute__((section(".preinit_array"),
+               used)) static void (*before_all)(int, char**) = add_the_first_handler;
+
 /* The last rank just leaves, and the others make nothing of their errors. */
 static int shrug_at_a_failure(int is_last) {
   MPI_Comm_set_errhandler(MPI_COMM_WORLD, MPI_ERRORS_RETURN);
@@ -315,7 +322,7 @@ int main(int argc, char** argv) {
   if (strcmp(mode, "save-late") == 0) return save_after_finalize(argc > 2);
   if (strcmp(mode, "quit") == 0 && is_last) syscall(SYS_exit_group, 0); /* no library can tell */
   if (strcmp(mode, "vanish") == 0) _exit(0);
-  if (strcmp(mode, "quick-exit") == 0 || strcmp(mode, "at-quick-exit") == 0) quick_exit(0);
+  if (strstr(mode, "quick-exit")) quick_exit(0);
 
   MPI_Barrier(MPI_COMM_WORLD);
   MPI_Finalize();

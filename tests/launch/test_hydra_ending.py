@@ -20,6 +20,12 @@ class Hydra(hosted.EndingWithGrace, hydra.HydraTest):
         self.assert_succeeds(self.job("a", "sum", VANISH_AT_THE_END="1",
                                       LD_PRELOAD=str(BUILD / "tests" / "libown_exit.so")))
 
+    @open_bug("early-quick-exit-handler-is-skipped")
+    def test_a_handler_that_is_older_than_the_library_may_finalize(self):
+        run = self.job("a", "first-at-quick-exit")
+        wait_until(lambda: not self.processes(), "the job to end")
+        self.assert_succeeds(run)
+
     @open_bug("all-ranks-vanish-with-0")
     def test_ranks_that_all_vanish_with_0_cannot_hide_a_failure(self):
         self.assert_fails(self.job("a", "quit"))

@@ -1,6 +1,7 @@
 """Processes that fall silent under srun."""
 
 import signal
+import time
 
 import hosted
 import processes
@@ -19,6 +20,16 @@ class Slurm(hosted.Silence, slurm.SlurmTest):
                 processes.wait_until(lambda: len(run.lines("survivor ")) == 2, 30, "both errors")
                 self.assert_fatal(run, f"machine {victims[0]} ")
                 processes.wait_until(lambda: not self.processes(), 60, "the job to end")
+
+    def test_but_under_a_raised_limit_they_do_not_leave_before_the_others_can_tell_the_cause(self):
+        run = self.job("ab", "until", "never", options=["--kill-on-bad-exit"], SLUICE_SILENCE_LIMIT="5m")
+        ranks, agents = run.wait_ready(2), self.agents()
+        processes.send_signal([agents[1]], signal.SIGKILL)
+        time.sleep(26)
+        said = run.err
+        processes.send_signal([agents[0], ranks[0][0], ranks[1][0]], signal.SIGKILL)
+        processes.wait_until(lambda: not self.processes(), 60, "the job to end")
+        self.assertEqual(said, "")
 
     @open_bug("lost-deputy-leaves-no-line")
     def test_a_third_machine_tells_the_cause_if_the_first_two_are_gone(self):

@@ -1,0 +1,13 @@
+# Under another launcher and a raised silence limit, a sound rank was blamed for a dead agent
+
+**Found by.** A tester who tried to break the fix of [ranks-outwait-their-dead-agent](ranks-outwait-their-dead-agent.md).
+
+**How it showed.** With a limit of 28 s under `srun --kill-on-bad-exit`, machine 1's agent was killed. Its rank exited after 22 s without a line, and Slurm killed the rest. The job-fatal line blamed rank 0, on the sound machine.
+
+**Cause.** The rank waited for 20 s whatever the limit. But the other machines give up that early only if the limit is off. Otherwise they wait for all of it.
+
+**Fix.** The rank's wait grows with the limit, as theirs does (`rank/watchdog.cpp`).
+
+**Test.** `test_but_under_a_raised_limit_they_do_not_leave_before_the_others_can_tell_the_cause` in `tests/launch/test_slurm_silence.py`.
+
+**Cost.** Under a raised limit, the ranks of a dead agent wait for that limit again, as at `1c29f27`.
