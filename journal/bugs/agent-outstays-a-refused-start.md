@@ -11,3 +11,5 @@
 **Test.** `test_an_agent_outside_slurms_reach_leaves_if_it_has_never_seen_its_rank` in `tests/launch/test_slurm_start.py`.
 
 **Cost.** Such an agent adds a line of its own, which names that rank, after the one with the cause.
+
+**Review.** The change was read for a socket that closes in a sound start, and none was found. Under srun, a job of three machines whose programs were daemons, one of them 14 s late, ran to its end. Its test was run; `proctrack/linuxproc` was not tried.

@@ -12,3 +12,6 @@ A process that sleeps before it gets to `MPI_Init`, and holds no output, is stil
 **Test.** `test_an_mpi_program_that_outlives_its_rank_cannot_fail_unnoticed` in `tests/launch/test_filters.py`.
 
 **Cost.** None.
+
+**Review.** No sound job failed. Wrappers put tools that have the library into the background, killed them, let them fail before `MPI_Init`, killed a nested `sluice run`, and left a second program behind; ranks did the like with `system`.
+Late programs on one machine ran to their ends, and those on two failed the run with a line. A late program's exit code after `MPI_Finalize` is not judged, like that of any other leftover.

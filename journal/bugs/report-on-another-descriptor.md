@@ -12,3 +12,6 @@ leaves before any has joined, the parent ends the others after 3 s.
 **Test.** `test_a_report_is_not_written_to_a_descriptor_of_the_agents` in `tests/launch/hosted.py`. `test_a_report_goes_to_any_descriptor_of_the_users` and the test after it in `test_slurm_allocation.py`.
 
 **Cost.** None.
+
+**Review.** In an allocation the report arrived through `>(grep)`, `/proc/self/fd/7` and a link to a descriptor, and on descriptor 3 after an abort. Closed descriptors were refused, and `/dev/full` and a reader that had left gave exit code 1 and a line.
+The refusal under other launchers was only read, and its test run.

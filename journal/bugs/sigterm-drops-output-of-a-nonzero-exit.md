@@ -12,3 +12,6 @@ nothing was said when the grace ran out either, whatever the exit code.
 **Test.** `test_so_it_does_if_the_ranks_exit_with_a_code_of_their_own` in `tests/launch/test_output.py`. `test_and_the_loss_is_told_if_that_runs_out` and the test after it in `test_slurm_allocation.py`.
 
 **Cost.** With a stalled reader, a failed run also ends up to `--grace` after a first SIGTERM. A second one ends it at once.
+
+**Review.** With exit code 3 and a stalled reader, one SIGTERM ended the run after the grace, and the loss was told. With `--local-nodes` and the signal during the report, the reader had one second, and only the job's failure was told.
+The allocation's side was only read, and its tests run.

@@ -12,3 +12,6 @@ was refused as "started by srun", and a `sluice run` that had been made a daemon
 **Test.** The two tests after `test_a_job_that_was_submitted_from_a_step_spreads_over_its_own_nodes` in `tests/launch/test_slurm_allocation.py`.
 
 **Cost.** None.
+
+**Review.** Tasks of a real step of two, below `salloc` and in a batch job, were still refused and not run alone, also as daemons or behind `env -i`. A program in `salloc`'s shell ran alone.
+Not tried: a daemon whose `SLURM_TASK_PID` has since gone to a process of some batch script.

@@ -1,5 +1,6 @@
 """Processes that outlive a rank and hold its output, as in `./program > >(gzip > out.gz)`."""
 
+import fcntl
 import json
 import os
 import shutil
@@ -266,6 +267,58 @@ class Filters(LaunchTest):
             (self.directory / "go").touch()
             self.assertEqual(run.process.communicate()[0].split()[-1:], [script.split()[1].encode()])
             self.assert_succeeds(run)
+
+    def send_sigterm_during_the_report(self, run, meanwhile=lambda: None):
+        wait_until(lambda: (self.directory / "slow").exists()
+                   and list(self.directory.glob("report.*.tmp")), "the report's draft")
+        meanwhile()
+        os.kill(run.pid, signal.SIGTERM)
+        time.sleep(0.5)
+        released_at = time.monotonic()
+        (self.directory / "slow").unlink()
+        return released_at
+
+    def test_a_sigterm_that_meets_a_leftover_still_ends_the_wait_for_a_stalled_reader(self):
+        for leftover in "sleep 1000 > /dev/null 2>&1 &", "echo > >(sleep 1000)":
+            run = self.start_with_its_end_held("--grace", 1, "--report", "report", "bash", "-c",
+                                               f"touch slow; seq 20000; {leftover}",
+                                               stdout=subprocess.PIPE)
+            self.send_sigterm_during_the_report(run)
+            wait_until(lambda: run.process.poll() is not None, "the grace to run out")
+            run.process.stdout.close()
+            self.assertEqual(run.code, 1)
+            self.assertIn("output was lost", run.err)
+
+    def test_a_sigterm_during_the_report_leaves_a_local_agent_time_for_its_last_line(self):
+        """That line waits for a pipe that is full."""
+        reader, writer = os.pipe()
+        os.write(writer, b"\n" * fcntl.fcntl(writer, fcntl.F_GETPIPE_SZ))
+        run = self.start_with_its_end_held("--local-nodes", 1, "--grace", 600, "--report", "report",
+                                           "touch", "slow", stderr=writer)
+        os.close(writer)
+        self.send_sigterm_during_the_report(run, (self.directory / "report").mkdir)
+        time.sleep(2)
+        with open(reader) as error:
+            self.assertIn("cannot write the report", error.read().strip())
+        self.assertEqual(run.code, 1)
+
+    def test_with_no_grace_it_still_leaves_the_reader_a_second(self):
+        run = self.start_with_its_end_held("--grace", 0, "--report", "report", "sh", "-c",
+                                           "touch slow; seq 20000", stdout=subprocess.PIPE)
+        released_at = self.send_sigterm_during_the_report(run)
+        self.assertEqual(run.code, 1)
+        self.assertGreaterEqual(time.monotonic() - released_at, 1)
+        run.process.stdout.close()
+
+    @open_bug("local-nodes-outwait-a-late-sigterm")
+    def test_a_late_sigterm_ends_the_wait_of_local_nodes_for_a_stalled_reader(self):
+        run = self.start_with_its_end_held("--local-nodes", 1, "--grace", 1, "--report", "report",
+                                           "sh", "-c", "touch slow; seq 20000", stdout=subprocess.PIPE)
+        try:
+            self.send_sigterm_during_the_report(run)
+            self.assertEqual(run.process.wait(5), 1)
+        finally:
+            run.process.communicate()
 
     def test_a_ctrl_c_as_the_job_ends_still_ends_the_wait_for_a_blocked_report(self):
         os.mkfifo(self.directory / "pipe")

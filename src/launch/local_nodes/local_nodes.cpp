@@ -64,7 +64,7 @@ Ending serve_as_agent(const Launch& launch, LocalBoard& board, NodeId self,
   } catch (const std::exception& error) {
     board.post_failure({self, kExitFailure, fmt::format("machine {}: {}", self, error.what())});
   }
-  launch.console.finish(ending.interrupted);
+  launch.console.finish(ending.interrupted, launch.options.grace);
   _exit(ending.exit_code);
 }
 

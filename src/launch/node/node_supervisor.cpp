@@ -457,6 +457,8 @@ void NodeSupervisor::let_filters_finish(Ending& ending) {
     note_signal(SIGTERM);
     countdown_.kill_within(launch_.options.grace);  // as the ranks would have had
     wait = wait_until(countdown_.deadline());
+    // It must end the wait for a stalled reader too, unless the job was terminating anyway.
+    if (has_had_only_a_sigterm() && !is_terminating_) put_back_the_sigterm();
   }
   if (wait.interrupted_by != 0) {
     ending.interrupted = true;

@@ -79,9 +79,11 @@ bool Console::finish(bool interrupted, Duration grace) {
   Time deadline = interrupted ? os::now() + kTimeoutWhenInterrupted : kNever;
   os::EventLoop loop;
   const auto on_interrupt = [&](int) {
-    const bool has_grace = has_had_only_a_sigterm() && grace > Duration{};
-    was_interrupted_ |= !has_grace;
-    deadline = std::min(deadline, os::now() + (has_grace ? grace : Duration{}));
+    const bool has_grace = has_had_only_a_sigterm();
+    was_interrupted_ |= !has_grace || grace == Duration{};
+    // Even with no grace, what is on its way to a prompt reader must arrive.
+    const Duration limit = has_grace ? std::max(grace, kTimeoutWhenInterrupted) : Duration{};
+    deadline = std::min(deadline, os::now() + limit);
   };
   const SignalWatch signals(loop, {on_interrupt, [](pid_t, int) {}});
 

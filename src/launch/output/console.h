@@ -46,7 +46,7 @@ class Console {
   // does so now, only briefly. A first SIGTERM leaves it the grace. The process must then end with
   // _exit. Returns false if any output was lost, which only the process that made this object can
   // tell.
-  bool finish(bool interrupted, Duration grace = {});
+  bool finish(bool interrupted, Duration grace);
   bool was_interrupted() const { return was_interrupted_; }  // during finish()
 
   // These are for after finish(). They may be called on any thread, and wait for the reader.
