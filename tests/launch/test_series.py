@@ -12,6 +12,7 @@ from job_test import BUILD, free_port
 from open_bug import open_bug
 
 WITH_ANOTHER_KEYRING = ("unshare", "--user", "--map-root-user")
+NO_SECCOMP = 77
 
 
 class Series(LaunchTest):
@@ -103,6 +104,13 @@ class Series(LaunchTest):
             (self.directory / f"scratch{node}").mkdir()
         self.assert_sums([self.start_node(node, 2, self.port, "-n", 2, subject(), "sum",
                                           under=("env", "-C", f"scratch{node}", f"CARD={7 + node}"))
+                          for node in range(2)], 2)
+
+    def test_a_filter_may_kill_whoever_touches_a_keyring(self):
+        under = (BUILD / "tests/without_keyrings",)
+        if self.start_command(*under, "true").code == NO_SECCOMP:
+            self.skipTest("there is no seccomp")
+        self.assert_sums([self.start_node(node, 2, self.port, "-n", 2, subject(), "sum", under=under)
                           for node in range(2)], 2)
 
     def copy_as_another_build(self, name):
