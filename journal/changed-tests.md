@@ -493,7 +493,7 @@ The reviewer wrote neither the links nor these changes, and read every change to
 | FT3 | `a_section_of_a_pointer_to_a_component` and `such_a_section_in_a_program_of_mpichs` [demand the right data](bugs/fortran-right-sections-refused.md) in place of an error, and `pointer_sections.F90` has more cases and options. `an_optimised_expression_that_cannot_get_parentheses` hides its call by renaming it, since a call in a macro is now edited | As strict or stricter. The first two again demand what they did before FT2, the right data, and every older check of `pointer_sections.F90` remains. The renamed call must still be refused with the same message. |
 | FT4 | `a_project_that_uses_findmpi` shares its unchanged build with [two new tests](bugs/findmpi-fails-under-a-path-with-spaces.md) | Not yet reviewed. |
 | JN3 | `test_32_machines_start_over_250_kbit` is [no longer expected to fail](bugs/start-chokes-a-slow-cable.md), and shares its unchanged body with a new test over 200 kbit/s. `ColdNetwork` counts the bytes that a machine writes | Stricter: the body is the same, and must now pass. The counter changes no assertion. |
-| JN4 | `test_machine_zero_may_come_back_after_a_loss_of_power` shares its first half with two new tests. Its machine 0 now also comes back with another keyring, as after a real reboot, so that [the note](bugs/restart-during-a-cut-loses-a-guest.md) cannot make it pass | Not yet reviewed. |
+| JN4 | `test_machine_zero_may_come_back_after_a_loss_of_power` shares its first half with two new tests. Its machine 0 now also comes back with another keyring, as after a real reboot, so that [the note](bugs/restart-during-a-cut-loses-a-guest.md) cannot make it pass | As strict. The faults, their timing and the assertions are the same, and without the new keyring the note would hide a broken rule for reboots |
 | AU1 | `test_the_collector_is_not_blamed_for_roots_that_are_cut_off` is [no longer expected to fail](bugs/cut-collector-gets-a-sender-blamed.md). Its body is unchanged | Stricter: the body is the same, and now must pass. It did in release and under ASan. It would also pass if the second root were named, which was cut off too |
 | AU2 | `assert_only_delay` noted the births of a job's processes only after it had told the job to end. After a soak of 125,000 steps, reading the ids from the records takes about a minute, and one was then reported as left behind. We infer that it had passed to a stranger: the host gave ids out again within seconds, but the process was not seen. The births are now those noted while the job ran | As strict. With a stranger given an ended rank's id, the old form reports it and the new one passes. With a launcher that leaves before its job, the new one fails. Neither looks at the process that forwards output. So 96 short jobs ran under a subreaper, a third of them with one process frozen across the end, and none left any process. Nor did a second long soak, whose 34 processes were watched from outside. None of its ids was seen in use in the next two minutes, so the cause of the first failure is still inferred |
 | AU3 | The audit's list of processes could end the whole pass with `ProcessLookupError`, if any process of the host ended while `glob` looked at its file. It now lists the folders, and reads each file where that error is ignored. No check has changed | As strict: the same files are read. Beside two loops that forked, the old listing failed 20 times in 167,054, and the new one never in 67,635 |
@@ -501,5 +501,7 @@ The reviewer wrote neither the links nor these changes, and read every change to
 | BM1 | `test_the_libraries_share_only_the_handling_of_exceptions` counts the classes that describe types, `dynamic_cast` and the `std::bad_` exceptions as part of that handling, and [demands that they are shared](bugs/llvm-programs-abort-on-an-error.md). Any import of an operator, a string or a stream still fails it | Looser only by the imports that the fix needs, and stricter in demanding one. The reviewer read both libraries' imports, and found none that calls `operator new`. A library that was linked without the hidden copy imports that operator, which the pattern does not let pass |
 | BN1 | `loads_a_plugin.c` takes a third case, [for `MPI_THREAD_FUNNELED`](bugs/funneled-rank-hangs-beside-a-constructor.md). The other two ask for the same levels as before | Not yet reviewed. |
 | BA1 | `start_with_its_end_held` in `test_filters.py` passes on optional streams. No old test gives any | As strict as before: without streams the command and its environment are the same, and no assertion has changed. |
+| BN1 | `loads_a_plugin.c` takes a third case, [for `MPI_THREAD_FUNNELED`](bugs/funneled-rank-hangs-beside-a-constructor.md). The other two ask for the same levels as before | As strict. Both old cases get the same level and take the same path |
+| BA1 | `start_with_its_end_held` in `test_filters.py` passes on optional streams. No old test gives any | Not yet reviewed. |
 | LF1 | `test_a_long_cut_is_fatal_although_a_frame_comes_late` is now expected to fail, since the rule that made it pass [ended healthy jobs](bugs/burst-before-a-short-cut-kills.md) and was undone. `AnswersThatAreLostOnceAShortCutHasHealedDoNotDrawItOut` shares its way of dropping pongs with a new test | **The first is looser, and rightly so.** Its seed and body are unchanged, the bug is among the known issues, and the undone rule did more harm. The second is as strict as before. |
 | KP1 | `test_slurm_keeper.py` is now `test_slurm_wrappers.py`, since the keeper [was taken out](bugs/traced-wrapper-fails-sound-job.md). Its first four tests are expected to fail, and their halves that still hold, a sound wrapper with threads and an honest one whose agent dies, are ordinary tests. `test_but_it_is_held_when_it_has_gone_back_to_waiting` demanded that a sound job's wrapper be traced, and is deleted. `test_the_agent_holds_the_wrapper_if_the_keeper_has_been_killed` has no keeper to kill, and a new name | Not yet reviewed. |

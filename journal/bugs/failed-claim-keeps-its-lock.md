@@ -11,3 +11,5 @@
 **Test.** `files.pointers.a_count_can_start_once_a_strangers_lock_has_gone`.
 
 **Cost.** None.
+
+**Review.** The reproduction and `files.pointers` pass. Beyond that the change was only read: a retry opens the folder again, and checks that it is the same.

@@ -13,3 +13,5 @@ another machine. The job hung, as it does at `1c29f27`. It finishes under MPICH.
 
 **Cost.** At those two levels too, tags are as slow as [beside a program's own OpenSSL](programs-openssl-started-too-early.md). The best round trips of 8 bytes to 1 MiB between two nodes of one busy host showed no
 difference beyond their noise, in three runs. Whole jobs were not timed.
+
+**Review.** The reproduction and `mpi.Plugins` pass. Four ranks on three machines made reductions and file calls while a constructor waited for them, and finished at each of the three levels above `MPI_THREAD_SINGLE`. The cost was not measured.

@@ -13,3 +13,5 @@
 **Cost.** None.
 
 **What failed on the way.** Nothing.
+
+**Review.** The change was read, and its unit test passes. No cut roster was made on real processes.

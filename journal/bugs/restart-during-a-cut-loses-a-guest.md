@@ -17,3 +17,7 @@ That takes both faults within one join, and loses no work.
 **Cost.** A launch that is killed in the join leaves a key, which expires at twice `--join-timeout`. If its script goes on to an equal command, a guest that was cut off now [joins that](series-of-equal-commands-mixes.md), as the others do.
 
 **What failed on the way.** A file would reach further, but a killed launch would leave it behind for good. It was not built.
+
+**Review.** The reproduction passes. So did restarts after SIGTERM and SIGINT, one with machine 0 cut off, and six restarts within one cut. Filters that refuse the calls did no harm, but [one that kills did](keyring-calls-kill-the-launch.md).
+Sound jobs leave no key. A running job of two machines on one host held three. 260 kills of machine 0 in the join took 191 of the 200 keys that a user may have, and 40 jobs then ran all the same.
+Until such keys expire, that user's other programs may find no room for theirs.

@@ -15,3 +15,6 @@ reader of a folder fail healthy jobs. `/proc/locks` was not tried: it is read in
 **Test.** `files.pointers.no_count_is_made_anew_behind_a_widened_lock`. The rest is shown by `test_no_lock_on_a_folder_without_labels_hides_that_a_count_was_removed` in `mpi.Files`, which is expected to fail.
 
 **Cost.** A job that is killed leaves such a label on the folder, where a lock ended with its process.
+
+**Review.** The reproduction passes. Four ranks on two machines wrote at the shared pointers of 120 files that had become read-only, so that their folder ran out of room after 73 labels and the rest needed locks. No call failed,
+each file had its full length, and the closes left no label and no hidden file. Lustre and GPFS were not tried.

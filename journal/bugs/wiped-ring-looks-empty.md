@@ -15,3 +15,5 @@ With only the writers' two counters wiped, a writer also found room at that posi
 **Cost.** None: the instructions are the same. The segment's format has changed, and different builds refuse each other anyway.
 
 **What failed on the way.** Nothing.
+
+**Review.** The reproduction and `launch.stray_stores` pass. Six more byte values over the counters, with six ranks on three machines, each ended the job with the right line. The fuzzer was not run again.
