@@ -238,12 +238,14 @@ static void abort_together(int code, const char* awaited_file) {
 
 static void finalize(void) { MPI_Finalize(); }
 
+#if defined(__PIE__) || !defined(__PIC__) /* a shared library cannot have this section */
 /* As the constructor of a library does that is started before MPI's. */
 static void add_the_first_handler(int argc, char** argv) {
   if (argc > 1 && strcmp(argv[1], "first-at-quick-exit") == 0) at_quick_exit(finalize);
 }
 __attribute__((section(".preinit_array"),
                used)) static void (*before_all)(int, char**) = add_the_first_handler;
+#endif
 
 /* The last rank just leaves, and the others make nothing of their errors. */
 static int shrug_at_a_failure(int is_last) {
