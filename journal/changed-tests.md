@@ -499,7 +499,6 @@ The reviewer wrote neither the links nor these changes, and read every change to
 | AU3 | The audit's list of processes could end the whole pass with `ProcessLookupError`, if any process of the host ended while `glob` looked at its file. It now lists the folders, and reads each file where that error is ignored. No check has changed | As strict: the same files are read. Beside two loops that forked, the old listing failed 20 times in 167,054, and the new one never in 67,635 |
 | AU4 | `scribbler` has a new target, `all-counters`, for [a new test](bugs/wiped-ring-looks-empty.md). Its other targets and their random numbers are unchanged | Not yet reviewed. |
 | BM1 | `test_the_libraries_share_only_the_handling_of_exceptions` counts the classes that describe types, `dynamic_cast` and the `std::bad_` exceptions as part of that handling, and [demands that they are shared](bugs/llvm-programs-abort-on-an-error.md). Any import of an operator, a string or a stream still fails it | Looser only by the imports that the fix needs, and stricter in demanding one. The reviewer read both libraries' imports, and found none that calls `operator new`. A library that was linked without the hidden copy imports that operator, which the pattern does not let pass |
-| BN1 | `loads_a_plugin.c` takes a third case, [for `MPI_THREAD_FUNNELED`](bugs/funneled-rank-hangs-beside-a-constructor.md). The other two ask for the same levels as before | Not yet reviewed. |
 | BA1 | `start_with_its_end_held` in `test_filters.py` passes on optional streams. No old test gives any | As strict as before: without streams the command and its environment are the same, and no assertion has changed. |
 | BN1 | `loads_a_plugin.c` takes a third case, [for `MPI_THREAD_FUNNELED`](bugs/funneled-rank-hangs-beside-a-constructor.md). The other two ask for the same levels as before | As strict. Both old cases get the same level and take the same path |
 | BA1 | `start_with_its_end_held` in `test_filters.py` passes on optional streams. No old test gives any | Not yet reviewed. |
