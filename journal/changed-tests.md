@@ -501,7 +501,6 @@ The reviewer wrote neither the links nor these changes, and read every change to
 | BM1 | `test_the_libraries_share_only_the_handling_of_exceptions` counts the classes that describe types, `dynamic_cast` and the `std::bad_` exceptions as part of that handling, and [demands that they are shared](bugs/llvm-programs-abort-on-an-error.md). Any import of an operator, a string or a stream still fails it | Looser only by the imports that the fix needs, and stricter in demanding one. The reviewer read both libraries' imports, and found none that calls `operator new`. A library that was linked without the hidden copy imports that operator, which the pattern does not let pass |
 | BA1 | `start_with_its_end_held` in `test_filters.py` passes on optional streams. No old test gives any | As strict as before: without streams the command and its environment are the same, and no assertion has changed. |
 | BN1 | `loads_a_plugin.c` takes a third case, [for `MPI_THREAD_FUNNELED`](bugs/funneled-rank-hangs-beside-a-constructor.md). The other two ask for the same levels as before | As strict. Both old cases get the same level and take the same path |
-| BA1 | `start_with_its_end_held` in `test_filters.py` passes on optional streams. No old test gives any | Not yet reviewed. |
 | LF1 | `test_a_long_cut_is_fatal_although_a_frame_comes_late` is now expected to fail, since the rule that made it pass [ended healthy jobs](bugs/burst-before-a-short-cut-kills.md) and was undone. `AnswersThatAreLostOnceAShortCutHasHealedDoNotDrawItOut` shares its way of dropping pongs with a new test | **The first is looser, and rightly so.** Its seed and body are unchanged, the bug is among the known issues, and the undone rule did more harm. The second is as strict as before. |
 | KP1 | `test_slurm_keeper.py` is now `test_slurm_wrappers.py`, since the keeper [was taken out](bugs/traced-wrapper-fails-sound-job.md). Its first four tests are expected to fail, and their halves that still hold, a sound wrapper with threads and an honest one whose agent dies, are ordinary tests. `test_but_it_is_held_when_it_has_gone_back_to_waiting` demanded that a sound job's wrapper be traced, and is deleted. `test_the_agent_holds_the_wrapper_if_the_keeper_has_been_killed` has no keeper to kill, and a new name | Not yet reviewed. |
 | BJ1 | `subject.c` leaves out its `.preinit_array` entry when it is built as a shared library, which cannot have one. `launch.other_mpi` builds it so, and could not start. Programs keep the entry | Not yet reviewed. |
