@@ -491,7 +491,7 @@ The reviewer wrote neither the links nor these changes, and read every change to
 | JN1 | `miss_a_job_that_fails` in `test_series.py` waited for the cut-off machine's rank to start, but that machine may now [fail in the join](bugs/long-cut-joins-the-next-job.md). It demands that the machine fails, that nothing was printed, and now also that its next launch completes the others' job. The long cut is no longer expected to fail. The `Middleman` of `test_join.py` relays the join's new message together with the roster. `ASecondApplicationTakesNoSeat...` and the join's fuzzer do not take that message for an answer | As strict. The old test only looked for output for a second, and the new one also shows that the series is in step again. It no longer shows that a roster outlives its launcher, which the fix ends on purpose. `Middleman` still damages the roster, and the filters skip only the word of a seat. |
 | JN2 | `test_two_cuts_catch_the_joins_answer_and_its_retries` and `test_three_cuts_leave_no_time_to_call_again` are [no longer expected to fail](bugs/short-cuts-hold-the-roster-up.md), and CI runs the first. Their bodies are unchanged | Stricter: the bodies are the same, and both passed. |
 | FT3 | `a_section_of_a_pointer_to_a_component` and `such_a_section_in_a_program_of_mpichs` [demand the right data](bugs/fortran-right-sections-refused.md) in place of an error, and `pointer_sections.F90` has more cases and options. `an_optimised_expression_that_cannot_get_parentheses` hides its call by renaming it, since a call in a macro is now edited | As strict or stricter. The first two again demand what they did before FT2, the right data, and every older check of `pointer_sections.F90` remains. The renamed call must still be refused with the same message. |
-| FT4 | `a_project_that_uses_findmpi` shares its unchanged build with [two new tests](bugs/findmpi-fails-under-a-path-with-spaces.md) | Not yet reviewed. |
+| FT4 | `a_project_that_uses_findmpi` shares its unchanged build with [two new tests](bugs/findmpi-fails-under-a-path-with-spaces.md) | As strict. The project, its options and both assertions are the same, and it passes. |
 | JN3 | `test_32_machines_start_over_250_kbit` is [no longer expected to fail](bugs/start-chokes-a-slow-cable.md), and shares its unchanged body with a new test over 200 kbit/s. `ColdNetwork` counts the bytes that a machine writes | Stricter: the body is the same, and must now pass. The counter changes no assertion. |
 | JN4 | `test_machine_zero_may_come_back_after_a_loss_of_power` shares its first half with two new tests. Its machine 0 now also comes back with another keyring, as after a real reboot, so that [the note](bugs/restart-during-a-cut-loses-a-guest.md) cannot make it pass | As strict. The faults, their timing and the assertions are the same, and without the new keyring the note would hide a broken rule for reboots |
 | AU1 | `test_the_collector_is_not_blamed_for_roots_that_are_cut_off` is [no longer expected to fail](bugs/cut-collector-gets-a-sender-blamed.md). Its body is unchanged | Stricter: the body is the same, and now must pass. It did in release and under ASan. It would also pass if the second root were named, which was cut off too |

@@ -16,3 +16,5 @@ unless `mpifort` is CMake's Fortran compiler.
 **Cost.** None.
 
 **What failed on the way.** Nothing.
+
+**Review.** A tester read the change and ran its tests, but tried no other path.

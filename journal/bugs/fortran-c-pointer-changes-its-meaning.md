@@ -14,3 +14,6 @@ says otherwise. A `MPI_Sendrecv` of 8 bytes from one pointer and 16 into another
 **Cost.** A call that means the target with exactly 8 of `MPI_BYTE` or 1 of `MPI_AINT` still gets the standard's answer, since a legal call has the same text.
 
 **What failed on the way.** Nothing.
+
+**Review.** A tester ran the test, and broadcast a C pointer on one rank as 8 of `MPI_BYTE` and as 1 of `MPI_INTEGER8` under each interface. Under `mpi_f08` the second is now refused,
+although it is legal. At `1c29f27` it compiled, but such a call stood for the pointer's target there.

@@ -44,9 +44,12 @@ The same fault of the compiler also still reaches a few direct calls of MPI:
 
 Refusing those would strike calls that are right, which the intermediate code cannot tell from them.
 
+The call within a call has a fix left to try. The library keeps one notice for each buffer of a thread's next call, and the inner call wipes out the outer one's. It could keep a stack of them, to which each
+edited call adds its own before its arguments are evaluated, and from which `sluice_called` takes them.
+
 **Test.** In `languages.fortran.Sections`: `associate_names_for_any_section`, `a_section_of_a_pointer_to_a_component`,
-`a_section_of_such_strings_is_sent_rightly_or_refused` and `nonblocking_send_of_an_allocatable_result`. Two are expected to fail:
-`such_a_section_in_a_program_of_mpichs` and `an_associate_name_in_a_call_that_ends_a_loop`.
+`a_section_of_such_strings_is_sent_rightly_or_refused` and `nonblocking_send_of_an_allocatable_result`. These are expected to fail:
+`such_a_section_in_a_program_of_mpichs`, `a_section_of_a_pointer_in_a_call_within_a_call` and `an_associate_name_in_a_call_that_ends_a_loop`.
 
 **Cost.** A source with such a call is read a third time. A section of strings is
 [sometimes refused although its first index is the array's](fortran-harmless-calls-refused.md).

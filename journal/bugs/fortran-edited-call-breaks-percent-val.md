@@ -13,3 +13,6 @@
 **Cost.** Such a call is not mended if its other buffer is one that [the compiler passes wrongly](fortran-compiler-hides-the-fault.md).
 
 **What failed on the way.** Nothing.
+
+**Review.** A tester ran `%VAL (...)` in capitals beside a pointer of a derived type, and `%ref` of a section of a pointer, under each interface. None was worse than at `1c29f27`.
+Under `mpi_f08` the call with `%VAL` ends the job with an error, as it did there.

@@ -13,3 +13,6 @@
 **Cost.** Such a call is not mended. Without that option, its line is an error anyway.
 
 **What failed on the way.** Nothing.
+
+**Review.** A tester ran a call that needs an edit with a sequence number after column 72 in fixed form, with a comment that passes column 132, and beyond column 140
+under `-ffree-line-length-none`, `-0` and `-300`. All gave the right elements.

@@ -16,8 +16,24 @@ and the span of its dynamic one, and both stay in a pointer that is assigned fro
 own procedures, as a function's result, and if the type has bound procedures. The two descriptors are equal, so the library can serve only one, and it serves the one that works without Sluice.
 Also, the compiler itself copies only the declared parts of a dummy argument that is a polymorphic pointer, as it does for MPICH.
 
-**Test.** `polymorphic_arrays` and `a_pointer_to_a_component_of_a_derived_type` in `languages.fortran.Sections`. `such_a_pointer_in_a_procedure_of_the_programs` is expected to fail.
+The fix brought one new wrong answer. What `mpifort` tells the library is said before the call's arguments are evaluated, and does not name the array. If a function among them passes a polymorphic
+array to MPI, the library takes that for the pointer, and moves only its declared parts. That is right at `1c29f27`.
+
+These fixes are left to try, and none has been tried:
+
+- For the call within a call, give `sluice_typed` the pointer, and let the notice hold only for a buffer within it. The notices must also [outlast the inner call](fortran-compiler-hides-the-fault.md).
+- For a function's result, find the returned descriptor in `inspect.awk`, and ask for the same edit as for a variable.
+- For a type with bound procedures, which cannot be given to `type(*)`, tell the library's packing of the pointer in place of the call.
+- For the polymorphic dummy argument, give the call an interface with `class(*)` for which the compiler makes no copy, or else refuse it.
+
+**Test.** `polymorphic_arrays` and `a_pointer_to_a_component_of_a_derived_type` in `languages.fortran.Sections`. Five are expected to fail:
+`such_a_pointer_in_a_procedure_of_the_programs`, `such_a_pointer_as_a_functions_result`, `such_a_pointer_to_a_type_with_bound_procedures`,
+`a_dummy_argument_that_is_a_polymorphic_pointer` and `a_polymorphic_buffer_in_a_call_within_a_call`.
 
 **Cost.** Those pointers had been right for a time, and are now wrong as at `1c29f27`. More sources are edited.
 
 **What failed on the way.** Nothing.
+
+**Review.** A tester ran 27 kinds of buffer under each of the three interfaces, at `-O1` on one rank, against `1c29f27`. They included selected types, pointers assigned from them, their sections, `class(*)`,
+components, dummy arguments and remapped pointers. None got worse, three got right, and a few compile in neither build. A further program showed the new wrong answer above, for a call within a call. The result of a function, the
+type with bound procedures and the polymorphic dummy argument are wrong at `1c29f27` too.

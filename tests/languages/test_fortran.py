@@ -145,6 +145,26 @@ class Sections(FortranTest):
     def test_such_a_pointer_in_a_procedure_of_the_programs(self):
         self.assert_passes(self.build(OURS, "polymorphic_arrays.F90"), "components_in_a_procedure")
 
+    @open_bug("fortran-polymorphic-array-loses-its-extension")
+    def test_such_a_pointer_as_a_functions_result(self):
+        self.assert_passes(self.build(OURS, "unmended_pointers.F90"), "function_result")
+
+    @open_bug("fortran-polymorphic-array-loses-its-extension")
+    def test_such_a_pointer_to_a_type_with_bound_procedures(self):
+        self.assert_passes(self.build(OURS, "unmended_pointers.F90"), "bound_procedures")
+
+    @open_bug("fortran-polymorphic-array-loses-its-extension")
+    def test_a_dummy_argument_that_is_a_polymorphic_pointer(self):
+        self.assert_passes(self.build(OURS, "unmended_pointers.F90", "-DUSE_MPI_F08"), "polymorphic_dummy")
+
+    @open_bug("fortran-polymorphic-array-loses-its-extension")
+    def test_a_polymorphic_buffer_in_a_call_within_a_call(self):
+        self.assert_passes(self.build(OURS, "unmended_pointers.F90", "-DUSE_MPI_F08"), "polymorphic_within_a_call")
+
+    @open_bug("fortran-compiler-hides-the-fault")
+    def test_a_section_of_a_pointer_in_a_call_within_a_call(self):
+        self.assert_passes(self.build(OURS, "unmended_pointers.F90"), "call_within_a_call")
+
     def test_nonblocking_send_of_an_allocatable_result(self):
         for compiler in OURS, MPICHS:
             with self.subTest(compiler):
