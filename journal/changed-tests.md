@@ -497,10 +497,10 @@ The reviewer wrote neither the links nor these changes, and read every change to
 | AU1 | `test_the_collector_is_not_blamed_for_roots_that_are_cut_off` is [no longer expected to fail](bugs/cut-collector-gets-a-sender-blamed.md). Its body is unchanged | Stricter: the body is the same, and now must pass. It did in release and under ASan. It would also pass if the second root were named, which was cut off too |
 | AU2 | `assert_only_delay` noted the births of a job's processes only after it had told the job to end. After a soak of 125,000 steps, reading the ids from the records takes about a minute, and one was then reported as left behind. We infer that it had passed to a stranger: the host gave ids out again within seconds, but the process was not seen. The births are now those noted while the job ran | As strict. With a stranger given an ended rank's id, the old form reports it and the new one passes. With a launcher that leaves before its job, the new one fails. Neither looks at the process that forwards output. So 96 short jobs ran under a subreaper, a third of them with one process frozen across the end, and none left any process. Nor did a second long soak, whose 34 processes were watched from outside. None of its ids was seen in use in the next two minutes, so the cause of the first failure is still inferred |
 | AU3 | The audit's list of processes could end the whole pass with `ProcessLookupError`, if any process of the host ended while `glob` looked at its file. It now lists the folders, and reads each file where that error is ignored. No check has changed | As strict: the same files are read. Beside two loops that forked, the old listing failed 20 times in 167,054, and the new one never in 67,635 |
-| AU4 | `scribbler` has a new target, `all-counters`, for [a new test](bugs/wiped-ring-looks-empty.md). Its other targets and their random numbers are unchanged | Not yet reviewed. |
+| AU4 | `scribbler` has a new target, `all-counters`, for [a new test](bugs/wiped-ring-looks-empty.md). Its other targets and their random numbers are unchanged | As strict, by reading: the new target draws no random number, and the others are untouched. |
 | BM1 | `test_the_libraries_share_only_the_handling_of_exceptions` counts the classes that describe types, `dynamic_cast` and the `std::bad_` exceptions as part of that handling, and [demands that they are shared](bugs/llvm-programs-abort-on-an-error.md). Any import of an operator, a string or a stream still fails it | Looser only by the imports that the fix needs, and stricter in demanding one. The reviewer read both libraries' imports, and found none that calls `operator new`. A library that was linked without the hidden copy imports that operator, which the pattern does not let pass |
 | BA1 | `start_with_its_end_held` in `test_filters.py` passes on optional streams. No old test gives any | As strict as before: without streams the command and its environment are the same, and no assertion has changed. |
 | BN1 | `loads_a_plugin.c` takes a third case, [for `MPI_THREAD_FUNNELED`](bugs/funneled-rank-hangs-beside-a-constructor.md). The other two ask for the same levels as before | As strict. Both old cases get the same level and take the same path |
 | LF1 | `test_a_long_cut_is_fatal_although_a_frame_comes_late` is now expected to fail, since the rule that made it pass [ended healthy jobs](bugs/burst-before-a-short-cut-kills.md) and was undone. `AnswersThatAreLostOnceAShortCutHasHealedDoNotDrawItOut` shares its way of dropping pongs with a new test | **The first is looser, and rightly so.** Its seed and body are unchanged, the bug is among the known issues, and the undone rule did more harm. The second is as strict as before. |
-| KP1 | `test_slurm_keeper.py` is now `test_slurm_wrappers.py`, since the keeper [was taken out](bugs/traced-wrapper-fails-sound-job.md). Its first four tests are expected to fail, and their halves that still hold, a sound wrapper with threads and an honest one whose agent dies, are ordinary tests. `test_but_it_is_held_when_it_has_gone_back_to_waiting` demanded that a sound job's wrapper be traced, and is deleted. `test_the_agent_holds_the_wrapper_if_the_keeper_has_been_killed` has no keeper to kill, and a new name | Not yet reviewed. |
-| BJ1 | `subject.c` leaves out its `.preinit_array` entry when it is built as a shared library, which cannot have one. `launch.other_mpi` builds it so, and could not start. Programs keep the entry | Not yet reviewed. |
+| KP1 | `test_slurm_keeper.py` is now `test_slurm_wrappers.py`, since the keeper [was taken out](bugs/traced-wrapper-fails-sound-job.md). Its first four tests are expected to fail, and their halves that still hold, a sound wrapper with threads and an honest one whose agent dies, are ordinary tests. `test_but_it_is_held_when_it_has_gone_back_to_waiting` demanded that a sound job's wrapper be traced, and is deleted. `test_the_agent_holds_the_wrapper_if_the_keeper_has_been_killed` has no keeper to kill, and a new name | Looser, by reading, and only as far as the undone fix demands: four tests of it are expected to fail, and one that demanded tracing is gone. Every half that still holds is kept, and two new tests forbid the tracing. |
+| BJ1 | `subject.c` leaves out its `.preinit_array` entry when it is built as a shared library, which cannot have one. `launch.other_mpi` builds it so, and could not start. Programs keep the entry | As strict, by reading: the entry is left out only where the linker refuses it. |

@@ -13,7 +13,7 @@ its pong passed for a late answer. In 966562 the cut split a frame, whose rest c
 life if those that come with it say that the peer has heard nothing since. The
 pong to a link's first ping is no answer. A frame that stood still for 2.5 s has not come in steadily.
 
-**Still open** for seed 1067190, where the late frame comes alone. It looks just like one that slipped through a gap between two short cuts, which must be survived. A cut that lasts is still fatal.
+**Still open** for seeds 1067190, 3108848 and 4419853, where the late frame comes alone. It looks just like one that slipped through a gap between two short cuts, which must be survived. A cut that lasts is still fatal.
 
 **Test.** The tests named `a_long_cut_...` in `fault.verdict.Simulated`. `a_long_cut_is_fatal_although_a_frame_comes_late` is expected to fail.
 

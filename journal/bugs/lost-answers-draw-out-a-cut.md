@@ -11,7 +11,7 @@ come from the peer meanwhile, but they proved no life, and so did not count.
 
 **Test.** `LinkVerdict.AnswersThatAreLostOnceAShortCutHasHealedDoNotDrawItOut`, and that seed in `fault.verdict.Simulated`.
 
-**What failed on the way.** In seed 513291 a machine that had never had a datagram asked only by dials, and a stray ping of its own passed for the end of a one-way cut. Such a machine now also pings every 2.5 s.
+**What failed on the way.** In seed 513291 a machine that had never had a datagram asked only by dials, and a stray ping of its own passed for the end of a one-way cut. Such a machine now also pings twice a second. Every 2.5 s was too seldom for seed 3652384, which lost one.
 
 **Cost.** A cut that heals in one direction first counts as two faults for the end that hears again. So does a one-way cut whose victim is stopped for its first 5 s, which a tester found.
 

@@ -48,7 +48,8 @@ class Simulated(JobTest):
             self.passes(seed)
 
     def test_a_long_cut_is_fatal_although_its_victim_has_never_had_a_datagram(self):
-        self.passes(513291)
+        for seed in 513291, 3652384:
+            self.passes(seed)
 
     def test_a_long_cut_is_fatal_although_it_splits_a_frame(self):
         self.passes(966562)

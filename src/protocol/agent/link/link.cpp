@@ -157,7 +157,7 @@ Time Link::ping_due() const {
 // and a peer that got none for long would take the next for the end of a cut.
 void Link::ask(Time now) {
   const bool needs_dials = !context_.has_had_a_datagram() && pinger_.has_asked_long() &&
-                           now < pinger_.last_ping() + kCongestedMoment &&
+                           now < pinger_.last_ping() + kMoment &&
                            !context_.congestion.is_present(now) &&
                            !context_.congestion.calls_for_thrift(now);
   Connection* const trial = needs_dials ? dialer_.dial_in_between(now) : nullptr;
