@@ -504,3 +504,4 @@ The reviewer wrote neither the links nor these changes, and read every change to
 | LF1 | `test_a_long_cut_is_fatal_although_a_frame_comes_late` is now expected to fail, since the rule that made it pass [ended healthy jobs](bugs/burst-before-a-short-cut-kills.md) and was undone. `AnswersThatAreLostOnceAShortCutHasHealedDoNotDrawItOut` shares its way of dropping pongs with a new test | **The first is looser, and rightly so.** Its seed and body are unchanged, the bug is among the known issues, and the undone rule did more harm. The second is as strict as before. |
 | KP1 | `test_slurm_keeper.py` is now `test_slurm_wrappers.py`, since the keeper [was taken out](bugs/traced-wrapper-fails-sound-job.md). Its first four tests are expected to fail, and their halves that still hold, a sound wrapper with threads and an honest one whose agent dies, are ordinary tests. `test_but_it_is_held_when_it_has_gone_back_to_waiting` demanded that a sound job's wrapper be traced, and is deleted. `test_the_agent_holds_the_wrapper_if_the_keeper_has_been_killed` has no keeper to kill, and a new name | Looser, by reading, and only as far as the undone fix demands: four tests of it are expected to fail, and one that demanded tracing is gone. Every half that still holds is kept, and two new tests forbid the tracing. |
 | BJ1 | `subject.c` leaves out its `.preinit_array` entry when it is built as a shared library, which cannot have one. `launch.other_mpi` builds it so, and could not start. Programs keep the entry | As strict, by reading: the entry is left out only where the linker refuses it. |
+| WL1 | The expected failure in `mpi.Files` for [a widened lock](bugs/widened-lock-hides-the-count.md) is gone. Its case, unchanged, is now the ordinary test `files.pointers.nor_if_the_folder_refused_its_label_too` | Not yet reviewed. |

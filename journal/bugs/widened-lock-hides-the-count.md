@@ -7,14 +7,15 @@ file was removed. Another rank's write then succeeded, on top of the first recor
 
 **Cause.** The sign was a lock on one byte of the folder, and the kernel tells of only the first lock that it lists for a byte. It lists a new lock beside its owner's older ones, and so before ours.
 
-**Fix.** The folder now gets a label, and the lock only if it refuses that. A late rank that can leave no label either, and meets a stranger's lock, fails.
+**Fix.** The folder now gets a label, and the lock only if it refuses that. A late rank that can leave no label either, and meets a stranger's lock, fails. One that can leave a label
+first looks for the sign in `/proc/locks`, where every lock has a line.
 
-**Still open.** The lock can still be hidden if the file and the folder both refuse the first rank's label, and one of them takes the late rank's. Failing whenever a stranger's lock is seen would let any
-reader of a folder fail healthy jobs. `/proc/locks` was not tried: it is read in pieces, and can skip a lock while others come and go.
+**Test.** `files.pointers.no_count_is_made_anew_behind_a_widened_lock`, and `nor_if_the_folder_refused_its_label_too` beside it.
 
-**Test.** `files.pointers.no_count_is_made_anew_behind_a_widened_lock`. The rest is shown by `test_no_lock_on_a_folder_without_labels_hides_that_a_count_was_removed` in `mpi.Files`, which is expected to fail.
+**Cost.** A job that is killed leaves such a label on the folder, where a lock ended with its process. Where a stranger has locked the whole folder and `/proc/locks` cannot be read, a first `_shared` call fails.
 
-**Cost.** A job that is killed leaves such a label on the folder, where a lock ended with its process.
+**What failed on the way.** The labels alone left the lock hidden if both refused the first rank and one took the late rank's. Failing whenever a stranger's lock is seen would let any
+reader of a folder fail healthy jobs. `/proc/locks` is no snapshot: a reading skips the line at a page's end if an earlier lock goes just then. So it is read eight times, and the sign would have to be skipped in each.
 
-**Review.** The reproduction passes. Four ranks on two machines wrote at the shared pointers of 120 files that had become read-only, so that their folder ran out of room after 73 labels and the rest needed locks. No call failed,
+**Review.** Of the labels: the reproduction passes. Four ranks on two machines wrote at the shared pointers of 120 files that had become read-only, so that their folder ran out of room after 73 labels and the rest needed locks. No call failed,
 each file had its full length, and the closes left no label and no hidden file. Lustre and GPFS were not tried.

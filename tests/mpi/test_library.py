@@ -153,12 +153,6 @@ class Files(InFolder):
     def test_ranges_may_add_up_to_more_than_64_bits_hold(self):
         sluice_run(8, self.PROGRAM, "far-apart", self.folder / "file")
 
-    @open_bug("widened-lock-hides-the-count")
-    def test_no_lock_on_a_folder_without_labels_hides_that_a_count_was_removed(self):
-        sluice_run(4, "--local-nodes", "2", BUILD / "tests/file_faults_pointers",
-                   "nor_if_the_folder_refused_its_label_too",
-                   env={**os.environ, "TMPDIR": str(self.folder)})
-
     def test_a_crash_fails_a_collective_write_and_nothing_is_written(self):
         for case in "crash", "crash-nonblocking":
             result = sluice_run(4, "--local-nodes", "2", self.PROGRAM, case, self.folder / case,

@@ -3,8 +3,29 @@
 #include <unistd.h>
 
 #include <filesystem>
+#include <fstream>
 
 namespace sluice::mpi {
+
+namespace {
+
+// Whether the kernel lists a lock on just that byte, of whatever file: the byte is a random one.
+// The list comes in pieces, and skips a line if another lock goes between two. So read it often.
+bool is_any_lock_listed_on(off_t byte) {
+  constexpr int kReadings = 8;
+  const std::string range = fmt::format(" {0} {0}", byte);
+  for (int reading = 0; reading < kReadings; ++reading) {
+    std::ifstream locks("/proc/locks");
+    for (std::string line; std::getline(locks, line);) {
+      if (line.ends_with(range)) return true;
+    }
+    if (!locks.eof())
+      fail(MPI_ERR_IO, "there is no shared file pointer, since /proc/locks cannot be read");
+  }
+  return false;
+}
+
+}  // namespace
 
 CountWitness::CountWitness(DiskFile& file, const std::string& neighbour, std::uint64_t opening)
     : file_(file),
@@ -45,8 +66,11 @@ CountWitness::OthersLock CountWitness::find_others_lock() {
 }
 
 bool CountWitness::has_sign() {
-  return file_.has_label(label_) || folder_.has_label(label_) ||
-         (file_.identity().is_on_own_disk && find_others_lock() == OthersLock::kSign);
+  if (file_.has_label(label_) || folder_.has_label(label_)) return true;
+  if (!file_.identity().is_on_own_disk) return false;
+  const OthersLock other = find_others_lock();
+  if (other == OthersLock::kStrangers) return is_any_lock_listed_on(lock_request(F_RDLCK).l_start);
+  return other == OthersLock::kSign;
 }
 
 CountWitness::Sign CountWitness::leave_sign() {

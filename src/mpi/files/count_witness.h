@@ -4,8 +4,9 @@
 // since it would write over the others' data. So the rank that starts one leaves a sign elsewhere.
 // That is a label on the real file. But since the open, that file may have become read-only or run
 // out of room for labels. Then the label is on the folder of the hidden file. If that refuses too,
-// the sign is a read lock on the folder. It comes last, since a stranger's lock can hide it, and
-// serves only on a machine's own disk, since a cluster's machines may not share a folder's locks.
+// the sign is a read lock on the folder. It comes last, since it is hard to find behind a
+// stranger's. It serves only on a machine's own disk, since a cluster's machines may not share a
+// folder's locks.
 //
 // A lock on the real file would hang a program that locks all of that. One on a folder keeps nobody
 // waiting, since a folder cannot be locked for writing.

@@ -593,7 +593,7 @@ int main(int count, char** arguments) {
   CASE(locks_of_the_program_and_of_a_count_without_a_label_do_not_meet);
   CASE(no_count_is_made_anew_in_a_folder_that_somebody_has_locked);
   CASE(no_count_is_made_anew_behind_a_widened_lock);
-  /* An open bug, which mpi.Files runs: */ CASE(nor_if_the_folder_refused_its_label_too);
+  CASE(nor_if_the_folder_refused_its_label_too);
   CASE(a_count_can_start_once_a_strangers_lock_has_gone);
   CASE(readers_whose_locks_are_not_shared_get_no_record_twice);
   CASE(readers_with_folders_of_their_own_get_no_record_twice);
