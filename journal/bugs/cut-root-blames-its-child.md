@@ -15,7 +15,7 @@ cut off. Machine 0 needs four children, not three, to blame itself for a late al
 
 **Cost.** If both roots of four machines are cut off, the stall is an `alert`, and no longer names machine 0. No record and no decision of a recovery has changed.
 
-**What failed on the way.** Nothing. If a parent is cut off together with a collector below it, the parent hears of the stop in time, and a sound child of its can still be named. [The report's guide](../../docs/operating.md#reports) says to look at the parent's network too.
+**What failed on the way.** Nothing. A parent that is cut off together with the collector [can still name a sound child](cut-parent-blames-a-sound-child.md).
 
 **Review.** The reproduction and both tests pass. While machine 0 overflowed itself, one machine was cut off for 3 or 6 s: machine 0, 1, 3 or 6 of seven, machine 0 of four, or machine 1 of three. That one was named each time.
 By reading, the new time goes only into the report's `stall`.

@@ -9,6 +9,7 @@ from signal import SIGCONT, SIGKILL, SIGSTOP
 from check_record import ERROR_DEADLINE_S
 from job_test import JobTest
 from network import Network
+from open_bug import open_bug
 from puppet_job import POOL, SEND_LIMIT, PuppetJob
 
 # With 64 machines the grid is 8 by 8, and a recovery may fence one machine or link. The collector is
@@ -305,3 +306,7 @@ class Blame(FenceTest):
 
     def test_machine_0_is_not_blamed_for_two_children_that_are_cut_off(self):
         self.assertIn(self.stall_of(4, [1, 3])["machine"], (1, 3))
+
+    @open_bug("cut-parent-blames-a-sound-child")
+    def test_a_parent_that_is_cut_off_with_the_collector_blames_no_sound_child(self):
+        self.assertIn(self.stall_of(8, [0, 7])["machine"], (0, 7))
