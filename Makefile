@@ -4,7 +4,7 @@
 tests = test-release test-asan test-tsan
 compilations = compile-release compile-asan compile-tsan
 .PHONY: all packages demo check-demo deb clean test $(tests) $(compilations) lint sim fuzz soak audit test-1000-nodes \
-        test-verdict test-100-ms test-rdma audit-guests bench
+        test-verdict test-figures test-100-ms test-rdma audit-guests bench
 
 all: packages
 	@cmake --preset release > /dev/null
@@ -77,6 +77,12 @@ test-1000-nodes: all
 test-verdict: all
 	@tools/install-packages test
 	cd tests/fault && $(unittest) -v test_verdict
+	cd tests/launch && $(unittest) -v long_starved.LongStarved.test_an_agent_waits_for_25_s
+
+test-figures: all
+	@tools/install-packages test
+	cd tests/status && $(unittest) -v timing
+	cd tests/e2e && $(unittest) -v extra_memory
 
 # This is expected to fail, and does so only with TEST_OPEN_BUGS=fail.
 test-100-ms: all

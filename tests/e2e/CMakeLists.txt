@@ -1,4 +1,4 @@
-foreach(program connections flood footprint frozen full_pool held_calls incast large late_collector neighbours pending_collectives phases progress random_requests requests reverse_tags staggered stalled timesteps turns)
+foreach(program connections extra_memory flood footprint frozen full_pool held_calls incast large late_collector neighbours pending_collectives phases progress random_requests requests reverse_tags staggered stalled timesteps turns)
   sluice_test_program(e2e_${program} programs/${program}.cpp)
 endforeach()
 sluice_test_program(e2e_wakeups programs/wakeups.cpp)

@@ -353,6 +353,60 @@ class LongOverlaps(TrafficTest):
         self.assert_told_in_time(job, at, [1, 3])
 
 
+class LongLookalikes(TrafficTest):
+    """Faults that the links cannot tell from others, for which P6 demands the opposite outcome."""
+
+    def start_ring(self, machines, **options):
+        self.network = Network(machines)
+        job = self.start(self.network, "ring", **options)
+        time.sleep(1)
+        return job
+
+    @open_bug("chain-of-short-faults-kills")
+    def test_three_short_faults_leave_two_machines_no_contact_for_20_s(self):
+        job = self.start_ring(4)
+        follow((0, lambda: self.network.cut([0], 8)), (7.5, lambda: self.network.cut_beside(2, 8)),
+               (15, lambda: self.network.cut_beside(0, 8)))
+        self.assert_runs_on(job, 16)
+
+    @open_bug("chain-of-short-faults-kills")
+    def test_short_cuts_of_a_jobs_only_two_machines_overlap(self):
+        job = self.start_ring(2)
+        follow((0, lambda: self.network.cut([0], 7)), (6.5, lambda: self.network.cut_beside(1, 7)))
+        self.assert_runs_on(job, 16)
+
+    @open_bug("healed-cut-is-survived")
+    def test_both_ends_pause_during_a_long_cut(self):
+        job = self.start_ring(2)
+        at = time.time()
+        follow((0, lambda: self.network.cut([1], 13)),
+               (3, lambda: stop_for(job.machine_pids(0) + job.machine_pids(1), 6)))
+        self.assert_told_in_time(job, at, [0, 1])
+
+    @open_bug("healed-cut-is-survived")
+    def test_a_long_cut_begins_before_all_links_are_up(self):
+        network = Network(3)
+        network.cut([1], 15, others=[2])
+        job = self.start(network, "ring", ready=None)
+        self.assertTrue(holds_within(job.cause, ERROR_DEADLINE_S), "the job has outlived the cut")
+
+    @open_bug("error-late-after-own-pauses")
+    def test_a_survivor_pauses_twice_across_the_deadline(self):
+        job = self.start_ring(2)
+        at, survivor = time.time(), job.machine_pids(0)
+        self.network.cut([1], FOR_GOOD_S)
+        follow((13, lambda: stop_for(survivor, ONLY_DELAY_S)),
+               (22.6, lambda: stop_for(survivor, ONLY_DELAY_S)))
+        self.assert_told_in_time(job, at, [0])
+
+    @open_bug("raised-limit-ignored-at-the-end")
+    def test_a_machine_rejects_everything_for_25_s_with_no_limit(self):
+        job = self.start_ring(3, silence_limit="off")
+        self.network.block_datagrams()
+        self.network.refuse_tcp(2, 25)
+        self.assert_runs_on(job, 30)
+
+
 class LongSlowStart(HeldJoinTest):
     @open_bug("machine-zero-lost-in-the-join")
     def test_machine_zero_is_cut_off_before_a_guest_has_the_roster(self):

@@ -45,7 +45,7 @@ class Starved(WatchedTest):
         self.group, self.set_quota = make_cgroup()
         self.addCleanup(processes.wait_until, lambda: is_removed(self.group), 60, "an empty cgroup")
 
-    def starve(self, pids):
+    def starve(self, pids, seconds=OVER_THE_LIMIT + 3):
         """All their threads queue behind busy rivals for one processor, under a tiny quota."""
         cpu = {max(os.sched_getaffinity(0))}
         rivals = [subprocess.Popen(["sh", "-c", "read go; while :; do :; done"],
@@ -61,7 +61,7 @@ class Starved(WatchedTest):
             self.set_quota(True)
             for rival in rivals:
                 rival.stdin.close()
-            time.sleep(OVER_THE_LIMIT + 3)
+            time.sleep(seconds)
         finally:
             for rival in rivals:
                 rival.kill()
