@@ -505,3 +505,4 @@ The reviewer wrote neither the links nor these changes, and read every change to
 | KP1 | `test_slurm_keeper.py` is now `test_slurm_wrappers.py`, since the keeper [was taken out](bugs/traced-wrapper-fails-sound-job.md). Its first four tests are expected to fail, and their halves that still hold, a sound wrapper with threads and an honest one whose agent dies, are ordinary tests. `test_but_it_is_held_when_it_has_gone_back_to_waiting` demanded that a sound job's wrapper be traced, and is deleted. `test_the_agent_holds_the_wrapper_if_the_keeper_has_been_killed` has no keeper to kill, and a new name | Looser, by reading, and only as far as the undone fix demands: four tests of it are expected to fail, and one that demanded tracing is gone. Every half that still holds is kept, and two new tests forbid the tracing. |
 | BJ1 | `subject.c` leaves out its `.preinit_array` entry when it is built as a shared library, which cannot have one. `launch.other_mpi` builds it so, and could not start. Programs keep the entry | As strict, by reading: the entry is left out only where the linker refuses it. |
 | WL1 | The expected failure in `mpi.Files` for [a widened lock](bugs/widened-lock-hides-the-count.md) is gone. Its case, unchanged, is now the ordinary test `files.pointers.nor_if_the_folder_refused_its_label_too` | Not yet reviewed. |
+| PR1 | `Starved.starve` takes the length of the starvation, for [a longer test](bugs/starved-agent-kills-job.md). Its default is the 16 s that it had | Not yet reviewed. |

@@ -9,10 +9,12 @@ only its neighbours in the tree watch a machine.
 **Fix.** Pauses no longer put off [the deadline](short-faults-add-up.md); a machine that wakes past it gets 250 ms to read. Dials that are refused for 10.9 s are
 fatal whatever the machine did in between. A failed machine waits 10.9 s for its neighbours in the tree, so that one in a short fault is told.
 
-**Test.** `test_a_machine_that_refuses_tcp_pauses_once` and `test_the_only_witness_of_a_death_pauses_three_times` in
-`tests/fault/test_verdict.py`, and `AShortCutOfASurvivorDelaysTheNewsNoFurtherThanThirtySeconds`.
+**Still open** for a survivor that is stopped or cut off from before the deadline until after the 30 s, with gaps too short to read in. It acts only when it wakes, and so do those for which it is the only witness. No fix was tried.
 
-**Cost.** A failed job can take 7 s longer to leave a machine. A witness that is stopped when the deadline comes still acts only when it wakes.
+**Test.** `test_a_machine_that_refuses_tcp_pauses_once` and `test_the_only_witness_of_a_death_pauses_three_times` in
+`tests/fault/test_verdict.py`, and `AShortCutOfASurvivorDelaysTheNewsNoFurtherThanThirtySeconds`. `test_a_survivor_pauses_twice_across_the_deadline`, which `make test-verdict` runs, is expected to fail.
+
+**Cost.** A failed job can take 7 s longer to leave a machine.
 
 **Review.** The reproduction passes. A tester took a machine's power, and then paused or cut off the root or a leaf for
 9.4 s across the deadline. With the default grace all survivors were told within 29.1 s. But with `--grace 1` the

@@ -9,9 +9,11 @@ off takes no notice when its dials are then refused.
 **Fix.** After a job that went well, a machine waits for its children until [the deadline](short-faults-add-up.md), which grows with the limit. After a failure
 it waits 10.9 s. A machine that comes back later finds its dials refused, and fails within the limit, or within 20 s if that is `off`.
 
-**Test.** `RaisedLimit` in `tests/fault/test_verdict.py`.
+**Still open** for what that rule brought: with `off`, a firewall that rejects all packets for 20 s ends a healthy job. Its refusals look just like those of a machine that has left.
 
-**Cost.** With `off`, a firewall that rejects all packets for 20 s ends the job.
+**Test.** `RaisedLimit` in `tests/fault/test_verdict.py`. `test_a_machine_rejects_everything_for_25_s_with_no_limit`, which `make test-verdict` runs, is expected to fail.
+
+**Cost.** The case that is still open.
 
 **Review.** The reproduction passes. A tester's faults of 29 s under a limit of 30 s, and of 30 to 40 s under `off`,
 were only delay without congestion, and a cut of 32 s was fatal. But a child that refused TCP for 30 s as the job ended

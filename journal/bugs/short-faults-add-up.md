@@ -11,11 +11,11 @@ own, so other errors come late. Most of the open bugs in the verdict have this r
 **Fix.** A silence is fatal at one deadline of 20 s in real time. One that is over 10.9 s but ends sooner is
 [judged in hindsight](../../docs/links.md#slow-or-dead): each end leaves out its own pauses and its own short spells of reaching no
 neighbour, so neither needs the other's testimony. The deadline is not 22 s, as first proposed, because a survivor's pause of 9.5 s must fit
-behind it. A chain of faults with no contact at all until the deadline looks like a death, so no rule can survive that.
+behind it. A chain of faults with no contact at all until the deadline looks like a death, so [no rule can survive that](chain-of-short-faults-kills.md).
 
 **Test.** `ShortFaults` in `tests/fault/test_verdict.py`, `LinkVerdict` among the unit tests, and the simulator's "two outages".
 
-**Cost.** A machine that stays silent is reported after 20 to 23 s, and not 11. A cut of 11.5 s is survived if the machine that judges it
+**Cost.** A machine that stays silent is reported after 20 to 23 s, and not 11. A cut of 11.5 s [is survived](healed-cut-is-survived.md) if the machine that judges it
 had a fault of its own meanwhile. A link in doubt pings twice as often.
 
 **What failed on the way.** The simulator found these in the first version. A leaf waited at the job's end for the verdict of a parent that had
