@@ -6,15 +6,14 @@
 
 **Cause.** The wrappers printed `"-I/a b/include"`, and FindMPI knows only `-I"/a b/include"`.
 
-**Fix.** The quotes follow `-I`, `-L` and `-Wl,`.
+**Fix.** The quotes follow `-I`, `-L` and `-Wl,`. That still lost `-B`, and with it [what `mpifort` does about gfortran](../../docs/mpi.md#what-mpifort-does-about-gfortran), without
+an error. FindMPI keeps an option with spaces only in the form `-f"..."`, quotes and all, and splits it at semicolons. So `-B` is the middle item of such a list. The two outer items have the
+quotes, and are given to `-L` as names of folders, which a compilation ignores.
 
-**Still open** for `-B`, which FindMPI keeps only as part of a word without spaces. So such a build gets none of [what `mpifort` does about gfortran](../../docs/mpi.md#what-mpifort-does-about-gfortran),
-unless `mpifort` is CMake's Fortran compiler.
+**Test.** `findmpi_under_a_path_with_spaces` and `such_a_build_is_mended_too` in `languages.fortran.Sections`.
 
-**Test.** `findmpi_under_a_path_with_spaces` in `languages.fortran.Sections`. `such_a_build_is_mended_too` is expected to fail.
-
-**Cost.** None.
+**Cost.** Under such a path, compile commands have two odd `-L` options.
 
 **What failed on the way.** Nothing.
 
-**Review.** A tester read the change and ran its tests, but tried no other path.
+**Review.** A tester read the change of the quotes and ran its tests, but tried no other path. The fix for `-B` came later.

@@ -39,22 +39,19 @@ The same fault of the compiler also still reaches a few direct calls of MPI:
   Nor can a type with bound procedures have a descriptor. An associate name there is refused only if its first stride is a constant.
 - An associate name for an array that is not a buffer, such as the counts. That too is refused only if its first stride is a constant.
 - A section of a pointer whose name may call a function, as in `shots(next())%p(2:)` or `shots(order(k))%p(2:)`.
-- A call on a section of a pointer to a component, if a function among its arguments makes such a call too.
 - A section that begins at 0 or 1 of an array that begins lower, and a section of an associate name for a pointer to a component.
 
 Refusing those would strike calls that are right, which the intermediate code cannot tell from them.
 
-The call within a call has a fix left to try. The library keeps one notice for each buffer of a thread's next call, and the inner call wipes out the outer one's. It could keep a stack of them, to which each
-edited call adds its own before its arguments are evaluated, and from which `sluice_called` takes them.
-
 **Test.** In `languages.fortran.Sections`: `associate_names_for_any_section`, `a_section_of_a_pointer_to_a_component`,
-`a_section_of_such_strings_is_sent_rightly_or_refused` and `nonblocking_send_of_an_allocatable_result`. These are expected to fail:
-`such_a_section_in_a_program_of_mpichs`, `a_section_of_a_pointer_in_a_call_within_a_call` and `an_associate_name_in_a_call_that_ends_a_loop`.
+`a_section_of_a_pointer_in_a_call_within_a_call`, `a_section_of_such_strings_is_sent_rightly_or_refused` and `nonblocking_send_of_an_allocatable_result`. These are expected to fail:
+`such_a_section_in_a_program_of_mpichs` and `an_associate_name_in_a_call_that_ends_a_loop`.
 
 **Cost.** A source with such a call is read a third time. A section of strings is
 [sometimes refused although its first index is the array's](fortran-harmless-calls-refused.md).
 
-**What failed on the way.** An interface with `NO_ARG_CHECK` gets the same bare address for an associate name as none does.
+**What failed on the way.** An interface with `NO_ARG_CHECK` gets the same bare address for an associate name as none does. The pointer was first shown to the library
+in a call of its own, which a call among the arguments wiped out. It now goes with the buffer, through a function that keeps no state.
 
 **Review.** Of the fix for the result: its test passes. A tester ran legal programs against the others, and against the two earlier builds. The edited copy
 [got variables of its own](fortran-edited-call-gets-its-own-variables.md), [found other files](fortran-edited-copy-finds-other-files.md) and

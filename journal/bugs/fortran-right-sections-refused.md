@@ -8,7 +8,7 @@ buffer was a section of an ordinary pointer.
 
 **Cause.** The intermediate code shows only that a section may skip elements. The library was told that of the call, and not of one buffer.
 
-**Fix.** The edited call says more, for each buffer (`src/fortran/section_start.h`). For a pointer it shows the pointer itself, from which the library works out
+**Fix.** The edited call says more, for each buffer (`src/fortran/buffer_wrappers.cpp`). For a pointer it shows the pointer itself, from which the library works out
 the right start. So such a section now delivers its data, wherever it begins. For strings it compares the first index with the array's, and the call fails only if they differ.
 
 **Still open** for [a first index of such strings that is a constant above 1, or has parentheses](fortran-harmless-calls-refused.md).

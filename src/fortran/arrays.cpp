@@ -1,7 +1,5 @@
 #include "fortran/arrays.h"
 
-#include "fortran/section_start.h"
-
 namespace sluice::fortran {
 namespace {
 
@@ -76,8 +74,8 @@ MPI_Datatype Arrays::make_type(const mpi::ArraySection& section, MPI_Count count
   return made;
 }
 
-void Arrays::find_start(int which, const Descriptor& array) const {
-  if (correct_start(which, array)) return;
+void Arrays::check_start(const Descriptor& array) const {
+  if (array.type != Descriptor::kMisplaced) return;
   refuse(MPI_ERR_BUFFER,
          "the buffer is a section of strings of deferred length, which the compiler begins at the "
          "wrong place; rebuild with its first string, or a copy");

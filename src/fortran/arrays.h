@@ -26,8 +26,8 @@ class Arrays {
   // this return the error code.
   static int run(const Call& call, FunctionRef<int(Arrays&)> body);
 
-  // This comes first for each buffer that holds data. See section_start.h.
-  void find_start(int which, const Descriptor& array) const;
+  // This comes first for each buffer that holds data. See buffer_wrappers.cpp.
+  void check_start(const Descriptor& array) const;
 
   // One for each kind of buffer in functions.txt. The first may replace the count and the datatype.
   template <class Count>

@@ -32,12 +32,13 @@ struct Descriptor {
   }
 
   // Then the span is the size of an element, and element_bytes only that of its declared type. A
-  // pointer to a component of a derived type looks the same; see section_start.h for that.
+  // pointer to a component of a derived type looks the same; see buffer_wrappers.cpp for that.
   bool may_be_polymorphic() const { return type == kDerived || type == kUnlimitedPolymorphic; }
 
   static constexpr std::uint8_t kUnknown = 0;
   static constexpr std::uint8_t kDerived = 5;
   static constexpr std::uint8_t kUnlimitedPolymorphic = 10;
+  static constexpr std::uint8_t kMisplaced = 255;  // ours: it begins at the wrong place
 
   std::byte* base;
   std::ptrdiff_t offset;

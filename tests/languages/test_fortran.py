@@ -145,25 +145,29 @@ class Sections(FortranTest):
     def test_such_a_pointer_in_a_procedure_of_the_programs(self):
         self.assert_passes(self.build(OURS, "polymorphic_arrays.F90"), "components_in_a_procedure")
 
-    @open_bug("fortran-polymorphic-array-loses-its-extension")
+    def assert_wraps(self, case, *interfaces):
+        for interface in interfaces:
+            for options in ("-O0", "-fcheck=all"), ("-O2",):
+                with self.subTest(interface=interface, options=options):
+                    self.assert_passes(self.build(OURS, "wrapped_buffers.F90", interface, *options), case)
+
     def test_such_a_pointer_as_a_functions_result(self):
-        self.assert_passes(self.build(OURS, "unmended_pointers.F90"), "function_result")
+        self.assert_wraps("function_result", "-DUSE_MPI", "-DUSE_MPI_F08")
 
-    @open_bug("fortran-polymorphic-array-loses-its-extension")
     def test_such_a_pointer_to_a_type_with_bound_procedures(self):
-        self.assert_passes(self.build(OURS, "unmended_pointers.F90"), "bound_procedures")
+        self.assert_wraps("bound_procedures", "-DUSE_MPI")
 
-    @open_bug("fortran-polymorphic-array-loses-its-extension")
+    def test_such_a_pointer_beside_another_call_or_buffer(self):
+        self.assert_wraps("neighbours", "-DUSE_MPI", "-DUSE_MPI_F08")
+
     def test_a_dummy_argument_that_is_a_polymorphic_pointer(self):
-        self.assert_passes(self.build(OURS, "unmended_pointers.F90", "-DUSE_MPI_F08"), "polymorphic_dummy")
+        self.assert_wraps("polymorphic_dummy", "-DUSE_MPI_F08")
 
-    @open_bug("fortran-polymorphic-array-loses-its-extension")
     def test_a_polymorphic_buffer_in_a_call_within_a_call(self):
-        self.assert_passes(self.build(OURS, "unmended_pointers.F90", "-DUSE_MPI_F08"), "polymorphic_within_a_call")
+        self.assert_wraps("polymorphic_within_a_call", "-DUSE_MPI_F08")
 
-    @open_bug("fortran-compiler-hides-the-fault")
     def test_a_section_of_a_pointer_in_a_call_within_a_call(self):
-        self.assert_passes(self.build(OURS, "unmended_pointers.F90"), "call_within_a_call")
+        self.assert_wraps("call_within_a_call", "-DUSE_MPI", "-DUSE_MPI_F08")
 
     def test_nonblocking_send_of_an_allocatable_result(self):
         for compiler in OURS, MPICHS:
@@ -358,6 +362,11 @@ class Sections(FortranTest):
                 source.write_text(f"use mpi_f08\nuse iso_c_binding\ntype(c_ptr) p, q\ntype(MPI_Comm) c\ncall {call}\nend\n")
                 self.assert_is_not_compiled("is a C pointer", source)
 
+    @open_bug("fortran-c-pointer-changes-its-meaning")
+    def test_a_c_pointer_as_an_integer_under_mpi_f08(self):
+        options = "-DUSE_MPI_F08", "-DBUFFER=scalar", "-DCOUNT=1", "-DMPI_BYTE=MPI_INTEGER8"
+        self.assert_passes(self.build(OURS, "c_pointers.F90", *options))
+
     @open_bug("fortran-c-pointer-sends-its-target")
     def test_a_c_pointer_under_mpichs_mpi_f08(self):
         self.assert_passes(self.build(MPICHS, "c_pointers.F90", "-DUSE_MPI_F08", "-DBUFFER=scalar"))
@@ -413,7 +422,6 @@ class Sections(FortranTest):
         self.build_under_a_path_with_spaces()
         self.assertIn("with spaces/lib/libmpichfort", subprocess.check_output(["ldd", self.scratch / "build/names"], text=True))
 
-    @open_bug("findmpi-fails-under-a-path-with-spaces")
     def test_such_a_build_is_mended_too(self):
         self.build_under_a_path_with_spaces()
         self.assert_passes(self.scratch / "build/names")

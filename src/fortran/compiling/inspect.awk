@@ -47,6 +47,11 @@ function edit(kind) {
   if (!(location in edited)) findings = findings "edit " kind " " location "\n"
 }
 
+# A call on a type with bound procedures may have needed an edit before it could be read at all.
+function edit_pointer(kind) {
+  if (!(location in has_chosen_edits)) findings = findings "edit " kind " " location "\n"
+}
+
 function refuse(why) { findings = findings "refuse in " procedure ", " why "\n" }
 
 # Whether a count and a predefined datatype begin at this place, and need at most so many bytes.
@@ -82,7 +87,11 @@ function skips_elements(address,    start) {
 
 BEGIN {
   most_copied_bytes = 65536  # as in send_copy.cpp
-  while ((getline <edits) > 0) edited[substr($0, length($1) + 2)] = $1
+  while ((getline <edits) > 0) {
+    edited[name = substr($0, length($1) + 2)] = $1
+    if ($1 == "bound") has_bound_procedures[name] = 1
+    else if ($1 != "retry") has_chosen_edits[name] = 1
+  }
 }
 
 NR == FNR { rows[$1] = $0; next }
@@ -262,14 +271,51 @@ $1 ~ /^parm\.[0-9]+\.dtype$/ && /\.type=5}/ && ((name = before($1, ".dtype")) ".
 # Without an interface a whole pointer is packed as it is, and its type shows only after the call.
 $1 == "if" && $2 == "((struct" && (name = before($NF, ")")) in packed_as {
   location = packed_at[name]
-  edit("typed" packed_as[name])
+  edit_pointer("typed" packed_as[name])
   edit("descriptor")
 }
 
-# What redeclare.awk has put before a call, for its first or second buffer.
-$1 ~ /^sluice_(section_of|misplaced)_*$/ { notice[substr($2, 2, 1)] = without_underscores($1) }
-$1 ~ /^sluice_typed_*$/ { is_said_to_be_typed[substr($2, 2, 1)] = 1 }
-$1 ~ /^sluice_called_*$/ { split("", notice); split("", is_said_to_be_typed) }
+# A function fills in the descriptor of its result. That is a pointer unless it is freed later.
+$1 ~ /^atmp\.[0-9]+\.dtype$/ && /\.type=5}/ { is_derived["&" before($1, ".dtype")] = 1 }
+$1 ~ /^atmp\.[0-9]+\.data$/ && $2 == "=" {
+  name = "&" before($1, ".data")
+  if ($3 == "0B;") is_returned[name] = 1
+  else delete is_returned[name]
+}
+$1 ~ /free$/ && match($0, /atmp\.[0-9]+\.data\);$/) {
+  name = "&" substr($0, RSTART, RLENGTH - 7)
+  delete returned_at[name]
+  if (name in is_wrapped) is_incomplete = 1
+}
+
+# ---- Polymorphic arrays. Of a pointer that is a dummy argument, the compiler copies the declared parts.
+
+/atmp\.[0-9]+\.data\)\[[^]]*\] = \*\((struct [a-z0-9_]+|void \*) \*\) \([a-z0-9_]+(->|\.)_data\.data \+ .*\);$/ && !/\.span/ {
+  match($0, /atmp\.[0-9]+/)
+  is_cut_short["&" substr($0, RSTART, RLENGTH)] = 1
+}
+
+# ---- What redeclare.awk has put around a buffer. A line may have other calls, which that must suit.
+
+$1 ~ /^D\.[0-9]+$/ && $2 == "=" && $3 ~ /^&/ { address_in[$1] = before($3, ";") }
+$1 ~ /^class\.[0-9]+\._data$/ && match($0, /(parm|atmp|ctmp)\.[0-9]+/) {
+  contents["&" before($1, "._data")] = "&" substr($0, RSTART, RLENGTH)
+}
+$1 ~ /^class\.[0-9]+\._vptr$/ && !/__vtab_/ { is_polymorphic["&" before($1, "._vptr")] = 1 }
+$1 ~ /^sluice_(section_of|strings|typed|declared|polymorphic)[_0-9]*$/ {
+  split_arguments($0, arguments)
+  name = arguments[2] in address_in ? address_in[arguments[2]] : arguments[2]
+  if ($1 ~ /typed|declared/ && name in is_polymorphic) is_incomplete = 1
+  if ($1 ~ /polymorphic/ && !(name in is_polymorphic)) is_incomplete = 1
+  if (name in contents) name = contents[name]
+  if (name in wrapped) name = wrapped[name]
+  # A copy would be gone before the call, and nothing would be copied back.
+  if (name ~ /^&[ac]tmp\./ && !(name in is_returned)) is_incomplete = 1
+  if ($1 ~ /section_of/ && name in skips_rightly) is_incomplete = 1
+  if ($1 ~ /strings/ && !(name in is_misplaced)) is_incomplete = 1
+  if ($1 ~ /strings/) is_checked[name] = 1
+  is_wrapped[wrapped[arguments[1]] = name] = 1
+}
 
 # ---- Sections that gfortran's library copies
 
@@ -281,6 +327,8 @@ $3 == "_gfortran_internal_pack" {
   if (("&" $4) in is_misplaced && is_misplaced["&" $4] == "always") is_misplaced[$1] = "always"
   if (("&" $4) in skips) skips[$1] = 1
   if (("&" $4) in is_typed || $4 !~ /^(parm\.|atmp\.|__tmp_)/) may_be_typed[$1] = 1
+  if (("&" $4) in is_returned) result_in[$1] = "&" $4
+  if (("&" $4) in wrapped && wrapped["&" $4] in is_misplaced) is_misplaced[$1] = "always"
   if ($4 in may_be_deferred) packs_strings = 1
   is_packed[$1] = 1
 }
@@ -297,19 +345,22 @@ $3 == "_gfortran_internal_pack" {
   for (sub(/_f(08)?ts.*/, "", call); field > 3; field--) {
     argument = arguments[row[field]]
     what = "argument " row[field] " of " toupper(call)
+    if (argument in wrapped) argument = wrapped[argument]
+    name = argument in result_in ? result_in[argument] : argument
+    if (name in is_returned && name in is_derived && !(name in is_wrapped)) {
+      returned_at[name] = location
+      returned_as[name] = (field - 3) (has_descriptors ? "" : " without descriptors")
+    }
+    if (argument in is_cut_short) edit("polymorphic" (field - 3))
     if (argument in is_in_a_class) edit(is_f08 ? "f08_address" : "address")
-    if (argument in skips) edit("pointer" (field - 3))
+    if (argument in skips) edit_pointer("pointer" (field - 3))
     if (argument in is_misplaced) edit("strings" (field - 3))
     if ((argument in skips || argument in is_misplaced) && !has_descriptors) edit("descriptor")
-    if (argument in is_typed) edit("typed" (field - 3))
+    if (argument in is_typed) edit_pointer("typed" (field - 3))
     if (argument in may_be_typed) {
       packed_as[argument] = field - 3
       packed_at[argument] = location
     }
-    if ((field - 3) in is_said_to_be_typed && argument in is_polymorphic) is_incomplete = 1
-    # A line may have other calls, whose sections the compiler begins rightly.
-    if (notice[field - 3] == "sluice_section_of" && argument in skips_rightly) is_incomplete = 1
-    if (notice[field - 3] == "sluice_misplaced" && has_descriptors && !(argument in is_misplaced)) is_incomplete = 1
     if (argument in is_c_pointer) {
       # Under mpi_f08 a program may have come to rely on the fault, and must not change in silence.
       if (!is_f08) edit("address")
@@ -318,7 +369,7 @@ $3 == "_gfortran_internal_pack" {
       refuse(what " is a C pointer, for which the compiler passes what it points to; use an array" \
         " of them, or c_f_pointer if you mean that memory")
     }
-    if (argument in is_misplaced && !(has_descriptors && notice[field - 3] == "sluice_misplaced")) {
+    if (argument in is_misplaced && !(has_descriptors && argument in is_checked)) {
       refuse(what " is a section of strings of deferred length, which the compiler begins at the" \
         " wrong place; pass its first string, or a copy")
     }
@@ -331,6 +382,14 @@ $3 == "_gfortran_internal_pack" {
   }
 }
 
+/^}/ {
+  for (name in returned_at) {
+    location = returned_at[name]
+    edit_pointer("result" (returned_as[name] + 0))
+    if (returned_as[name] ~ /without/) edit("descriptor")
+  }
+}
+
 # The numbers in these names may come again in the next procedure.
 /^}/ { split("", on_stack); split("", is_packed); split("", describes); split("", elements) }
 /^}/ { split("", was_passed); split("", datatype_value); split("", has_unknown_length); split("", may_be_deferred) }
@@ -338,6 +397,9 @@ $3 == "_gfortran_internal_pack" {
 /^}/ { split("", element_bytes); split("", is_harmless); split("", is_local_length) }
 /^}/ { split("", is_of_a_pointer); split("", skips); split("", is_misplaced); split("", is_in_a_class) }
 /^}/ { split("", is_typed); split("", is_polymorphic); split("", may_be_typed); split("", packed_as) }
+/^}/ { split("", is_derived); split("", is_returned); split("", returned_at); split("", result_in) }
+/^}/ { split("", address_in); split("", contents); split("", wrapped); split("", is_wrapped) }
+/^}/ { split("", is_cut_short); split("", is_checked) }
 /^}/ { split("", first_dimension); split("", disguise); split("", has_no_fixed_size); split("", skips_rightly) }
 
 END {
@@ -346,7 +408,8 @@ END {
     while ((getline <errors) > 0) {
       if (!match($0, /:[0-9]+:[0-9]+: /)) continue
       location = substr($0, 1, RSTART) (substr($0, RSTART + 1) + 0)
-      if (edited[location] != "retry") print "edit retry", location
+      if (edited[location] == "retry") continue
+      print "edit", (/type-bound or FINAL/ && !(location in has_bound_procedures) ? "bound" : "retry"), location
     }
     exit
   }

@@ -9,12 +9,17 @@
 #   descriptor     the call has no interface, and gets one that shows strides
 #   address        the call is the mpi module's, and gets none, as under mpif.h
 #   f08_address    the call is mpi_f08's, and gets one that takes plain addresses
-#   pointerN       buffer N is a section of a pointer, which the library is shown (section_start.h)
-#   stringsN       the library is told if buffer N begins after the first string of its array
-#   typedN         buffer N is a pointer of a derived type, and the library is told so
+#   pointerN       buffer N is a section of a pointer. This kind and the next four put a function of
+#                  buffer_wrappers.cpp around the buffer
+#   stringsN       buffer N is a section of strings, which must begin with the first of its array
+#   typedN         buffer N is a pointer of a derived type
+#   resultN        the same, and a function returns it
+#   polymorphicN   buffer N is polymorphic, and the compiler would copy a part of each element
 #   parentheses    the call's first buffer is an expression, and is put in parentheses
 #   retry          the call did not compile. If it had edits, it is left as it was. If not, this is
 #                  as address, provided that the call is not mpi_f08's
+#   bound          it did not compile for a type with bound procedures. This is as retry, except that
+#                  a typed buffer is still mended
 
 # ---- Reading
 
@@ -175,9 +180,11 @@ function array_of(section,    array) {
 function continuation() { return (form == "free" ? "&\n" : "\n") call_marker "\n     &" }
 
 # A statement of ours. It takes the call's line number, so that its errors lead back to the call.
-function statement(code,    broken) {
+function statement(code) { return "\n" call_marker "\n      " in_lines(code) }
+
+function in_lines(code,    broken) {
   for (; length(code) > 60; code = substr(code, 61)) broken = broken substr(code, 1, 60) continuation()
-  return "\n" call_marker "\n      " broken code
+  return broken code
 }
 
 # Replaces one character by `left` and `right`. The line is broken between them, since it may be full.
@@ -191,13 +198,14 @@ function widen(place, left, right,    line, column, joint) {
 }
 
 # gfortran makes an implicitly typed variable local to a BLOCK in which it first appears. So this
-# names all of the call's variables and constants before that, in a statement that never runs.
+# names all of the call's variables and constants before that, in a statement that never runs. It
+# leaves out a polymorphic buffer, which has been declared, and on which the compiler would crash.
 function mentions(arguments,    name, names, is_named) {
   gsub(/\.[a-z]+\.|(\[|\(\/)[a-z0-9_]+::/, "+", arguments)
   while (match(arguments, /[.%]?[a-z0-9_$]+/)) {
     name = substr(arguments, RSTART, RLENGTH)
     arguments = substr(arguments, RSTART + RLENGTH)
-    if (name !~ /^[a-z]/ || name in is_named || arguments ~ /^=[^=]/) continue
+    if (name !~ /^[a-z]/ || name in is_named || name in is_polymorphic || arguments ~ /^=[^=]/) continue
     if (arguments ~ /^\(/ && arguments !~ /^\([^()]*:/) continue
     is_named[name] = 1
     names = names ",storage_size(" name ")"
@@ -212,13 +220,13 @@ function probe(    zeros, left) {
 }
 
 function declaration(kinds) {
-  if (kinds ~ / address| retry/) return statement("external " call)
+  if (kinds ~ / address| retry| bound/) return statement("external " call)
   if (kinds ~ / descriptor/) return statement("use sluice_descriptors, only: " call)
   return kinds ~ / f08_address/ ? statement("use sluice_f08_addresses, only: " call) : ""
 }
 
 # A constant index above 1 is nearly always a wrong start, and is better refused at once.
-function check_of_strings(which, section, array,    size, subscripts, dimension, start, skips) {
+function skips_strings(section, array,    size, subscripts, dimension, start, skips) {
   size = split_list(substr(section, length(array) + 2, length(section) - length(array) - 2), subscripts)
   for (dimension = 1; dimension <= size; dimension++) {
     start = subscripts[dimension]
@@ -226,22 +234,49 @@ function check_of_strings(which, section, array,    size, subscripts, dimension,
     if (start ~ /[([]/ || start ~ /^[0-9]+$/ && start + 0 > 1) return ""
     if (start != "") skips = skips ".or." start "/=lbound(" array "," dimension ")"
   }
-  return skips ? statement("if(" substr(skips, 5) ")call sluice_misplaced(" which "_4)") : ""
+  return substr(skips, 5)
 }
 
-function notices(kinds, open, end,    which, section, array, code) {
-  for (which = 1; which <= 2; which++) {
-    if (index(kinds, " typed" which)) code = code statement("call sluice_typed(" which "_4)")
-    if ((array = array_of(section = buffer(which, open, end))) == "") continue
-    if (index(kinds, " strings" which)) code = code check_of_strings(which, section, array)
-    else if (index(kinds, " pointer" which)) code = code statement("call sluice_section_of(" which "_4," array ")")
+# Puts a call around the buffer that was found last, or mere parentheses if `name` is empty.
+function wrap(value, name, more_arguments) {
+  opening[buffer_start - 1] = name "(" opening[buffer_start - 1]
+  closing[buffer_start + length(value)] = closing[buffer_start + length(value)] more_arguments ")"
+  if (name != "" && !index(wrappers, name)) wrappers = wrappers ", " name
+}
+
+function wrap_buffer(which, kinds, open, end,    value, array, skips) {
+  if ((value = buffer(which, open, end)) == "") return
+  if (which == 1 && kinds ~ / parentheses/) return wrap(value, "", "")
+  if (kinds ~ /address/) return
+  if (index(kinds, " polymorphic" which)) {
+    if (match(value, /^[a-z0-9_]+/)) is_polymorphic[substr(value, 1, RLENGTH)] = 1
+    return wrap(value, "sluice_polymorphic", "")
   }
-  return code
+  if (index(kinds, " result" which)) return wrap(value, "sluice_declared", "")
+  array = array_of(value)
+  if (index(kinds, " typed" which)) {
+    wrap(value, kinds ~ / bound/ ? "sluice_declared" : "sluice_typed", "")
+    if (array != "" && kinds ~ / bound/) array = "sluice_declared(" array ")"
+  }
+  if (array == "") return
+  if (index(kinds, " strings" which)) {
+    if ((skips = skips_strings(value, array)) != "") wrap(value, "sluice_strings", ",logical(" skips ",4)")
+  } else if (index(kinds, " pointer" which)) {
+    wrap(value, "sluice_section_of", "," array)
+  }
+}
+
+# Writes what `wrap` has noted for this place, and `tail` after it.
+function write_at(place, tail,    code) {
+  code = closing[place] substr(text, place, 1) opening[place]
+  if (length(code) > 2) code = substr(code, 1, 1) continuation() in_lines(substr(code, 2, length(code) - 2)) substr(code, length(code))
+  code = code tail
+  if (length(code) > 1) widen(place, substr(code, 1, length(code) - 1), substr(code, length(code)))
 }
 
 # The statement lies between these places. The BLOCK goes into an IF construct, which takes the statement's
 # label and condition. A bare BLOCK after a directive of OpenMP would be all of that directive's region.
-function edit_statement(from, end, has_neighbours,    code, start, open, line, kinds, told, head, tail, value, is_last) {
+function edit_statement(from, end, has_neighbours,    code, start, open, line, kinds, head, tail, place) {
   code = substr(text, from, end - from + 1)
   if (code !~ /^[0-9]*(if\(.*\))?callp?mpi_[a-z0-9_]+\(.*\)$/ || !match(code, /callp?mpi_[a-z0-9_]+\(/)) return
   start = from + RSTART - 1
@@ -252,25 +287,25 @@ function edit_statement(from, end, has_neighbours,    code, start, open, line, k
   has_found_a_call = 1
   # The compiler would pass these extensions as they are, where the library expects a descriptor.
   if (code ~ /[(,]%(val|ref|loc)\(/) return
+  if (kinds ~ / bound/ && kinds ~ / typed| result/) gsub(/ retry/, "", kinds)
+  else gsub(/ bound/, " retry", kinds)
   if (kinds ~ / retry/ && kinds !~ /^( retry)+$/) return
   call_marker = markers[line_of[end]]
 
   # A variable must never get parentheses, and these lines' edits may be meant for another call.
   if (has_neighbours && line_of[from] != line_of[end]) gsub(/ parentheses/, "", kinds)
-  told = notices(kinds, open, end)
+  wrappers = ""
+  split("", opening); split("", closing); split("", is_polymorphic)
+  wrap_buffer(1, kinds, open, end)
+  wrap_buffer(2, kinds, open, end)
   head = declaration(kinds)
-  if (told) head = statement("use sluice_sections, only: " notifiers) head told
+  if (wrappers) head = statement("use sluice_wrappers, only: " substr(wrappers, 3)) head
   if (head) {
     head = mentions(substr(text, open, end - open + 1)) (kinds ~ / retry/ ? probe() : "") statement("block") head
     head = (code ~ /^[0-9]*if/ ? "" : "if" continuation() "(1>0)") "then" head
-    tail = (told ? statement("call sluice_called") : "") statement("end block") statement("end if")
+    tail = statement("end block") statement("end if")
   }
-  value = kinds ~ / parentheses/ ? buffer(1, open, end) : ""
-  is_last = value != "" && buffer_start + length(value) == end
-  tail = (is_last ? "))" : ")") tail
-  if (tail != ")") widen(end, substr(tail, 1, length(tail) - 1), substr(tail, length(tail)))
-  if (value != "" && !is_last) widen(buffer_start + length(value), ")", ",")
-  if (value != "") widen(buffer_start - 1, substr(text, buffer_start - 1, 1), "(")
+  for (place = end; place >= open; place--) write_at(place, place == end ? tail : "")
   if (head) widen(start, head statement("c"), "")
 }
 
@@ -287,7 +322,6 @@ function edit_group(first,    end, place) {
 BEGIN {
   file = ENVIRON["SOURCE"]
   folder_count = split(ENVIRON["FOLDERS"], folders, "\n")
-  notifiers = "sluice_section_of, sluice_misplaced, sluice_typed, sluice_called"
   buffer_keywords[1] = "^(buffer|(send|in)?buf)="
   buffer_keywords[2] = "^(recv|out|inout)buf="
   while ((getline <edits) > 0) {

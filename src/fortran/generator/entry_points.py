@@ -2,7 +2,7 @@
 
 import itertools
 
-from table import BUFFERS, STRINGS, WIDE_INTEGERS, functions
+from table import BUFFERS, CLASS_WRAPPERS, MOST_DIMENSIONS, STRINGS, WIDE_INTEGERS, functions
 
 RESULTS = {"": "void", "nothing": "void", "int": "int", "address": "MPI_Aint", "real": "double"}
 
@@ -162,7 +162,7 @@ def descriptor_body(function, plain_name):
         given = [f"*{buffer.name}"]
         if buffer.kind in ("message", "buffer"):
             given.append("Access::kWrite" if buffer.is_written else "Access::kRead")
-            steps.append(f"arrays.find_start({function.buffers.index(buffer) + 1}, *{buffer.name});")
+            steps.append(f"arrays.check_start(*{buffer.name});")
         if buffer.kind == "message":
             for argument in arguments[position + 1:position + 3]:
                 steps.append(f"auto own_{argument.name} = *{argument.name};")
@@ -235,6 +235,13 @@ def predefined_callbacks():
         yield f"void {spelling}() {{}}"
 
 
+def wrappers_by_rank():
+    for name in CLASS_WRAPPERS:
+        yield f"void {name}_(Descriptor* result, const Descriptor* array);"
+        for rank, end in itertools.product(range(1, MOST_DIMENSIONS + 1), ("_", "", "__")):
+            yield f"void {name}_{rank}{end}(Descriptor* result, const Descriptor* array) {{ {name}_(result, array); }}"
+
+
 def call_table():
     """compiling/inspect.awk explains it. MPI_Ibsend is done with its buffer when it returns."""
     lines = []
@@ -260,4 +267,4 @@ def source():
         '#pragma GCC diagnostic ignored "-Wunused-parameter"', "using namespace sluice::fortran;",
         "#pragma GCC visibility push(default)", 'extern "C" {',
         *(text for function in functions() for text in entry_points_of(function)),
-        *predefined_callbacks(), "}", ""])
+        *predefined_callbacks(), *wrappers_by_rank(), "}", ""])

@@ -5,7 +5,7 @@ part of the symbols that a program which was built against MPICH imports."""
 
 import textwrap
 
-from table import BUFFERS, HANDLES, STRINGS, WIDE_INTEGERS, constants, functions
+from table import BUFFERS, CLASS_WRAPPERS, HANDLES, MOST_DIMENSIONS, STRINGS, WIDE_INTEGERS, constants, functions
 
 OWNERS = ("Comm", "Type", "Win")  # of attributes
 STATUS_FIELDS = "count_lo, count_hi_and_cancelled, MPI_SOURCE, MPI_TAG, MPI_ERROR"
@@ -295,6 +295,24 @@ def f08_address_declaration(function, argument):
     return f"!GCC$ ATTRIBUTES NO_ARG_CHECK :: {argument.name}\ntype(*), target :: {argument.name}(*)"
 
 
+def wrapper(name, **parameters):
+    return [f"function {name}({', '.join(parameters)})", *parameters.values(),
+            f"integer(1), pointer :: {name}({', '.join(':' * MOST_DIMENSIONS)})", "end function"]
+
+
+def buffer_wrappers():
+    """See buffer_wrappers.cpp. CLASS(*) loses the span unless it is declared with a rank."""
+    array = "type(*), target, intent(in) :: array(..)"
+    yield from ("interface", *wrapper("sluice_typed", array=array),
+                *wrapper("sluice_section_of", array=array, whole="type(*), intent(in) :: whole(..)"),
+                *wrapper("sluice_strings", array=array, skips="logical(4), value :: skips"), "end interface")
+    for name in CLASS_WRAPPERS:
+        yield f"interface {name}"
+        for rank in range(1, MOST_DIMENSIONS + 1):
+            yield from wrapper(f"{name}_{rank}", array=f"class(*), target, intent(in) :: array({', '.join(':' * rank)})")
+        yield "end interface"
+
+
 def substitute_modules():
     """The interfaces that compiling/redeclare.awk gives to single calls."""
     descriptors, addresses = [], []
@@ -304,12 +322,7 @@ def substitute_modules():
         for name in function.name, f"P{function.name}":
             descriptors += descriptor_interface(function, name)
             addresses += interface_body(function, name, f08_address_declaration, "integer, optional :: ierror")
-    yield from module("sluice_sections", [], [
-        "interface", "subroutine sluice_section_of(which, array)", "integer(4), value :: which",
-        "type(*), intent(in) :: array(..)", "end subroutine",
-        "subroutine sluice_misplaced(which)", "integer(4), value :: which", "end subroutine",
-        "subroutine sluice_typed(which)", "integer(4), value :: which", "end subroutine",
-        "subroutine sluice_called()", "end subroutine", "end interface"])
+    yield from module("sluice_wrappers", [], buffer_wrappers())
     yield from module("sluice_descriptors", [], descriptors)
     yield from module("sluice_f08_addresses", ["mpi_f08_types"], ["interface", *addresses, "end interface"])
 

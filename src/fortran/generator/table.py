@@ -7,6 +7,8 @@ from pathlib import Path
 FOLDER = Path(__file__).resolve().parents[1]
 HANDLES = ("Comm", "Datatype", "Errhandler", "File", "Group", "Info", "Message", "Op", "Request",
            "Session", "Win")
+MOST_DIMENSIONS = 15
+CLASS_WRAPPERS = ("sluice_declared", "sluice_polymorphic")  # see buffer_wrappers.cpp
 BUFFERS = ("message", "buffer", "storage", "location", "variable")
 STRINGS = ("string", "text")
 WIDE_INTEGERS = ("address", "count", "offset")

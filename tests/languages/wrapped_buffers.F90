@@ -1,4 +1,4 @@
-! Calls of MPI that get wrong elements from gfortran 12, although mpifort compiled them.
+! Calls of MPI that get wrong elements from gfortran 12, unless mpifort wraps their buffers.
 module surveys
 #if defined(USE_MPI_F08)
   use mpi_f08
@@ -47,6 +47,18 @@ contains
     class(point), pointer, intent(in) :: points(:)
     call MPI_Allreduce(points, got, 4, MPI_INTEGER, MPI_SUM, MPI_COMM_SELF, error)
     if (any(got /= [1, 2, 3, 4])) error stop 'the elements lost their extensions'
+    call MPI_Allreduce([0, 0, 0], points(dimensions():), 3, MPI_INTEGER, MPI_SUM, MPI_COMM_SELF)
+    if (any(samples%z /= [3, 0, 9]) .or. any(samples%x /= [1, 0, 7])) error stop 'a receive into a section'
+    call MPI_Allreduce(points(3:1:-2), got, 4, MPI_INTEGER, MPI_SUM, MPI_COMM_SELF)
+    if (any(got /= [7, 8, 9, 1])) error stop 'a section with strides'
+    call MPI_Allreduce(points%y, got, 3, MPI_INTEGER, MPI_SUM, MPI_COMM_SELF)
+    if (any(got(:3) /= [2, 0, 8])) error stop 'a component'
+  end subroutine
+
+  subroutine unlimited_dummy(anything)
+    class(*), pointer :: anything(:)
+    call MPI_Allreduce(anything, got, 4, MPI_INTEGER, MPI_SUM, MPI_COMM_SELF)
+    if (any(got /= [1, 2, 3, 4])) error stop 'each element was taken for 8 bytes'
   end subroutine
 
   integer function count_after_a_polymorphic_call()
@@ -74,20 +86,64 @@ contains
     if (any(got /= [1, 2, 4, 5])) error stop 'other components were sent too'
   end subroutine
 
+  ! The result keeps the size of the declared type in its descriptor.
+  function selected()
+    type(sample), pointer :: selected(:)
+    class(point), pointer :: points(:)
+    points => samples
+    select type (points)
+    type is (sample)
+      selected => points
+    end select
+  end function
+
+  function allocated_places()
+    type(point), allocatable :: allocated_places(:)
+    allocated_places = [point(1, 2), point(3, 4)]
+  end function
+
+  subroutine other_results()
+    call MPI_Allreduce(selected(), got, 4, MPI_INTEGER, MPI_SUM, MPI_COMM_SELF, error)
+    if (any(got /= [1, 2, 3, 4])) error stop 'a pointer to a selected type'
+    got = 0
+    call MPI_Allreduce(allocated_places(), got, 4, MPI_INTEGER, MPI_SUM, MPI_COMM_SELF, error)
+    if (any(got /= [1, 2, 3, 4])) error stop 'a result that is freed'
+  end subroutine
+
+  subroutine neighbours(pairs)
+    type(point), pointer :: pairs(:)
+    integer :: n, copy
+    n = 4
+    call MPI_Allreduce(n, copy, 1, MPI_INTEGER, MPI_SUM, MPI_COMM_SELF, error); call MPI_Allreduce(pairs, got, copy, &
+      MPI_INTEGER, MPI_SUM, MPI_COMM_SELF, error)
+    if (any(got /= [1, 2, 4, 5])) error stop 'a call beside another'
+    call MPI_Allreduce(pairs(n - 1:), pairs(n - 3:), 2, MPI_INTEGER, MPI_SUM, MPI_COMM_SELF, error)
+    if (any(samples%x /= [7, 4, 7]) .or. any(samples%z /= [3, 6, 9])) error stop 'two such buffers'
+  end subroutine
+
 #if !defined(USE_MPI_F08)
   subroutine bound_procedures(stations)
     type(station), pointer, intent(in) :: stations(:)
+    integer :: request
     call MPI_Allreduce(stations, got, 4, MPI_INTEGER, MPI_SUM, MPI_COMM_SELF, error)
     if (any(got /= [1, 2, 4, 5])) error stop 'other components were sent too'
+    call MPI_Allreduce([7, 8], stations(dimensions():), 2, MPI_INTEGER, MPI_SUM, MPI_COMM_SELF, error)
+    if (any(shots%z /= [3, 6]) .or. any(shots%place%x /= [1, 7])) error stop 'a receive into a section'
+    call MPI_Iallreduce(stations(2:), got, 2, MPI_INTEGER, MPI_SUM, MPI_COMM_SELF, request, error)
+    call MPI_Wait(request, MPI_STATUS_IGNORE, error)
+    if (any(got(:2) /= [7, 8])) error stop 'a nonblocking call'
   end subroutine
 #endif
 end module
 
-program unmended_pointers
+program wrapped_buffers
   use surveys
   implicit none
   class(point), pointer :: points(:)
   type(station), pointer :: stations(:)
+  type(point), pointer :: pairs(:)
+  class(*), pointer :: anything(:)
+  integer, target :: numbers(5) = [1, 2, 3, 4, 5]
   character(32) :: which
   call MPI_Init(error)
   call get_command_argument(1, which)
@@ -99,6 +155,8 @@ program unmended_pointers
     call call_within_a_call(2)
 #if defined(USE_MPI_F08)
   case ('polymorphic_dummy')
+    anything => numbers(:4)
+    call unlimited_dummy(anything)
     call polymorphic_dummy(points)
   case ('polymorphic_within_a_call')
     call polymorphic_within_a_call()
@@ -108,6 +166,10 @@ program unmended_pointers
 #endif
   case ('function_result')
     call function_result()
+    call other_results()
+  case ('neighbours')
+    pairs => places()
+    call neighbours(pairs)
   case default
     error stop 'no such case'
   end select
