@@ -507,3 +507,4 @@ The reviewer wrote neither the links nor these changes, and read every change to
 | WL1 | The expected failure in `mpi.Files` for [a widened lock](bugs/widened-lock-hides-the-count.md) is gone. Its case, unchanged, is now the ordinary test `files.pointers.nor_if_the_folder_refused_its_label_too` | Not yet reviewed. |
 | PR1 | `Starved.starve` takes the length of the starvation, for [a longer test](bugs/starved-agent-kills-job.md). Its default is the 16 s that it had | Not yet reviewed. |
 | FW1 | The five tests of `unmended_pointers.F90`, which is now `wrapped_buffers.F90`, and `such_a_build_is_mended_too` are [no longer expected to fail](bugs/fortran-polymorphic-array-loses-its-extension.md). The five keep their checks, have more, and are built with two other sets of options | Not yet reviewed. |
+| FW1 | The five tests of `unmended_pointers.F90`, which is now `wrapped_buffers.F90`, and `such_a_build_is_mended_too` are [no longer expected to fail](bugs/fortran-polymorphic-array-loses-its-extension.md). The five keep their checks, have more, and are built with two other sets of options. `string_sections.F90` takes an optional lower bound, which no old test gives | Not yet reviewed. |

@@ -17,9 +17,10 @@ result is freed when the call returns, but has the lower bound that its function
 
 - A call on an associate name, or on a section of one, is put into a `BLOCK` that gives it an interface with descriptors. It then
   gets the right elements, whatever the strides are when it runs.
-- A call on a section of a pointer that skips elements shows the pointer to the library, which [corrects the start](fortran-right-sections-refused.md).
+- A call on a section of a pointer that may skip elements, as even `p(1:n)` does if `p` begins lower, shows the pointer to the library, which [corrects the start](fortran-right-sections-refused.md).
   Neither the compiler nor the library could do that alone.
 - A call on such a section of strings is refused, or fails if it turns out to skip any. Where the compiler copies the section, it is made to do so in line, which is right.
+- Strings in an array of `class(*)` are taken to have one character each, and the library is given their length.
 - A result that is freed while its request is pending [ends the job](fortran-implicit-interface-loses-section.md).
 
 **Still open** where the argument goes to a procedure of the program's, and in binaries that were built with MPICH. Those are faults of
@@ -39,12 +40,13 @@ The same fault of the compiler also still reaches a few direct calls of MPI:
   Nor can a type with bound procedures have a descriptor. An associate name there is refused only if its first stride is a constant.
 - An associate name for an array that is not a buffer, such as the counts. That too is refused only if its first stride is a constant.
 - A section of a pointer whose name may call a function, as in `shots(next())%p(2:)` or `shots(order(k))%p(2:)`.
-- A section that begins at 0 or 1 of an array that begins lower, and a section of an associate name for a pointer to a component.
+- A section of an associate name for a pointer to a component.
 
 Refusing those would strike calls that are right, which the intermediate code cannot tell from them.
 
 **Test.** In `languages.fortran.Sections`: `associate_names_for_any_section`, `a_section_of_a_pointer_to_a_component`,
-`a_section_of_a_pointer_in_a_call_within_a_call`, `a_section_of_such_strings_is_sent_rightly_or_refused` and `nonblocking_send_of_an_allocatable_result`. These are expected to fail:
+`a_section_of_a_pointer_in_a_call_within_a_call`, `a_section_of_a_pointer_whose_indices_begin_below_one`, `strings_in_an_array_of_any_class`,
+`such_a_section_of_an_array_that_begins_below_one`, `a_section_of_such_strings_is_sent_rightly_or_refused` and `nonblocking_send_of_an_allocatable_result`. These are expected to fail:
 `such_a_section_in_a_program_of_mpichs` and `an_associate_name_in_a_call_that_ends_a_loop`.
 
 **Cost.** A source with such a call is read a third time. A section of strings is

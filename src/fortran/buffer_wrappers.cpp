@@ -39,8 +39,7 @@ void copy_with_dynamic_size(const Descriptor& array, Descriptor* result) {
   copy(array, result);
   const DynamicType type = dynamic_type(array);
   if (!array.base || !type.table) return;
-  result->element_bytes = type.table->bytes * std::max<std::size_t>(type.length, 1);
-  result->type = Descriptor::kUnknown;
+  result->element_bytes = type.table->bytes;
   // Such an argument keeps a pointer's bounds, and one of 0 would mark it as a temporary.
   for (int index = 0; index < array.rank; ++index) {
     Descriptor::Dimension& dimension = result->dimensions[index];
@@ -84,17 +83,17 @@ void sluice_typed_(Descriptor* result, const Descriptor* pointer) {
 // size for a function's result. It makes the compiler emit a table for the type, so is used less.
 void sluice_declared_(Descriptor* result, const Descriptor* pointer) {
   copy_with_dynamic_size(*pointer, result);
+  result->type = Descriptor::kUnknown;
 }
 
-// For TYPE(*), the compiler would copy only the declared part of each element of this array.
+// For TYPE(*), the compiler would pass only the declared part of each element of this array, or
+// one character of each string. It still begins a section by the latter, which stays the element's
+// size here for sluice_section_of.
 void sluice_polymorphic_(Descriptor* result, const Descriptor* array) {
   copy_with_dynamic_size(*array, result);
-  result->span = static_cast<std::ptrdiff_t>(result->element_bytes);
-  // A section of strings is begun as if they had one character.
-  if (array->type == Descriptor::kUnlimitedPolymorphic && dynamic_type(*array).length > 1 &&
-      array->span != result->span) {
-    result->type = Descriptor::kMisplaced;
-  }
+  const std::size_t length = std::max<std::size_t>(dynamic_type(*array).length, 1);
+  result->span = static_cast<std::ptrdiff_t>(result->element_bytes * length);
+  result->type = Descriptor::kUnlimitedPolymorphic;
 }
 
 // The spellings under -fno-underscoring and -fsecond-underscore. With BIND(C), the compiler would

@@ -28,6 +28,9 @@ program string_sections
   use names
   integer :: error
   call MPI_Init(error)
+#ifdef LOWER_BOUND
+  allocate (character(2) :: global(LOWER_BOUND:LOWER_BOUND + 2))
+#endif
   global = ['aa', 'bb', 'cc']
   call send(global)
   call MPI_Finalize(error)

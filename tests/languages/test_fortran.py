@@ -163,6 +163,12 @@ class Sections(FortranTest):
     def test_a_dummy_argument_that_is_a_polymorphic_pointer(self):
         self.assert_wraps("polymorphic_dummy", "-DUSE_MPI_F08")
 
+    def test_strings_in_an_array_of_any_class(self):
+        self.assert_wraps("unlimited_strings", "-DUSE_MPI_F08")
+
+    def test_a_section_of_a_pointer_whose_indices_begin_below_one(self):
+        self.assert_wraps("within_a_halo", "-DUSE_MPI", "-DUSE_MPI_F08")
+
     def test_a_polymorphic_buffer_in_a_call_within_a_call(self):
         self.assert_wraps("polymorphic_within_a_call", "-DUSE_MPI_F08")
 
@@ -202,6 +208,16 @@ class Sections(FortranTest):
                     job = subprocess.run(sluice_run(program, ranks=1), capture_output=True, text=True, timeout=120)
                     self.assertNotEqual(job.returncode, 0)
                     self.assertIn("MPI_Allgather: the buffer is a section of strings", job.stderr)
+
+    def test_such_a_section_of_an_array_that_begins_below_one(self):
+        for module, array in ("mpi", "shots%names"), ("mpi", "local"), ("mpi_f08", "view"):
+            with self.subTest(module=module, array=array):
+                options = f"-DINTERFACE={module}", "-DLOWER_BOUND=0"
+                self.assert_passes(self.build(OURS, "string_sections.F90", *options, f"-DSECTION={array}(0:1)", "-DEXPECTED='aabb'"))
+                program = self.build(OURS, "string_sections.F90", *options, f"-DSECTION={array}(1:2)", "-DEXPECTED='bbcc'")
+                job = subprocess.run(sluice_run(program, ranks=1), capture_output=True, text=True, timeout=120)
+                self.assertNotEqual(job.returncode, 0)
+                self.assertIn("MPI_Allgather: the buffer is a section of strings", job.stderr)
 
     def test_nonblocking_receive_into_a_component_under_mpif_h(self):
         self.assert_is_not_compiled("in receive_into_component, argument 1 of MPI_IRECV is a copy",

@@ -61,6 +61,17 @@ contains
     if (any(got /= [1, 2, 3, 4])) error stop 'each element was taken for 8 bytes'
   end subroutine
 
+  subroutine unlimited_strings()
+    character(3), target :: names(3) = ['abc', 'def', 'ghi']
+    class(*), pointer :: anything(:)
+    character(6) :: text
+    anything => names
+    call MPI_Allgather(anything(2:), 6, MPI_CHARACTER, text, 6, MPI_CHARACTER, MPI_COMM_SELF)
+    if (text /= 'defghi') error stop 'the strings began at the wrong place'
+    call MPI_Allgather(anything(3:1:-2), 6, MPI_CHARACTER, text, 6, MPI_CHARACTER, MPI_COMM_SELF)
+    if (text /= 'ghiabc') error stop 'strings with strides'
+  end subroutine
+
   integer function count_after_a_polymorphic_call()
     class(point), allocatable :: points(:)
     points = samples
@@ -108,6 +119,19 @@ contains
     got = 0
     call MPI_Allreduce(allocated_places(), got, 4, MPI_INTEGER, MPI_SUM, MPI_COMM_SELF, error)
     if (any(got /= [1, 2, 3, 4])) error stop 'a result that is freed'
+  end subroutine
+
+  subroutine within_a_halo(last)
+    type holder
+      integer, pointer :: xs(:)
+    end type
+    type(holder), allocatable :: holders(:)
+    integer :: last
+    allocate (holders(last), source=holder(xs))
+    call MPI_Allreduce(holders(last)%xs(last:), got(3), 1, MPI_INTEGER, MPI_SUM, MPI_COMM_SELF, error)
+    call MPI_Allreduce(xs(1:), got, 1, MPI_INTEGER, MPI_SUM, MPI_COMM_SELF, error)
+    call MPI_Allreduce(xs(0:0), got(2), 1, MPI_INTEGER, MPI_SUM, MPI_COMM_SELF, error)
+    if (any(got /= [7, 4, 7, 0])) error stop 'the section began at the wrong place'
   end subroutine
 
   subroutine neighbours(pairs)
@@ -158,6 +182,8 @@ program wrapped_buffers
     anything => numbers(:4)
     call unlimited_dummy(anything)
     call polymorphic_dummy(points)
+  case ('unlimited_strings')
+    call unlimited_strings()
   case ('polymorphic_within_a_call')
     call polymorphic_within_a_call()
 #else
@@ -167,6 +193,9 @@ program wrapped_buffers
   case ('function_result')
     call function_result()
     call other_results()
+  case ('within_a_halo')
+    xs(-1:) => samples%x
+    call within_a_halo(1)
   case ('neighbours')
     pairs => places()
     call neighbours(pairs)

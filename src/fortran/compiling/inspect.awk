@@ -75,12 +75,24 @@ function is_one_address(call, place) {
     (constant[arguments[place + 1]] constant[arguments[place + 2]]) ~ /^(8;1275068685|1;1275070531);$/
 }
 
-# Whether an address names an element that may not be the array's first. Few arrays begin below 1.
+# Whether an address names an element that is likely not the array's first. Few arrays begin below 1.
 function skips_elements(address,    start) {
   while (match(address, /[^ ([]+ - [^ ]*\.lbound/)) {
     start = before(substr(address, RSTART), " ")
     address = substr(address, RSTART + RLENGTH)
     if (start !~ /^[01]$/ && value[start] !~ /^= [^ ]*\.lbound[^ ]*$/) return 1
+  }
+  return 0
+}
+
+# Whether it could do so at all. For an index of 0 or -1, the bound is only negated or inverted.
+function may_skip_elements(address,    start) {
+  if (address !~ /\.lbound/) return 0
+  if (address ~ /[-~][^ >0-9]/) return 1
+  while (match(address, /[^ ([]+ - /)) {
+    start = substr(address, RSTART, RLENGTH - 3)
+    address = substr(address, RSTART + RLENGTH)
+    if (value[start] !~ /^= [^ ]*\.lbound[^ ]*$/) return 1
   }
   return 0
 }
@@ -249,15 +261,15 @@ $1 ~ /^parm\.[0-9]+\.data$/ && match($0, /\[0:\]\[1:[^]]*\]|SAVE_EXPR <D\.[0-9]+
   sub(/.*[:<]/, "", name)
   if ((name == "0" || name in is_local_length) && skips_elements($0)) {
     is_misplaced[$1] = is_misplaced["&" before($1, ".data")] = name ~ /^D/ ? "always" : "unless packed"
+  } else if ((name == "0" || name in is_local_length) && may_skip_elements($0)) {
+    is_doubtful[$1] = is_doubtful["&" before($1, ".data")] = 1  # checked when it runs, but never refused here
   }
 }
 
 # ---- Sections of pointers, which gfortran 12 begins rightly unless the pointer is to a component
 
 $1 ~ /^parm\.[0-9]+\.span$/ && $NF ~ /[.>]span;$/ { is_of_a_pointer[before($1, ".span") ".data"] = 1 }
-# The second case is for a pointer in an element of an array, as in shots(k)%p(2:).
-$1 in is_of_a_pointer && $2 == "=" && !/span|_size/ &&
-    (skips_elements($0) || /([2-9]|[0-9][0-9]) - [^ ]*[[(][^ ]* .*\.lbound/) {
+$1 in is_of_a_pointer && $2 == "=" && !/span|_size/ && may_skip_elements($0) {
   skips["&" before($1, ".data")] = 1
 }
 $1 ~ /^parm\.[0-9]+\.data$/ && $2 == "=" && /span|_size/ { skips_rightly["&" before($1, ".data")] = 1 }
@@ -295,6 +307,9 @@ $1 ~ /free$/ && match($0, /atmp\.[0-9]+\.data\);$/) {
   is_cut_short["&" substr($0, RSTART, RLENGTH)] = 1
 }
 
+# CLASS(*) may hold strings, which the compiler takes to have one character.
+$1 ~ /^parm\.[0-9]+\.dtype$/ && /\.type=10}/ && (name = "&" before($1, ".dtype")) in is_polymorphic { is_cut_short[name] = 1 }
+
 # ---- What redeclare.awk has put around a buffer. A line may have other calls, which that must suit.
 
 $1 ~ /^D\.[0-9]+$/ && $2 == "=" && $3 ~ /^&/ { address_in[$1] = before($3, ";") }
@@ -311,8 +326,9 @@ $1 ~ /^sluice_(section_of|strings|typed|declared|polymorphic)[_0-9]*$/ {
   if (name in wrapped) name = wrapped[name]
   # A copy would be gone before the call, and nothing would be copied back.
   if (name ~ /^&[ac]tmp\./ && !(name in is_returned)) is_incomplete = 1
+  if ($1 ~ /polymorphic/) delete skips_rightly[name]
   if ($1 ~ /section_of/ && name in skips_rightly) is_incomplete = 1
-  if ($1 ~ /strings/ && !(name in is_misplaced)) is_incomplete = 1
+  if ($1 ~ /strings/ && !(name in is_misplaced || name in is_doubtful)) is_incomplete = 1
   if ($1 ~ /strings/) is_checked[name] = 1
   is_wrapped[wrapped[arguments[1]] = name] = 1
 }
@@ -325,10 +341,11 @@ $3 == "_gfortran_internal_pack" {
   if (($4 ".data") in on_stack) on_stack[$1] = on_stack[$4 ".data"]
   if (("&" $4) in is_misplaced) must_pack_in_line = 1
   if (("&" $4) in is_misplaced && is_misplaced["&" $4] == "always") is_misplaced[$1] = "always"
+  if (("&" $4) in is_doubtful) is_doubtful[$1] = 1
+  if (("&" $4) in wrapped && wrapped["&" $4] in is_checked) is_misplaced[$1] = "always"
   if (("&" $4) in skips) skips[$1] = 1
   if (("&" $4) in is_typed || $4 !~ /^(parm\.|atmp\.|__tmp_)/) may_be_typed[$1] = 1
   if (("&" $4) in is_returned) result_in[$1] = "&" $4
-  if (("&" $4) in wrapped && wrapped["&" $4] in is_misplaced) is_misplaced[$1] = "always"
   if ($4 in may_be_deferred) packs_strings = 1
   is_packed[$1] = 1
 }
@@ -351,11 +368,12 @@ $3 == "_gfortran_internal_pack" {
       returned_at[name] = location
       returned_as[name] = (field - 3) (has_descriptors ? "" : " without descriptors")
     }
-    if (argument in is_cut_short) edit("polymorphic" (field - 3))
+    if (argument in is_cut_short && !(argument in is_wrapped)) edit("polymorphic" (field - 3))
     if (argument in is_in_a_class) edit(is_f08 ? "f08_address" : "address")
     if (argument in skips) edit_pointer("pointer" (field - 3))
-    if (argument in is_misplaced) edit("strings" (field - 3))
-    if ((argument in skips || argument in is_misplaced) && !has_descriptors) edit("descriptor")
+    has_strings = argument in is_misplaced || argument in is_doubtful
+    if (has_strings) edit("strings" (field - 3))
+    if ((argument in skips || has_strings) && !has_descriptors) edit("descriptor")
     if (argument in is_typed) edit_pointer("typed" (field - 3))
     if (argument in may_be_typed) {
       packed_as[argument] = field - 3
@@ -399,7 +417,7 @@ $3 == "_gfortran_internal_pack" {
 /^}/ { split("", is_typed); split("", is_polymorphic); split("", may_be_typed); split("", packed_as) }
 /^}/ { split("", is_derived); split("", is_returned); split("", returned_at); split("", result_in) }
 /^}/ { split("", address_in); split("", contents); split("", wrapped); split("", is_wrapped) }
-/^}/ { split("", is_cut_short); split("", is_checked) }
+/^}/ { split("", is_cut_short); split("", is_checked); split("", is_doubtful) }
 /^}/ { split("", first_dimension); split("", disguise); split("", has_no_fixed_size); split("", skips_rightly) }
 
 END {

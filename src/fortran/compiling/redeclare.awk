@@ -14,7 +14,7 @@
 #   stringsN       buffer N is a section of strings, which must begin with the first of its array
 #   typedN         buffer N is a pointer of a derived type
 #   resultN        the same, and a function returns it
-#   polymorphicN   buffer N is polymorphic, and the compiler would copy a part of each element
+#   polymorphicN   buffer N is polymorphic, and the compiler would pass a part of each element
 #   parentheses    the call's first buffer is an expression, and is put in parentheses
 #   retry          the call did not compile. If it had edits, it is left as it was. If not, this is
 #                  as address, provided that the call is not mpi_f08's
@@ -248,12 +248,14 @@ function wrap_buffer(which, kinds, open, end,    value, array, skips) {
   if ((value = buffer(which, open, end)) == "") return
   if (which == 1 && kinds ~ / parentheses/) return wrap(value, "", "")
   if (kinds ~ /address/) return
-  if (index(kinds, " polymorphic" which)) {
-    if (match(value, /^[a-z0-9_]+/)) is_polymorphic[substr(value, 1, RLENGTH)] = 1
-    return wrap(value, "sluice_polymorphic", "")
-  }
   if (index(kinds, " result" which)) return wrap(value, "sluice_declared", "")
   array = array_of(value)
+  if (index(kinds, " polymorphic" which)) {
+    if (match(value, /^[a-z0-9_]+/)) is_polymorphic[substr(value, 1, RLENGTH)] = 1
+    wrap(value, "sluice_polymorphic", "")
+    if (array != "") wrap(value, "sluice_section_of", ",sluice_polymorphic(" array ")")
+    return
+  }
   if (index(kinds, " typed" which)) {
     wrap(value, kinds ~ / bound/ ? "sluice_declared" : "sluice_typed", "")
     if (array != "" && kinds ~ / bound/) array = "sluice_declared(" array ")"
