@@ -14,7 +14,7 @@ endif()
 execute_process(COMMAND ${CMAKE_AR} t ${whole_cxx_library} OUTPUT_VARIABLE cxx_library_members
                 COMMAND_ERROR_IS_FATAL ANY)
 string(REGEX MATCHALL "[^\n]+" exception_members "${cxx_library_members}")
-list(FILTER exception_members INCLUDE REGEX "^(eh_|bad_|tinfo|dyncast)|_type_info")
+list(FILTER exception_members INCLUDE REGEX "^(eh_|bad_|tinfo|dyncast|nested_exception)|_type_info")
 
 set(private_cxx_folder ${CMAKE_BINARY_DIR}/private_cxx)
 set(private_cxx_archive ${private_cxx_folder}/libprivate_cxx.a)

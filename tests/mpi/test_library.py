@@ -407,7 +407,6 @@ class ProgramsAllocator(InFolder):
         source = SOURCE / "tests/mpi/special/own_operator_new.cpp"
         self.assert_is_never_called(self.link_with_llvms_cxx_library(source))
 
-    @open_bug("llvm-programs-leak-handlers-exceptions")
     def test_its_handlers_exceptions_are_freed_with_llvms_cxx_library(self):
         program = """
             #include <mpi.h>

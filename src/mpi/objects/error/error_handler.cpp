@@ -4,8 +4,10 @@
 
 #include <cstdio>
 #include <cstdlib>
+#include <cstring>
 #include <exception>
 #include <map>
+#include <memory>
 #include <mutex>
 #include <thread>
 
@@ -15,9 +17,37 @@
 namespace sluice::mpi {
 namespace {
 
-// By thread. The first use of a thread_local would abort if the heap were full.
+// It keeps alive the exception that is being handled as it is made. A std::exception_ptr will not
+// do: in a program that uses LLVM's C++ library, that library would take the reference and GCC's
+// would give it back. Both have this class's destructor under one name. For the same reason it must
+// not be copied or asked for its pointer.
+using HeldException = std::nested_exception;
+using ExceptionsByThread = std::map<std::thread::id, HeldException>;
+
+// The first use of a thread_local would abort if the heap were full.
 constinit std::mutex thrown_mutex;
-constinit std::map<std::thread::id, std::exception_ptr>* last_thrown = nullptr;
+constinit ExceptionsByThread* last_thrown = nullptr;
+
+bool is_current(const HeldException& held) {
+  const HeldException current;
+  return std::memcmp(static_cast<const void*>(&held), static_cast<const void*>(&current),
+                     sizeof current) == 0;
+}
+
+// Only a thread's first call needs memory.
+void hold_current_exception() {
+  std::unique_lock lock(thrown_mutex);
+  if (!last_thrown) last_thrown = new ExceptionsByThread;
+  const auto [place, is_new] = last_thrown->try_emplace(std::this_thread::get_id());
+  if (is_new) return;
+  ExceptionsByThread::node_type entry = last_thrown->extract(place);
+  lock.unlock();  // the old exception's destructor is the program's, and may call MPI
+  std::destroy_at(&entry.mapped());
+  std::construct_at(&entry.mapped());
+  lock.lock();
+  entry = last_thrown->insert(std::move(entry)).node;
+  lock.unlock();
+}
 
 // Exit handlers are skipped: they might call MPI, and come back here.
 [[noreturn]] void end_process(int code) try {
@@ -77,17 +107,14 @@ bool ErrorHandler::threw_current_exception() {
   const std::lock_guard lock(thrown_mutex);
   if (!last_thrown) return false;
   const auto found = last_thrown->find(std::this_thread::get_id());
-  return found != last_thrown->end() && found->second == std::current_exception();
+  return found != last_thrown->end() && is_current(found->second);
 }
 
 int ErrorHandler::invoke_on(void* object, int code) const {
   try {
     return call_function(object, code);
   } catch (const std::exception&) {
-    std::exception_ptr other = std::current_exception();  // the old one dies outside the lock
-    const std::lock_guard lock(thrown_mutex);
-    if (!last_thrown) last_thrown = new std::map<std::thread::id, std::exception_ptr>;
-    std::swap((*last_thrown)[std::this_thread::get_id()], other);
+    hold_current_exception();
     throw;
   }
 }
