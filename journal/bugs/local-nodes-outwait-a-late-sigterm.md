@@ -1,12 +1,16 @@
-# With `--local-nodes`, a SIGTERM after the ranks' end may not end the wait for a stalled reader
+# With `--local-nodes`, a SIGTERM after the ranks' end did not always end the wait for a stalled reader
 
 **Found by.** A tester who tried to break the fix of [sigterm-during-the-report-drops-output](sigterm-during-the-report-drops-output.md).
 
 **How it showed.** The ranks had succeeded, and an agent was still writing the report or waiting for a filter. After one SIGTERM, `sluice run` waited for a stalled reader beyond the grace. Nothing was lost, and a second signal ended it.
 If the job had failed, the reader had one second instead of the grace, and no line told of the loss.
 
-**Cause.** While it has agents, the launcher takes a SIGTERM for one during the job. If the ranks then succeed, the grace is no limit on the reader.
+**Cause.** While it had agents, the launcher took a SIGTERM for one during the job. If the ranks then succeed, the grace is no limit on the reader.
 
-**Still open.** The launcher would have to learn whether all ranks had ended when the signal came. No fix has been tried.
+**Fix.** Each agent tells the launcher whether the signal came before its ranks' end. If it did for none, the launcher makes it pending again, and the wait for the reader answers it with the grace, as it does without `--local-nodes`.
 
-**Test.** `test_a_late_sigterm_ends_the_wait_of_local_nodes_for_a_stalled_reader` in `tests/launch/test_filters.py` is expected to fail.
+**Test.** `test_a_late_sigterm_ends_the_wait_of_local_nodes_for_a_stalled_reader` in `tests/launch/test_filters.py`, and the test after it.
+
+**Cost.** After a failed job with a stalled reader, such a run ends up to `--grace` later.
+
+**What failed on the way.** Nothing.

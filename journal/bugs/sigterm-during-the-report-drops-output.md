@@ -14,4 +14,4 @@ exit code was 1. Without Slurm, a SIGTERM at that moment left a slow reader one 
 **Cost.** With a stalled filter or reader, such a run ends up to `--grace` later.
 
 **Review.** A stalled reader met one SIGTERM during the report and after it, with exit codes 0 and 3, with a helper or a filter left over, and with `--local-nodes`. A second signal always ended the run.
-The first [could be used up, or could cut off the last line](late-sigterm-is-used-up-or-hasty.md), and with `--local-nodes` it [may set the reader no limit](local-nodes-outwait-a-late-sigterm.md).
+The first [could be used up, or could cut off the last line](late-sigterm-is-used-up-or-hasty.md), and with `--local-nodes` it [could set the reader no limit](local-nodes-outwait-a-late-sigterm.md).

@@ -310,7 +310,6 @@ class Filters(LaunchTest):
         self.assertGreaterEqual(time.monotonic() - released_at, 1)
         run.process.stdout.close()
 
-    @open_bug("local-nodes-outwait-a-late-sigterm")
     def test_a_late_sigterm_ends_the_wait_of_local_nodes_for_a_stalled_reader(self):
         run = self.start_with_its_end_held("--local-nodes", 1, "--grace", 1, "--report", "report",
                                            "sh", "-c", "touch slow; seq 20000", stdout=subprocess.PIPE)
@@ -319,6 +318,15 @@ class Filters(LaunchTest):
             self.assertEqual(run.process.wait(5), 1)
         finally:
             run.process.communicate()
+
+    def test_after_a_failed_job_of_local_nodes_it_leaves_a_slow_reader_the_grace(self):
+        run = self.start_with_its_end_held("--local-nodes", 1, "--grace", 600, "--report", "report",
+                                           "sh", "-c", "touch slow; seq 20000; exit 3",
+                                           stdout=subprocess.PIPE)
+        self.send_sigterm_during_the_report(run)
+        time.sleep(2.5)
+        self.assertEqual(run.process.communicate()[0].split()[-1:], [b"20000"])
+        self.assertEqual(run.code, 3)
 
     def test_a_ctrl_c_as_the_job_ends_still_ends_the_wait_for_a_blocked_report(self):
         os.mkfifo(self.directory / "pipe")

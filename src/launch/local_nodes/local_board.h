@@ -61,6 +61,7 @@ class LocalBoard {
   bool has_ended(NodeId node) const { return ended_[node]; }
   // Once the agents are gone. Empty unless one has failed after the job was over.
   std::string ending_cause() const { return notices_[0].ending.cause; }
+  bool were_ranks_interrupted() const { return notices_[0].were_ranks_interrupted; }
 
   // For an agent.
   bool wait_for_start();  // false if the launcher died first
@@ -70,6 +71,7 @@ class LocalBoard {
   void post_failure(const JobFailure& failure);
   void post_ending_cause(const std::string& cause);      // the first one stands
   void mark_ended(NodeId self) { ended_[self] = true; }  // in good order
+  void mark_ranks_interrupted() { notices_[0].were_ranks_interrupted = true; }
 
  private:
   struct Note {
@@ -84,6 +86,7 @@ class LocalBoard {
     Note alarm;
     std::atomic<bool> has_ending = false;
     Note ending;
+    std::atomic<bool> were_ranks_interrupted = false;
   };
 
   JobKey key_;

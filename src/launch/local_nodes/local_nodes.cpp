@@ -50,6 +50,7 @@ Ending serve_as_agent(const Launch& launch, LocalBoard& board, NodeId self,
   }
   Ending ending = supervisor.run();
   if (!ending.cause.empty()) board.post_ending_cause(ending.cause);
+  if (supervisor.were_ranks_interrupted()) board.mark_ranks_interrupted();
   board.mark_ended(self);  // before any wait for a core dump, which the launcher may take over
   return ending;
 }
@@ -210,6 +211,12 @@ class LocalLauncher {
     Ending ending{exit_code_, false, board_.ending_cause()};
     if (failure_)
       ending = {shell_exit_code(failure_->exit_code), interrupted_by_ != 0, failure_->cause};
+    // If it came after the ranks' end, it is the wait for the reader that must answer it.
+    if (finished_within_the_grace && !alarm_ && !board_.were_ranks_interrupted() &&
+        has_had_only_a_sigterm()) {
+      ending.interrupted = false;
+      put_back_the_sigterm();
+    }
     if (!board_.has_ended(0)) write_report_for_machine_zero(ending);
     return ending;
   }

@@ -49,6 +49,8 @@ class NodeSupervisor {
 
   // Returns when the job is over for this machine, and machine 0 has written the report.
   Ending run();
+  // Whether a signal to end the job came before our ranks' end.
+  bool were_ranks_interrupted() const { return interrupted_by_ != 0 || is_terminating_; }
 
   // Fails the job, unless it has failed already. Handlers on the loop may call this.
   void fail(const std::string& what, int exit_code);
