@@ -8,14 +8,14 @@ if all ranks of a job with wrappers that hide their codes are killed at the same
 **Cause.** No code of ours runs in such a rank any more, and the launcher has been told that it is done with PMI.
 
 **Fix.** `MPI_Init` has each loaded file's calls of `_exit` and `_Exit` lead to the library, which corrects the code as it does for `exit` (`rank/hosted/exit_code.h`).
-That exports no name, and works after `dlopen`. So it does with `quick_exit` in a program that is linked to MPI, whose code is corrected after the program's handlers have run. The handler for `exit` is added by the library's destructor, so it runs after the program's own, however
-the library was loaded.
+That exports no name, and works after `dlopen`. For files that are loaded later, it changes the two names' entries in the C library's table of symbols (`os/redefinition.h`), in that process's memory alone.
+The handler for `exit` is added by the library's destructor, so it runs after the program's own, however the library was loaded. That for `quick_exit` cannot be sure to run last, and so
+[its correction can be taken back](early-quick-exit-handler-is-skipped.md).
 
 **Still open** in two cases.
 
-- Every rank ends with 0 by a way that passes no code of ours. One is `_exit` in a library that was loaded after `MPI_Init`, which could be caught, but not safely by any means that we know. Exporting the name would put us in place of the
-  C library in every program, under any launcher. Standing in for `dlopen` would change where it searches, which depends on its caller. The watchdog must not wait for the loader's lock. Another is `quick_exit` where the program itself is not linked to MPI:
-  a handler that it added before it loaded us would run after ours, and might yet call `MPI_Finalize`. The last are the bare system call and `execve` of another program.
+- Every rank ends with 0 by a way that passes no code of ours. Those are the bare system call and `execve` of another program. So is `_exit` in a late library if a preloaded one or a sanitizer
+  has its own, which may not pass through ours, or if the system forbids the change to the table.
   The code is fixed from then on, and `srun` stops listening when its last task has exited. Only a tracer or a seccomp filter sees a bare call in time. The first would lock debuggers out of the rank. The second
   cannot be taken off again, and would keep the rank's children from running `sudo` or a container.
 - Under `srun`, all ranks are killed at once behind wrappers that hide their codes, as when a job's only rank crashes, and the wrappers exit before an agent has heard of it. Or all agents are killed, so that nobody is left to abort the job.
@@ -24,15 +24,19 @@ the library was loaded.
 **What failed on the way.** A process named `sluice-keeper` traced one wrapper from the start, and aborted the job if machine 0's agent died. That closed most of the second case, but both of its versions [hung or failed sound jobs](traced-wrapper-fails-sound-job.md), so it was taken out.
 At first `strace -f` as a wrapper was traced too, and it and the agent then waited for each other. Our own tracer is now left alone.
 
+Three other ways to reach a late library were thought through and not built. Exporting `_exit` would put us in place of the C library in every program, and would miss one that loads MPI by `dlopen`. Standing in for `dlopen`
+would change where it searches, which depends on its caller. A thread of ours that looked for new files would need the loader's lock, which a constructor may hold.
+
 The agent could keep its connection in every job. But MPICH's `mpiexec` would then kill the survivors whenever an agent and its first rank are gone, and `srun` would gain nothing.
 Three other ways were tried under MPICH's `mpiexec`, with a small client that finalizes PMI, exits with 0, and leaves a child behind as a rank leaves its agent. An abort on the same
 connection fails, since the launcher has closed it. SIGTERM to the launcher's proxy leaves the exit code at 0. SIGKILL gives 255, with a failed assertion of the launcher's. But a machine
 cannot know whether ranks elsewhere give a proper code, which that would replace, and Slurm's daemon is not ours to kill.
 
-**Test.** `test_ranks_that_exit_with_0_cannot_hide_a_failure` and the three after it in `tests/launch/hosted.py`, under all four launchers.
+**Test.** `test_ranks_that_exit_with_0_cannot_hide_a_failure` and the four after it in `tests/launch/hosted.py`, under all four launchers.
 `test_ranks_that_all_vanish_with_0_cannot_hide_a_failure` in `tests/launch/test_hydra_ending.py` makes the bare system call, and is expected to fail. So are the first four tests in `tests/launch/test_slurm_wrappers.py`, which show the second case.
 
-**Cost.** Open MPI's `mpirun` now kills the job at once after an early `_exit(0)`, as it does after `exit(0)`.
+**Cost.** Open MPI's `mpirun` now kills the job at once after an early `_exit(0)`, as it does after `exit(0)`. After `MPI_Init` under another launcher, `dlsym` gives a function of ours for `_exit` and `_Exit`, and
+`dladdr` finds no name for the C library's own.
 
 **Review.** From before the fix. The case of `_exit(0)` was only read, and its test was run with the rest of its suite. The case under `srun` is the rule in a job of one rank. Behind `sh -c './prog; true'` such a job
 exited with 0 in 6 of 6 runs after SIGKILL, as it did at `1c29f27`, and in 5 of 6 after SIGPIPE. With a second rank that survived, it exited with 137 in 5 of 5.

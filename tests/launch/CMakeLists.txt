@@ -12,6 +12,8 @@ add_library(hold_the_end MODULE hold_the_end.c)
 set_target_properties(hold_the_end PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
 add_library(own_exit MODULE own_exit.c)
 set_target_properties(own_exit PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
+add_library(late_exit MODULE late_exit.c)
+set_target_properties(late_exit PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
 
 file(GLOB suites CONFIGURE_DEPENDS test_*.py)
 # Each of these mostly waits, so they are tests of their own.

@@ -466,6 +466,14 @@ class Ending(Hosted):
                 self.assert_fails(self.in_python(ending))
 
     @unittest.skipIf(SANITIZED, "Python has no sanitizer")
+    def test_nor_can_those_that_leave_through_a_late_plugin(self):
+        for way in "by_posix_exit", "by_c_exit", "by_quick_exit":
+            with self.subTest(way):
+                leave = f"ctypes.CDLL('{BUILD}/tests/liblate_exit.so').{way}()"
+                self.assert_fails(self.in_python(leave))
+                self.assert_succeeds(self.in_python(f"mpi.MPI_Finalize(); {leave}"))
+
+    @unittest.skipIf(SANITIZED, "Python has no sanitizer")
     def test_but_they_may_finalize_last_and_their_children_may_leave_at_once(self):
         for ending in ("ctypes.CDLL(None).on_exit(mpi.MPI_Finalize, None)",
                        "os.fork() or os._exit(0); code = os.wait()[1]; mpi.MPI_Finalize(); os._exit(code > 0)"):

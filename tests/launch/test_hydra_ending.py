@@ -20,11 +20,17 @@ class Hydra(hosted.EndingWithGrace, hydra.HydraTest):
         self.assert_succeeds(self.job("a", "sum", VANISH_AT_THE_END="1",
                                       LD_PRELOAD=str(BUILD / "tests" / "libown_exit.so")))
 
-    @open_bug("early-quick-exit-handler-is-skipped")
     def test_a_handler_that_is_older_than_the_library_may_finalize(self):
         run = self.job("a", "first-at-quick-exit")
         wait_until(lambda: not self.processes(), "the job to end")
         self.assert_succeeds(run)
+
+    @unittest.skipIf(SANITIZED, "Python has no sanitizer")
+    def test_an_exit_that_has_been_looked_up_late_is_corrected_and_does_not_call_itself(self):
+        """A preloaded library may look up the C library's only when it needs it."""
+        leave = "ctypes.CDLL('libc.so.6')._exit({})".format
+        self.assert_fails(self.in_python(leave(0)))
+        self.assertEqual(self.in_python(f"mpi.MPI_Finalize(); {leave(5)}").code, 5)
 
     @open_bug("all-ranks-vanish-with-0")
     def test_ranks_that_all_vanish_with_0_cannot_hide_a_failure(self):

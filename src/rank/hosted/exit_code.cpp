@@ -1,5 +1,7 @@
 #include "rank/hosted/exit_code.h"
 
+#include <dlfcn.h>
+#include <gnu/lib-names.h>
 #include <unistd.h>
 
 #include <csignal>
@@ -7,16 +9,15 @@
 
 #include "os/exit_status.h"
 #include "os/loaded_file.h"
+#include "os/redefinition.h"
 #include "rank/hosted/dead_filter.h"
-#include "rank/hosted/linkage.h"
 
 namespace sluice {
 namespace {
 
 std::atomic<const Attachment*> guarded = nullptr;
 std::atomic<bool> is_hosted = false;
-std::atomic<bool> sees_quick_exit_last = false;
-std::atomic<int> quick_exit_code = EXIT_FAILURE;  // which needs no correction
+std::atomic<bool> has_corrected_quick_exit = false;
 
 // A signal handler may call it, and so may a forked child.
 int corrected(int code) {
@@ -45,19 +46,27 @@ void correct_exit_code(int code, void* /*unused*/) {
 [[noreturn]] void instead_of_posix_exit(int code) { _exit(corrected(code)); }
 [[noreturn]] void instead_of_c_exit(int code) { std::_Exit(corrected(code)); }
 
-// Its handlers may yet call MPI_Finalize, and are not told the code.
-[[noreturn]] void instead_of_quick_exit(int code) {
-  quick_exit_code.store(code);
-  std::quick_exit(code);
+// The C library's own, which a preloaded one may look up by name and so reach us again.
+std::atomic<void (*)(int)> c_librarys_exit = nullptr;
+
+void instead_of_c_librarys_exit(int code) { c_librarys_exit.load()(corrected(code)); }
+
+// No handler can make sure that it runs last. So we start over with the true code, and the C
+// library goes on with those that are left. One of them may yet call MPI_Finalize.
+void correct_quick_exit_code(void* /*unused*/, int code) {
+  stop_putting_off_death_by_dead_filter();
+  if (const int truth = corrected(code); truth != code) {
+    has_corrected_quick_exit.store(true);
+    std::quick_exit(truth);
+  }
 }
 
-void correct_quick_exit_code() {
-  const int code = quick_exit_code.load();
-  if (const int truth = corrected(code); truth != code) _exit(truth);
-}
+void take_back_correction_of_quick_exit() { std::quick_exit(corrected(EXIT_SUCCESS)); }
 
-// It runs after the program's, unless the program has loaded us late.
-[[gnu::constructor]] void register_quick_handler() { std::at_quick_exit(correct_quick_exit_code); }
+// The GNU C library tells such a handler the code, after an argument that is always null.
+[[gnu::constructor]] void register_quick_handler() {
+  std::at_quick_exit(reinterpret_cast<void (*)()>(correct_quick_exit_code));
+}
 
 // _exit() runs no handlers, so we stand in for it in each file but our own.
 void rebind_exits(const dl_phdr_info& loaded) try {
@@ -65,9 +74,17 @@ void rebind_exits(const dl_phdr_info& loaded) try {
   if (file.has_dynamic_section(_DYNAMIC)) return;
   file.rebind("_exit", instead_of_posix_exit);
   file.rebind("_Exit", instead_of_c_exit);
-  if (sees_quick_exit_last) file.rebind("quick_exit", instead_of_quick_exit);
 } catch (const std::bad_alloc&) {  // the job can do without
   return;
+}
+
+// Files that are loaded later find the two names, which are one function, in the C library.
+void redefine_exits() {
+  void* const c_library = dlopen(LIBC_SO, RTLD_LAZY | RTLD_NOLOAD);
+  void* const original = c_library ? dlsym(c_library, "_exit") : nullptr;
+  if (!original) return;
+  c_librarys_exit.store(reinterpret_cast<void (*)(int)>(original));
+  os::redefine(original, reinterpret_cast<void*>(instead_of_c_librarys_exit));
 }
 
 }  // namespace
@@ -75,12 +92,15 @@ void rebind_exits(const dl_phdr_info& loaded) try {
 ExitCodeGuard::ExitCodeGuard(const Attachment& attachment) {
   if (!attachment.agent_line()) return;
   guarded.store(&attachment);
-  is_hosted.store(true);
-  sees_quick_exit_last.store(is_linked_to_program());
+  if (!is_hosted.exchange(true)) redefine_exits();
   static std::atomic<std::uint64_t> files_seen = 0;
   while (!os::visit_new_files(files_seen, rebind_exits)) continue;
 }
 
-ExitCodeGuard::~ExitCodeGuard() { guarded.store(nullptr); }
+ExitCodeGuard::~ExitCodeGuard() {
+  guarded.store(nullptr);
+  // It runs as soon as the handler that has called MPI_Finalize returns.
+  if (has_corrected_quick_exit.load()) std::at_quick_exit(take_back_correction_of_quick_exit);
+}
 
 }  // namespace sluice
