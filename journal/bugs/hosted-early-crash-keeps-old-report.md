@@ -7,13 +7,17 @@
 **Cause.** Machine 0's agent removes the earlier report, and `MPI_Init` starts that agent.
 
 **Fix.** A sentinel that sees the start fail removes a report that tells of success. It cannot do so as it starts, since a tool that has the library may run after the job's program.
+Under PMI it does the same when a wrapped program fails, whatever the wrapper makes of that. Two things tell this from a tool that fails after the job, whose report must stay: the launcher has not yet hung up on the task, and the report is older than the program.
 
-**Still open** if no sentinel judges the failure. A script may fail before it starts its program, and then none of our code runs. A wrapper may also forgive its program or outlive it by a second, and under PMIx no wrapped
-program is judged. Such a program looks just like a tool that fails after the job, whose report must stay.
+**Still open** in three cases, for which we know no fix.
 
-**Test.** `test_a_failure_before_mpi_init_leaves_no_earlier_report_of_success` in `tests/launch/hosted.py`. The test after it is expected to fail.
+- A script fails before it starts its program. Then none of our code runs.
+- Under PMIx, a wrapped program fails. Nothing there tells whether the task's job is over. The report's time alone cannot, since a file server's clock may be behind ours, and then a finished job would lose its report.
+- Under `srun`, the wrapper ends at once, and Slurm kills the sentinel before it has acted. A file server whose clock is ahead of ours by more than the report's age has the same effect.
 
-**Cost.** None.
+**Test.** `test_a_failure_before_mpi_init_leaves_no_earlier_report_of_success` in `tests/launch/hosted.py`, and the three after it. With the removal taken out, the first fails under all four launchers. That of a script which fails first is expected to fail, and under PMIx so is that of a wrapper which outlives its program.
 
-**Review.** The reproduction no longer shows the bug, and the test passes under ASan and TSan too. Under srun with PMI and PMIx, and MPICH's mpiexec, the reviewer tried an exit and a crash behind four kinds of wrapper, and a script
+**Cost.** A launch that runs only a tool which has the library also removes the report that `SLUICE_REPORT` names, if that tool fails. So does such a tool in a task whose script has written the report through a launcher of its own.
+
+**Review.** From before the rule for wrapped programs. The reproduction no longer shows the bug, and the test passes under ASan and TSan too. Under srun with PMI and PMIx, and MPICH's mpiexec, the reviewer tried an exit and a crash behind four kinds of wrapper, and a script
 that fails first. Without a wrapper the earlier report always went. It stayed in the cases that the reviewer has added as still open. Open MPI's mpirun was left to the test.

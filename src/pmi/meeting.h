@@ -23,6 +23,7 @@ inline constexpr const char* kSentinelCommand = "sentinel";
 inline constexpr const char* kLauncherVariable = "SLUICE_LAUNCHER";  // its process
 inline constexpr char kHasCalledLauncher = 'C';
 inline constexpr char kDismissal = 'D';
+inline constexpr char kIsExiting = 'E';  // followed by the low byte of the code
 
 // Under a PMIx launcher each rank first runs `sluice pmix-bridge`, and speaks PMI-1 to that.
 inline constexpr const char* kBridgeCommand = "pmix-bridge";

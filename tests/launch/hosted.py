@@ -383,13 +383,32 @@ class Arriving(Hosted):
         self.assertFalse(report.exists())
 
     @open_bug("hosted-early-crash-keeps-old-report")
-    def test_nor_does_one_whose_wrapper_outlives_it(self):
+    def test_nor_does_one_whose_script_fails_before_its_program(self):
+        report = self.directory / "report.json"
+        report.write_text('{"exit_code": 0}')
+        run = self.launch("a", "sh", "-c", "exit 1", env={**LIBRARY, "SLUICE_REPORT": report.name})
+        self.assertNotEqual(run.code, 0)
+        self.assertFalse(report.exists())
+
+    def assert_a_wrapper_that_outlives_a_failure_leaves_no_report(self):
         report = self.directory / "report.json"
         report.write_text('{"exit_code": 0}')
         run = self.launch("a", "sh", "-c", f"{subject()} tool 1; sleep 2; exit 1",
                           env={**LIBRARY, "SLUICE_REPORT": report.name})
         self.assertNotEqual(run.code, 0)
         self.assertFalse(report.exists())
+
+    @open_bug("hosted-early-crash-keeps-old-report")
+    def test_nor_does_one_whose_wrapper_outlives_it(self):
+        self.assert_a_wrapper_that_outlives_a_failure_leaves_no_report()
+
+    def test_a_tool_that_fails_beside_the_job_leaves_its_report(self):
+        for hosts in "a", "aab":
+            script = "PROGRAM tool 3; PROGRAM sum; PROGRAM tool 3; sleep 0.5"
+            run = self.launch(hosts, "sh", "-c", script.replace("PROGRAM", str(subject())),
+                              env={**LIBRARY, "SLUICE_REPORT": hosts})
+            self.assert_sums([run], len(hosts))
+            self.assertEqual(json.loads((self.directory / hosts).read_text())["exit_code"], 0)
 
     def test_tools_that_have_the_library_may_fail(self):
         self.assert_sums([self.start_with("PROGRAM tool 3", "PROGRAM sum; PROGRAM tool 3; true")], 2)
@@ -398,6 +417,10 @@ class Arriving(Hosted):
 
 
 class ArrivingByPmi(Arriving):
+    def test_nor_does_one_whose_wrapper_outlives_it(self):
+        """It is open only under PMIx."""
+        self.assert_a_wrapper_that_outlives_a_failure_leaves_no_report()
+
     def test_a_rank_that_ends_before_its_neighbour_looks_ends_the_job(self):
         runs = [self.start_with("exit 0", "sleep 1; " + form, "abab") for form in self.FORMS]
         self.assert_all_end_in_time(runs, "ended while the job was starting")

@@ -5,6 +5,7 @@ import signal
 import hosted
 import hydra
 import processes
+from job_test import BUILD
 from open_bug import open_bug
 
 
@@ -17,6 +18,28 @@ class Hydra(hosted.ArrivingByPmi, hydra.HydraTest):
     def test_a_rank_that_gives_up_ends_the_job(self):
         run = self.start_with("exec PROGRAM tool 3", self.FORMS[0])
         self.assert_all_end_in_time([run], "rank 1 exited")
+
+    def test_even_if_it_is_collected_before_its_sentinel_looks(self):
+        run = self.start_with(f"STOP_BEFORE_INIT=1 exec {BUILD}/tests/without_pidfds PROGRAM tool 3",
+                              self.FORMS[0])
+
+        def of_rank_1(name):
+            return [pid for pid, its_name in self.processes().items()
+                    if its_name == name and processes.environment(pid).get("PMI_RANK") == "1"]
+
+        def has_stopped():
+            return any(processes.status(pid).get("State", "").startswith("T") for pid in of_rank_1("subject"))
+
+        try:
+            processes.wait_until(lambda: has_stopped() and of_rank_1("sluice-sentinel"), 60, "rank 1")
+            program, sentinel = of_rank_1("subject"), of_rank_1("sluice-sentinel")
+            processes.send_signal(sentinel, signal.SIGSTOP)
+            processes.send_signal(program, signal.SIGCONT)
+            processes.wait_until(lambda: not processes.status(program[0]), 60, "its collection")
+            processes.send_signal(sentinel, signal.SIGCONT)
+            self.assert_all_end_in_time([run], "rank 1 exited")
+        finally:
+            processes.send_signal(self.processes(), signal.SIGKILL)
 
     @open_bug("lost-rank-at-hosted-start")
     def test_a_rank_that_ends_before_its_program_is_loaded_ends_the_job(self):

@@ -2,6 +2,7 @@
 #include <sys/socket.h>
 #include <sys/wait.h>
 
+#include <filesystem>
 #include <thread>
 
 #include "launch/hosted/hosted.h"
@@ -21,6 +22,7 @@ namespace sluice::launch {
 namespace {
 
 using namespace std::chrono_literals;
+using FileTime = std::filesystem::file_time_type;
 
 // A wrapper that outlives a failed program by more may have run it as a mere tool.
 constexpr Duration kWrappersLastWords = 1s;
@@ -41,10 +43,11 @@ struct Process {
     while (!has_ended() && os::now() < deadline) os::wait_for_input(handle.get(), os::now() + 10ms);
     return has_ended();
   }
-  int known_status() const { return os::wait_status_of(pid, handle).value_or(0); }
+  int known_status() const { return os::wait_status_of(pid, handle).value_or(told_status); }
 
   pid_t pid;
   os::FileDescriptor handle;
+  int told_status = 0;
 };
 
 // A launcher that ends the job in this way needs no reason from us. We block all signals.
@@ -54,12 +57,20 @@ bool is_being_ended() {
   return sigismember(&pending, SIGTERM) == 1 || sigismember(&pending, SIGINT) == 1;
 }
 
+// A PMI-1 launcher hangs up when another program of this task has come through MPI_Init, or at the
+// latest through MPI_Finalize.
+bool has_task_had_its_job() { return os::wait_for_input(pmi::kLentLauncherSocket, os::now()); }
+
 // No agent may have come so far as to remove the report of an earlier job.
-void withdraw_earlier_report() {
+void withdraw_earlier_report(FileTime written_before = FileTime::max()) {
   const char* const path = std::getenv("SLUICE_REPORT");
   if (!path) return;
   Errands work;  // the job's end must not wait for a file server
-  work.add([path] { withdraw_report_of_success(path); });
+  work.add([path, written_before] {
+    std::error_code missing;
+    const FileTime written_at = std::filesystem::last_write_time(path, missing);
+    if (!missing && written_at < written_before) withdraw_report_of_success(path);
+  });
   if (!work.are_done_within(kExitLimit)) work.abandon();
 }
 
@@ -75,7 +86,9 @@ class Sentinel {
         char word = 0;
         if (recv(pmi::kFirstRankSocket, &word, 1, 0) != 1) break;
         if (word == pmi::kDismissal) return;
-        has_called_launcher_ = true;
+        if (word == pmi::kHasCalledLauncher) has_called_launcher_ = true;
+        if (word == pmi::kIsExiting) take_exit_code();
+        continue;  // it may have said more before it ended
       }
       if (program_.has_ended()) break;  // a child of its own has the socket too
       look_for_stop();
@@ -86,6 +99,11 @@ class Sentinel {
   }
 
  private:
+  void take_exit_code() {
+    unsigned char code = 0;
+    if (recv(pmi::kFirstRankSocket, &code, 1, 0) == 1) program_.told_status = W_EXITCODE(code, 0);
+  }
+
   void look_for_stop() {
     const Time now = os::now();
     const std::optional<std::string> switches = os::switches_if_stopped(program_.pid);
@@ -107,7 +125,13 @@ class Sentinel {
     }
     const int status = program_.known_status();
     if (!has_called_launcher_) {
-      if (status == 0 || (is_wrapped && !is_end_of_task(status))) return;
+      if (status == 0) return;
+      if (is_wrapped) {
+        // Whether or not the wrapper forgives it, a job that this task has yet to join has not
+        // succeeded. It may do so while we are slow, and then its report must stay.
+        if (!has_task_had_its_job()) withdraw_earlier_report(began_);
+        if (!is_end_of_task(status)) return;
+      }
     }
     if (is_being_ended()) return withdraw_earlier_report();
     end_job(status == 0 ? "ended" : os::describe_exit(status),
@@ -116,8 +140,7 @@ class Sentinel {
 
   bool is_end_of_task(int status) const {
     if (!task_.ends_within(kWrappersLastWords)) return false;
-    // The launcher hangs up when another program of this task has come through MPI_Init.
-    if (os::wait_for_input(pmi::kLentLauncherSocket, os::now())) return false;
+    if (has_task_had_its_job()) return false;
     return task_.known_status() != 0 || (WIFSIGNALED(status) && WTERMSIG(status) != SIGPIPE);
   }
 
@@ -153,8 +176,9 @@ class Sentinel {
   }
 
   const bool speaks_pmi_ = std::getenv(pmi::kSocketVariable) != nullptr;
+  const FileTime began_ = FileTime::clock::now();
   const pid_t launcher_;
-  const Process program_;
+  Process program_;
   const Process task_;
   bool has_called_launcher_ = false;
   std::optional<std::string> switches_;  // if it was stopped at the last look

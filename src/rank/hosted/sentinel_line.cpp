@@ -2,6 +2,7 @@
 
 #include <sys/socket.h>
 
+#include <cstdlib>
 #include <cstring>
 
 #include "os/ancestors.h"
@@ -19,6 +20,17 @@ namespace {
 
 // Never destroyed: its closing is how the sentinel learns of the process's end.
 constinit os::KeptDescriptor* line = nullptr;
+constinit pid_t watched = 0;  // a forked child has the line too
+
+void tell(std::initializer_list<char> words) {
+  if (!line) return;
+  TEMP_FAILURE_RETRY(send(line->get(), words.begin(), words.size(), MSG_NOSIGNAL | MSG_DONTWAIT));
+}
+
+// Before Linux 6.15 the sentinel cannot read the code once our parent has collected us.
+void tell_exit_code(int code, void* /*unused*/) {
+  if (getpid() == watched) tell({pmi::kIsExiting, static_cast<char>(code)});
+}
 
 // Then the library is in every command of a wrapper script.
 bool is_only_preloaded() {
@@ -38,20 +50,18 @@ bool is_only_preloaded() {
   if (os::task_of(getpid(), launcher) == 0 || os::is_tool_of_a_rank(launcher)) return;
   if (socket && os::wait_for_input(*socket, os::now())) return;  // the task's MPI program is over
   line = new os::KeptDescriptor(start_sentinel(launcher, socket));
+  watched = getpid();
+  on_exit(tell_exit_code, nullptr);
 } catch (const std::exception&) {  // MPI_Init will meet the same trouble, and can report it
   return;
 }
 
-void tell(char word) {
-  if (line) TEMP_FAILURE_RETRY(send(line->get(), &word, 1, MSG_NOSIGNAL | MSG_DONTWAIT));
-}
-
 }  // namespace
 
-void tell_sentinel_of_call_to_launcher() { tell(pmi::kHasCalledLauncher); }
+void tell_sentinel_of_call_to_launcher() { tell({pmi::kHasCalledLauncher}); }
 
 void dismiss_sentinel() {
-  tell(pmi::kDismissal);
+  tell({pmi::kDismissal});
   delete std::exchange(line, nullptr);
 }
 
