@@ -1,5 +1,6 @@
 """A `sluice run` that spreads itself over an allocation keeps its promises on signals and output."""
 
+import contextlib
 import json
 import os
 import random
@@ -69,6 +70,30 @@ class Allocation(slurm.SlurmTest):
         (self.directory / "stop").touch()
         self.assert_ends_with(run, 0)
         self.assertEqual(run.out, "got it\n")
+
+    @contextlib.contextmanager
+    def signal_a_batch_job_of_one_node(self, start, *options):
+        script = "trap 'touch got' USR1; touch ready; until [ -e stop ]; do sleep 0.05; done"
+        run = self.start_command("sbatch", "--quiet", "--wait", "-N", 1, "-o", "log", "--wrap",
+                                 f'{start} {SLUICE} run -n 1 sh -c "{script}"')
+        wait_until((self.directory / "ready").exists, "the rank")
+        self.assert_succeeds(self.start_command("scancel", "--me", "--signal=USR1", *options))
+        try:
+            yield
+        finally:
+            (self.directory / "stop").touch()
+            run.process.wait()
+            wait_until(lambda: not self.processes(), "the job to end")
+
+    @open_bug("one-node-batch-job-misses-checkpoint")
+    def test_slurms_signal_reaches_a_batch_job_of_one_node(self):
+        with self.signal_a_batch_job_of_one_node(""):
+            time.sleep(3)
+            self.assertTrue((self.directory / "got").exists())
+
+    def test_it_does_if_it_is_sent_to_the_script_and_that_has_become_the_launcher(self):
+        with self.signal_a_batch_job_of_one_node("exec", "--batch"):
+            wait_until((self.directory / "got").exists, "the signal to arrive")
 
     def test_what_a_signals_step_prints_is_not_mixed_into_the_output(self):
         env = self.instead_of_further_steps("echo noise >&2")
@@ -278,6 +303,17 @@ class Allocation(slurm.SlurmTest):
         run = self.in_salloc(3, "env", "SLURM_HOSTFILE=hosts", "SLURM_DISTRIBUTION=arbitrary", SLUICE,
                              "run", "-n", 3, "printenv", "SLURMD_NODENAME")
         self.assertEqual((run.code, run.lines()), (0, list(slurm.NODES.values())), run.err)
+
+    def test_so_are_the_variables_by_which_srun_packs_steps(self):
+        for variable in "SLURM_EXACT=1", "SLURM_EXCLUSIVE=":
+            for ranks in 1, 3:
+                self.assert_succeeds(self.in_salloc(3, "env", variable, SLUICE, "run", "-n", ranks, "true"))
+
+    def test_the_report_counts_the_machines_even_if_srun_starts_none(self):
+        env = self.instead_of_further_steps("")
+        (self.directory / "srun").write_text("#!/bin/sh\nexit 1\n")
+        self.assert_ends_with(self.spread("-n", 3, "true", env=env), 1)
+        self.assertEqual(self.report()["nodes"], 3)
 
     def test_input_that_rank_0_has_not_read_is_left_for_the_script(self):
         (self.directory / "shots").write_text("1\n2\n3\n4\n")

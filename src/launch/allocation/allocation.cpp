@@ -115,6 +115,12 @@ pid_t start_step(const std::string& name, const std::string& commands,
   return 0;
 }
 
+// Only the machines that srun starts are told how many they are.
+JobSettings spread_over(int nodes, JobSettings job) {
+  job.shape.nodes = nodes;
+  return job;
+}
+
 // Call run() once. It never returns, because its threads may be waiting for a reader.
 class AllocationLauncher {
  public:
@@ -450,7 +456,7 @@ class AllocationLauncher {
     // A named pipe may have lost its reader with machine 0.
     if (std::error_code missing; !descriptor_named(path) && std::filesystem::exists(path, missing))
       return;
-    write_report(path, report_json({.job = options_.job,
+    write_report(path, report_json({.job = spread_over(nodes_, options_.job),
                                     .elapsed = os::now() - began_,
                                     .exit_code = ending.exit_code,
                                     .failure = JobFailure{0, ending.exit_code, ending.cause}}));
@@ -609,6 +615,8 @@ void run_in_allocation(const RunOptions& options, int nodes, const Command& argu
   for (const char* name : {"SLURM_HOSTFILE", "SLURM_DISTRIBUTION", "SLURM_ARBITRARY_NODELIST"}) {
     unsetenv(name);
   }
+  // srun refuses these beside our --whole and --overlap.
+  for (const char* name : {"SLURM_EXACT", "SLURM_EXCLUSIVE"}) unsetenv(name);
   // Machine 0 does not share our output, so it would replace that file.
   if (std::error_code missing;
       is_regular_file(std::filesystem::symlink_status(options.report_path, missing)) &&
@@ -619,7 +627,7 @@ void run_in_allocation(const RunOptions& options, int nodes, const Command& argu
   }
   try {
     if (!options.report_path.empty())
-      claim_report_path(options.report_path, options.job);  // srun may fail
+      claim_report_path(options.report_path, spread_over(nodes, options.job));  // srun may fail
   } catch (const LaunchError&) {
     // Machine 0 may be another host, and is the one to judge any path but a descriptor's.
     if (descriptor_named(options.report_path)) throw;
