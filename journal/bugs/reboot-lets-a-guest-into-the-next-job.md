@@ -16,4 +16,4 @@ formed a job with the others' second, which exited with 0.
 **What failed on the way.** It does not help where no other guest has such a note, as in a job of two machines. That is left among the [series that can mix](series-of-equal-commands-mixes.md).
 
 **Review.** The reproduction passes. As a user who is not root, eight series at once ran 320 sound jobs and 240 failing ones, and no launch was refused. But [a seccomp filter could kill every launch](keyring-calls-kill-the-launch.md).
-By reading: a user has one such note on a host, so a parallel job there can replace or remove it. That guest then tells nothing, as if it had no keyring. A note cannot refuse a machine whose job had not begun.
+A user had one such note on a host, so [a parallel job there could erase it](parallel-job-erases-a-guests-note.md). A note cannot refuse a machine whose job had not begun.

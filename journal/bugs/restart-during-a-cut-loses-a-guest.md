@@ -9,7 +9,7 @@ It also did if machine 0 was the one that was cut off. Cuts of up to 7 s did no 
 
 **Fix.** While a launch of machine 0 has answered nobody, it keeps a note in the user's kernel keyring. A later launch admits the guests of one whose note is still there. A missing note only ever leads to the refusal.
 
-**Still open.** The next launch cannot read the note if it runs as another user or in another user namespace, or where a container forbids keyrings, as Docker does by default. The guest then fails as before.
+**Still open.** The next launch cannot read the note if it runs as another user or in another user namespace, or where a container forbids keyrings, as Docker does by default. None is left if [most of the user's quota of keys](notes-use-up-the-key-quota.md) is in use. The guest then fails as before.
 That takes both faults within one join, and loses no work.
 
 **Test.** `test_machine_zero_may_be_restarted_during_a_cut` in `tests/launch/test_series.py`. The test after it is expected to fail.
@@ -20,4 +20,4 @@ That takes both faults within one join, and loses no work.
 
 **Review.** The reproduction passes. So did restarts after SIGTERM and SIGINT, one with machine 0 cut off, and six restarts within one cut. Filters that refuse the calls did no harm, but [one that kills did](keyring-calls-kill-the-launch.md).
 Sound jobs leave no key. A running job of two machines on one host held three. 260 kills of machine 0 in the join took 191 of the 200 keys that a user may have, and 40 jobs then ran all the same.
-Until such keys expire, that user's other programs may find no room for theirs.
+That user's other programs [could then find no room for theirs](notes-use-up-the-key-quota.md).

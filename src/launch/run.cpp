@@ -97,7 +97,8 @@ void send_pulses(const Console& console) {
           std::bind_front(&StatusService::ask_whether_whole, &*status_service));
     }
     Ending ending = supervisor.run();
-    if (ending.exit_code == 0 && !is_machine_zero(options)) remove_note(kLastJobNote);
+    if (ending.exit_code == 0 && !is_machine_zero(options))
+      remove_note(last_job_note(*options.join));
     return ending;
   });
 }

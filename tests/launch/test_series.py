@@ -268,7 +268,8 @@ class OnANetwork(LaunchTest):
         return (*WITH_ANOTHER_KEYRING, "--mount", "sh", "-ec",
                 'mount --bind boot_id /proc/sys/kernel/random/boot_id; exec "$@"', "sh")
 
-    def test_a_machine_that_has_missed_its_job_stays_out_of_the_next_after_a_reboot(self):
+    def miss_a_job_before_a_reboot(self, meanwhile=":"):
+        """Only machine 2 knows that the job has begun. Its user then runs the shell's `meanwhile`."""
         def launch(node, under=()):
             return self.start_node(
                 node, 3, 7000, "-n", 3, "sh", "-c", f"[ -e next ] || exit 3; exec {subject()} sum",
@@ -279,15 +280,22 @@ class OnANetwork(LaunchTest):
         wait_until(lambda: self.unsent_to_first_guest() == 0, "machine 1")
         time.sleep(1)
         self.network.cut([1], 7)
-        # Other tests' jobs would replace its note in the keyring that they share.
-        witness = launch(2, under=(*WITH_ANOTHER_KEYRING, "sh", "-c",
-                                   '"$@" || touch failed; until [ -e next ]; do sleep 0.02; done; "$@"', "sh"))
+        # Other tests' jobs have the same address, and would replace its note in the keyring that they share.
+        script = f'"$@" || {{ {meanwhile} && touch failed; }}; until [ -e next ]; do sleep 0.02; done; "$@"'
+        witness = launch(2, under=(*WITH_ANOTHER_KEYRING, "sh", "-c", script, "sh"))
         self.assertNotEqual(host.code, 0)
         wait_until((self.directory / "failed").exists, "machine 2 to fail")
         (self.directory / "next").touch()
         ahead = [launch(0, under=self.rebooted()), witness]
         self.assertNotEqual(guest.code, 0, "machine 1 has joined the next job")
         self.assert_late_sums([*ahead, launch(1)], 3)
+
+    def test_a_machine_that_has_missed_its_job_stays_out_of_the_next_after_a_reboot(self):
+        self.miss_a_job_before_a_reboot()
+
+    def test_so_it_does_if_another_job_has_run_beside_the_series(self):
+        other = '"$1" run -n 2 --nodes 2 --join 127.0.0.1:7100 --node-id'
+        self.miss_a_job_before_a_reboot(meanwhile=f"{{ {other} 0 true & {other} 1 true && wait; }}")
 
     def test_link_local_addresses_on_interfaces_with_different_names(self):
         for machine in range(3):

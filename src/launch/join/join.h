@@ -24,8 +24,11 @@ struct HostLaunch {
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HostLaunch, attempt, boot_id)
 
-// The attempt of the HostLaunch whose job a guest has begun, and has not ended well.
-inline constexpr const char* kLastJobNote = "sluice:last-job";
+// The attempt of the HostLaunch whose job a guest has begun, and has not ended well. Each address
+// has a note of its own, since the user may run several series on one host.
+inline std::string last_job_note(const JoinOptions& join) {
+  return "sluice:last-job:" + join.host + ":" + std::to_string(join.port);
+}
 
 struct Application {
   // What all machines must agree on, by the name that the user knows it by.
@@ -38,7 +41,7 @@ struct Application {
   std::string link_host;  // empty: the address that this message comes from
   std::uint16_t link_port = 0;
   HostLaunch seated_at;  // whose job may have begun with this guest; empty if there is none
-  std::string last_job;  // the text of kLastJobNote on its host
+  std::string last_job;  // the text of last_job_note() on its host
 };
 // A field may be missing, so that another version is understood well enough to be refused.
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Application, terms, commands, node, attempt,

@@ -63,7 +63,8 @@ class Guest {
         deadline_(os::now() + options.start_timeout()) {}
 
   AgentSetup join() {
-    applicant_.application.last_job = read_note(kLastJobNote).value_or("");
+    const std::string note = last_job_note(*options_.join);
+    applicant_.application.last_job = read_note(note).value_or("");
     for (int failed_calls = 0; call(), !roster_; ++failed_calls) {
       if (refusal_) throw LaunchError(*refusal_);
       if (os::now() >= deadline_) throw LaunchError(timeout_line());
@@ -71,7 +72,7 @@ class Guest {
       if (!reached_) turn_to_address(failed_calls + 1);
       std::this_thread::sleep_for(pause_before_call(failed_calls, options_.job.shape.nodes));
     }
-    applicant_.tell_next_launch(kLastJobNote, applicant_.application.seated_at.attempt);
+    applicant_.tell_next_launch(note, applicant_.application.seated_at.attempt);
     AgentSetup setup = applicant_.take_place_in(*roster_);
     setup.is_late = !was_seated_in_this_call_;
     return setup;

@@ -7,6 +7,8 @@
 #include <unistd.h>
 
 #include <cerrno>
+#include <cstdio>
+#include <fstream>
 
 namespace sluice::launch {
 namespace {
@@ -39,6 +41,25 @@ bool may_touch_keyrings() {
   return kAnswer;
 }
 
+// Notes count against the user's quota until minutes after they have expired. Its last quarter is
+// left to programs that cannot do without keys.
+bool is_quota_nearly_used() {
+  std::ifstream users("/proc/key-users");
+  for (std::string line; std::getline(users, line);) {
+    unsigned long user = 0;
+    long keys = 0;
+    long most_keys = 0;
+    long bytes = 0;
+    long most_bytes = 0;
+    // NOLINTNEXTLINE(cert-err34-c): the kernel has written these numbers
+    const int fields = std::sscanf(line.c_str(), "%lu: %*d %*d/%*d %ld/%ld %ld/%ld", &user, &keys,
+                                   &most_keys, &bytes, &most_bytes);
+    if (fields != 5 || user != geteuid()) continue;
+    return keys >= most_keys / 4 * 3 || bytes >= most_bytes / 4 * 3;
+  }
+  return false;
+}
+
 // Not positive if there is none. It is also linked into `destination`, unless that is 0.
 long find_key(const std::string& name, long destination) {
   if (!may_touch_keyrings()) return 0;
@@ -49,7 +70,7 @@ long find_key(const std::string& name, long destination) {
 
 // The key gets its lifetime in a keyring that dies with us, so it can never be left without one.
 void leave_note(const std::string& name, const std::string& text, Duration lifetime) {
-  if (!may_touch_keyrings()) return;
+  if (!may_touch_keyrings() || is_quota_nearly_used()) return;
   const long key =
       syscall(SYS_add_key, kKeyType, name.c_str(), text.data(), text.size(), kThreadsKeyring);
   if (key <= 0) return;

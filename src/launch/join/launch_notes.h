@@ -2,7 +2,7 @@
 // know whether its job began without it, but those who were there can.
 //
 // A note is a key in the user's kernel keyring, because that outlives SIGKILL and yet expires by
-// itself. There may be no keyring, or another one, so a missing note proves nothing.
+// itself. There may be no keyring, another one or a full one, so a missing note proves nothing.
 #pragma once
 
 #include <optional>
