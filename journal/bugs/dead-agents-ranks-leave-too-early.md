@@ -11,3 +11,5 @@
 **Test.** `test_but_under_a_raised_limit_they_do_not_leave_before_the_others_can_tell_the_cause` in `tests/launch/test_slurm_silence.py`.
 
 **Cost.** Under a raised limit, the ranks of a dead agent wait for that limit again, as at `1c29f27`.
+
+**Review.** The fix was read. Under MPICH's `mpiexec`, each of two agents was killed in turn. With a limit of 14 s the job failed after 19 s, and with none after 24 s, each time with one line that named the right machine. `srun` was left to the test.

@@ -14,3 +14,6 @@ return 0, machine 0 stopped with an internal error. All of these jobs ran at `1c
 **Cost.** Under a filter, each launch starts one more short process. If that is killed, it leaves no core, but the host may log it.
 
 **What failed on the way.** Nothing. A filter that kills for only some operations of `keyctl` would still get past the child. Doing without notes under every filter would cover that, but would lose them in all containers that allow keyrings.
+
+**Review.** The fix was read. Under the filter that kills, jobs of two machines ran with SIGCHLD ignored, with SIGSYS ignored and with core dumps allowed, and so did one of a single machine and one under MPICH's `mpiexec`. Nothing broke.
+Filters that kill for only some operations were not tried.

@@ -12,3 +12,6 @@ exit code 1 and no line, in 15 of 20 runs. With `--grace 0`, a prompt reader los
 **Test.** `test_a_sigterm_that_meets_a_leftover_still_ends_the_wait_for_a_stalled_reader` and the two after it in `tests/launch/test_filters.py`.
 
 **Cost.** Filters and then the reader each have the grace, so a run can end twice that after the signal. A reader that is slower still loses output and is told so, where it used to be waited for.
+
+**Review.** The fix was read. Then 300 jobs got SIGTERM at a random time, once, twice in 20 ms or as a group. They had filters or leftovers, graces of 0 to 3 s and readers that stalled for up to 2.5 s, with and without `--local-nodes`.
+None hung, each of the 164 that exited with 0 had all its output, none failed in silence, and no report disagreed with the exit code. A reader that stalls for good was left to the tests.

@@ -23,3 +23,5 @@ Stopping the wrapper only at its exit would cost no time, but by then its code i
 
 **Review.** Of the first fix, and not of the removal. Wrappers in bash, dash, Perl and Python each got eight checkpoint signals, half of them right after a stop and a continue, and lost none. An `exec` from a second thread did no harm.
 Nine wrappers that went back and forth between `waitpid` and `sigtimedwait` for 40 s got no `EINTR`. The three jobs above broke.
+
+**Review of the removal.** It was read, and its suite was run; no new wrapper was tried. Nothing of the keeper is left in the code, and a wrapper is seized only after a failure or a lost filter.
