@@ -315,6 +315,11 @@ class Sections(FortranTest):
                 self.assert_passes(self.build(OURS, "associated_sections.F90", *options))
         self.assert_passes(self.build(OURS, "associated_row.f", "-std=f2003"))
 
+    def test_associate_names_for_asynchronous_and_volatile_arrays(self):
+        for attribute in "asynchronous", "volatile":
+            with self.subTest(attribute):
+                self.assert_passes(self.build(OURS, "associated_sections.F90", f"-Dtarget=TARGET,{attribute}"))
+
     @open_bug("fortran-compiler-hides-the-fault")
     def test_an_associate_name_in_a_call_that_ends_a_loop(self):
         self.assert_passes(self.build(OURS, "associate_names.F90", "-DVARIABLE_STRIDE"))

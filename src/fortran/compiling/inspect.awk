@@ -115,6 +115,9 @@ match($0, /\[([^][]|\[[^][]*\])*:[0-9]+:[0-9]+\] /) {
   gsub(/\[([^][]|\[[^][]*\])*:[0-9]+:[0-9]+\] /, "")
 }
 
+# ASYNCHRONOUS and VOLATILE put this word before a type, where no rule below expects it.
+{ gsub(/volatile /, "") }
+
 $1 ~ /^D\.[0-9]+$/ && $2 == "=" { value[$1] = substr($0, index($0, "=")) }
 $1 == "static" && $2 ~ /^integer/ && $3 ~ /^C\./ { constant["&" $3] = $5 }
 $1 ~ /^mpi_datatype\..*\.mpi_val/ { datatype_value[before($1, ".mpi_val") ";"] = $3 }
