@@ -17,6 +17,8 @@ result is freed when the call returns, but has the lower bound that its function
 
 - A call on an associate name, or on a section of one, is put into a `BLOCK` that gives it an interface with descriptors. It then
   gets the right elements, whatever the strides are when it runs.
+- An associate name that can get no descriptor is given a stride of 1 that is no constant. The compiler then copies its elements in and out if they are not contiguous. That serves
+  arguments that are no buffers, such as counts and requests, types with bound procedures, and calls that end a labelled loop. Where the name's first stride is a constant, such a call is refused.
 - A call on a section of a pointer that may skip elements, as even `p(1:n)` does if `p` begins lower, shows the pointer to the library, which [corrects the start](fortran-right-sections-refused.md).
   Neither the compiler nor the library could do that alone.
 - A call on such a section of strings is refused, or fails if it turns out to skip any. Where the compiler copies the section, it is made to do so in line, which is right.
@@ -34,22 +36,20 @@ wrong call as from a right one:
 | `row`, in `associate (row => rows(1,:))` | `rows`. Each is the same bare address |
 | `names(2:3)` | `names(1:2)` |
 
-The same fault of the compiler also still reaches a few direct calls of MPI:
+The same fault also reaches an associate name for a pointer to a component, as in `associate (r => view)`. There the compiler even reads `r(2)` from the wrong place, in a program without MPI.
 
-- A call that cannot get a `BLOCK`, [as when it ends a labelled loop](../../docs/mpi.md#what-mpifort-does-about-gfortran).
-  Nor can a type with bound procedures have a descriptor. An associate name there is refused only if its first stride is a constant.
-- An associate name for an array that is not a buffer, such as the counts. That too is refused only if its first stride is a constant.
-- A section of a pointer whose name may call a function, as in `shots(next())%p(2:)` or `shots(order(k))%p(2:)`.
-- A section of an associate name for a pointer to a component.
+It still reaches two kinds of direct call of MPI too. Refusing them would strike calls that are right, which the intermediate code cannot tell from them. No fix has been tried for either:
 
-Refusing those would strike calls that are right, which the intermediate code cannot tell from them.
+- A call that [cannot be edited](../../docs/mpi.md#what-mpifort-does-about-gfortran), or that needs a `BLOCK` and ends a labelled loop. The loop could be given a label of its own.
+- A section of a pointer whose name may call a function, as in `shots(next())%p(2:)` or `shots(order(k))%p(2:)`. An `associate` could name that element once.
 
-**Test.** In `languages.fortran.Sections`: `associate_names_for_any_section`, `a_section_of_a_pointer_to_a_component`,
+**Test.** In `languages.fortran.Sections`: `associate_names_for_any_section`, `associate_names_for_counts_and_requests`, `an_associate_name_in_a_call_that_ends_a_loop`,
+`a_section_of_a_pointer_to_a_component`,
 `a_section_of_a_pointer_in_a_call_within_a_call`, `a_section_of_a_pointer_whose_indices_begin_below_one`, `strings_in_an_array_of_any_class`,
-`such_a_section_of_an_array_that_begins_below_one`, `a_section_of_such_strings_is_sent_rightly_or_refused` and `nonblocking_send_of_an_allocatable_result`. These are expected to fail:
-`such_a_section_in_a_program_of_mpichs` and `an_associate_name_in_a_call_that_ends_a_loop`.
+`such_a_section_of_an_array_that_begins_below_one`, `a_section_of_such_strings_is_sent_rightly_or_refused` and `nonblocking_send_of_an_allocatable_result`.
+`such_a_section_in_a_program_of_mpichs` and `such_a_section_of_a_pointer_whose_name_has_subscripts_within_subscripts` are expected to fail.
 
-**Cost.** A source with such a call is read a third time. A section of strings is
+**Cost.** A source with such a call, which any `p(1:n)` of a pointer is, is read a third time. A section of strings is
 [sometimes refused although its first index is the array's](fortran-harmless-calls-refused.md).
 
 **What failed on the way.** An interface with `NO_ARG_CHECK` gets the same bare address for an associate name as none does. The pointer was first shown to the library

@@ -27,6 +27,8 @@ that does not compile gets none, as in MPICH's module, if a trial call with inte
 - A section of strings of deferred length whose first index is a constant above 1 or has parentheses, but is in fact the array's first.
 - A call that cannot get another interface, such as one that ends a labelled loop.
 
+No fix has been tried for these. Each is a clear error when the source is compiled, and a variable in place of the constant cures the first two.
+
 An external procedure with one of MPI's names cannot be told from MPI's, and the standard reserves those names.
 
 **Test.** `harmless_calls_are_compiled`, `a_named_constant_of_a_derived_type` and `a_type_with_bound_procedures` in

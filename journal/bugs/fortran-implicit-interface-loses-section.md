@@ -37,7 +37,8 @@ standard forbids all of these calls.
 The pointer also stays wrong in two kinds of binary that were not linked with our libraries. One has `libgfortran` linked
 statically, and so has no import to change. The other does not say, in its section `.comment`, that GCC 11 or later made all of
 it. Our packing trusts a field of the descriptor that gfortran's own never reads, and a stray value there would break a right
-program. gfortran 11 passed the comparison of 49 programs that 12 did. No older one was at hand.
+program. gfortran 11 passed the comparison of 49 programs that 12 did. No older one was at hand. No fix has been tried for a static `libgfortran`; it would mean
+rewriting the program's machine code while it runs.
 
 **Test.** In `languages.fortran.Sections`: `copies_on_the_heap_are_seen_whoever_built_the_program`, which also frees buffers in
 ways that must stay harmless, `pointer_to_a_component_under_mpichs_mpi_module` and

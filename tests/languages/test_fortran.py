@@ -169,6 +169,10 @@ class Sections(FortranTest):
     def test_a_section_of_a_pointer_whose_indices_begin_below_one(self):
         self.assert_wraps("within_a_halo", "-DUSE_MPI", "-DUSE_MPI_F08")
 
+    @open_bug("fortran-compiler-hides-the-fault")
+    def test_such_a_section_of_a_pointer_whose_name_has_subscripts_within_subscripts(self):
+        self.assert_passes(self.build(OURS, "wrapped_buffers.F90"), "nested_subscripts")
+
     def test_a_polymorphic_buffer_in_a_call_within_a_call(self):
         self.assert_wraps("polymorphic_within_a_call", "-DUSE_MPI_F08")
 
@@ -320,7 +324,11 @@ class Sections(FortranTest):
             with self.subTest(attribute):
                 self.assert_passes(self.build(OURS, "associated_sections.F90", f"-Dtarget=TARGET,{attribute}"))
 
-    @open_bug("fortran-compiler-hides-the-fault")
+    def test_associate_names_for_counts_and_requests(self):
+        for options in ("-O0", "-fcheck=all"), ("-O2", "-DUSE_MPI_F08"):
+            with self.subTest(options):
+                self.assert_passes(self.build(OURS, "associated_arguments.F90", *options), ranks=2)
+
     def test_an_associate_name_in_a_call_that_ends_a_loop(self):
         self.assert_passes(self.build(OURS, "associate_names.F90", "-DVARIABLE_STRIDE"))
 

@@ -134,6 +134,17 @@ contains
     if (any(got /= [7, 4, 7, 0])) error stop 'the section began at the wrong place'
   end subroutine
 
+  subroutine nested_subscripts(order)
+    type holder
+      integer, pointer :: xs(:)
+    end type
+    type(holder), allocatable :: holders(:)
+    integer :: order(1)
+    allocate (holders(1), source=holder(xs))
+    call MPI_Allreduce(holders(order(1))%xs(2:), got, 2, MPI_INTEGER, MPI_SUM, MPI_COMM_SELF, error)
+    if (any(got /= [4, 7, 0, 0])) error stop 'the section began at the wrong place'
+  end subroutine
+
   subroutine neighbours(pairs)
     type(point), pointer :: pairs(:)
     integer :: n, copy
@@ -196,6 +207,8 @@ program wrapped_buffers
   case ('within_a_halo')
     xs(-1:) => samples%x
     call within_a_halo(1)
+  case ('nested_subscripts')
+    call nested_subscripts([1])
   case ('neighbours')
     pairs => places()
     call neighbours(pairs)

@@ -48,7 +48,7 @@ function edit(kind) {
 }
 
 # A call on a type with bound procedures may have needed an edit before it could be read at all.
-function edit_pointer(kind) {
+function edit_again(kind) {
   if (!(location in has_chosen_edits)) findings = findings "edit " kind " " location "\n"
 }
 
@@ -131,13 +131,17 @@ $1 ~ /\.dtypeD\.[0-9]+$/ && split($3, length_field, "=") == 2 {
 # They are the local descriptors that are never nullified. A pointer may be one too, but is passed
 # by its bare address only if it is contiguous.
 /^ *(static )?struct array[0-9][^ ]* [a-z][a-z0-9_]*D\.[0-9]+;$/ {
-  may_have_gaps[before($NF, ";")] = /struct array01/ ? "one dimension" : "several"
+  may_have_gaps[name = before($NF, ";")] = /struct array01/ ? "one dimension" : "several"
+  spelling[name] = without_numbers(name) "=" substr($0, index($0, "struct array") + 12, 2) + 0
 }
 $1 ~ /^[a-z0-9_.]*D\.[0-9]+\.dataD\.[0-9]+$/ {
   name = before($1, ".dataD.")
   if ($3 == "0B;") delete may_have_gaps[name]
   if (name ~ /^parm\./ && match($0, /[ )][a-z][a-z0-9_]*D\.[0-9]+\.dataD\./) &&
-      before(substr($0, RSTART + 1), ".dataD.") in may_have_gaps) may_have_gaps[name] = "a section"
+      (whole = before(substr($0, RSTART + 1), ".dataD.")) in may_have_gaps) {
+    may_have_gaps[name] = "a section"
+    spelling[name] = spelling[whole]
+  }
 }
 $1 ~ /^[a-z][a-z0-9_]*D\.[0-9]+\.dimD\.[0-9]+\[0\]\./ {
   name = before($1, ".dimD.")
@@ -161,6 +165,8 @@ $1 ~ /^p?mpi_[a-z0-9_]+D\.[0-9]+$/ && $1 !~ /address|sizeof|sync_reg/ {
     if (name in strided) {
       refuse(toupper(call) " would get other elements than those of " without_numbers(name) \
         ", since the compiler ignores the stride of an associate name; pass the section itself")
+    } else {
+      edit_again("stride=" spelling[name])
     }
   }
 }
@@ -286,7 +292,7 @@ $1 ~ /^parm\.[0-9]+\.dtype$/ && /\.type=5}/ && ((name = before($1, ".dtype")) ".
 # Without an interface a whole pointer is packed as it is, and its type shows only after the call.
 $1 == "if" && $2 == "((struct" && (name = before($NF, ")")) in packed_as {
   location = packed_at[name]
-  edit_pointer("typed" packed_as[name])
+  edit_again("typed" packed_as[name])
   edit("descriptor")
 }
 
@@ -373,11 +379,11 @@ $3 == "_gfortran_internal_pack" {
     }
     if (argument in is_cut_short && !(argument in is_wrapped)) edit("polymorphic" (field - 3))
     if (argument in is_in_a_class) edit(is_f08 ? "f08_address" : "address")
-    if (argument in skips) edit_pointer("pointer" (field - 3))
+    if (argument in skips) edit_again("pointer" (field - 3))
     has_strings = argument in is_misplaced || argument in is_doubtful
     if (has_strings) edit("strings" (field - 3))
     if ((argument in skips || has_strings) && !has_descriptors) edit("descriptor")
-    if (argument in is_typed) edit_pointer("typed" (field - 3))
+    if (argument in is_typed) edit_again("typed" (field - 3))
     if (argument in may_be_typed) {
       packed_as[argument] = field - 3
       packed_at[argument] = location
@@ -406,7 +412,7 @@ $3 == "_gfortran_internal_pack" {
 /^}/ {
   for (name in returned_at) {
     location = returned_at[name]
-    edit_pointer("result" (returned_as[name] + 0))
+    edit_again("result" (returned_as[name] + 0))
     if (returned_as[name] ~ /without/) edit("descriptor")
   }
 }

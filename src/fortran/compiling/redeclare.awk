@@ -16,10 +16,11 @@
 #   resultN        the same, and a function returns it
 #   polymorphicN   buffer N is polymorphic, and the compiler would pass a part of each element
 #   parentheses    the call's first buffer is an expression, and is put in parentheses
+#   stride=NAME=R  an associate name of rank R is an argument, and gets a stride unless it gets a descriptor
 #   retry          the call did not compile. If it had edits, it is left as it was. If not, this is
 #                  as address, provided that the call is not mpi_f08's
 #   bound          it did not compile for a type with bound procedures. This is as retry, except that
-#                  a typed buffer is still mended
+#                  a typed buffer and an associate name are still mended
 
 # ---- Reading
 
@@ -268,6 +269,27 @@ function wrap_buffer(which, kinds, open, end,    value, array, skips) {
   }
 }
 
+# The compiler takes an associate name for contiguous. With a stride of 1 that is no constant, it
+# looks when the call runs, and copies the elements in and out if it must. That needs no BLOCK.
+function give_strides(kinds, open, end,    arguments, size, position, argument, name, rank, subscripts, range) {
+  size = split_list(substr(text, open + 1, end - open - 1), arguments)
+  for (position = 1; position <= size; position++) {
+    open += length(argument = arguments[position]) + 1
+    sub(/^[a-z0-9_]+=/, "", argument)
+    if (kinds ~ / descriptor/ && kinds !~ / bound/ && (position == buffer_place[call, 1] || position == buffer_place[call, 2])) continue
+    if (argument !~ /^[a-z0-9_]+(\(.*\))?$/ || !match(argument, /^[a-z0-9_]+/)) continue
+    if (!match(kinds, " stride=" (name = substr(argument, 1, RLENGTH)) "=[0-9]+")) continue
+    rank = substr(kinds, RSTART + length(name) + 9, RLENGTH - length(name) - 9) + 0
+    if (argument == name) {
+      closing[open] = "(::" unit_stride substr(",:,:,:,:,:,:,:,:,:,:,:,:,:,:", 1, 2 * rank - 2) ")" closing[open]
+    } else if (array_of(argument) == name) {
+      split_list(substr(argument, length(name) + 2, length(argument) - length(name) - 2), subscripts)
+      range = open - length(argument) + length(name) + 1 + length(subscripts[1])
+      if (subscripts[1] ~ /^[^:]*:[^:]*$/) closing[range] = ":" unit_stride
+    }
+  }
+}
+
 # Writes what `wrap` has noted for this place, and `tail` after it.
 function write_at(place, tail,    code) {
   code = closing[place] substr(text, place, 1) opening[place]
@@ -285,11 +307,11 @@ function edit_statement(from, end, has_neighbours,    code, start, open, line, k
   open = start + RLENGTH - 1
   call = substr(code, RSTART + 4, RLENGTH - 5)
   for (line = line_of[from]; line <= line_of[end]; line++) if (line in kinds_of) kinds = kinds kinds_of[line]
-  if (!(call in argument_count) || kinds == "") return
+  if (!(call in argument_count) && kinds !~ /^( stride=[^ ]*)+$/ || kinds == "") return
   has_found_a_call = 1
   # The compiler would pass these extensions as they are, where the library expects a descriptor.
   if (code ~ /[(,]%(val|ref|loc)\(/) return
-  if (kinds ~ / bound/ && kinds ~ / typed| result/) gsub(/ retry/, "", kinds)
+  if (kinds ~ / bound/ && kinds ~ / typed| result| stride/) gsub(/ retry/, "", kinds)
   else gsub(/ bound/, " retry", kinds)
   if (kinds ~ / retry/ && kinds !~ /^( retry)+$/) return
   call_marker = markers[line_of[end]]
@@ -300,6 +322,7 @@ function edit_statement(from, end, has_neighbours,    code, start, open, line, k
   split("", opening); split("", closing); split("", is_polymorphic)
   wrap_buffer(1, kinds, open, end)
   wrap_buffer(2, kinds, open, end)
+  give_strides(kinds, open, end)
   head = declaration(kinds)
   if (wrappers) head = statement("use sluice_wrappers, only: " substr(wrappers, 3)) head
   if (head) {
@@ -324,6 +347,7 @@ function edit_group(first,    end, place) {
 BEGIN {
   file = ENVIRON["SOURCE"]
   folder_count = split(ENVIRON["FOLDERS"], folders, "\n")
+  unit_stride = "1+0*command_argument_count()"
   buffer_keywords[1] = "^(buffer|(send|in)?buf)="
   buffer_keywords[2] = "^(recv|out|inout)buf="
   while ((getline <edits) > 0) {
