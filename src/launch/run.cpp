@@ -125,6 +125,7 @@ void prepare_process() {
     os::checked(open("/dev/null", fd == STDOUT_FILENO ? O_RDONLY : O_RDWR), "opening /dev/null");
   }
   std::signal(SIGINT, SIG_DFL);  // a shell ignores it for background commands
+  let_interrupts_end_a_first_process();
   hold_user_signals();
   hold_write_signals();
   if (const std::size_t limit = raise_file_limit(); limit < kLeastFileLimit) {

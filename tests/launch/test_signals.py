@@ -7,8 +7,10 @@ from pathlib import Path
 
 import hosted
 import hydra
+import network
 from harness import FATAL, subject, wait_until
 from job_test import free_port
+from nested import CONTAINER
 
 WRAPPER = ("sh", "-c", '"$@"; exit $?', "sh")
 
@@ -124,6 +126,15 @@ class Signals(hosted.Hosted, hydra.HydraTest):
         os.kill(second.pid, signal.SIGUSR1)
         self.assert_checkpoints([first, second], signal.SIGUSR1)
         self.assert_succeeds(first, second)
+
+    def test_the_first_process_of_a_container_can_be_interrupted_in_the_join(self):
+        for number in signal.SIGTERM, signal.SIGINT:
+            port = free_port()
+            run = self.start_node(0, 2, port, "-n", 2, "--join-timeout", 30, "true", under=CONTAINER)
+            wait_until(lambda: network.run("ss", "-Hltn", f"sport = {port}"), "machine 0 to listen")
+            [launcher] = [pid for pid, name in self.processes().items() if name == "sluice"]
+            os.kill(launcher, number)
+            self.assertEqual(run.code, 128 + number, run.err)
 
     def test_through_mpichs_mpiexec(self):
         for number in (signal.SIGUSR1, signal.SIGTERM):

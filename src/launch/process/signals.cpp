@@ -8,6 +8,7 @@
 
 #include "base/check.h"
 #include "os/clock.h"
+#include "os/exit_status.h"
 
 namespace sluice::launch {
 namespace {
@@ -58,6 +59,16 @@ void put_back_the_sigterm() {
   SLUICE_CHECK(has_had_only_a_sigterm());
   interrupts_so_far = latest = 0;
   kill(getpid(), SIGTERM);
+}
+
+void let_interrupts_end_a_first_process() {
+  if (getpid() != 1) return;
+  for (const int signal : {SIGINT, SIGTERM, SIGHUP}) {
+    struct sigaction action {};
+    sigaction(signal, nullptr, &action);
+    if (action.sa_handler != SIG_DFL) continue;
+    std::signal(signal, [](int number) { _exit(os::exit_code_for_signal(number)); });
+  }
 }
 
 void hold_user_signals() {

@@ -11,6 +11,10 @@ namespace sluice::launch {
 // passing on a SIGTERM that the scheduler may have sent to everybody.
 int relayed_sigterm();
 
+// Until hold_signals(), an interrupt ends this process by its default action. The kernel spares the
+// first process of a container that, so there a handler does the same.
+void let_interrupts_end_a_first_process();
+
 // SIGUSR1 and SIGUSR2 are meant for the ranks. Until there are any, they must not end this process.
 // They wait for a SignalWatch.
 void hold_user_signals();

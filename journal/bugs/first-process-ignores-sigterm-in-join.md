@@ -1,0 +1,15 @@
+# As a container's first process, `sluice run` missed SIGTERM and Ctrl-C during the join
+
+**Found by.** A tester of the operator's tools, on the running system.
+
+**How it showed.** `sluice run --join` had process id 1, and was waiting for another machine. The signal did nothing. When that machine came, the cancelled job ran to its end and exited with 0. It is the same at `1c29f27`.
+
+**Cause.** Until the join is over, these signals have their default action, which the kernel does not take for the first process of a PID namespace.
+
+**Fix.** That process has a handler, which exits with 128 plus the signal (`launch/process/signals.h`). After the join the signals are blocked and read as before.
+
+**Test.** `test_the_first_process_of_a_container_can_be_interrupted_in_the_join` in `tests/launch/test_signals.py`.
+
+**Cost.** None.
+
+**What failed on the way.** Nothing.
