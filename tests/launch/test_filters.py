@@ -333,6 +333,19 @@ class Filters(LaunchTest):
         run = self.start_with_its_end_held("--report", "pipe", "touch", "interrupt")
         self.assert_refused(run, "report could not be written")
 
+    @open_bug("adopted-strangers-are-killed")
+    def test_what_the_scripts_own_helper_leaves_behind_is_not_the_jobs(self):
+        """The helper ends while the job runs."""
+        (self.directory / "helper").write_text(
+            "until [ -e ready ]; do sleep 0.02; done\n"
+            "(until [ -e go ]; do sleep 0.02; done; touch copied) < /dev/null > /dev/null 2>&1 &\n")
+        rank = "touch ready; while kill -0 $0; do sleep 0.02; done 2> /dev/null"
+        run = self.start_command("sh", "-c", f"sh helper & exec {SLUICE} run -n 1 sh -c '{rank}' $!")
+        run.process.wait()
+        (self.directory / "go").touch()
+        time.sleep(1)
+        self.assertTrue((self.directory / "copied").exists())
+
     def test_sigterm_leaves_a_filter_the_grace(self):
         script = "echo line > >(until [ -e go ]; do sleep 0.05; done; cat)"
         run = self.start("-n", 1, "--grace", 600, "--report", "report", "bash", "-c", script)
