@@ -1,6 +1,7 @@
 """Ranks that are slow or lost before MPI_Init, under MPICH's mpiexec."""
 
 import signal
+import time
 
 import hosted
 import hydra
@@ -35,7 +36,8 @@ class Hydra(hosted.ArrivingByPmi, hydra.HydraTest):
             program, sentinel = of_rank_1("subject"), of_rank_1("sluice-sentinel")
             processes.send_signal(sentinel, signal.SIGSTOP)
             processes.send_signal(program, signal.SIGCONT)
-            processes.wait_until(lambda: not processes.status(program[0]), 60, "its collection")
+            processes.wait_until(lambda: not processes.is_alive(program[0]), 60, "its end")
+            time.sleep(0.5)  # mpiexec collects it at once in most runs, and otherwise only at the end
             processes.send_signal(sentinel, signal.SIGCONT)
             self.assert_all_end_in_time([run], "rank 1 exited")
         finally:
