@@ -1,5 +1,9 @@
 #include "fortran/arrays.h"
 
+#include <limits>
+
+#include "fortran/send_copy.h"
+
 namespace sluice::fortran {
 namespace {
 
@@ -64,6 +68,15 @@ void* Arrays::variable(const Descriptor& array) const {
            "of points%x; rebuild the program with one element, such as points(1)%x");
   }
   return array.base;
+}
+
+MPI_Count Arrays::most_items(const Descriptor& array, MPI_Datatype type) {
+  const std::optional<mpi::ArraySection> section = array.section();
+  const std::uint64_t item_bytes = is_basic(type) ? touched_by(1, type).bytes : 0;
+  if (!section || section->is_contiguous() || item_bytes == 0) {
+    return std::numeric_limits<MPI_Count>::max();
+  }
+  return static_cast<MPI_Count>(section->bytes() / item_bytes);
 }
 
 MPI_Datatype Arrays::make_type(const mpi::ArraySection& section, MPI_Count count,

@@ -6,6 +6,8 @@
 // false. One that a request only reads, and only once, is copied. Any other is refused.
 #pragma once
 
+#include <algorithm>
+
 #include "base/function_ref.h"
 #include "fortran/descriptor.h"
 #include "fortran/section_copies.h"
@@ -29,14 +31,23 @@ class Arrays {
   // This comes first for each buffer that holds data. See buffer_wrappers.cpp.
   void check_start(const Descriptor& array) const;
 
+  // The count of a blocking receive is only an upper bound, and programs often overstate it. With a
+  // predefined datatype it is cut to the section, so that only a longer message is an error.
+  template <class Count>
+  static void limit_to(const Descriptor& array, Count& count, MPI_Datatype type) {
+    count = static_cast<Count>(std::min<MPI_Count>(count, most_items(array, type)));
+  }
+
   // One for each kind of buffer in functions.txt. The first may replace the count and the datatype.
   template <class Count>
-  void* message(const Descriptor& array, Access access, Count& count, MPI_Datatype& type) {
+  void* message(const Descriptor& array, Access access, Count& count, MPI_Datatype& type,
+                bool has_a_peer) {
     const std::optional<mpi::ArraySection> section = array.section();
     const bool is_read_later = access == Access::kRead && call_.lifetime == Lifetime::kRequest;
     if (!section || section->is_contiguous() || (is_read_later && array.is_transposed())) {
       return buffer(array, access);
     }
+    if (!has_a_peer) return array.base;
     type = make_type(*section, count, type);
     count = 1;
     return array.base;
@@ -52,6 +63,7 @@ class Arrays {
 
  private:
   explicit Arrays(const Call& call) : call_(call) {}
+  static MPI_Count most_items(const Descriptor& array, MPI_Datatype type);
   MPI_Datatype make_type(const mpi::ArraySection& section, MPI_Count count, MPI_Datatype type);
   [[noreturn]] void refuse(int error_class, const char* why) const;
 

@@ -71,6 +71,11 @@ class Sections(FortranTest):
             with self.subTest(compiler=compiler, options=options):
                 self.assert_passes(self.build(compiler, "refusals.F90", "-fno-sanitize=null", *options))
 
+    def test_a_count_that_only_seems_to_reach_outside_a_section(self):
+        for module in "mpi", "mpi_f08":
+            with self.subTest(module):
+                self.assert_passes(self.build(OURS, "overstated_counts.F90", f"-DINTERFACE={module}"))
+
     def test_a_refused_collective_leaves_no_data_for_the_next(self):
         self.assert_passes(self.build(OURS, "refused_collective.f90"), ranks=2)
 

@@ -59,12 +59,17 @@ def extension_name(function):
     return f"MPIX_{function.name.split('_', 1)[1]}"
 
 
-def message_conditions(function, buffer):
-    count, _, *rest = function.arguments[function.arguments.index(buffer) + 1:]
+def has_a_peer(function, buffer):
+    rest = function.arguments[function.arguments.index(buffer) + 1:]
     its_own = itertools.takewhile(lambda argument: argument.kind not in BUFFERS, rest)
     peers = [f"*{argument.name} != MPI_PROC_NULL" for argument in its_own
              if argument.name in ("dest", "source", "root")]
-    return [f"*{count.name} != 0", f"({' || '.join(peers) or 'true'})"]
+    return f"({' || '.join(peers) or 'true'})"
+
+
+def message_conditions(function, buffer):
+    count = function.arguments[function.arguments.index(buffer) + 1]
+    return [f"*{count.name} != 0", has_a_peer(function, buffer)]
 
 
 def collective_conditions(function, buffer):
@@ -168,6 +173,9 @@ def descriptor_body(function, plain_name):
                 steps.append(f"auto own_{argument.name} = *{argument.name};")
                 given.append(f"own_{argument.name}")
                 passed[argument.name] = f"&own_{argument.name}"
+            if buffer.is_written and function.name in ("MPI_Recv", "MPI_Mrecv", "MPI_Sendrecv"):
+                steps.append(f"Arrays::limit_to(*{buffer.name}, {', '.join(given[2:])});")
+            given.append(has_a_peer(function, buffer))
         steps.append(f"void* {buffer.name}_address = arrays.{buffer.kind}({', '.join(given)});")
         passed[buffer.name] = f"{buffer.name}_address"
     call = f"{plain_name}({', '.join(passed.get(name, name) for _, name in parameters(function))});"
