@@ -189,8 +189,9 @@ Watchdog::Loss Watchdog::look_at_agent(Time now) {
     return Loss::kDied;
   }
 
+  // No rank can damage this word. It lies in our future if our clock was measured, and so lags.
   agent_seen_at_ = shm::last_sign_of_life(
-      agent_seen_at_, [&] { return attachment_.agent().heartbeat.load(); },
+      agent_seen_at_, [&] { return std::min(attachment_.agent().heartbeat.load(), os::now()); },
       [&] { return os::is_first_thread_runnable(facts.agent_pid, facts.agent_birth); });
   if (now - agent_seen_at_ <= longest_silence_ &&
       now - kOtherMachinesHeadStart < dead_too_long_at_) {

@@ -4,7 +4,7 @@ import subprocess
 import time
 import unittest
 
-from job_test import SANITIZED
+from job_test import BUILD, SANITIZED
 from watched import OVER_THE_LIMIT, WATCHED, WatchedTest
 
 WITHOUT_PROC = ("unshare", "--mount", "sh", "-c", 'mount -t tmpfs none /proc && exec "$@"', "sh")
@@ -28,6 +28,12 @@ class Confined(WatchedTest):
         self.go()
         for run in runs:
             self.assert_finished(run)
+
+    def test_a_busy_agent_is_not_silent_to_a_rank_whose_measured_clock_lags(self):
+        if subprocess.run([*WITHOUT_PROC, "true"]).returncode != 0:
+            self.skipTest("this user cannot make mount namespaces")
+        self.assert_finished(self.start_watched(*WITHOUT_PROC, BUILD / "tests" / "slow_clock", 24,
+                                                options=("--local-nodes", 2, "--shortcuts", "off")))
 
     def test_a_job_that_runs_under_one_limit_runs_under_every_higher_one(self):
         runs = {mib: self.start_watched("prlimit", f"--as={mib << 20}", WATCHED, "allocate", 100,
