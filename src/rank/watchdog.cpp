@@ -193,8 +193,7 @@ Watchdog::Loss Watchdog::look_at_agent(Time now) {
   agent_seen_at_ = shm::last_sign_of_life(
       agent_seen_at_, [&] { return std::min(attachment_.agent().heartbeat.load(), os::now()); },
       [&] { return os::is_first_thread_runnable(facts.agent_pid, facts.agent_birth); });
-  if (now - agent_seen_at_ <= longest_silence_ &&
-      now - kOtherMachinesHeadStart < dead_too_long_at_) {
+  if (now - agent_seen_at_ <= patience() && now - kOtherMachinesHeadStart < dead_too_long_at_) {
     silence_counts_at_ = kNever;
   } else if (silence_counts_at_ == kNever) {
     silence_counts_at_ =
@@ -202,6 +201,17 @@ Watchdog::Loss Watchdog::look_at_agent(Time now) {
   }
   if (now < silence_counts_at_) return Loss::kNone;
   return dead_too_long_at_ != kNever ? Loss::kDied : Loss::kFellSilent;
+}
+
+// Under another launcher we must outwait the other machines, which bear a silence until its
+// deadline. Only a dead agent's refusals tell them sooner, and a leaf among several leaves those to
+// its parent.
+Duration Watchdog::patience() const {
+  const shm::MachineFacts& facts = attachment_.facts();
+  if (!attachment_.agent_line() || !facts.agent_is_supervised) return longest_silence_;
+  const bool only_leaves_may_judge = facts.node == 0 && facts.job.shape.nodes > 2;
+  const bool is_given_up_early = dead_too_long_at_ != kNever && !only_leaves_may_judge;
+  return is_given_up_early ? longest_silence_ : facts.job.silence_limit.deadline();
 }
 
 // Below a wrapper our parent stays the same, so there we must ask the kernel.

@@ -40,6 +40,7 @@ class Watchdog {
   void tick(Time now);
   void watch_agent(Time now);
   Loss look_at_agent(Time now);
+  Duration patience() const;
   bool has_agent_died(Time now) const;
   void look_at_deputy(Time now);
   bool does_another_announce() const;

@@ -31,6 +31,15 @@ class Slurm(hosted.Silence, slurm.SlurmTest):
         processes.wait_until(lambda: not self.processes(), 60, "the job to end")
         self.assertEqual(said, "")
 
+    def test_nor_do_they_leave_before_the_others_have_waited_out_a_silence(self):
+        for victim, number in (0, signal.SIGKILL), (2, signal.SIGSTOP):
+            with self.subTest(victim):
+                run = self.job("abc", "until", "never", options=["--kill-on-bad-exit"])
+                run.wait_ready(3)
+                processes.send_signal([self.agents()[victim]], number)
+                self.assert_fatal(run, f"machine {victim} (")
+                processes.wait_until(lambda: not self.processes(), 60, "the job to end")
+
     @open_bug("lost-deputy-leaves-no-line")
     def test_a_third_machine_tells_the_cause_if_the_first_two_are_gone(self):
         run = self.job("abc", "until", "never")
