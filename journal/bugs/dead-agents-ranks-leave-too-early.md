@@ -13,3 +13,4 @@
 **Cost.** Under a raised limit, the ranks of a dead agent wait for that limit again, as at `1c29f27`.
 
 **Review.** The fix was read. Under MPICH's `mpiexec`, each of two agents was killed in turn. With a limit of 14 s the job failed after 19 s, and with none after 24 s, each time with one line that named the right machine. `srun` was left to the test.
+A second reviewer killed each of three agents in turn under `srun --kill-on-bad-exit`, with limits of 10 and 28 s. The line named the second and the third. For the first there was none, since its ranks [still left too early](ranks-leave-before-their-agent-is-given-up.md).

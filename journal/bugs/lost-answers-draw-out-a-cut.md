@@ -18,3 +18,4 @@ come from the peer meanwhile, but they proved no life, and so did not count.
 **Review.** Its test and its seed pass. On the real system, 260 random jobs with one or two short faults all ran on, some behind a congested cable and nearly half without UDP. The cost is wider than stated:
 if a leaf is stopped for the first 6 s of a one-way cut of 15 s, the job went on in 8 of 9 runs, and in 1 of 9 before. A short cut still ends a healthy job if the queue has only
 just filled, as the review of [long-cut-beside-a-stall-survived](long-cut-beside-a-stall-survived.md) tells.
+The later pings of a machine that has never had a datagram were read, and tried in six real jobs without UDP. A cut of 9.5 s was survived twice, and so were two cuts 0.4 s apart; one of 11.5 s was fatal twice. No one-way cut was tried.
