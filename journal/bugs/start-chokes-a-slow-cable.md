@@ -12,7 +12,9 @@ need 100 kbit/s for that, so once the handshakes had held them up, their backlog
 **Fix.** A machine sends no digest while its last one is undelivered. The whole job then took 22 s over 300 kbit/s, and 50 to 75 s over 250 kbit/s.
 
 **Still open.** Over 200 kbit/s the handshakes of the 256 links that cross the cable fill it by themselves. If one machine does not complete its own with machine 0 in time, the check-ins end the job at 25 s, as they did in three runs of three.
-Raising `--silence-limit` moves that deadline. Of six later runs on a busy host, one was ended so, and two started after 80 to 87 s. The others had neither finished nor failed when they were given up, after 120 or 330 s.
+Raising `--silence-limit` moves that deadline. Of 13 later runs on a busy host, two were ended so, and four started after 80 to 87 s. The others had neither finished nor failed when they were given up, after 120 to 330 s.
+Those whose logs were kept were still starting, long after `--join-timeout`. The kernels' repeats for abandoned handshakes, beside new dials, kept the cable full. Over 250 kbit/s 1 job of 22 did not finish in 120 s,
+so the ordinary test at that rate can fail too.
 
 **Test.** The unit test `ColdStart.StatusDigestsDoNotPileUpOnALinkThatIsHeldUp`. `make test-verdict` runs `test_32_machines_start_over_250_kbit` in `tests/fault/test_verdict.py`, and the same over 200 kbit/s, which is expected to fail.
 
