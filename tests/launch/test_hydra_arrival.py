@@ -24,9 +24,15 @@ class Hydra(hosted.ArrivingByPmi, hydra.HydraTest):
         run = self.start_with(f"STOP_BEFORE_INIT=1 exec {BUILD}/tests/without_pidfds PROGRAM tool 3",
                               self.FORMS[0])
 
+        def is_of_rank_1(pid):
+            try:
+                return processes.environment(pid).get("PMI_RANK") == "1"
+            except OSError:  # rank 0's sentinel has just been dismissed
+                return False
+
         def of_rank_1(name):
             return [pid for pid, its_name in self.processes().items()
-                    if its_name == name and processes.environment(pid).get("PMI_RANK") == "1"]
+                    if its_name == name and is_of_rank_1(pid)]
 
         def has_stopped():
             return any(processes.status(pid).get("State", "").startswith("T") for pid in of_rank_1("subject"))
