@@ -26,6 +26,18 @@ class SystemLibrary(LaunchTest):
         self.assertIn("libmpich", run.out)
         self.assertNotIn(str(BUILD), run.out)
 
+    def test_nor_is_it_if_the_shell_is_set_up_for_another_launcher(self):
+        for variables in ({"LD_LIBRARY_PATH": f"{BUILD}/lib/"},
+                          {"LD_AUDIT": f"{BUILD}/lib/libsluice-redirect.so"}):
+            run = self.start("-n", 1, *SYSTEM, "ldd", subject(), env=variables)
+            self.assert_succeeds(run)
+            self.assertNotIn(str(BUILD), run.out)
+
+    def test_other_folders_of_libraries_are_kept(self):
+        run = self.start("-n", 1, *SYSTEM, "printenv", "LD_LIBRARY_PATH",
+                         env={"LD_LIBRARY_PATH": f"/a::{BUILD}/lib:/b"})
+        self.assertEqual((run.code, run.out), (0, "/a::/b\n"))
+
     def test_ranks_are_told_their_placement(self):
         script = ("echo cmd=get key=PMI_process_mapping >&$PMI_FD; read -u $PMI_FD reply; "
                   "echo $PMI_RANK $MPI_LOCALRANKID $MPI_LOCALNRANKS ${reply##*=}")

@@ -42,6 +42,22 @@ std::string locate(const std::string& name, const std::string& search_path,
       kExitNoProgram);
 }
 
+// Takes every name of `file` out of a variable that is a list of paths.
+void drop_from_list(std::vector<std::string>& environment, const std::string& name,
+                    const fs::path& file) {
+  std::istringstream list(value_of(environment, name) + ":");
+  std::vector<std::string> kept;
+  bool has_dropped = false;
+  for (std::string path; std::getline(list, path, ':');) {
+    if (std::error_code missing; fs::equivalent(path, file, missing)) {
+      has_dropped = true;
+    } else {
+      kept.push_back(path);
+    }
+  }
+  if (has_dropped) set_variable(environment, fmt::format("{}={}", name, fmt::join(kept, ":")));
+}
+
 Program find_program(const RunOptions& options, std::size_t number) {
   const AppContext& application = options.applications[number];
   std::vector<std::string> environment;
@@ -60,6 +76,10 @@ Program find_program(const RunOptions& options, std::size_t number) {
     const std::string rest = value_of(environment, "LD_LIBRARY_PATH");
     set_variable(environment, fmt::format("LD_LIBRARY_PATH={}{}{}", own_library_directory(),
                                           rest.empty() ? "" : ":", rest));
+  } else {  // the shell may have been set up to run our library under another launcher
+    const fs::path ours = own_library_directory();
+    drop_from_list(environment, "LD_LIBRARY_PATH", ours);
+    drop_from_list(environment, "LD_AUDIT", ours / "libsluice-redirect.so");
   }
   return {locate(application.command.front(), value_of(environment, "PATH"), application.directory),
           application.command, environment, application.directory};
