@@ -294,6 +294,18 @@ class LongOverlaps(TrafficTest):
         self.assert_runs_on(job, 15)
         self.assert_ends_well(job)
 
+    def test_two_short_refusals_while_the_dialer_pauses_between_them(self):
+        self.endure(4, (0, lambda: self.network.refuse_tcp(2, 2)),
+                    (1.5, lambda: processes.send_signal(self.job.machine_pids(0), SIGSTOP)),
+                    (10, lambda: self.network.refuse_tcp(2, 3)),
+                    (10.5, lambda: processes.send_signal(self.job.machine_pids(0), SIGCONT)))
+
+    @open_bug("refusals-add-up-across-a-pause")
+    def test_two_short_refusals_while_the_dialer_is_cut_off_between_them(self):
+        self.endure(4, (0, lambda: self.network.refuse_tcp(2, 2)),
+                    (1.5, lambda: self.network.cut([0], 9.4)),
+                    (10.5, lambda: self.network.refuse_tcp(2, 3)))
+
     def test_cuts_of_two_racks(self):
         self.endure(6, (0, lambda: self.network.cut_rack([0, 1], 7)),
                     (6, lambda: self.network.cut_rack([2, 3], 7)))
@@ -367,6 +379,13 @@ class LongLookalikes(TrafficTest):
         job = self.start_ring(4)
         follow((0, lambda: self.network.cut([0], 8)), (7.5, lambda: self.network.cut_beside(2, 8)),
                (15, lambda: self.network.cut_beside(0, 8)))
+        self.assert_runs_on(job, 16)
+
+    @open_bug("judges-cut-joins-two-short-faults")
+    def test_a_machine_is_cut_off_between_two_short_cuts_of_its_child(self):
+        job = self.start_ring(4)
+        follow((0, lambda: self.network.cut([2], 7)), (6.8, lambda: self.network.cut_beside(0, 3)),
+               (9.6, lambda: self.network.cut_beside(2, 7)))
         self.assert_runs_on(job, 16)
 
     @open_bug("chain-of-short-faults-kills")

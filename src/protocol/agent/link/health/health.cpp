@@ -7,7 +7,7 @@ namespace sluice::link {
 void Health::await(Awaits what, LinkWatch watch, Time now) {
   if (is_idle() && what != Awaits::kKeepAlives) {
     waiting_since_ = last_bytes_ = last_proof_ = now;
-    refused_since_ = kNever;
+    refusal_.expect(false, now);
     put_off_ = {};
     forget_stall();
     hindsight_.on_silence_begins(now);
@@ -73,6 +73,7 @@ void Health::on_own_pause(Duration length, Time now) {
   }
   silence_.excuse(length);
   stall_.excuse(length);
+  refusal_.excuse(length);
 }
 
 void Health::on_lost() {
@@ -169,7 +170,7 @@ void Health::time_answer(Answer answer, Time now) {
 void Health::on_handshake(Time now) {
   on_heard(now);
   last_proof_ = now;
-  refused_since_ = kNever;
+  refusal_.expect(false, now);
 }
 
 // A long silence is for the first rule to judge, so it is not held against the path as well.
@@ -206,7 +207,7 @@ void Health::tell_of_outage(Time now) {
 void Health::on_reached(Time dialed, Time now) {
   const bool ends_cut = reached_at_ == kNever && first_dial_ < now - kMoment;
   reached_at_ = std::min(reached_at_, now);
-  refused_since_ = kNever;
+  refusal_.expect(false, now);
   if (watch_ == LinkWatch::kAlways) {
     context_.isolation.on_contact(now);
     if (ends_cut) tell_of_outage(now);  // a peer that sleeps through that cannot
@@ -222,17 +223,18 @@ void Health::on_reached(Time dialed, Time now) {
   failed_probes_.clear();
 }
 
-// Neither a queue nor a pause explains refusals, so they need no time beyond the limit.
+// Neither a queue nor the peer's pause explains refusals, so they need no time beyond the limit.
 void Health::on_refused(Time dialed, Time now) {
   if (is_idle()) return;
   if (now - dialed <= kMoment) round_trip_.forget();
-  refused_since_ = std::min(refused_since_, now);
-  const Duration length = dialed - refused_since_;
+  refusal_.expect(true, now);
+  const Duration length = refusal_.length(dialed);
   // Nobody waits for ever for a peer that has left.
   const bool is_gone = context_.config.silence_limit.chosen == SilenceLimit::kOff &&
                        std::min(length, silence_.length(now)) >= SilenceLimit{}.deadline();
   const Duration explained = context_.closing ? Duration{} : hindsight_.explained(now);
-  if (is_gone || length - explained >= context_.silence_limit()) fatal_refusals_ = length;
+  const bool is_too_long = dialed - explained >= refusal_.reaches(context_.silence_limit());
+  if (is_gone || is_too_long) fatal_refusals_ = length;
 }
 
 // Its last words say why, so they get some time to come. If it has given this link up, little of

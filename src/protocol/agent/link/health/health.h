@@ -86,7 +86,7 @@ class Health {
 
   bool is_idle() const { return awaits_ == Awaits::kKeepAlives; }
   bool is_congested() const { return is_congested_; }
-  bool is_refused() const { return refused_since_ != kNever; }
+  bool is_refused() const { return refusal_.is_counting(); }
   bool is_judging() const { return hindsight_.is_open(); }
   Time verdict_due() const { return hindsight_.verdict_due(); }
   // When the silence passes the limit.
@@ -148,7 +148,7 @@ class Health {
   bool was_last_heard_by_hello_ = false;
   Hindsight hindsight_;
   RoundTrip round_trip_;
-  Time refused_since_ = kNever;
+  Silence refusal_{kDefaultSilenceLimit};  // of dials; there may have been a gap in our own pause
   std::optional<Duration> fatal_refusals_;
   Time given_up_by_peer_at_ = kNever;
 

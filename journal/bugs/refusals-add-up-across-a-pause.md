@@ -1,0 +1,16 @@
+# Two short refusals of connections count as one long one
+
+**Found by.** A tester of the core, on the running system.
+
+**How it showed.** A machine's firewall answered TCP with resets for 2 s, and again 8.5 s later. Its parent was stopped, or cut off, for the time between. The job ended, since the machine had
+"refused connections for 11.0 s". `1c29f27` ends it too, by another rule.
+
+**Cause.** Only a dial that got through ended a run of refusals, and a machine that is stopped makes no dial.
+
+**Fix, in part.** Up to 10 s of the dialer's own pauses are left out of the run, as its pauses are left out of a silence.
+
+**Still open** if the dialer is cut off for that time. Not counting any long gap between two refusals would mend that, but was not built: a full queue spaces the dials out too, and a lasting refusal would then be told minutes late.
+
+**Test.** `LinkVerdict.RefusalsOnEitherSideOfAPauseAreNotOneLongRefusal`, and the two tests of `test_two_short_refusals_...` that `make test-verdict` runs. The one with a cut is expected to fail.
+
+**Cost.** If the dialer pauses, a lasting refusal is told up to 10 s later, and one of over 11.5 s that heals may be survived.
