@@ -395,12 +395,12 @@ class ProgramsAllocator(InFolder):
             "-o", self.folder / "program")
         self.assert_is_never_called(self.folder / "program")
 
-    def link_with_llvms_cxx_library(self, *sources, **options):
+    def link_with_llvms_cxx_library(self, *sources, parts=("libc++", "libc++abi"), **options):
         """That library then handles our exceptions too, and compares their types in its own way."""
         if "/" not in run("c++", "-print-file-name=libc++.so.1").stdout:
             self.skipTest("libc++ is not installed")
-        run(BUILD / "bin/mpicxx", "-std=c++17", *sources, "-Wl,--no-as-needed", "-l:libc++.so.1",
-            "-l:libc++abi.so.1", "-o", self.folder / "program", **options)
+        run(BUILD / "bin/mpicxx", "-std=c++17", *sources, "-Wl,--no-as-needed",
+            *(f"-l:{part}.so.1" for part in parts), "-o", self.folder / "program", **options)
         return self.folder / "program"
 
     def test_a_program_that_uses_llvms_cxx_library_gets_its_errors(self):
@@ -427,6 +427,36 @@ class ProgramsAllocator(InFolder):
             }
         """
         sluice_run(1, self.link_with_llvms_cxx_library("-xc++", "-", input=program))
+
+    def test_its_handler_may_throw_if_only_a_part_of_llvms_cxx_library_comes_before_gccs(self):
+        """std::current_exception() then finds nothing."""
+        program = """
+            #include <mpi.h>
+            #include <exception>
+            struct Own : std::exception {};
+            void on_error(MPI_Comm*, int*, ...) { throw Own(); }
+            void misuse(void*, void*, int*, MPI_Datatype*) { MPI_Send(0, -1, MPI_INT, 0, 0, MPI_COMM_SELF); }
+            int main() {
+              MPI_Init(0, 0);
+              MPI_Errhandler handler;
+              MPI_Comm_create_errhandler(on_error, &handler);
+              MPI_Comm_set_errhandler(MPI_COMM_SELF, handler);
+              MPI_Comm_set_errhandler(MPI_COMM_WORLD, MPI_ERRORS_RETURN);
+              MPI_Op failing;
+              MPI_Op_create(misuse, 1, &failing);
+              int missing = 6, numbers[2] = {};
+              for (int round = 0; round < 2; ++round) {
+                try { misuse(0, 0, 0, 0); } catch (const Own&) { --missing; }
+                try { MPI_Reduce_local(numbers, numbers + 1, 1, MPI_INT, failing); } catch (const Own&) { --missing; }
+                missing -= MPI_Send(0, -1, MPI_INT, 0, 0, MPI_COMM_WORLD) != MPI_SUCCESS;
+              }
+              MPI_Finalize();
+              return missing;
+            }
+        """
+        for part in "libc++", "libc++abi":
+            with self.subTest(part):
+                sluice_run(1, self.link_with_llvms_cxx_library("-xc++", "-", parts=[part], input=program))
 
     def test_the_libraries_share_only_the_handling_of_exceptions(self):
         for library in LIBRARY, BUILD / "lib/libmpichfort.so.12":

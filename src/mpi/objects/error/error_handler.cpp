@@ -1,5 +1,6 @@
 #include "mpi/objects/error/error_handler.h"
 
+#include <cxxabi.h>
 #include <fmt/format.h>
 
 #include <cstdio>
@@ -21,7 +22,11 @@ namespace {
 // do: in a program that uses LLVM's C++ library, that library would take the reference and GCC's
 // would give it back. Both have this class's destructor under one name. For the same reason it must
 // not be copied or asked for its pointer.
-using HeldException = std::nested_exception;
+struct HeldException {
+  std::nested_exception reference;
+  // If only a part of LLVM's library comes before GCC's, every reference is null.
+  const std::type_info* type = abi::__cxa_current_exception_type();
+};
 using ExceptionsByThread = std::map<std::thread::id, HeldException>;
 
 // The first use of a thread_local would abort if the heap were full.
