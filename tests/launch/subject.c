@@ -239,9 +239,15 @@ static void abort_together(int code, const char* awaited_file) {
 static void finalize(void) { MPI_Finalize(); }
 
 #if defined(__PIE__) || !defined(__PIC__) /* a shared library cannot have this section */
+static void finalize_and_fail(void) {
+  MPI_Finalize();
+  quick_exit(EXIT_FAILURE);
+}
+
 /* As the constructor of a library does that is started before MPI's. */
 static void add_the_first_handler(int argc, char** argv) {
-  if (argc > 1 && strcmp(argv[1], "first-at-quick-exit") == 0) at_quick_exit(finalize);
+  if (argc < 2 || strcmp(argv[1], "first-at-quick-exit") != 0) return;
+  at_quick_exit(argc > 2 ? finalize_and_fail : finalize);
 }
 __attribute__((section(".preinit_array"),
                used)) static void (*before_all)(int, char**) = add_the_first_handler;

@@ -25,6 +25,9 @@ class Hydra(hosted.EndingWithGrace, hydra.HydraTest):
         wait_until(lambda: not self.processes(), "the job to end")
         self.assert_succeeds(run)
 
+    def test_and_may_then_give_an_error_code_of_its_own(self):
+        self.assertEqual(self.job("a", "first-at-quick-exit", "failing").code, 1)
+
     @unittest.skipIf(SANITIZED, "Python has no sanitizer")
     def test_an_exit_that_has_been_looked_up_late_is_corrected_and_does_not_call_itself(self):
         """A preloaded library may look up the C library's only when it needs it."""

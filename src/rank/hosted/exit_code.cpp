@@ -51,22 +51,29 @@ std::atomic<void (*)(int)> c_librarys_exit = nullptr;
 
 void instead_of_c_librarys_exit(int code) { c_librarys_exit.load()(corrected(code)); }
 
+// Tells our code from one that a later handler gives. The kernel keeps only the low byte.
+constexpr int kCorrectionMark = 0x5100'0000;
+
 // No handler can make sure that it runs last. So we start over with the true code, and the C
 // library goes on with those that are left. One of them may yet call MPI_Finalize.
 void correct_quick_exit_code(void* /*unused*/, int code) {
   stop_putting_off_death_by_dead_filter();
   if (const int truth = corrected(code); truth != code) {
     has_corrected_quick_exit.store(true);
-    std::quick_exit(truth);
+    std::quick_exit(truth | kCorrectionMark);
   }
 }
 
-void take_back_correction_of_quick_exit() { std::quick_exit(corrected(EXIT_SUCCESS)); }
+void take_back_correction_of_quick_exit(void* /*unused*/, int code) {
+  if (code - code % 256 == kCorrectionMark) std::quick_exit(corrected(EXIT_SUCCESS));
+}
 
 // The GNU C library tells such a handler the code, after an argument that is always null.
-[[gnu::constructor]] void register_quick_handler() {
-  std::at_quick_exit(reinterpret_cast<void (*)()>(correct_quick_exit_code));
+void on_quick_exit(void (*handler)(void*, int)) {
+  std::at_quick_exit(reinterpret_cast<void (*)()>(handler));
 }
+
+[[gnu::constructor]] void register_quick_handler() { on_quick_exit(correct_quick_exit_code); }
 
 // _exit() runs no handlers, so we stand in for it in each file but our own.
 void rebind_exits(const dl_phdr_info& loaded) try {
@@ -100,7 +107,7 @@ ExitCodeGuard::ExitCodeGuard(const Attachment& attachment) {
 ExitCodeGuard::~ExitCodeGuard() {
   guarded.store(nullptr);
   // It runs as soon as the handler that has called MPI_Finalize returns.
-  if (has_corrected_quick_exit.load()) std::at_quick_exit(take_back_correction_of_quick_exit);
+  if (has_corrected_quick_exit.load()) on_quick_exit(take_back_correction_of_quick_exit);
 }
 
 }  // namespace sluice
