@@ -15,7 +15,7 @@ The handler for `exit` is added by the library's destructor, so it runs after th
 **Still open** in two cases.
 
 - Every rank ends with 0 by a way that passes no code of ours. Those are the bare system call and `execve` of another program. So is `_exit` in a late library if a preloaded one or a sanitizer
-  has its own, which may not pass through ours, or if the system forbids the change to the table.
+  has its own, which may not pass through ours, or if the system forbids the change to the table. So is any exit through a second copy of the C library, which `dlmopen` brings.
   The code is fixed from then on, and `srun` stops listening when its last task has exited. Only a tracer or a seccomp filter sees a bare call in time. The first would lock debuggers out of the rank. The second
   cannot be taken off again, and would keep the rank's children from running `sudo` or a container.
 - Under `srun`, all ranks are killed at once behind wrappers that hide their codes, as when a job's only rank crashes, and the wrappers exit before an agent has heard of it. Or all agents are killed, so that nobody is left to abort the job.
@@ -47,3 +47,8 @@ and after `MPI_Finalize` in a signal handler or a thread, with three ways of lin
 
 Another reviewer tried that under MPICH's `mpiexec`. It gave 0 after `MPI_Finalize`, with that call in a handler, and in a forked child. Without that call it gave 1 for 0 and 256, also from a second thread, and 5 for 5.
 But it [skips a handler that is older than ours](early-quick-exit-handler-is-skipped.md). That reviewer also took the keeper out.
+
+**Review of the change to the C library's table.** Under MPICH's `mpiexec`, a late plugin left by `_exit`, `_Exit`, `quick_exit` and a stored pointer, after its children of `fork`, `vfork` and `system` had left with their own codes.
+That was repeated after `dlclose` of our library, with `RTLD_DEEPBIND`, `dlmopen`, `LD_BIND_NOT`, two threads that loaded and unloaded a library during `MPI_Init`, `PR_SET_MDWE`, a sealed C library, a preloaded `_exit` that looks up the next one,
+no PIE, ASan and TSan. A sound job gave its own code every time, and it gave 0 under valgrind, `gdb` and `strace`. Without `MPI_Finalize` the 0 stayed only in the cases that are open above, to which the reviewer added `dlmopen`.
+The other launchers were left to the tests. mpi4py was not at hand.

@@ -15,3 +15,6 @@ The order no longer matters, so the correction also holds in a program that load
 **Cost.** None.
 
 **What failed on the way.** Nothing. The C library offers no way to add a handler that runs last, or to ask whether any is left.
+
+**Review.** The reproduction passes. A program added 120 handlers before it loaded MPI, before `MPI_Init` and after it, and an old one finalized. Each ran once, and the codes 0, 256, 1 and 5 were right. The job failed if
+that handler did not finalize, or if a rank had been lost. But a code that the handler then gave to `quick_exit` [became 0](quick-exit-correction-takes-a-code-back.md).

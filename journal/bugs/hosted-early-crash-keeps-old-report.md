@@ -21,3 +21,6 @@ Under PMI it does the same when a wrapped program fails, whatever the wrapper ma
 
 **Review.** From before the rule for wrapped programs. The reproduction no longer shows the bug, and the test passes under ASan and TSan too. Under srun with PMI and PMIx, and MPICH's mpiexec, the reviewer tried an exit and a crash behind four kinds of wrapper, and a script
 that fails first. Without a wrapper the earlier report always went. It stayed in the cases that the reviewer has added as still open. Open MPI's mpirun was left to the test.
+
+**Review of that rule.** Under MPICH's `mpiexec`, tools failed before the job's program, after it, beside it and six at once. The job succeeded each time, and its report stayed. The earlier report went when the wrapper failed 2 s after
+its program, and stayed when a tool succeeded. The first cost is real: a launch that only forgives a failed tool exits with 0, and the report is gone. A file server with another clock was not tried.

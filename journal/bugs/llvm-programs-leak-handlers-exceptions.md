@@ -14,3 +14,6 @@
 
 **What failed on the way.** Two ways were rejected unbuilt. Keeping only the address would take a later exception of ours at that address for the program's. Calling libc++'s destructor by its own name would corrupt the heap
 of a program that has both libraries in the other order.
+
+**Review.** The reproduction passes. On three threads a handler threw over 180,000 exceptions, some through a reduction's function, and some whose destructors made MPI fail again. Only each thread's last one stayed alive, with libc++ before or after libstdc++,
+without PIE, with a static libstdc++ and with ASan. The program was compiled by GCC, since libc++'s headers were not at hand. With only a part of libc++ first, it [aborted](mixed-cxx-libraries-abort-on-an-error.md), as it did before this fix.

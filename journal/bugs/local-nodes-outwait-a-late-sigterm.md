@@ -14,3 +14,6 @@ If the job had failed, the reader had one second instead of the grace, and no li
 **Cost.** After a failed job with a stalled reader, such a run ends up to `--grace` later.
 
 **What failed on the way.** Nothing.
+
+**Review.** The reproduction passes. SIGTERM came during a job that saves on it, when one of two ranks had ended, after a success, after a failure and during the wait for a filter. It went to the launcher, to its group, and twice, and the reader came within the
+grace or after it. Two local nodes lost output only where one machine does, and then never with exit code 0. A job that saved within the grace waited for its reader beyond it. No fault was found.

@@ -35,3 +35,5 @@ or 14 s late ran below PID namespaces, `timeout`, `setsid`, `strace`, `gdb` and 
 low limits, `LD_PRELOAD` and a Python process pool. Two false alarms were found: [living tasks counted as
 ended](live-task-counted-as-ended.md), and [a sentinel that outlived an `execv`](sentinel-outlives-exec.md). The stated cost is real: of
 independent tasks that have the library and never call `MPI_Init`, one that exits with 1 now has the others killed.
+
+**Review of the telling of the code.** It was read, and its test was run. Programs that unloaded the library by `dlclose` or had forked children exited with their own codes. No older kernel was tried.
