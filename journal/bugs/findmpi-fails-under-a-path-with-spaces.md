@@ -16,4 +16,4 @@ quotes, and are given to `-L` as names of folders, which a compilation ignores.
 
 **What failed on the way.** Nothing.
 
-**Review.** A tester read the change of the quotes and ran its tests, but tried no other path. The fix for `-B` came later.
+**Review.** A tester read the change of the quotes and ran its tests, but tried no other path. The fix for `-B` came later. Another tester ran its tests, and built a project whose own path has a space against a Sluice whose path has none. Its sections of pointers were mended, with Ninja and with make.

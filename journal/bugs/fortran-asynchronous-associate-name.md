@@ -14,3 +14,5 @@ one of those attributes. `1c29f27` does so with or without them.
 **Cost.** None.
 
 **What failed on the way.** Nothing.
+
+**Review.** A tester reran the reproduction, which is now right. A halo exchange on sections of pointers with either attribute was right too, under all three interfaces.

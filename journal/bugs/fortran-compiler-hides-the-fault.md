@@ -36,7 +36,8 @@ wrong call as from a right one:
 | `row`, in `associate (row => rows(1,:))` | `rows`. Each is the same bare address |
 | `names(2:3)` | `names(1:2)` |
 
-The same fault also reaches an associate name for a pointer to a component, as in `associate (r => view)`. There the compiler even reads `r(2)` from the wrong place, in a program without MPI.
+The same fault also reaches an associate name for a pointer to a component, as in `associate (r => view)`, unless the compiler has seen the pointer's assignment. It then even reads `r(2)` from the wrong place, in a program without MPI,
+and `mpifort` neither mends nor refuses a call on `r`. The gaps are lost for a dummy argument of assumed shape or of `class(*)`. Only a pointer of the very type keeps them, which no function of the library's can declare for every type.
 
 It still reaches two kinds of direct call of MPI too. Refusing them would strike calls that are right, which the intermediate code cannot tell from them. No fix has been tried for either:
 
@@ -47,9 +48,9 @@ It still reaches two kinds of direct call of MPI too. Refusing them would strike
 `a_section_of_a_pointer_to_a_component`,
 `a_section_of_a_pointer_in_a_call_within_a_call`, `a_section_of_a_pointer_whose_indices_begin_below_one`, `strings_in_an_array_of_any_class`,
 `such_a_section_of_an_array_that_begins_below_one`, `a_section_of_such_strings_is_sent_rightly_or_refused` and `nonblocking_send_of_an_allocatable_result`.
-`such_a_section_in_a_program_of_mpichs` and `such_a_section_of_a_pointer_whose_name_has_subscripts_within_subscripts` are expected to fail.
+`such_a_section_in_a_program_of_mpichs`, `an_associate_name_for_a_pointer_to_a_component` and `such_a_section_of_a_pointer_whose_name_has_subscripts_within_subscripts` are expected to fail.
 
-**Cost.** A source with such a call, which any `p(1:n)` of a pointer is, is read a third time. A section of strings is
+**Cost.** A source with such a call, which any `p(1:n)` of a pointer is, is read a third time. One of 100 such calls took 1.8 s to compile at `-O1`, in place of 0.6 s. A section of strings is
 [sometimes refused although its first index is the array's](fortran-harmless-calls-refused.md).
 
 **What failed on the way.** An interface with `NO_ARG_CHECK` gets the same bare address for an associate name as none does. The pointer was first shown to the library
@@ -58,3 +59,7 @@ in a call of its own, which a call among the arguments wiped out. It now goes wi
 **Review.** Of the fix for the result: its test passes. A tester ran legal programs against the others, and against the two earlier builds. The edited copy
 [got variables of its own](fortran-edited-call-gets-its-own-variables.md), [found other files](fortran-edited-copy-finds-other-files.md) and
 [failed builds](fortran-edited-copy-fails-the-build.md), and [right sections were refused](fortran-right-sections-refused.md). That tester fixed those four.
+
+Another tester tried the later fixes, for `p(1:n)` and for associate names that get no descriptor, with about 400 builds of some 45 programs on two ranks. Each failure was compared with `fa38f542`.
+They had all three interfaces, both source forms, the preprocessor, OpenMP, nonblocking and persistent calls, collectives and files, and about 30 sets of options. A project with a submodule was built with make, and with CMake for Ninja and for make.
+One program got worse: a receive with a derived datatype [was measured against its count](fortran-unused-section-is-measured.md). MPICH's Fortran tests still pass 89 of 105, 102 of 120 and 115 of 136.

@@ -29,3 +29,6 @@ argument is copied just as it is, and a local `class(*)` pointer to it crashes t
 **Review.** This is of the earlier form, with a call of its own. A tester ran 27 kinds of buffer under each of the three interfaces, at `-O1` on one rank, against `1c29f27`. They included selected types, pointers assigned from them, their sections, `class(*)`,
 components, dummy arguments and remapped pointers. None got worse, three got right, and a few compile in neither build. A further program showed the wrong answer for a call within a call. The result of a function, the
 type with bound procedures and the polymorphic dummy argument are wrong at `1c29f27` too.
+
+Another tester tried the present form on two ranks, at `-O0 -fcheck=all` and at `-O2`. The buffers were sections of pointers of derived types with and without bound procedures, pointers that were assigned within `select type`,
+a function's pointer result, and arrays of `class(*)`, in blocking and nonblocking calls. All were right, and so were four threads that reduced sections of pointers at once.

@@ -71,12 +71,17 @@ void* Arrays::variable(const Descriptor& array) const {
 }
 
 MPI_Count Arrays::most_items(const Descriptor& array, MPI_Datatype type) {
+  constexpr MPI_Count kNoLimit = std::numeric_limits<MPI_Count>::max();
   const std::optional<mpi::ArraySection> section = array.section();
-  const std::uint64_t item_bytes = is_basic(type) ? touched_by(1, type).bytes : 0;
-  if (!section || section->is_contiguous() || item_bytes == 0) {
-    return std::numeric_limits<MPI_Count>::max();
-  }
-  return static_cast<MPI_Count>(section->bytes() / item_bytes);
+  if (!section || section->is_contiguous()) return kNoLimit;
+  const mpi::TouchedBytes one = touched_by(1, type);
+  const mpi::TouchedBytes two = touched_by(2, type);
+  const std::uint64_t end_of_first = one.offset + one.bytes;
+  // Unless the first item fits and the others lie after it, make_type judges the whole count.
+  const bool do_ascend = two.offset == one.offset && two.bytes > one.bytes;
+  if (one.offset < 0 || end_of_first > section->bytes() || !do_ascend) return kNoLimit;
+  const std::uint64_t extent = two.bytes - one.bytes;
+  return static_cast<MPI_Count>(1 + (section->bytes() - end_of_first) / extent);
 }
 
 MPI_Datatype Arrays::make_type(const mpi::ArraySection& section, MPI_Count count,

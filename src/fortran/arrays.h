@@ -31,8 +31,8 @@ class Arrays {
   // This comes first for each buffer that holds data. See buffer_wrappers.cpp.
   void check_start(const Descriptor& array) const;
 
-  // The count of a blocking receive is only an upper bound, and programs often overstate it. With a
-  // predefined datatype it is cut to the section, so that only a longer message is an error.
+  // The count of a blocking receive is only an upper bound, and programs often overstate it. It is
+  // cut to the items that fit into the section, so that only a longer message is an error.
   template <class Count>
   static void limit_to(const Descriptor& array, Count& count, MPI_Datatype type) {
     count = static_cast<Count>(std::min<MPI_Count>(count, most_items(array, type)));

@@ -100,7 +100,8 @@ void find_markers_without_underscores(const char* path, std::uintptr_t base) {
 void* c_buffer(void* address) {
   for (const FirstBlock* block : copies_of_mpipriv1) {
     if (address == &block->bottom) return MPI_BOTTOM;
-    if (address == &block->in_place) return MPI_IN_PLACE;
+    // Under -fdefault-integer-8, MPICH's mpif.h has it in the place of a marker that is no buffer.
+    if (address == &block->in_place || address == &block->status_ignore) return MPI_IN_PLACE;
   }
   if (address == &MPIR_F08_MPI_BOTTOM) return MPI_BOTTOM;
   return address == &MPIR_F08_MPI_IN_PLACE ? MPI_IN_PLACE : address;

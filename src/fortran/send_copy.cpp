@@ -26,6 +26,9 @@ struct Value final : mpi::BufferCopies {
   std::shared_ptr<const Bytes> many;
 };
 
+// Its handle holds its size.
+bool is_basic(MPI_Datatype type) { return type >> 16 == MPI_INTEGER >> 16; }
+
 // Whether they lie in the frames of this thread's callers.
 bool are_on_stack(std::uintptr_t start, std::size_t bytes) {
   thread_local std::uintptr_t stack_end = 0;

@@ -14,9 +14,6 @@ namespace sluice::fortran {
 // Whether a collective call's buffer is worth measuring, and its communicator can be asked.
 bool may_be_a_copy(const void* buffer, MPI_Comm comm);
 
-// Its handle holds its size.
-inline bool is_basic(MPI_Datatype type) { return type >> 16 == MPI_INTEGER >> 16; }
-
 mpi::TouchedBytes touched_by(MPI_Count count, MPI_Datatype type);
 
 // As end_of() in buffer_use.h, in bytes, for blocks that each have a datatype.

@@ -76,6 +76,11 @@ class Sections(FortranTest):
             with self.subTest(module):
                 self.assert_passes(self.build(OURS, "overstated_counts.F90", f"-DINTERFACE={module}"))
 
+    def test_such_a_count_of_a_derived_datatype(self):
+        for options in ("-DMPIF_H",), ():
+            with self.subTest(options):
+                self.assert_passes(self.build(OURS, "overstated_items.F90", *options))
+
     def test_a_refused_collective_leaves_no_data_for_the_next(self):
         self.assert_passes(self.build(OURS, "refused_collective.f90"), ranks=2)
 
@@ -337,6 +342,10 @@ class Sections(FortranTest):
     def test_an_associate_name_in_a_call_that_ends_a_loop(self):
         self.assert_passes(self.build(OURS, "associate_names.F90", "-DVARIABLE_STRIDE"))
 
+    @open_bug("fortran-compiler-hides-the-fault")
+    def test_an_associate_name_for_a_pointer_to_a_component(self):
+        self.assert_passes(self.build(OURS, "associated_pointer.f90"))
+
     def test_the_list_of_dependencies_names_the_source_itself(self):
         self.build(OURS, "associated_sections.F90", "-c", "-MD", name="code.o")
         files = (self.scratch / "code.d").read_text().split(":")[1].replace("\\\n", " ").split()
@@ -581,6 +590,11 @@ class Answers(FortranTest):
             for compiler, interface in (OURS, "-DMODULE"), (OURS, "-DHEADER"), (MPICHS, "-DHEADER"):
                 with self.subTest(spelling=spelling, compiler=compiler, interface=interface):
                     self.assert_passes(self.build(compiler, "markers.F90", spelling, interface), ranks=2)
+
+    def test_the_markers_of_mpif_h_with_default_integers_of_eight_bytes(self):
+        for compiler, arguments in (OURS, ["statuses"]), (MPICHS, []):
+            with self.subTest(compiler):
+                self.assert_passes(self.build(compiler, "wide_integers.f90", "-fdefault-integer-8"), *arguments, ranks=2)
 
     def test_the_markers_of_a_program_of_mpichs_that_is_optimised_whole(self):
         self.assert_passes(self.build(MPICHS, "markers.F90", "-fno-underscoring", "-flto"), ranks=2)

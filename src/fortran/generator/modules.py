@@ -25,8 +25,8 @@ def old_constants():
             yield f"PARAMETER ({name}={value})"
     for name in ("MPI_SUBARRAYS_SUPPORTED", "MPI_ASYNC_PROTECTS_NONBLOCKING"):
         yield from (f"LOGICAL {name}", f"PARAMETER ({name}=.FALSE.)")
-    # markers.cpp defines these blocks.
-    yield from ("INTEGER MPI_BOTTOM, MPI_IN_PLACE, MPI_STATUS_IGNORE(5)",
+    # markers.cpp defines these blocks. The kind keeps the first one's layout under -fdefault-integer-8.
+    yield from ("INTEGER(KIND=4) MPI_BOTTOM, MPI_IN_PLACE", "INTEGER MPI_STATUS_IGNORE(5)",
                 "INTEGER MPI_STATUSES_IGNORE(5,1), MPI_ERRCODES_IGNORE(1)",
                 "INTEGER MPI_UNWEIGHTED, MPI_WEIGHTS_EMPTY",
                 "CHARACTER MPI_ARGVS_NULL(1,1), MPI_ARGV_NULL(1)")
