@@ -12,10 +12,13 @@ came first.
 **Fix.** The launcher looks at the ranks' streams four times a second if they have filters, and remembers the pipes that lost their reader with no signal near. The library now
 tells it which pipes have no reader as the program exits, and those are forgiven. So is a pipe whose readers had all exited with 0 when the launcher heard of the signal, which a pidfd tells since Linux 6.15. What a program prints to a dead filter after a signal still counts as lost.
 
-**Test.** `test_a_filter_that_has_left_by_itself_is_not_blamed_on_a_later_signal` and the two after it, in `tests/launch/test_wrapped_signals.py`.
-
-**Cost.** A third page of shared memory stays mapped after `MPI_Finalize`. A filter that leaves within a second after a signal is still blamed on it, since a scheduler
+**Still open** for a filter that leaves within a second after a signal. It is blamed on it, since a scheduler
 signals one process after another. Before Linux 6.15, so is one that left within about a second before it. So is one that reads a named pipe or a socket, at which the launcher does not look.
+
+**Test.** `test_a_filter_that_has_left_by_itself_is_not_blamed_on_a_later_signal` and the two after it, in `tests/launch/test_wrapped_signals.py`.
+`test_a_filter_that_leaves_just_after_a_signal_is_not_blamed_on_it` in `tests/launch/test_misjudged.py` is expected to fail.
+
+**Cost.** A third page of shared memory stays mapped after `MPI_Finalize`.
 
 **What failed on the way.** The first fix went by time alone, and the original case, with the signal just after the end of `head`, still failed in 12 runs of 12.
 

@@ -9,10 +9,13 @@ program, and the job failed when the grace was over.
 
 **Fix.** Among several with the program's id, it takes one that has an MPI library loaded.
 
+**Still open** for a helper with the same id that is linked to MPI itself. If it was started after the program's wrapper, it gets the signal, and the program is killed without a checkpoint.
+
 **Test.** `test_a_helper_in_another_namespace_with_the_same_id_is_not_taken_for_it` in
 `tests/launch/test_wrapped_signals.py`.
+`test_so_does_one_beside_an_mpi_helper_with_the_same_id` in `tests/launch/test_misjudged.py` is expected to fail.
 
-**Cost.** None. A helper with the same id that is linked to MPI itself can still be mistaken.
+**Cost.** None.
 
 **Review.** The reproduction and the test pass. The signal also reached a program beside such a helper when the program lay in two nested
 namespaces, when both were process 2 on two nodes, and on the system's MPICH. A crash beside a namesake was not tried.

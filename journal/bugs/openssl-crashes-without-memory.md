@@ -12,11 +12,14 @@ failed to make a lock for its default context, and `EVP_MAC_fetch` then used the
 OpenSSL starts, it throws, and the job ends with `ran out of memory for its messages`. For that the rank lends OpenSSL an allocator until its tables are built. An OpenSSL
 that the program has loaded is [used only if Intel's library is missing](programs-openssl-started-too-early.md). It then keeps its allocator, and has its tables built in `MPI_Init`.
 
+**Still open** for a rank that lacks Intel's library, and whose program has loaded OpenSSL. An allocation that fails while `MPI_Init` starts that OpenSSL can crash the rank, before it has done any work.
+
 **Test.** `test_a_rank_that_starts_its_cryptography_does_not_crash` and the test after it, in `mpi.CollectivesWithoutMemory`. They need two cores. Before the fix 32 of 102 jobs
 crashed. After it none of 692 did, each with another of the first 7,000 allocations failing.
+`test_it_does_not_crash_in_init_if_an_allocation_fails` in `tests/mpi/test_library.py` is expected to fail.
 
 **Cost.** In a job of several machines, a rank that lacks Intel's library starts OpenSSL in `MPI_Init`, even if it never makes a tag. That reads
-OpenSSL's configuration. An allocation that fails just then, in the program's own OpenSSL, can still crash the rank, before it has done any work.
+OpenSSL's configuration.
 
 **What failed on the way.** Starting OpenSSL in every rank's `MPI_Init` could keep a program from [loading a version of its own](first-tag-during-openssl-cleanup.md).
 Leaving our allocator in place would let the program set another later, which could not free our blocks.

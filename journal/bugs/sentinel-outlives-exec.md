@@ -9,8 +9,11 @@ job printed "exited with code 5 while the job was starting", and under `srun --m
 
 **Fix.** It leaves at once if the process still has an executable, which one that is exiting does not.
 
-**Test.** `test_a_program_that_has_become_another_may_return_any_code` in `tests/launch/hosted.py`, under all four launchers.
+**Still open** if the sentinel gets no turn between the `execv` and the rank's end. It then takes an exit code other than 0 for a failed start.
 
-**Cost.** None. A sentinel that gets no turn between the `execv` and the job's end can still make the mistake.
+**Test.** `test_a_program_that_has_become_another_may_return_any_code` in `tests/launch/hosted.py`, under all four launchers.
+`test_a_sentinel_that_misses_an_execv_sees_no_failed_start` in `tests/launch/test_misjudged.py` is expected to fail.
+
+**Cost.** None.
 
 **Review.** The reproduction and the test pass. The rest was only read: a process whose executable `/proc` does not show is judged as before the fix.

@@ -11,11 +11,14 @@ Otherwise it took the wrapper for the program.
 **Fix.** The agent looks below the rank's process for the one whose `NSpid` ends in that id. Without a pidfd, it tells the
 program from a later process by the time of its start.
 
+**Still open** for a program that a daemon starts with the descriptors and variables of a client. It is not below us, so the signal goes to the client alone.
+Without those descriptors, `MPI_Init` refuses it with a line.
+
 **Test.** `test_a_program_in_a_pid_namespace_of_its_own` and `test_more_wrappers_than_the_launcher_has_descriptors_to_spare`
 in `tests/launch/test_wrapped_signals.py`.
+`test_a_program_that_a_daemon_starts_gets_its_signal` in `tests/launch/test_misjudged.py` is expected to fail.
 
-**Cost.** The agent reads a few more files of `/proc` for each wrapped rank, once. A program that a daemon starts is not
-below us, and is still not found.
+**Cost.** The agent reads a few more files of `/proc` for each wrapped rank, once.
 
 **Review.** The reviewer reran the original reproduction, which no longer shows the bug, and the test. A helper in a second
 namespace [was taken for the program](namesake-taken-for-program.md).

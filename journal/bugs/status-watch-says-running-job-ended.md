@@ -9,10 +9,12 @@
 **Fix.** With `--join`, only a refused connection is. On the job's own host, only the disappearance of its sockets is. Anything else gives a
 line, and the watch goes on.
 
-**Test.** `tests/launch/test_watch.py`.
+**Still open** for a firewall that answers with a refusal, which looks like the job's end.
 
-**Cost.** A watch does not end by itself if machine 0's host is switched off as the job ends. A firewall that answers with a refusal still
-looks like the end.
+**Test.** `test_a_lost_link_is_not_the_jobs_end` in `tests/launch/test_watch.py`.
+`test_nor_is_a_firewalls_refusal` in `tests/launch/test_watch.py` is expected to fail.
+
+**Cost.** A watch does not end by itself if machine 0's host is switched off as the job ends.
 
 **What failed on the way.** Nothing.
 

@@ -12,10 +12,13 @@ signal at any time. But this SIGTERM was the wrapper's.
 **Fix.** Such a process counts only if a signal comes during that wait. The filters that a program had at the job's start count as
 before.
 
+**Still open** if `sluice run` gets SIGTERM while the stopped monitor leaves. The exit code is then 143. A SIGUSR1 at that moment does no harm.
+
 **Test.** `test_nor_is_one_that_its_wrapper_stops_after_a_signal` in `tests/launch/test_wrapped_signals.py`.
+`test_nor_is_a_monitor_that_was_leaving_already` in `tests/launch/test_misjudged.py` is expected to fail.
 
 **Cost.** The launcher does not notice a filter that was started after `MPI_Init`, got a signal before the ranks had ended, and dies
-of it only afterwards. A stopped monitor is still blamed if a signal comes while it leaves.
+of it only afterwards.
 
 **Review.** The reproduction and the tests pass, with [the later change](late-interrupt-hides-lost-filter.md) to the same code. Each variant got SIGUSR1 on one node and SIGTERM on two.
 Monitors that took 2 s to leave, freed 200 MB, read a pipe, ran beside a pipeline or were stopped by an exit trap all gave 0. A signal to every process

@@ -20,7 +20,8 @@ set_target_properties(late_exit PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BI
 
 file(GLOB suites CONFIGURE_DEPENDS test_*.py)
 # Each of these mostly waits, so they are tests of their own.
-list(FILTER suites EXCLUDE REGEX "test_silence_limit.py$")
+list(FILTER suites EXCLUDE REGEX "test_(silence_limit|misjudged).py$")
+sluice_job_tests(misjudged Misjudged 1)
 sluice_job_tests(silence_limit SilenceLimit 1)
 foreach(suite ${suites})
   get_filename_component(module ${suite} NAME_WE)

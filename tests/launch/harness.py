@@ -8,6 +8,7 @@ import signal
 import subprocess
 import sys
 import tempfile
+import time
 import unittest
 import uuid
 from pathlib import Path
@@ -114,6 +115,12 @@ class LaunchTest(unittest.TestCase):
         for run in self.runs:
             run.process.wait()
         self.assertEqual(left, {}, "processes were left behind")
+
+    def kill_what_is_left(self):
+        """For the test of an open bug, which must not fail in tearDown wherever it has stopped."""
+        while left := self.processes():
+            processes.send_signal(left, signal.SIGKILL)
+            time.sleep(0.1)
 
     def processes(self):
         """{pid: name} of all that this test has started, however indirectly."""

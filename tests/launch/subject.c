@@ -279,6 +279,7 @@ static void* carry_on(void* argv) { exit(main(2, argv)); }
 
 int main(int argc, char** argv) {
   if (strcmp(argv[1], "exec") == 0) execv(argv[2], argv + 2);
+  if (strcmp(argv[1], "stop-and-exec") == 0 && raise(SIGSTOP) == 0) execv(argv[2], argv + 2);
   if (strcmp(argv[1], "in-a-thread") == 0) {
     pthread_t thread;
     pthread_create(&thread, NULL, carry_on, argv + 1);

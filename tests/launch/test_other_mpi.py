@@ -162,6 +162,16 @@ class OtherMpi(LaunchTest):
         self.assert_succeeds(self.start_by_the_recipe(self.build_with_a_library(
             "__thread char room[8000];", "extern __thread char room[]; int main(void) { return *room; }")))
 
+    @open_bug("recipe-breaks-large-static-tls")
+    def test_and_if_the_loader_is_named_before_the_program(self):
+        program = self.build_with_a_library(
+            "__thread char room[8000];", "extern __thread char room[]; int main(void) { return *room; }")
+        loader = re.search(r"interpreter: (.*)]", subprocess.check_output(["readelf", "-l", program], text=True))[1]
+        try:
+            self.assert_succeeds(self.start_by_the_recipe(loader, program))
+        finally:
+            self.kill_what_is_left()
+
     def test_storage_that_can_lie_anywhere_takes_nothing_from_the_stacks(self):
         self.assert_succeeds(self.start_by_the_recipe(self.build_with_a_library(
             "__thread char room[8000]; int first(void) { return *room; }",

@@ -381,6 +381,35 @@ class ProgramsOpenSsl(InFolder):
             input=program)
         sluice_run(2, "--local-nodes", "2", self.folder / "late")
 
+    @open_bug("openssl-crashes-without-memory")
+    def test_it_does_not_crash_in_init_if_an_allocation_fails(self):
+        """Intel's library is put out of use as above."""
+        places = {name: int(place, 16) for place, name in
+                  re.findall(r"^(\w+) . (\w+)$", run("nm", LIBRARY).stdout, re.M)}
+        note = places["__cpu_model"] - places["PMPI_Init"] if "__cpu_model" in places else 0
+        program = f"""
+            #include <mpi.h>
+            #include <openssl/crypto.h>
+            #include <stdlib.h>
+            static int allowed;
+            static void* allocate(size_t bytes, const char* file, int line) {{
+              return allowed-- == 0 ? NULL : malloc(bytes);
+            }}
+            int main(int argc, char** argv) {{
+              if ({note}) ((unsigned*)((char*)PMPI_Init + {note}))[3] &= ~(1u << 18);
+              allowed = atoi(argv[1]);
+              CRYPTO_set_mem_functions(allocate, 0, 0);
+              MPI_Init(0, 0);
+              return MPI_Finalize();
+            }}
+        """
+        run(BUILD / "bin/mpicc", "-fPIC", "-xc", "-", "-lcrypto", "-o", self.folder / "short",
+            input=program)
+        for allowed in range(0, 60, 3):
+            result = sluice_run(2, "--local-nodes", "2", self.folder / "short", str(allowed),
+                                check=False, cwd=self.folder)
+            self.assertNotIn("SIGSEGV", result.stderr, allowed)
+
 
 class ProgramsAllocator(InFolder):
     def assert_is_never_called(self, program):

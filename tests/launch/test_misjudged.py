@@ -1,0 +1,122 @@
+"""Open bugs in which Sluice takes one of a rank's processes for something that it is not."""
+
+import json
+import os
+import signal
+import socket
+import sys
+import time
+
+import hosted
+import hydra
+import processes
+from harness import subject, wait_until
+from open_bug import open_bug
+from test_wrapped_signals import CONTAINER
+
+
+def until(file):
+    return f"until [ -e {file} ]; do sleep 0.02; done"
+
+
+class Misjudged(hydra.HydraTest):
+    def tearDown(self):
+        self.kill_what_is_left()
+        super().tearDown()
+
+    def touch(self, file):
+        (self.directory / file).touch()
+
+    @open_bug("fifo-filter-killed-at-success")
+    def test_work_that_waits_for_the_network_is_not_cut_short_in_silence(self):
+        with socket.create_server(("127.0.0.1", 0)) as server:
+            server.settimeout(60)
+            script = (f"exec 7<> /dev/tcp/127.0.0.1/{server.getsockname()[1]}; "
+                      "(read -u 7; touch copied) > /dev/null 2>&1 &")
+            run = self.start("-n", 1, "bash", "-c", script)
+            with server.accept()[0]:
+                time.sleep(2)
+        self.assertTrue(run.code != 0 or (self.directory / "copied").exists())
+
+    @open_bug("signals-miss-pid-namespace")
+    def test_a_program_that_a_daemon_starts_gets_its_signal(self):
+        """The test is the daemon. Its client hands over the descriptors and the variables."""
+        client = ("import json, os, signal, socket; signal.signal(signal.SIGTERM, signal.SIG_IGN); "
+                  "line = socket.socket(socket.AF_UNIX); line.connect('daemon'); "
+                  "names = [name for name in os.environ if name.startswith('SLUICE_') and name.endswith('_FD')]; "
+                  "json.dump([names, dict(os.environ)], open('variables', 'w')); "
+                  "socket.send_fds(line, [b'.'], [int(os.environ[name]) for name in names]); line.recv(1)")
+        with socket.create_server(str(self.directory / "daemon"), family=socket.AF_UNIX) as server:
+            server.settimeout(60)
+            run = self.start("-n", 1, "--grace", 5, sys.executable, "-c", client)
+            with server.accept()[0] as line:
+                line.settimeout(60)
+                descriptors = socket.recv_fds(line, 1, 8)[1]
+                names, variables = json.loads((self.directory / "variables").read_text())
+                variables.update(zip(names, map(str, descriptors)))
+                program = self.start_command(subject(), "checkpoint", env=variables, pass_fds=descriptors)
+                program.wait_ready(1)
+                os.kill(run.pid, signal.SIGTERM)
+                wait_until(lambda: program.process.poll() is not None or run.process.poll(), "an end")
+        self.assertEqual((run.code, len(program.lines("checkpoint "))), (0, 1), run.err)
+
+    @open_bug("namesake-taken-for-program")
+    def test_so_does_one_beside_an_mpi_helper_with_the_same_id(self):
+        script = (f'"$@" sh -c "{until("go")}; exec {subject()} checkpoint" & program=$!; '
+                  f'SLEEP_BEFORE_INIT=1000 "$@" --kill-child {subject()} tool 0 & '
+                  'wait $program; kill -9 $!')
+        run = self.start("-n", 1, "--grace", 5, "sh", "-c", script, "sh", *CONTAINER)
+        wait_until(lambda: "subject" in self.processes().values(), "the helper")
+        time.sleep(0.5)  # it loads its libraries
+        self.touch("go")
+        run.wait_ready(1)
+        os.kill(run.pid, signal.SIGTERM)
+        self.assertEqual((run.code, len(run.lines("checkpoint "))), (0, 1), run.err)
+
+    @open_bug("sentinel-outlives-exec")
+    def test_a_sentinel_that_misses_an_execv_sees_no_failed_start(self):
+        script = (f"[ $PMI_RANK = 1 ] && exec {subject()} stop-and-exec {subject()} return 5; "
+                  f"{until('go')}; exec {subject()} system-at-the-end '{until('saved')}'")
+        run = self.launch("aa", "sh", "-c", script, env=hosted.LIBRARY)
+
+        def stopped():
+            return [pid for pid in self.processes() if processes.status(pid).get("State", " ")[0] == "T"]
+
+        program, = wait_until(stopped, "rank 1")
+        sentinel = wait_until(lambda: [pid for pid, name in self.processes().items()
+                                       if name == "sluice-sentinel"], "its sentinel")
+        processes.send_signal(sentinel, signal.SIGSTOP)
+        processes.send_signal([program], signal.SIGCONT)
+        self.touch("go")
+        wait_until(lambda: not program.is_still_its_own(), "rank 1 to end")
+        processes.send_signal(sentinel, signal.SIGCONT)
+        time.sleep(2)
+        self.touch("saved")
+        self.assertEqual((run.code, run.err), (5, ""))
+
+    @open_bug("monitors-fail-healthy-job")
+    def test_a_daemon_that_reads_a_named_pipe_is_no_filter(self):
+        script = "mkfifo commands; exec 8<> commands 7< commands; (read -u 7) > /dev/null 2>&1 &"
+        self.assert_succeeds(self.start("-n", 1, "bash", "-c", script))
+
+    @open_bug("finished-filter-blamed-on-signal")
+    def test_a_filter_that_leaves_just_after_a_signal_is_not_blamed_on_it(self):
+        run = self.start("-n", 1, "bash", "-c", f"{subject()} save-late | (head -n 1; {until('leave')})")
+        run.wait_ready(1)
+        os.kill(run.pid, signal.SIGUSR1)
+        self.touch("leave")
+        time.sleep(1)
+        self.touch("go")
+        self.assertEqual(run.code, 0, run.err)
+
+    @open_bug("stopped-monitor-blamed-on-signal")
+    def test_nor_is_a_monitor_that_was_leaving_already(self):
+        script = (f"(trap '{until('go')}; exit 143' TERM; touch watching; {until('never')}) & "
+                  f"{until('watching')}; {subject()} sum; kill $!")
+        run = self.start("-n", 1, "--report", "report", "bash", "-c", script)
+        wait_until((self.directory / "report").exists, "the job's end")
+        time.sleep(1)
+        os.kill(run.pid, signal.SIGTERM)
+        time.sleep(0.5)
+        self.touch("go")
+        self.assertEqual(run.code, 0, run.err)
