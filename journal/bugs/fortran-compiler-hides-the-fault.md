@@ -7,6 +7,8 @@
 - After `view => points%y` in another procedure, `view(2:)` began at the wrong place. So did a section of an array of
   strings of deferred length.
 - Without `mpi_f08`, an associate name for a strided section was passed as if it were contiguous.
+- A tester of the clients later found the first two again in calls that got no edit: where a name had a `$`, where a procedure was among the arguments, and where `ierror` was an array.
+  So it was too for a pointer whose name had `span` or `_size` in it, or that lay in a polymorphic array, an array pointer or an optional argument.
 - A nonblocking send of a function's allocatable result read freed memory. The standard forbids such a call.
 
 **Cause.** For `view(2:)`, the compiler finds the first element by the size of a component, and not of a point. For the strings it
@@ -20,7 +22,8 @@ result is freed when the call returns, but has the lower bound that its function
 - An associate name that can get no descriptor is given a stride of 1 that is no constant. The compiler then copies its elements in and out if they are not contiguous. That serves
   arguments that are no buffers, such as counts and requests, types with bound procedures, and calls that end a labelled loop. Where the name's first stride is a constant, such a call is refused.
 - A call on a section of a pointer that may skip elements, as even `p(1:n)` does if `p` begins lower, shows the pointer to the library, which [corrects the start](fortran-right-sections-refused.md).
-  Neither the compiler nor the library could do that alone.
+  Neither the compiler nor the library could do that alone. If naming the pointer twice might call a function twice, as in `shots(next())%p(2:)`, the element that holds it gets an associate name.
+- A labelled loop that such a call ends gets an `END DO`. A line that only OpenMP compiles is read as the compiler reads it, and text beyond the margin stays there.
 - A call on such a section of strings is refused, or fails if it turns out to skip any. Where the compiler copies the section, it is made to do so in line, which is right.
 - Strings in an array of `class(*)` are taken to have one character each, and the library is given their length.
 - A result that is freed while its request is pending [ends the job](fortran-implicit-interface-loses-section.md).
@@ -39,18 +42,21 @@ wrong call as from a right one:
 The same fault also reaches an associate name for a pointer to a component, as in `associate (r => view)`, unless the compiler has seen the pointer's assignment. It then even reads `r(2)` from the wrong place, in a program without MPI,
 and `mpifort` neither mends nor refuses a call on `r`. The gaps are lost for a dummy argument of assumed shape or of `class(*)`. Only a pointer of the very type keeps them, which no function of the library's can declare for every type.
 
-It still reaches two kinds of direct call of MPI too. Refusing them would strike calls that are right, which the intermediate code cannot tell from them. No fix has been tried for either:
+It still reaches two kinds of direct call of MPI too. Refusing them would strike calls that are right, which the intermediate code cannot tell from them:
 
-- A call that [cannot be edited](../../docs/mpi.md#what-mpifort-does-about-gfortran), or that needs a `BLOCK` and ends a labelled loop. The loop could be given a label of its own.
-- A section of a pointer whose name may call a function, as in `shots(next())%p(2:)` or `shots(order(k))%p(2:)`. An `associate` could name that element once.
+- A call that [cannot be edited](../../docs/mpi.md#what-mpifort-does-about-gfortran). Loops, long lines and OpenMP's lines were mended. No fix has been tried for a renamed call, for `%VAL` and its kin, or for an argument of the wrong type.
+- `shots(order(k))%p(2:)` where `shots` is a polymorphic pointer. With an associate name for that element, the compiler copies the section before the library's function sees it, and would copy nothing back. So that edit is dropped.
+  The element is not moved either if its subscripts contain a string, since the script reads no strings.
 
 **Test.** In `languages.fortran.Sections`: `associate_names_for_any_section`, `associate_names_for_counts_and_requests`, `an_associate_name_in_a_call_that_ends_a_loop`,
 `a_section_of_a_pointer_to_a_component`,
 `a_section_of_a_pointer_in_a_call_within_a_call`, `a_section_of_a_pointer_whose_indices_begin_below_one`, `strings_in_an_array_of_any_class`,
-`such_a_section_of_an_array_that_begins_below_one`, `a_section_of_such_strings_is_sent_rightly_or_refused` and `nonblocking_send_of_an_allocatable_result`.
-`such_a_section_in_a_program_of_mpichs`, `an_associate_name_for_a_pointer_to_a_component` and `such_a_section_of_a_pointer_whose_name_has_subscripts_within_subscripts` are expected to fail.
+`such_a_section_of_an_array_that_begins_below_one`, `such_a_section_in_awkward_calls`, `such_a_section_in_awkward_calls_of_fixed_form`,
+`such_a_section_of_a_pointer_whose_name_has_subscripts_within_subscripts`, `a_section_of_such_strings_is_sent_rightly_or_refused` and `nonblocking_send_of_an_allocatable_result`.
+`such_a_section_in_a_program_of_mpichs`, `an_associate_name_for_a_pointer_to_a_component`, `such_a_section_in_a_call_with_a_vendors_extension` and
+`such_a_section_with_subscripts_within_those_of_a_polymorphic_pointer` are expected to fail.
 
-**Cost.** A source with such a call, which any `p(1:n)` of a pointer is, is read a third time. One of 100 such calls took 1.8 s to compile at `-O1`, in place of 0.6 s. A section of strings is
+**Cost.** A source with such a call, which any `p(1:n)` of a pointer is, is read a third time. One of 100 such calls took 1.8 s to compile at `-O1`, in place of 0.6 s. If one edit does not compile, the set of edits is halved until it is found. With 40 other calls that took 4.6 s, where trying each edit took 19 s. A section of strings is
 [sometimes refused although its first index is the array's](fortran-harmless-calls-refused.md).
 
 **What failed on the way.** An interface with `NO_ARG_CHECK` gets the same bare address for an associate name as none does. The pointer was first shown to the library

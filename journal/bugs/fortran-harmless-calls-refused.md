@@ -25,7 +25,7 @@ that does not compile gets none, as in MPICH's module, if a trial call with inte
 
 - A persistent call or `MPI_Ibcast` on a named constant of a derived type. The buffer is a copy on the stack, which later calls may overwrite.
 - A section of strings of deferred length whose first index is a constant above 1 or has parentheses, but is in fact the array's first.
-- A call that cannot get another interface, such as one that ends a labelled loop.
+- A call that cannot get another interface, such as one on an associate name that ends a labelled loop.
 
 No fix has been tried for these. Each is a clear error when the source is compiled, and a variable in place of the constant cures the first two.
 

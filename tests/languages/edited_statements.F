@@ -41,7 +41,7 @@ C     This one appears in no other statement before its value is used.
       call MPI_Allreduce(p(i:), isum, 1, m, s, MPI_COMM_SELF, e)
       call MPI_Allgather(p(i:), isum+0, m, t, 2, m, MPI_COMM_SELF, e)
       if (any(t .ne. [2, 3])) error stop 'an implicit variable'
-C     These two cannot be edited, and must still end their loops.
+C     These two must still end their loops.
       t = 0
       do 20 j = 1, 3
    20 call MPI_Reduce_local(p(i-1:), t, 2, m, s, e)

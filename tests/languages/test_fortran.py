@@ -179,9 +179,29 @@ class Sections(FortranTest):
     def test_a_section_of_a_pointer_whose_indices_begin_below_one(self):
         self.assert_wraps("within_a_halo", "-DUSE_MPI", "-DUSE_MPI_F08")
 
-    @open_bug("fortran-compiler-hides-the-fault")
     def test_such_a_section_of_a_pointer_whose_name_has_subscripts_within_subscripts(self):
         self.assert_passes(self.build(OURS, "wrapped_buffers.F90"), "nested_subscripts")
+
+    def test_such_a_section_in_awkward_calls(self):
+        for options in ("-O0", "-fcheck=all"), ("-DUSE_MPI", "-O2", "-fopenmp"), ("-DUSE_MPI_F08", "-fopenmp"):
+            program = self.build(OURS, "awkward_calls.F90", "-fdollar-ok", "-Wno-line-truncation", *options)
+            for case in ("names_with_dollars", "odd_arguments", "held_pointers", "labelled_loops",
+                         "conditional_lines", "long_lines"):
+                with self.subTest(options=options, case=case):
+                    self.assert_passes(program, case)
+
+    def test_such_a_section_in_awkward_calls_of_fixed_form(self):
+        self.assert_passes(self.build(OURS, "awkward_loops.f", "-fopenmp"))
+
+    @open_bug("fortran-compiler-hides-the-fault")
+    def test_such_a_section_in_a_call_with_a_vendors_extension(self):
+        program = self.build(OURS, "awkward_calls.F90", "-fdollar-ok", "-Wno-line-truncation", "-DREFERENCE=%ref")
+        self.assert_passes(program, "by_reference")
+
+    @open_bug("fortran-compiler-hides-the-fault")
+    def test_such_a_section_with_subscripts_within_those_of_a_polymorphic_pointer(self):
+        program = self.build(OURS, "awkward_calls.F90", "-fdollar-ok", "-Wno-line-truncation")
+        self.assert_passes(program, "in_a_polymorphic_pointer")
 
     def test_a_polymorphic_buffer_in_a_call_within_a_call(self):
         self.assert_wraps("polymorphic_within_a_call", "-DUSE_MPI_F08")

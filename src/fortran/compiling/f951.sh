@@ -15,7 +15,7 @@ compiler=$(unset COMPILER_PATH; "${COLLECT_GCC:-gfortran}" -print-prog-name=f951
 source=$1
 case $source in *.[fF] | *.for | *.FOR | *.ftn | *.FTN | *.fpp | *.FPP) form=fixed ;; *) form=free ;; esac
 may_limit_stack=true is_old_standard=false is_preprocessed=false lists_dependencies=false columns=72
-free_columns=132 folders= output= preprocessed= previous=
+free_columns=132 has_openmp= folders= output= preprocessed= previous=
 
 for argument; do
   case $argument in
@@ -33,6 +33,7 @@ for argument; do
     -ffree-line-length-*) free_columns=${argument##*-} ;;
     -fopenmp* | -fopenacc | -frecursive | -fno-automatic | -fmax-stack-var-size=*) may_limit_stack=false ;;
   esac
+  case $argument in -fopenmp) has_openmp=1 ;; -fno-openmp) has_openmp= ;; esac
   case $previous in
     -o) output=$argument ;;
     -I | -J | -fintrinsic-modules-path) folders="$folders
@@ -107,7 +108,7 @@ redeclare() {
   named=
   if $is_preprocessed; then named=$(sed -n '1s/^# 1 "\(.*\)".*/\1/p; 1q' "$original"); fi
   SOURCE=$source FOLDERS=$(dirname -- "${named:-$source}")$folders LC_ALL=C awk -v form=$form \
-    -v columns="$columns" -v has_its_marker="${named:+1}" -v edits="$scratch/edits" \
+    -v columns="$columns" -v has_its_marker="${named:+1}" -v has_openmp=$has_openmp -v edits="$scratch/edits" \
     -f "$here/redeclare.awk" "$here/calls.txt" - <"${preprocessed:-$original}" >"$scratch/edited/$name"
 }
 
@@ -146,13 +147,28 @@ while grep -q '^edit ' "$scratch/findings"; do
   try_edits "$@"
 done
 
+# try_in_halves ARGUMENT...: adds the unmade edits, and halves each range of them that fails.
+try_in_halves() {
+  ranges=1,$(grep -c '' "$scratch/unmade")
+  while [ "$ranges" ]; do
+    range=${ranges%% *}
+    ranges=${ranges#"$range"}
+    ranges=${ranges# }
+    { cat "$scratch/good_edits" && sed -n "${range}p" "$scratch/unmade"; } >"$scratch/edits" || exit
+    try_edits "$@" </dev/null
+    first=${range%,*} last=${range#*,}
+    if [ $first != $last ] && ! cmp -s "$scratch/edits" "$scratch/good_edits"; then
+      middle=$(((first + last) / 2))
+      ranges="$first,$middle $((middle + 1)),$last${ranges:+ $ranges}"
+    fi
+  done
+}
+
 # One call that cannot be edited must not cost the others their edits.
 found edit >"$scratch/unmade"
-if grep -q '^read$' "$scratch/verdict"; then
-  while IFS= read -r edit; do
-    cp "$scratch/good_edits" "$scratch/edits" && printf '%s\n' "$edit" >>"$scratch/edits" || exit
-    try_edits "$@" </dev/null
-  done <"$scratch/unmade"
+if grep -q '^read$' "$scratch/verdict" && [ -s "$scratch/unmade" ]; then
+  grep '^procedure ' "$scratch/edits" >>"$scratch/good_edits"  # these only say how to edit a call
+  try_in_halves "$@"
   cp "$scratch/good_edits" "$scratch/edits"
 fi
 

@@ -27,7 +27,7 @@ function split_arguments(call, arguments,    text) {
 # Each name ends in a number such as D.12, which tells it from others of its spelling. A temporary
 # has nothing but its number for a name, and keeps it.
 function without_numbers(text) {
-  gsub(/[^a-z0-9_)]D\./, "&@", text)
+  gsub(/[^a-z0-9_$)]D\./, "&@", text)
   gsub(/D\.[0-9]+/, "", text)
   gsub(/D\.@/, "D.", text)
   return text
@@ -39,6 +39,12 @@ function without_underscores(name) {
 }
 
 function before(text, part) { return substr(text, 1, index(text, part) - 1) }
+
+function without_name(text, name,    place, rest) {
+  for (; (place = index(text, name)); text = substr(text, place + length(name)))
+    rest = rest substr(text, 1, place - 1) (substr(text, place - 1, 1) ~ /[ (]/ ? "" : name)
+  return rest text
+}
 
 # The descriptor &parm.1 has the address parm.1.data.
 function data_of(argument) { return argument ~ /^&/ ? substr(argument, 2) ".data" : argument }
@@ -101,7 +107,8 @@ BEGIN {
   most_copied_bytes = 65536  # as in send_copy.cpp
   while ((getline <edits) > 0) {
     edited[name = substr($0, length($1) + 2)] = $1
-    if ($1 == "bound") has_bound_procedures[name] = 1
+    if ($1 == "procedure") passes_a_procedure[name] = 1
+    else if ($1 == "bound") has_bound_procedures[name] = 1
     else if ($1 != "retry") has_chosen_edits[name] = 1
   }
 }
@@ -130,20 +137,20 @@ $1 ~ /\.dtypeD\.[0-9]+$/ && split($3, length_field, "=") == 2 {
 
 # They are the local descriptors that are never nullified. A pointer may be one too, but is passed
 # by its bare address only if it is contiguous.
-/^ *(static )?struct array[0-9][^ ]* [a-z][a-z0-9_]*D\.[0-9]+;$/ {
+/^ *(static )?struct array[0-9][^ ]* [a-z][a-z0-9_$]*D\.[0-9]+;$/ {
   may_have_gaps[name = before($NF, ";")] = /struct array01/ ? "one dimension" : "several"
   spelling[name] = without_numbers(name) "=" substr($0, index($0, "struct array") + 12, 2) + 0
 }
-$1 ~ /^[a-z0-9_.]*D\.[0-9]+\.dataD\.[0-9]+$/ {
+$1 ~ /^[a-z0-9_$.]*D\.[0-9]+\.dataD\.[0-9]+$/ {
   name = before($1, ".dataD.")
   if ($3 == "0B;") delete may_have_gaps[name]
-  if (name ~ /^parm\./ && match($0, /[ )][a-z][a-z0-9_]*D\.[0-9]+\.dataD\./) &&
+  if (name ~ /^parm\./ && match($0, /[ )][a-z][a-z0-9_$]*D\.[0-9]+\.dataD\./) &&
       (whole = before(substr($0, RSTART + 1), ".dataD.")) in may_have_gaps) {
     may_have_gaps[name] = "a section"
     spelling[name] = spelling[whole]
   }
 }
-$1 ~ /^[a-z][a-z0-9_]*D\.[0-9]+\.dimD\.[0-9]+\[0\]\./ {
+$1 ~ /^[a-z][a-z0-9_$]*D\.[0-9]+\.dimD\.[0-9]+\[0\]\./ {
   name = before($1, ".dimD.")
   if ($1 ~ /ubound/) {
     has_no_second_element = $3 ~ /^([01]|-[0-9]+);$/
@@ -192,7 +199,7 @@ $1 ~ /^atmp\.[0-9]+\.dtype$/ && split($3, length_field, "=") == 2 {
 /^ *desc\.[0-9]+\.data = \(void \*[^)]*\) &(D|str|char)\.[0-9]+;/ { describes["&" before($1, ".data")] = before($NF, ";") }
 
 # Any procedure may make a request. A copy that is read again after the call is a component's.
-/\);$/ && /atmp\./ && $1 ~ /^[a-z_][A-Za-z0-9_]*$/ && $2 ~ /^\(/ && $1 !~ /^(_gfortran|free$|mem(cpy|move|set)$)/ {
+/\);$/ && /atmp\./ && $1 ~ /^[a-z_][A-Za-z0-9_$]*$/ && $2 ~ /^\(/ && $1 !~ /^(_gfortran|free$|mem(cpy|move|set)$)/ {
   passes_copies = 1
   for (place = split_arguments($0, arguments); place > 0 && $1 !~ /^p?mpi_/; place--) {
     if (sub(/^&/, "", arguments[place])) arguments[place] = arguments[place] ".data"
@@ -217,7 +224,7 @@ $1 ~ /^parm\.[0-9]+\.dim\[[01]\]\.lbound$/ && !((name = before($1, ".dim") ".dat
   first_dimension[name] = $1
   if ($1 ~ /\[1\]/) disguise[name] = "transpose"
 }
-$1 ~ /^parm\.[0-9]+\.data$/ && /&__var_[a-z0-9_]+\[|__var_[a-z0-9_]+\.data/ { disguise[$1] = "optimised" }
+$1 ~ /^parm\.[0-9]+\.data$/ && /&__var_[a-z0-9_$]+\[|__var_[a-z0-9_$]+\.data/ { disguise[$1] = "optimised" }
 $1 ~ /^D\.[0-9]+$/ && $3 == "_gfortran_internal_pack" && (name = data_of(substr(before($4, ")"), 2))) in disguise {
   disguise[$1] = disguise[name]
 }
@@ -230,7 +237,7 @@ $1 ~ /^parm\.[0-9]+\.dtype$/ && (/type=10}/ || /type=6}/ && !/elem_len=[0-9]+,/)
   split(rows[call], row, " ")
   split_arguments($0, arguments)
   name = data_of(arguments[row[4]])
-  kind = name ~ /^__var_[a-z0-9_]+\.data$/ ? "optimised" : name in disguise ? disguise[name] : ""
+  kind = name ~ /^__var_[a-z0-9_$]+\.data$/ ? "optimised" : name in disguise ? disguise[name] : ""
   calls_at[location]++
   if (name in has_no_fixed_size) kind = ""
   if (kind == "transpose" && call !~ /_(i|m|im|p)?recv|read|bcast|replace/) expressions_at[location]++
@@ -262,7 +269,7 @@ $1 ~ /^parm\.[0-9]+\.dim\[0\]\.stride$/ && $3 != "1;" { delete is_in_a_class["&"
 /^ *(static )?integer\(kind=8\) \.[a-z]/ && ($1 != "static" || procedure == "MAIN__") {
   is_local_length[before($NF, ";")] = 1
 }
-$1 ~ /^D\.[0-9]+$/ && match($NF, /^<\.[a-z0-9_]+>;$/) && substr($NF, 2, RLENGTH - 3) in is_local_length {
+$1 ~ /^D\.[0-9]+$/ && match($NF, /^<\.[a-z0-9_$]+>;$/) && substr($NF, 2, RLENGTH - 3) in is_local_length {
   is_local_length[$1] = 1
 }
 $1 ~ /^parm\.[0-9]+\.data$/ && match($0, /\[0:\]\[1:[^]]*\]|SAVE_EXPR <D\.[0-9]+>/) {
@@ -277,11 +284,15 @@ $1 ~ /^parm\.[0-9]+\.data$/ && match($0, /\[0:\]\[1:[^]]*\]|SAVE_EXPR <D\.[0-9]+
 
 # ---- Sections of pointers, which gfortran 12 begins rightly unless the pointer is to a component
 
-$1 ~ /^parm\.[0-9]+\.span$/ && $NF ~ /[.>]span;$/ { is_of_a_pointer[before($1, ".span") ".data"] = 1 }
-$1 in is_of_a_pointer && $2 == "=" && !/span|_size/ && may_skip_elements($0) {
-  skips["&" before($1, ".data")] = 1
+$1 ~ /^parm\.[0-9]+\.span$/ && $NF ~ /[.>]span;$/ {
+  name = substr($0, index($0, "= ") + 2)
+  is_of_a_pointer[before($1, ".span") ".data"] = substr(name, 1, length(name) - length("span;"))
 }
-$1 ~ /^parm\.[0-9]+\.data$/ && $2 == "=" && /span|_size/ { skips_rightly["&" before($1, ".data")] = 1 }
+$1 ~ /^parm\.[0-9]+\.data$/ && $2 == "=" {
+  # The pointer's own name may have these words, as when it lies in a polymorphic array.
+  if (($1 in is_of_a_pointer ? without_name($0, is_of_a_pointer[$1]) : $0) ~ /span|_size/) skips_rightly["&" before($1, ".data")] = 1
+  else if ($1 in is_of_a_pointer && may_skip_elements($0)) skips["&" before($1, ".data")] = 1
+}
 
 # ---- Pointers of a derived type. To the library, one to a component looks like a polymorphic array.
 
@@ -311,7 +322,7 @@ $1 ~ /free$/ && match($0, /atmp\.[0-9]+\.data\);$/) {
 
 # ---- Polymorphic arrays. Of a pointer that is a dummy argument, the compiler copies the declared parts.
 
-/atmp\.[0-9]+\.data\)\[[^]]*\] = \*\((struct [a-z0-9_]+|void \*) \*\) \([a-z0-9_]+(->|\.)_data\.data \+ .*\);$/ && !/\.span/ {
+/atmp\.[0-9]+\.data\)\[[^]]*\] = \*\((struct [a-z0-9_$]+|void \*) \*\) \([a-z0-9_$]+(->|\.)_data\.data \+ .*\);$/ && !/\.span/ {
   match($0, /atmp\.[0-9]+/)
   is_cut_short["&" substr($0, RSTART, RLENGTH)] = 1
 }
@@ -358,6 +369,9 @@ $3 == "_gfortran_internal_pack" {
   if ($4 in may_be_deferred) packs_strings = 1
   is_packed[$1] = 1
 }
+
+# What lies in an optional argument is passed only if that is present.
+$1 ~ /^D\.[0-9]+$/ && / \? D\.[0-9]+ : 0B;$/ && $(NF - 2) in skips { skips[$1] = 1 }
 
 # ---- The buffers of MPI's calls
 
@@ -436,7 +450,9 @@ END {
       if (!match($0, /:[0-9]+:[0-9]+: /)) continue
       location = substr($0, 1, RSTART) (substr($0, RSTART + 1) + 0)
       if (edited[location] == "retry") continue
-      print "edit", (/type-bound or FINAL/ && !(location in has_bound_procedures) ? "bound" : "retry"), location
+      kind = /type-bound or FINAL/ && !(location in has_bound_procedures) ? "bound" : "retry"
+      if (/storage_size.* a procedure/ && !(location in passes_a_procedure)) kind = "procedure"
+      print "edit", kind, location
     }
     exit
   }

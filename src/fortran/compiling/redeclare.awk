@@ -17,6 +17,7 @@
 #   polymorphicN   buffer N is polymorphic, and the compiler would pass a part of each element
 #   parentheses    the call's first buffer is an expression, and is put in parentheses
 #   stride=NAME=R  an associate name of rank R is an argument, and gets a stride unless it gets a descriptor
+#   procedure      the edited call did not compile, since it passes a procedure to a function
 #   retry          the call did not compile. If it had edits, it is left as it was. If not, this is
 #                  as address, provided that the call is not mpi_f08's
 #   bound          it did not compile for a type with bound procedures. This is as retry, except that
@@ -31,7 +32,15 @@ function tab_shift(line) {
 }
 
 function within_margin(line) {
-  return form == "fixed" && columns > 0 ? substr(line, 1, columns - tab_shift(line)) : line
+  return columns > 0 ? substr(line, 1, columns - tab_shift(line)) : line
+}
+
+# Under OpenMP, the compiler takes the mark of a conditional line for two blanks.
+function without_sentinel(line) {
+  if (!has_openmp) return line
+  if (form == "fixed") return line ~ /^[!cC*]\$([ 0-9][ 0-9][ 0-9][ 0]|   [^\t])/ ? "  " substr(line, 3) : line
+  if (line ~ /^[ \t]*!\$[ \t]/ || continues && line ~ /^[ \t]*!\$&/) sub(/!\$/, "  ", line)
+  return line
 }
 
 # Blanks strings and drops comments. A string may go on in the next line, so `quote` lasts.
@@ -71,7 +80,7 @@ function has_edits(name,    folder, path, line, size, number) {
     if (status == 0) break
   }
   for (number = 1; number <= size; number++) {
-    line = included_name(included[name, number])
+    line = included_name(without_sentinel(included[name, number]))
     if (line != "" && has_edits(line)) leads_to_edits[name] = 1
   }
   return leads_to_edits[name] = leads_to_edits[name] && size
@@ -90,6 +99,7 @@ function copy_in(name,    outer_file, next_number, line) {
 # A line and its continuation lines are a group, which goes by the number of its `first`.
 function take(line,    name) {
   sub(/\r$/, "", line)
+  line = without_sentinel(line)
   number++
   if ((name = included_name(line)) != "" && !(name in is_open) && has_edits(name)) return copy_in(name)
   lines[++count] = line
@@ -133,8 +143,8 @@ function flatten(first,    line, column, character, size) {
   for (line = first; line <= last_line[first]; line++) {
     for (column = 1; line in codes && column <= length(codes[line]); column++) {
       if ((character = substr(codes[line], column, 1)) ~ /[ \t&]/) continue
-      # Breaking this line would bring back what the compiler cuts off.
-      if (columns > 0 && column > columns) return text = ""
+      # What follows the first column could not be kept in its place, and so beyond the margin.
+      if (column == 1 && character ~ /[(),]/ && within_margin(lines[line]) != lines[line]) return text = ""
       text = text character
       line_of[++size] = line
       column_of[size] = column
@@ -158,7 +168,7 @@ function split_list(list, items,    size, depth, place, character) {
 function buffer(which, open, end,    arguments, size, position, keyword) {
   size = split_list(substr(text, open + 1, end - open - 1), arguments)
   for (position = 1; position <= size; position++) {
-    keyword = match(arguments[position], /^[a-z0-9_]+=/) ? substr(arguments[position], 1, RLENGTH) : ""
+    keyword = match(arguments[position], /^[a-z0-9_$]+=/) ? substr(arguments[position], 1, RLENGTH) : ""
     buffer_start = open + 1 + length(keyword)
     if (keyword ? keyword ~ buffer_keywords[which] : position == buffer_place[call, which])
       return substr(arguments[position], length(keyword) + 1)
@@ -167,9 +177,34 @@ function buffer(which, open, end,    arguments, size, position, keyword) {
   return ""
 }
 
+# Notes for each statement that ends labelled loops how many they are, and where its DO statements have the label.
+function find_labelled_loops(    first, size, statements, number, offset, code, label, place, loops, places, parts) {
+  for (first = 1; first <= count; first++) {
+    if (!(first in last_line) || codes[first] !~ /^[ \t]*[0-9]|d[ \t]*o[ \t]*[0-9]/) continue
+    flatten(first)
+    if (match(text, /^[0-9]+/) && (label = substr(text, 1, RLENGTH) + 0) in loops) {
+      loops_ended_by[first] = loops[label]
+      label_places[first] = places[label]
+      delete loops[label]; delete places[label]
+    }
+    size = split(text, statements, ";")
+    offset = 0
+    for (number = 1; number <= size; offset += length(statements[number++]) + 1) {
+      code = statements[number]
+      if (!match(code, /^[0-9]*do[0-9]+,?/)) continue
+      # In fixed form, "do 20 i = 1" assigns to a variable.
+      if (code ~ /=/ && code !~ /^[0-9]*do[0-9]+,?while\([^=]*(=.*)?\)$/ && split_list(code, parts) == 1) continue
+      match(substr(code, place = index(code, "do") + 2), /^[0-9]+/)
+      loops[label = substr(code, place, RLENGTH) + 0]++
+      for (; substr(code, place, 1) ~ /[0-9,]/; place++)
+        places[label] = places[label] " " line_of[offset + place] " " column_of[offset + place]
+    }
+  }
+}
+
 # The array of which this is a section, if naming that a second time can call no function.
 function array_of(section,    array) {
-  if (!match(section, /^([a-z][a-z0-9_]*(\([^()]*\))?%)*[a-z][a-z0-9_]*\(/)) return ""
+  if (!match(section, /^([a-z][a-z0-9_$]*(\([^()]*\))?%)*[a-z][a-z0-9_$]*\(/)) return ""
   array = substr(section, 1, RLENGTH - 1)
   section = substr(section, RLENGTH)
   while (section !~ /^\([^()]*\)$/ && gsub(/\([^()]*\)/, "", section)) continue
@@ -189,29 +224,47 @@ function in_lines(code,    broken) {
 }
 
 # Replaces one character by `left` and `right`. The line is broken between them, since it may be full.
+# What the compiler cuts off stays beyond the margin.
 # The places that follow it are no longer valid, so a group is edited from its end.
 function widen(place, left, right,    line, column, joint) {
   line = line_of[place]
   column = column_of[place]
-  if (form == "free") joint = "&\n" markers[line] "\n&" right
+  if (form == "free" && columns > 0 && column + length("then") > columns) left = "&\n" markers[line] "\n&" left
+  if (form == "free") joint = "&\n" markers[line] sprintf("\n%" (columns > 0 && length(lines[line]) > columns ? column : 1) "s", "&" right)
   else joint = sprintf("\n%s\n     &%" (column + tab_shift(lines[line]) - 6) "s", markers[line], right)
   lines[line] = substr(lines[line], 1, column - 1) left joint substr(lines[line], column + 1)
+}
+
+function blank(line, column) { lines[line] = substr(lines[line], 1, column - 1) " " substr(lines[line], column + 1) }
+
+# A construct cannot end a labelled loop, so each such loop loses its label and gets an END DO.
+function end_loops(first,    size, places, item, code) {
+  size = split(label_places[first], places, " ")
+  for (item = 1; item < size; item += 2) blank(places[item], places[item + 1])
+  for (item = 0; item < loops_ended_by[first]; item++) code = code statement("end do")
+  return code
 }
 
 # gfortran makes an implicitly typed variable local to a BLOCK in which it first appears. So this
 # names all of the call's variables and constants before that, in a statement that never runs. It
 # leaves out a polymorphic buffer, which has been declared, and on which the compiler would crash.
-function mentions(arguments,    name, names, is_named) {
-  gsub(/\.[a-z]+\.|(\[|\(\/)[a-z0-9_]+::/, "+", arguments)
+# If some name is a procedure's, all that may be are passed to a subroutine that has no interface.
+function mentions(arguments, has_procedures,    name, names, is_named, is_alone, passed, earlier) {
+  gsub(/\.[a-z]+\.|(\[|\(\/)[a-z0-9_$]+::/, "+", arguments)
   while (match(arguments, /[.%]?[a-z0-9_$]+/)) {
     name = substr(arguments, RSTART, RLENGTH)
+    earlier = earlier substr(arguments, 1, RSTART - 1)
     arguments = substr(arguments, RSTART + RLENGTH)
+    is_alone = earlier ~ /[(,=]$/ && arguments ~ /^[,)]/ && gsub(/\(/, "&", earlier) > gsub(/\)/, "&", earlier) + 1
+    earlier = earlier name
     if (name !~ /^[a-z]/ || name in is_named || name in is_polymorphic || arguments ~ /^=[^=]/) continue
     if (arguments ~ /^\(/ && arguments !~ /^\([^()]*:/) continue
     is_named[name] = 1
-    names = names ",storage_size(" name ")"
+    if (has_procedures && is_alone) passed = passed "," name
+    else names = names ",storage_size(" name ")"
   }
-  return statement("if(1<0)print*" names)
+  if (passed) passed = statement("if(1<0)call sluice_unused_" (++unused_calls) "(" substr(passed, 2) ")")
+  return statement("if(1<0)print*" names) passed
 }
 
 # Under mpi_f08 no call takes these integers, so the copy does not compile, and its error stands.
@@ -245,6 +298,29 @@ function wrap(value, name, more_arguments) {
   if (name != "" && !index(wrappers, name)) wrappers = wrappers ", " name
 }
 
+# In shots(next())%p(2:), the element that holds the pointer may be named only once. So this gives it
+# an associate name, and returns the pointer's name under that.
+function name_holder(which, section,    place, depth, character, size, name, array, line, outline) {
+  for (place = 1; place <= length(section); place++) {
+    character = substr(section, place, 1)
+    depth += (character == "(") - (character == ")")
+    if (character == "%" && !depth) size = place - 1
+    if (!depth) outline = outline character
+  }
+  if (outline !~ /^[a-z][a-z0-9_$%)]*$/) return ""
+  name = "sluice_holder" which
+  if (!size || (array = array_of(name substr(section, size + 1))) == "") return ""
+  # The text has no strings, so none can be moved.
+  for (place = buffer_start; place < buffer_start + size; place++) {
+    line = line_of[place]
+    if (substr(lines[line], column_of[place] + 1) ~ /^[ \t]*['"]/ || substr(lines[line], 1, column_of[place] - 1) ~ /['"][ \t]*$/) return ""
+  }
+  for (place = buffer_start; place < buffer_start + size; place++) blank(line_of[place], column_of[place])
+  holders = holders "," name "=>" substr(section, 1, size)
+  opening[buffer_start - 1] = name
+  return array
+}
+
 function wrap_buffer(which, kinds, open, end,    value, array, skips) {
   if ((value = buffer(which, open, end)) == "") return
   if (which == 1 && kinds ~ / parentheses/) return wrap(value, "", "")
@@ -252,11 +328,12 @@ function wrap_buffer(which, kinds, open, end,    value, array, skips) {
   if (index(kinds, " result" which)) return wrap(value, "sluice_declared", "")
   array = array_of(value)
   if (index(kinds, " polymorphic" which)) {
-    if (match(value, /^[a-z0-9_]+/)) is_polymorphic[substr(value, 1, RLENGTH)] = 1
+    if (match(value, /^[a-z0-9_$]+/)) is_polymorphic[substr(value, 1, RLENGTH)] = 1
     wrap(value, "sluice_polymorphic", "")
     if (array != "") wrap(value, "sluice_section_of", ",sluice_polymorphic(" array ")")
     return
   }
+  if (array == "" && index(kinds, " pointer" which)) array = name_holder(which, value)
   if (index(kinds, " typed" which)) {
     wrap(value, kinds ~ / bound/ ? "sluice_declared" : "sluice_typed", "")
     if (array != "" && kinds ~ / bound/) array = "sluice_declared(" array ")"
@@ -275,11 +352,11 @@ function give_strides(kinds, open, end,    arguments, size, position, argument, 
   size = split_list(substr(text, open + 1, end - open - 1), arguments)
   for (position = 1; position <= size; position++) {
     open += length(argument = arguments[position]) + 1
-    sub(/^[a-z0-9_]+=/, "", argument)
+    sub(/^[a-z0-9_$]+=/, "", argument)
     if (kinds ~ / descriptor/ && kinds !~ / bound/ && (position == buffer_place[call, 1] || position == buffer_place[call, 2])) continue
-    if (argument !~ /^[a-z0-9_]+(\(.*\))?$/ || !match(argument, /^[a-z0-9_]+/)) continue
-    if (!match(kinds, " stride=" (name = substr(argument, 1, RLENGTH)) "=[0-9]+")) continue
-    rank = substr(kinds, RSTART + length(name) + 9, RLENGTH - length(name) - 9) + 0
+    if (argument !~ /^[a-z0-9_$]+(\(.*\))?$/ || !match(argument, /^[a-z0-9_$]+/)) continue
+    if (!(rank = index(kinds, " stride=" (name = substr(argument, 1, RLENGTH)) "="))) continue
+    rank = substr(kinds, rank + length(name) + 9) + 0
     if (argument == name) {
       closing[open] = "(::" unit_stride substr(",:,:,:,:,:,:,:,:,:,:,:,:,:,:", 1, 2 * rank - 2) ")" closing[open]
     } else if (array_of(argument) == name) {
@@ -300,7 +377,7 @@ function write_at(place, tail,    code) {
 
 # The statement lies between these places. The BLOCK goes into an IF construct, which takes the statement's
 # label and condition. A bare BLOCK after a directive of OpenMP would be all of that directive's region.
-function edit_statement(from, end, has_neighbours,    code, start, open, line, kinds, head, tail, place) {
+function edit_statement(first, from, end, has_neighbours,    code, start, open, line, kinds, head, tail, place) {
   code = substr(text, from, end - from + 1)
   if (code !~ /^[0-9]*(if\(.*\))?callp?mpi_[a-z0-9_]+\(.*\)$/ || !match(code, /callp?mpi_[a-z0-9_]+\(/)) return
   start = from + RSTART - 1
@@ -318,17 +395,21 @@ function edit_statement(from, end, has_neighbours,    code, start, open, line, k
 
   # A variable must never get parentheses, and these lines' edits may be meant for another call.
   if (has_neighbours && line_of[from] != line_of[end]) gsub(/ parentheses/, "", kinds)
-  wrappers = ""
+  wrappers = holders = ""
   split("", opening); split("", closing); split("", is_polymorphic)
   wrap_buffer(1, kinds, open, end)
   wrap_buffer(2, kinds, open, end)
   give_strides(kinds, open, end)
   head = declaration(kinds)
   if (wrappers) head = statement("use sluice_wrappers, only: " substr(wrappers, 3)) head
+  if (holders) head = head statement("associate(" substr(holders, 2) ")")
   if (head) {
-    head = mentions(substr(text, open, end - open + 1)) (kinds ~ / retry/ ? probe() : "") statement("block") head
+    head = (kinds ~ / retry/ ? probe() : "") statement("block") head
+    head = mentions(substr(text, open, end - open + 1), kinds ~ / procedure/) head
     head = (code ~ /^[0-9]*if/ ? "" : "if" continuation() "(1>0)") "then" head
-    tail = statement("end block") statement("end if")
+    tail = (holders ? statement("end associate") : "") statement("end block") statement("end if")
+    # An associate name needs no BLOCK, since it can be given a stride.
+    if (from == 1 && kinds !~ /^( descriptor| stride=[^ ]*| retry)+$/) tail = tail end_loops(first)
   }
   for (place = end; place >= open; place--) write_at(place, place == end ? tail : "")
   if (head) widen(start, head statement("c"), "")
@@ -339,7 +420,7 @@ function edit_group(first,    end, place) {
   end = length(text)
   for (place = end; place >= 0; place--) {
     if (place && substr(text, place, 1) != ";") continue
-    edit_statement(place + 1, end, text ~ /callp?mpi_.*callp?mpi_/)
+    edit_statement(first, place + 1, end, text ~ /callp?mpi_.*callp?mpi_/)
     end = place - 1
   }
 }
@@ -363,7 +444,8 @@ NR == FNR { argument_count[$1] = $3; buffer_place[$1, 1] = $4; buffer_place[$1, 
 { take($0) }
 
 END {
-  for (first in is_wanted) edit_group(first + 0)
+  find_labelled_loops()
+  for (first = count; first > 0; first--) if (first in is_wanted) edit_group(first)
   # gfortran loses the first character of the second line, unless that is a marker too.
   if (!has_its_marker) print marker(ENVIRON["SOURCE"], 1) "\n" marker(ENVIRON["SOURCE"], 1)
   for (line = 1; line <= count; line++) print lines[line]

@@ -120,8 +120,8 @@ def interface_body(function, name, declare, error_declaration):
             *([] if function.result else [error_declaration]), f"end {keyword.split()[-1]}"]
 
 
-def descriptor_interface(function, name):
-    body = interface_body(function, f"{name}_fts", old_declaration, "integer :: ierror")
+def descriptor_interface(function, name, error_declaration="integer :: ierror"):
+    body = interface_body(function, f"{name}_fts", old_declaration, error_declaration)
     return [f"interface {name}", *body, "end interface"]
 
 
@@ -320,7 +320,8 @@ def substitute_modules():
         if not function.moves_data or not function.in_old_interfaces:
             continue
         for name in function.name, f"P{function.name}":
-            descriptors += descriptor_interface(function, name)
+            # A call that had no interface may pass an array for the error code.
+            descriptors += descriptor_interface(function, name, "!GCC$ ATTRIBUTES NO_ARG_CHECK :: ierror\ninteger :: ierror")
             addresses += interface_body(function, name, f08_address_declaration, "integer, optional :: ierror")
     yield from module("sluice_wrappers", [], buffer_wrappers())
     yield from module("sluice_descriptors", [], descriptors)
