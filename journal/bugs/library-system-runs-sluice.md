@@ -13,3 +13,6 @@
 **Cost.** If Sluice shares its folder with other libraries that the program finds only by `LD_LIBRARY_PATH`, the program does not start under this option.
 
 **What failed on the way.** Nothing.
+
+**Review.** The reproduction passes, and the two tests do under ASan too. MPICH ran with both variables set, on two nodes, with two programs, and with the folder named twice, by a relative path or by a link. Sluice still runs if
+`LD_PRELOAD` names it, if the folder is that of another installation, or if a semicolon comes before it in the list. No documented recipe does that.

@@ -13,3 +13,6 @@
 **Cost.** None. In such a program the type alone decides. So if its handler has last thrown a plain `std::bad_alloc`, say, it gets a later one of ours as an exception, and not as an error code.
 
 **What failed on the way.** Nothing.
+
+**Review.** The test passes; its suite does not run under a sanitizer. A program was linked in eight ways, with libc++, libc++abi and libstdc++ in several orders and with a static libstdc++. On five threads its handler threw five types in turn, also through a
+reduction's function. Each exception reached the program, and each later error came as a code, even inside a `catch`. The case under Cost was not tried.

@@ -13,3 +13,6 @@
 **Cost.** A tracer sees the mark in the argument of the last system call. The kernel drops it.
 
 **What failed on the way.** Nothing. Without the mark, a handler's own 1 could not be told from ours.
+
+**Review.** The test passes, also under ASan. Under `mpiexec`, an old handler left in 17 ways: by `quick_exit`, `exit`, `_exit` or a return, with codes from -1 to 256, and with or without `MPI_Finalize`.
+Each job that had finalized gave the same code as with MPICH. A handler that calls `quick_exit(0)` without finalizing still [gives 0](all-ranks-vanish-with-0.md) if all ranks do so, as with MPICH.

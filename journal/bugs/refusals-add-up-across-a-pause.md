@@ -14,3 +14,7 @@
 **Test.** `LinkVerdict.RefusalsOnEitherSideOfAPauseAreNotOneLongRefusal`, and the two tests of `test_two_short_refusals_...` that `make test-verdict` runs. The one with a cut is expected to fail.
 
 **Cost.** If the dialer pauses, a lasting refusal is told up to 10 s later, and one of over 11.5 s that heals may be survived.
+
+**Review.** The reproduction passes, and so do its variants with two machines, with the child as the one that pauses, and with pauses of 14 to 29 s under a raised limit or none. In about 30 more jobs an agent was killed or refused for good
+while the dialer paused up to four times: under load, before `MPI_Init`, around `MPI_Finalize`, without UDP and with the limit off. The recording check found no broken promise, so each error came within 30 s. A refusal of 12 s was still fatal, also just after a pause.
+The unit test passes under ASan.

@@ -7,7 +7,7 @@ import shutil
 import subprocess
 import unittest
 
-from job_test import BUILD, SANITIZED, SLUICE, SOURCE, scratch_folder
+from job_test import BUILD, HYDRA, SANITIZED, SLUICE, SOURCE, scratch_folder
 from open_bug import open_bug
 
 HEADERS = SOURCE / "include/sluice_mpi"
@@ -522,6 +522,28 @@ class Plugins(InFolder):
 
     def test_so_it_does_if_no_other_may_call_mpi(self):
         self.load_one("funneled")
+
+    @open_bug("init-hangs-beside-a-constructor")
+    def test_under_another_launcher_a_constructor_may_wait_for_the_thread_that_starts_mpi(self):
+        plugin = """
+            #include <mpi.h>
+            #include <pthread.h>
+            static void* use_mpi(void* unused) { MPI_Init(0, 0); MPI_Finalize(); return unused; }
+            __attribute__((constructor)) static void while_loading(void) {
+              pthread_t thread;
+              pthread_create(&thread, 0, use_mpi, 0);
+              pthread_join(thread, 0);
+            }
+        """
+        program = """
+            #include <dlfcn.h>
+            #include <unistd.h>
+            int main(int argc, char** argv) { alarm(5); return !dlopen(argv[1], RTLD_NOW); }
+        """
+        mpicc = BUILD / "bin/mpicc"
+        run(mpicc, "-shared", "-fPIC", "-xc", "-", "-o", self.folder / "plugin.so", input=plugin)
+        run(mpicc, "-xc", "-", "-o", self.folder / "program", input=program)
+        run(*HYDRA, "-n", "1", self.folder / "program", self.folder / "plugin.so")
 
 
 class Endings(unittest.TestCase):
