@@ -504,12 +504,13 @@ The reviewer wrote neither the links nor these changes, and read every change to
 | LF1 | `test_a_long_cut_is_fatal_although_a_frame_comes_late` is now expected to fail, since the rule that made it pass [ended healthy jobs](bugs/burst-before-a-short-cut-kills.md) and was undone. `AnswersThatAreLostOnceAShortCutHasHealedDoNotDrawItOut` shares its way of dropping pongs with a new test | **The first is looser, and rightly so.** Its seed and body are unchanged, the bug is among the known issues, and the undone rule did more harm. The second is as strict as before. |
 | KP1 | `test_slurm_keeper.py` is now `test_slurm_wrappers.py`, since the keeper [was taken out](bugs/traced-wrapper-fails-sound-job.md). Its first four tests are expected to fail, and their halves that still hold, a sound wrapper with threads and an honest one whose agent dies, are ordinary tests. `test_but_it_is_held_when_it_has_gone_back_to_waiting` demanded that a sound job's wrapper be traced, and is deleted. `test_the_agent_holds_the_wrapper_if_the_keeper_has_been_killed` has no keeper to kill, and a new name | Looser, by reading, and only as far as the undone fix demands: four tests of it are expected to fail, and one that demanded tracing is gone. Every half that still holds is kept, and two new tests forbid the tracing. |
 | BJ1 | `subject.c` leaves out its `.preinit_array` entry when it is built as a shared library, which cannot have one. `launch.other_mpi` builds it so, and could not start. Programs keep the entry | As strict, by reading: the entry is left out only where the linker refuses it. |
-| WL1 | The expected failure in `mpi.Files` for [a widened lock](bugs/widened-lock-hides-the-count.md) is gone. Its case, unchanged, is now the ordinary test `files.pointers.nor_if_the_folder_refused_its_label_too` | Not yet reviewed. |
+| WL1 | The expected failure in `mpi.Files` for [a widened lock](bugs/widened-lock-hides-the-count.md) is gone. Its case, unchanged, is now the ordinary test `files.pointers.nor_if_the_folder_refused_its_label_too` | As strict, and stricter in that it must now pass. The case's body is unchanged, and it passed 111 runs of 111 beside a process that churned locks. |
 | PR1 | `Starved.starve` takes the length of the starvation, for [a longer test](bugs/starved-agent-kills-job.md). Its default is the 16 s that it had | **Sound.** The default is the very expression that the sleep had, `OVER_THE_LIMIT + 3`, and the three older tests pass no length. Their rivals, quota and checks are untouched. Only the new test asks for 25 s. |
 | FW1 | The five tests of `unmended_pointers.F90`, which is now `wrapped_buffers.F90`, and `such_a_build_is_mended_too` are [no longer expected to fail](bugs/fortran-polymorphic-array-loses-its-extension.md). The five keep their checks, have more, and are built with two other sets of options. `string_sections.F90` takes an optional lower bound, which no old test gives | As strict. The old checks are all there, and run under more interfaces and options. `-O1` has given way to `-O0` and `-O2`. |
 | EX1 | Four tests are no longer expected to fail, and their bodies are unchanged: `test_a_handler_that_is_older_than_the_library_may_finalize`, `test_a_late_sigterm_ends_the_wait_of_local_nodes_for_a_stalled_reader`, `test_its_handlers_exceptions_are_freed_with_llvms_cxx_library`, and under PMI `test_nor_does_one_whose_wrapper_outlives_it`, whose body has moved into a method that it shares with its form for PMIx | As strict or stricter. The diffs only take the marks away, the moved body is the same line for line, and the form for PMIx still runs it. |
-| KN1 | The body of `test_a_machine_that_has_missed_its_job_stays_out_of_the_next_after_a_reboot` is now shared with a test that runs [another job meanwhile](bugs/parallel-job-erases-a-guests-note.md). The old test runs the shell's `:` at that point | Not yet reviewed. |
+| KN1 | The body of `test_a_machine_that_has_missed_its_job_stays_out_of_the_next_after_a_reboot` is now shared with a test that runs [another job meanwhile](bugs/parallel-job-erases-a-guests-note.md). The old test runs the shell's `:` at that point | As strict, by reading: every check is kept, and `:` does nothing. Both tests pass. |
 | FW2 | `an_associate_name_in_a_call_that_ends_a_loop` is [no longer expected to fail](bugs/fortran-compiler-hides-the-fault.md). Its body is unchanged | Stricter, since it must now pass. |
-| EX2 | The new `test_even_if_it_is_collected_before_its_sentinel_looks` no longer demands that `mpiexec` collects the rank while its sentinel is stopped, which failed once under a sanitizer. It waits for the rank's end, and half a second more. It also passes over a process that ends while it is being looked at | As strict. Only a process that has gone is passed over. Rank 1 is stopped then, and the test still waits until it has found both that rank and its sentinel. |
+| EX2 | The new `test_even_if_it_is_collected_before_its_sentinel_looks` no longer demands that `mpiexec` collects the rank while its sentinel is stopped, which failed once under a sanitizer. It waits for the rank's end, and half a second more. It also passes over a process that ends while it is being looked at | As strict. Only a process that has gone is passed over. Rank 1 is stopped then, and the test still waits until it has found both that rank and its sentinel. A second reviewer found it looser, since a run in which the rank was not collected passed without testing the fix, and tightened it in BW1. |
 | FX | `such_a_section_of_a_pointer_whose_name_has_subscripts_within_subscripts` is [no longer expected to fail](bugs/fortran-compiler-hides-the-fault.md). Its body is unchanged, and so is all but a comment of `edited_statements.F` | Not yet reviewed. |
 | EX3 | `link_with_llvms_cxx_library` takes the parts to link, for [a new test](bugs/mixed-cxx-libraries-abort-on-an-error.md), and the subject's `first-at-quick-exit` takes an argument, for [another](bugs/quick-exit-correction-takes-a-code-back.md). The old tests give neither, and do what they did | As strict. The default links the same two parts in the same order, and without the argument the subject adds the same handler. No assertion has changed. |
+| BW1 | `test_even_if_it_is_collected_before_its_sentinel_looks` repeats its job, up to five times, until `mpiexec` has collected the rank in time. Every run keeps all of the checks | Not yet reviewed. |

@@ -13,3 +13,6 @@
 **Cost.** The ranks do not inherit the two variables.
 
 **What failed on the way.** Nothing.
+
+**Review.** A job of three machines gave the right sums and a report of three nodes with each of the two variables, and with each of 18 other settings that srun reads from the environment.
+With `SLURM_EXACT` in an exclusive allocation, SIGUSR1 reached every rank.

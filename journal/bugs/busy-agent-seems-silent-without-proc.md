@@ -15,3 +15,5 @@ So it saw no heartbeat for as long as the agent's turns followed each other more
 **Cost.** None.
 
 **What failed on the way.** A test that only lengthened the rank's naps did not show the bug. It now holds up the readings of the clock.
+
+**Review.** The test passes. The rest was read: the ranks map that word read-only, and a stopped agent's last heartbeat stays in their future only for the error of their clock, which is all that it can put off their verdict.

@@ -13,3 +13,6 @@
 **Cost.** None.
 
 **What failed on the way.** Nothing.
+
+**Review.** As process 1, machine 0 and a guest each ended in the join at SIGTERM, SIGINT and SIGHUP, with the right code. SIGUSR1 did not end them, nor did SIGHUP under `nohup` end machine 0.
+After the join, SIGTERM still gave a checkpoint on one machine, on local nodes and on two that had joined. A rank inherited no blocked or ignored signal.

@@ -14,3 +14,5 @@
 machine, and a guest cannot [tell of a job before a reboot](series-of-equal-commands-mixes.md). Jobs still start.
 
 **What failed on the way.** Nothing was built. One note for each port would bound them better. But a second restart within one cut would replace the note that the guest needs, and a list in one note cannot be changed in one step.
+
+**Review.** The reproduction stops at 150 keys. Launches that run at once can pass that mark, since each looks before it adds: 200 failing jobs on different ports, ten at a time, left 186 keys in use. Jobs still started then.

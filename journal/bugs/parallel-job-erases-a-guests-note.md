@@ -14,3 +14,5 @@ Machine 1's first shot then formed a job with the others' second, and exited wit
 **Cost.** Jobs that fail early leave a key for each address, and not one in all, [within the same limit](notes-use-up-the-key-quota.md). A guest whose next launch spells that address differently no longer finds its note.
 
 **What failed on the way.** Nothing.
+
+**Review.** The test passes. As a user who is not root, a failed job left one note under its own address, whether that was IPv4, IPv6 or a name, and the next sound job at that address removed it.

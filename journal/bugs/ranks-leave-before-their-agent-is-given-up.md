@@ -13,3 +13,7 @@ leaf of the tree whose parent refuses connections.
 **Test.** `test_nor_do_they_leave_before_the_others_have_waited_out_a_silence` in `tests/launch/test_slurm_silence.py`.
 
 **Cost.** Under another launcher, the ranks of a stopped agent, or of a dead first one, get their error after 21 s, and not 12.
+
+**Review.** The first and the last of three agents were stopped under `srun` with PMI and with PMIx, and under MPICH's `mpiexec`. A lasting stop gave every rank its error within 21 s, with the right line. A pause of 11.5 s was fatal, and one of 9.5 s was not.
+Agents were also killed, among ten machines too, and with the limit at 15 s and off. Open MPI's `mpirun` was not tried. The fix missed [an agent that is killed while it is stopped](stopped-then-killed-agent-is-not-named.md) and
+[the call to the deputy](deputy-is-called-too-early.md), and it made [a paused rank late](paused-rank-of-a-lost-agent-is-late.md).

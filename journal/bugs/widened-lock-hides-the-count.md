@@ -19,3 +19,4 @@ reader of a folder fail healthy jobs. `/proc/locks` is no snapshot: a reading sk
 
 **Review.** Of the labels: the reproduction passes. Four ranks on two machines wrote at the shared pointers of 120 files that had become read-only, so that their folder ran out of room after 73 labels and the rest needed locks. No call failed,
 each file had its full length, and the closes left no label and no hidden file. Lustre and GPFS were not tried.
+Of `/proc/locks`: the second test also passed with each rank in a PID namespace of its own, with no `/proc`, and 111 times of 111 while another process kept dropping and retaking some of its 3,000 locks.

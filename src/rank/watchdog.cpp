@@ -21,6 +21,9 @@ constexpr unsigned kTicksPerRenewal = 8;
 // If this rank has been stopped too, as by Ctrl-Z, the agent is probably about to wake up. It then
 // gives the true cause.
 constexpr Duration kTimeToWake = std::chrono::seconds(5);
+// But after a pause that is only a delay, the error is still due within 30 s. So that wait then
+// ends this long after the deadline of the agent's silence.
+constexpr Duration kLongestOvertime = std::chrono::seconds(8);
 // Under another launcher, the machines that watch this one must have announced its loss before a
 // rank here exits, or the launcher may kill them first.
 constexpr Duration kOtherMachinesHeadStart = 3 * kHeartbeatInterval;
@@ -153,7 +156,14 @@ void Watchdog::tick(Time now) {
 
 void Watchdog::watch_agent(Time now) {
   const shm::MachineFacts& facts = attachment_.facts();
-  if (now - std::exchange(last_look_, now) > 2 * kHeartbeatInterval) awake_since_ = now;
+  if (const Duration pause = now - std::exchange(last_look_, now); pause > 2 * kHeartbeatInterval) {
+    const SilenceLimit& limit = facts.job.silence_limit;
+    agent_may_wake_until_ = now + kTimeToWake;
+    if (pause <= limit.with_slack()) {
+      agent_may_wake_until_ =
+          std::min(agent_may_wake_until_, agent_seen_at_ + limit.deadline() + kLongestOvertime);
+    }
+  }
   // If the agent comes back now and fails the job, this process must not exit between claiming the
   // announcement and making it.
   const std::unique_lock hold = engine_.hold_back_failure();
@@ -182,8 +192,7 @@ Watchdog::Loss Watchdog::look_at_agent(Time now) {
     if (state == AgentLine::State::kFinished) return Loss::kNone;
     if (state == AgentLine::State::kBroken) {
       if (!facts.agent_is_supervised) return Loss::kDied;
-      dead_too_long_at_ =
-          std::min(dead_too_long_at_, now + longest_refusal(facts.job.silence_limit));
+      line_broke_at_ = std::min(line_broke_at_, now);
     }
   } else if (has_agent_died(now)) {
     return Loss::kDied;
@@ -193,25 +202,34 @@ Watchdog::Loss Watchdog::look_at_agent(Time now) {
   agent_seen_at_ = shm::last_sign_of_life(
       agent_seen_at_, [&] { return std::min(attachment_.agent().heartbeat.load(), os::now()); },
       [&] { return os::is_first_thread_runnable(facts.agent_pid, facts.agent_birth); });
-  if (now - agent_seen_at_ <= patience() && now - kOtherMachinesHeadStart < dead_too_long_at_) {
+  if (now <= out_of_patience_at() && now - kOtherMachinesHeadStart < dead_too_long_at()) {
     silence_counts_at_ = kNever;
   } else if (silence_counts_at_ == kNever) {
     silence_counts_at_ =
-        std::max(now + (line ? kOtherMachinesHeadStart : Duration{}), awake_since_ + kTimeToWake);
+        std::max(now + (line ? kOtherMachinesHeadStart : Duration{}), agent_may_wake_until_);
   }
   if (now < silence_counts_at_) return Loss::kNone;
-  return dead_too_long_at_ != kNever ? Loss::kDied : Loss::kFellSilent;
+  return line_broke_at_ != kNever ? Loss::kDied : Loss::kFellSilent;
 }
 
 // Under another launcher we must outwait the other machines, which bear a silence until its
-// deadline. Only a dead agent's refusals tell them sooner, and a leaf among several leaves those to
-// its parent.
-Duration Watchdog::patience() const {
+// deadline. Only a dead agent's refusals tell them sooner. But a silence before the death puts that
+// off, and a leaf among several leaves the refusals to its parent.
+Time Watchdog::out_of_patience_at() const {
   const shm::MachineFacts& facts = attachment_.facts();
-  if (!attachment_.agent_line() || !facts.agent_is_supervised) return longest_silence_;
+  if (!attachment_.agent_line() || !facts.agent_is_supervised)
+    return agent_seen_at_ + longest_silence_;
+  const Time deadline = agent_seen_at_ + facts.job.silence_limit.deadline();
   const bool only_leaves_may_judge = facts.node == 0 && facts.job.shape.nodes > 2;
-  const bool is_given_up_early = dead_too_long_at_ != kNever && !only_leaves_may_judge;
-  return is_given_up_early ? longest_silence_ : facts.job.silence_limit.deadline();
+  const bool has_died_suddenly =
+      line_broke_at_ <= attachment_.agent().heartbeat.load() + 3 * kHeartbeatInterval;
+  if (!has_died_suddenly || only_leaves_may_judge) return deadline;
+  return std::min(deadline, line_broke_at_ + longest_silence_);
+}
+
+Time Watchdog::dead_too_long_at() const {
+  if (line_broke_at_ == kNever) return kNever;
+  return line_broke_at_ + longest_refusal(attachment_.facts().job.silence_limit);
 }
 
 // Below a wrapper our parent stays the same, so there we must ask the kernel.
@@ -226,7 +244,11 @@ bool Watchdog::has_agent_died(Time now) const {
 void Watchdog::look_at_deputy(Time now) {
   const shm::MachineFacts& facts = attachment_.facts();
   if (!facts.deputy) return;
-  const Time verdict = std::min(agent_seen_at_ + facts.job.silence_limit.chosen, dead_too_long_at_);
+  // An answer says little if the deputy's verdict is still far off.
+  const SilenceLimit& limit = facts.job.silence_limit;
+  Time verdict = agent_seen_at_ + limit.deadline();
+  if (line_broke_at_ != kNever)
+    verdict = std::min({verdict, line_broke_at_ + limit.chosen, dead_too_long_at()});
   if (now < verdict - kDeputysTimeToAnswer) {
     deputy_call_.reset();
   } else if (deputy_call_) {

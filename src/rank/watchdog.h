@@ -40,7 +40,8 @@ class Watchdog {
   void tick(Time now);
   void watch_agent(Time now);
   Loss look_at_agent(Time now);
-  Duration patience() const;
+  Time out_of_patience_at() const;
+  Time dead_too_long_at() const;
   bool has_agent_died(Time now) const;
   void look_at_deputy(Time now);
   bool does_another_announce() const;
@@ -56,10 +57,10 @@ class Watchdog {
   std::array<os::KeptDescriptor, 2> output_pipes_ = os::hold_output_pipes();
   unsigned ticks_ = 0;
   Time last_look_{};
-  Time awake_since_{};
+  Time agent_may_wake_until_{};  // after a pause of our own
   Time agent_seen_at_;
   Time silence_counts_at_ = kNever;
-  Time dead_too_long_at_ = kNever;  // once the line to the agent has broken
+  Time line_broke_at_ = kNever;
   Time give_up_at_ = kNever;
   std::optional<DeputyCall> deputy_call_;
   std::atomic<bool> has_started_ = false;

@@ -20,7 +20,8 @@ class Hydra(hosted.ArrivingByPmi, hydra.HydraTest):
         run = self.start_with("exec PROGRAM tool 3", self.FORMS[0])
         self.assert_all_end_in_time([run], "rank 1 exited")
 
-    def test_even_if_it_is_collected_before_its_sentinel_looks(self):
+    def give_up_while_the_sentinel_is_stopped(self):
+        """Returns whether mpiexec had collected the rank by the time that its sentinel went on."""
         run = self.start_with(f"STOP_BEFORE_INIT=1 exec {BUILD}/tests/without_pidfds PROGRAM tool 3",
                               self.FORMS[0])
 
@@ -43,11 +44,19 @@ class Hydra(hosted.ArrivingByPmi, hydra.HydraTest):
             processes.send_signal(sentinel, signal.SIGSTOP)
             processes.send_signal(program, signal.SIGCONT)
             processes.wait_until(lambda: not processes.is_alive(program[0]), 60, "its end")
-            time.sleep(0.5)  # mpiexec collects it at once in most runs, and otherwise only at the end
+            time.sleep(0.5)
+            was_collected = not processes.status(program[0])
             processes.send_signal(sentinel, signal.SIGCONT)
             self.assert_all_end_in_time([run], "rank 1 exited")
+            return was_collected
         finally:
             processes.send_signal(self.processes(), signal.SIGKILL)
+
+    def test_even_if_it_is_collected_before_its_sentinel_looks(self):
+        """mpiexec does so in most runs, and otherwise only at the end. Every run must end in time."""
+        for _ in range(5):
+            if self.give_up_while_the_sentinel_is_stopped():
+                break
 
     @open_bug("lost-rank-at-hosted-start")
     def test_a_rank_that_ends_before_its_program_is_loaded_ends_the_job(self):

@@ -40,6 +40,40 @@ class Slurm(hosted.Silence, slurm.SlurmTest):
                 self.assert_fatal(run, f"machine {victim} (")
                 processes.wait_until(lambda: not self.processes(), 60, "the job to end")
 
+    def stop_an_agent_for_good(self, victim, *arguments, **keywords):
+        """Returns the job of three machines, and its ranks and agents."""
+        run = self.job("abc", *arguments, **keywords)
+        ranks, agents = run.wait_ready(3), self.agents()
+        processes.send_signal([agents[victim]], signal.SIGSTOP)
+        return run, ranks, agents
+
+    def test_nor_if_the_agent_is_killed_in_that_silence(self):
+        run, _, agents = self.stop_an_agent_for_good(2, "until", "never", options=["--kill-on-bad-exit"])
+        time.sleep(5)
+        processes.send_signal([agents[2]], signal.SIGKILL)
+        self.assert_fatal(run, "machine 2 (")
+        processes.wait_until(lambda: not self.processes(), 60, "the job to end")
+
+    def test_a_short_pause_of_such_a_rank_fits_into_the_30_s(self):
+        run, ranks, _ = self.stop_an_agent_for_good(2, "survive", self.directory)
+        began = time.monotonic()
+        time.sleep(17)
+        processes.send_signal([ranks[2][0]], signal.SIGSTOP)
+        time.sleep(9)
+        processes.send_signal([ranks[2][0]], signal.SIGCONT)
+        processes.wait_until(lambda: run.lines("survivor 2 "), 30, "its error")
+        took = time.monotonic() - began
+        self.assert_fatal(run, "machine 2 (")
+        processes.wait_until(lambda: not self.processes(), 60, "the job to end")
+        self.assertLess(took, 30)
+
+    def test_the_cause_is_told_if_the_deputy_dies_while_it_waits_out_a_silence(self):
+        run, _, agents = self.stop_an_agent_for_good(0, "until", "never")
+        time.sleep(12)
+        processes.send_signal([agents[1]], signal.SIGKILL)
+        self.assert_fatal(run, "the agent of machine 0 has been silent")
+        processes.wait_until(lambda: not self.processes(), 60, "the job to end")
+
     @open_bug("lost-deputy-leaves-no-line")
     def test_a_third_machine_tells_the_cause_if_the_first_two_are_gone(self):
         run = self.job("abc", "until", "never")
