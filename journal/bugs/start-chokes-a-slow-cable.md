@@ -11,16 +11,30 @@ need 100 kbit/s for that, so once the handshakes had held them up, their backlog
 
 **Fix.** A machine sends no digest while its last one is undelivered. The whole job then took 22 s over 300 kbit/s, and 50 to 75 s over 250 kbit/s.
 
-**Still open.** Over 200 kbit/s the handshakes of the 256 links that cross the cable fill it by themselves. If one machine does not complete its own with machine 0 in time, the check-ins end the job at 25 s, as they did in three runs of three.
-Raising `--silence-limit` moves that deadline. Of 13 later runs on a busy host, two were ended so, and four started after 80 to 87 s. The others had neither finished nor failed when they were given up, after 120 to 330 s.
-Those whose logs were kept were still starting, long after `--join-timeout`. The kernels' repeats for abandoned handshakes, beside new dials, kept the cable full. Over 250 kbit/s 1 job of 22 did not finish in 120 s,
-so the ordinary test at that rate can fail too.
+Such a start could also go on for minutes without a word, because machine 0 printed its line only while it knew of a missing link. It now prints it until it has heard that all links are up,
+and no longer says "of at most 68 s" after 68 s.
+
+**Still open.** Over 200 kbit/s the handshakes of the 256 links that cross the cable fill it by themselves. The job can then fail in two ways.
+
+If one machine does not complete its handshake with machine 0 in time, the check-ins end the job at 25 s. That happened in 5 runs of 8. Raising `--silence-limit` moves that deadline.
+
+Otherwise all links come up, and the start waits for word of that to pass along the tree. From 11 s before `--join-timeout`, links that are up ping, dial and probe as in a running job. If the start is not over by then,
+that traffic can keep the cable full. One machine was seen to send 20 pings and 2 dials a second, and to have 165 closed sockets that still repeated a hello or a FIN. Short packets pass, and the tree's longer records do not.
+No deadline of the start applies, because `--join-timeout` ends only links that have never been up. The others have the excuse of congestion, which lasts for 326 s from a link's last movement.
+All four such jobs that were left to run failed with "took no data", after 327 to 350 s. `1c29f27` has the same rule. Of three of its jobs, two failed with those words at 68 s, and one at 135 s.
+
+With `--silence-limit 30s`, 1 job of 6 started, and the others had not after 200 s. With `--join-timeout 600` as well, all 6 started, in 56 to 101 s.
+
+Over 250 kbit/s a start takes 33 to 69 s, and the questions begin at 57 s. That is the likely reason why 1 job of 22 did not finish in 120 s, so the ordinary test at that rate can fail too. It was not seen again in 16 traced runs, which all started within 56 s.
 
 **Test.** The unit test `ColdStart.StatusDigestsDoNotPileUpOnALinkThatIsHeldUp`. `make test-verdict` runs `test_32_machines_start_over_250_kbit` in `tests/fault/test_verdict.py`, and the same over 200 kbit/s, which is expected to fail.
+`fault.verdict.SlowStart` has `test_a_start_says_so_when_its_links_are_up_but_word_of_that_is_held_up`.
 
 **Cost.** Where a link of the tree takes over a second to deliver, the metrics and the history of the pools have fewer samples from below it.
 
 **What failed on the way.** Neither checking in a sixth as often nor asking without haste on those links cured it, alone or together. Holding digests back only during the start brought the links up, but they then piled up in the running job.
+Resetting every closed connection, so that no kernel repeats an abandoned hello, did not cure it either: of six jobs, two started, two failed at 25 s and two at 328 s.
+A hard deadline at `--join-timeout` was rejected, since it would end healthy starts that finish after 75 to 97 s. Putting the questions off would delay the verdict on a machine that is really lost.
 
 **Review.** The reproduction started in 46 s, and the test over 250 kbit/s passed. In a tree of seven machines, a far leaf's counters reached the metrics nearly every second, also through resets of its connections and over a full cable of 2 Mbit/s, as at `1c29f27`.
-After a cut of 8 s they caught up within 2 s. `sluice status` answered throughout, the reports had the final counts, and a deadlock after a cut was announced. The `status` tests pass.
+After a cut of 8 s they caught up within 2 s. `sluice status` answered throughout, the reports had the final counts, and a deadlock after a cut was announced. The `status` tests pass. The change to machine 0's line came after this review.

@@ -24,10 +24,12 @@ class StartNotice {
     return true;
   }
 
-  // "after 15 s of at most 310 s, WHAT"
+  // "after 15 s of at most 310 s, WHAT". The timeout does not bind links that are up but slow, so
+  // it is left out once it has passed.
   std::string line(const std::string& what) const {
-    return fmt::format("after {:.0f} s of at most {}, {}", in_seconds(os::now() - began_),
-                       format_duration(timeout_), what);
+    const Duration waited = os::now() - began_;
+    const std::string limit = waited < timeout_ ? " of at most " + format_duration(timeout_) : "";
+    return fmt::format("after {:.0f} s{}, {}", in_seconds(waited), limit, what);
   }
   // For the join, during which there is no console yet, and no rank to be held up by the write.
   void print(const std::string& what) const {

@@ -138,6 +138,11 @@ void StatusService::announce_awaited_links() {
     const StartProgress::Wait wait = StartProgress::wait_in(entry);
     waits.push_back(fmt::format("{} waits for {}", name(wait.machine), name(wait.peer)));
   }
+  // A start is over only when word of the links has come up the tree, which congestion can hold up
+  // for minutes. Until then machine 0 either names a wait or counts itself as linked.
+  if (waits.empty() && progress.machines_linked > 0) {
+    waits.emplace_back("word from some machine is held up, perhaps by a congested network");
+  }
   if (waits.empty() || machine_.has_ended()) return;
   say_(start_notice_.line(fmt::format("{} of {} machines have all their links; {}",
                                       progress.machines_linked, options_.job.shape.nodes,
