@@ -44,7 +44,7 @@ and `mpifort` neither mends nor refuses a call on `r`. The gaps are lost for a d
 
 It still reaches two kinds of direct call of MPI too. Refusing them would strike calls that are right, which the intermediate code cannot tell from them:
 
-- A call that [cannot be edited](../../docs/mpi.md#what-mpifort-does-about-gfortran). Loops, long lines and OpenMP's lines were mended. No fix has been tried for a renamed call, for `%VAL` and its kin, or for an argument of the wrong type.
+- A call that [cannot be edited](../../docs/mpi.md#what-mpifort-does-about-gfortran). Loops, long lines and OpenMP's lines were mended. No fix has been tried for a renamed call, for `%VAL` and its kin, or for an argument of the wrong type or rank.
 - `shots(order(k))%p(2:)` where `shots` is a polymorphic pointer. With an associate name for that element, the compiler copies the section before the library's function sees it, and would copy nothing back. So that edit is dropped.
   The element is not moved either if its subscripts contain a string, since the script reads no strings.
 
@@ -53,7 +53,9 @@ It still reaches two kinds of direct call of MPI too. Refusing them would strike
 `a_section_of_a_pointer_in_a_call_within_a_call`, `a_section_of_a_pointer_whose_indices_begin_below_one`, `strings_in_an_array_of_any_class`,
 `such_a_section_of_an_array_that_begins_below_one`, `such_a_section_in_awkward_calls`, `such_a_section_in_awkward_calls_of_fixed_form`,
 `such_a_section_of_a_pointer_whose_name_has_subscripts_within_subscripts`, `a_section_of_such_strings_is_sent_rightly_or_refused` and `nonblocking_send_of_an_allocatable_result`.
-`such_a_section_in_a_program_of_mpichs`, `an_associate_name_for_a_pointer_to_a_component`, `such_a_section_in_a_call_with_a_vendors_extension` and
+`such_a_section_in_a_program_of_mpichs`, `an_associate_name_for_a_pointer_to_a_component`, `such_a_section_in_a_call_with_a_vendors_extension`,
+`such_a_section_in_a_renamed_call`, `such_a_section_beside_an_argument_of_the_wrong_type`, `such_a_section_beside_an_argument_of_the_wrong_rank`,
+`such_a_section_with_a_string_in_the_subscripts_of_its_holder` and
 `such_a_section_with_subscripts_within_those_of_a_polymorphic_pointer` are expected to fail.
 
 **Cost.** A source with such a call, which any `p(1:n)` of a pointer is, is read a third time. One of 100 such calls took 1.8 s to compile at `-O1`, in place of 0.6 s. If one edit does not compile, the set of edits is halved until it is found. With 40 other calls that took 4.6 s, where trying each edit took 19 s. A section of strings is
@@ -69,3 +71,7 @@ in a call of its own, which a call among the arguments wiped out. It now goes wi
 Another tester tried the later fixes, for `p(1:n)` and for associate names that get no descriptor, with about 400 builds of some 45 programs on two ranks. Each failure was compared with `fa38f542`.
 They had all three interfaces, both source forms, the preprocessor, OpenMP, nonblocking and persistent calls, collectives and files, and about 30 sets of options. A project with a submodule was built with make, and with CMake for Ninja and for make.
 One program got worse: a receive with a derived datatype [was measured against its count](fortran-unused-section-is-measured.md). MPICH's Fortran tests still pass 89 of 105, 102 of 120 and 115 of 136.
+
+A third tester tried the edits for labelled loops, long and conditional lines and held pointers. About 540 random programs in both source forms were compared with plain gfortran's output. They had shared loop ends, `GO TO`,
+continuation lines, sequence numbers, tabs, OpenMP and the preprocessor. That found one fault, which also [harmed a right program](fortran-zero-in-column-six-ends-a-loop.md), and which that tester fixed.
+Another 96 programs held an ordinary pointer in 16 ways, for blocking, nonblocking and collective calls under each interface, and all were right. MPICH's Fortran tests gave the same counts, once two slow ones were given more time.

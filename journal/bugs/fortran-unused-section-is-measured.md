@@ -18,4 +18,6 @@ Other receives that reach outside their section, which the standard forbids, are
 now that such calls get descriptors under `mpif.h` and `use mpi`.
 
 **Review.** Of the first form: that tester reran the reproduction, and tried `MPI_Recv` and `MPI_Mrecv` with counts of up to `huge(0)`, `MPI_BYTE`, `MPI_2INTEGER`, the status's count, and `MPI_PROC_NULL` in nonblocking,
-persistent and replacing calls. All were right. The same tester wrote the part for derived datatypes, which nobody else has reviewed.
+persistent and replacing calls. All were right. The same tester wrote the part for derived datatypes.
+Another compared 20,000 random receives into a strided section under each interface with receives into a contiguous array. They had empty, contiguous, vector, indexed, subarray, resized and interleaved datatypes,
+overstated counts, and `MPI_Recv`, `MPI_Mrecv` and `MPI_Sendrecv`. The data and the status's count were always the same, and `MPI_DATATYPE_NULL` gave an error.

@@ -15,3 +15,6 @@ The `MPI_STATUS_IGNORE` of such a binary is still filled in like any status, as 
 **Cost.** None.
 
 **What failed on the way.** Nothing.
+
+**Review.** A tester reran the reproduction, and used `MPI_IN_PLACE` and both markers for statuses beside four common blocks of the program's. It was built with our `mpifort` and with MPICH's, under `mpif.h` and `use mpi`,
+with and without `-fdefault-integer-8`, and with three other sets of options. All results were right. With `mpif.h` and that option, the linker warns that the sizes of the markers' blocks differ.

@@ -203,6 +203,22 @@ class Sections(FortranTest):
         program = self.build(OURS, "awkward_calls.F90", "-fdollar-ok", "-Wno-line-truncation")
         self.assert_passes(program, "in_a_polymorphic_pointer")
 
+    @open_bug("fortran-compiler-hides-the-fault")
+    def test_such_a_section_in_a_renamed_call(self):
+        self.assert_passes(self.build(OURS, "unedited_calls.f90"), "renamed")
+
+    @open_bug("fortran-compiler-hides-the-fault")
+    def test_such_a_section_beside_an_argument_of_the_wrong_type(self):
+        self.assert_passes(self.build(OURS, "unedited_calls.f90"), "wrong_type")
+
+    @open_bug("fortran-compiler-hides-the-fault")
+    def test_such_a_section_beside_an_argument_of_the_wrong_rank(self):
+        self.assert_passes(self.build(OURS, "unedited_calls.f90"), "wrong_rank")
+
+    @open_bug("fortran-compiler-hides-the-fault")
+    def test_such_a_section_with_a_string_in_the_subscripts_of_its_holder(self):
+        self.assert_passes(self.build(OURS, "unedited_calls.f90"), "string_in_subscripts")
+
     def test_a_polymorphic_buffer_in_a_call_within_a_call(self):
         self.assert_wraps("polymorphic_within_a_call", "-DUSE_MPI_F08")
 
@@ -579,6 +595,9 @@ class EditedSources(FortranTest):
     def test_text_beyond_the_margin_stays_unread(self):
         checks = "call MPI_Bcast(p(i:), 1, MPI_INTEGER, 0, MPI_COMM_SELF, ierror)".ljust(132) + "; error stop"
         self.assert_passes(self.build(OURS, self.program("main.f90", checks), "-Wno-line-truncation"))
+
+    def test_a_zero_in_the_sixth_column_is_no_part_of_a_label(self):
+        self.assert_passes(self.build(OURS, "zero_in_column_six.f"))
 
     def test_statements_of_every_shape(self):
         for options in ("-O0", "-g3", "-fcheck=all"), ("-O2", "-fopenmp", "-flto"), ("-fno-automatic",):

@@ -112,6 +112,8 @@ function take(line,    name) {
   if (form == "fixed" && line ~ /^[cCdD*]/) return
   if (form == "fixed") continues = match(line, /^(     [^ 0\t]|\t[1-9])/)
   if (form == "fixed" && continues) line = sprintf("%" RLENGTH "s", "") substr(line, RLENGTH + 1)
+  # A zero in the sixth column means no more than a blank, and is no part of the label.
+  if (form == "fixed" && line ~ /^[ 0-9][ 0-9][ 0-9][ 0-9][ 0-9]0/) line = substr(line, 1, 5) " " substr(line, 7)
   if (!continues) {
     first = count
     quote = ""
