@@ -513,4 +513,5 @@ The reviewer wrote neither the links nor these changes, and read every change to
 | EX2 | The new `test_even_if_it_is_collected_before_its_sentinel_looks` no longer demands that `mpiexec` collects the rank while its sentinel is stopped, which failed once under a sanitizer. It waits for the rank's end, and half a second more. It also passes over a process that ends while it is being looked at | As strict. Only a process that has gone is passed over. Rank 1 is stopped then, and the test still waits until it has found both that rank and its sentinel. A second reviewer found it looser, since a run in which the rank was not collected passed without testing the fix, and tightened it in BW1. |
 | FX | `such_a_section_of_a_pointer_whose_name_has_subscripts_within_subscripts` is [no longer expected to fail](bugs/fortran-compiler-hides-the-fault.md). Its body is unchanged, and so is all but a comment of `edited_statements.F` | Stricter, since it must now pass. Neither program has another check than it had. |
 | EX3 | `link_with_llvms_cxx_library` takes the parts to link, for [a new test](bugs/mixed-cxx-libraries-abort-on-an-error.md), and the subject's `first-at-quick-exit` takes an argument, for [another](bugs/quick-exit-correction-takes-a-code-back.md). The old tests give neither, and do what they did | As strict. The default links the same two parts in the same order, and without the argument the subject adds the same handler. No assertion has changed. |
-| BW1 | `test_even_if_it_is_collected_before_its_sentinel_looks` repeats its job, up to five times, until `mpiexec` has collected the rank in time. Every run keeps all of the checks | Not yet reviewed. |
+| BW1 | `test_even_if_it_is_collected_before_its_sentinel_looks` repeats its job, up to five times, until `mpiexec` has collected the rank in time. Every run keeps all of the checks | Stricter. The first run is the old test, and a failure in any run fails it. It still passes if none of the five collects the rank in time. |
+| BW2 | `launch.slurm_silence` took 380 s of its 600 s. Its own tests have moved to `test_slurm_lost_agent.py` and `test_slurm_second_fault.py`, and it keeps those of `hosted.Silence`. No test's body or limit has changed, and as before none runs under a sanitizer | Not yet reviewed. |

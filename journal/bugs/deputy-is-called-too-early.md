@@ -8,9 +8,11 @@
 
 **Fix.** They call after 18 s, or 8 s after their agent's death if that is sooner (`rank/watchdog.cpp`).
 
-**Test.** `test_the_cause_is_told_if_the_deputy_dies_while_it_waits_out_a_silence` in `tests/launch/test_slurm_silence.py`.
+**Test.** `test_the_cause_is_told_if_the_deputy_dies_while_it_waits_out_a_silence` in `tests/launch/test_slurm_second_fault.py`.
 
 **Cost.** None.
 
 **What failed on the way.** Nothing was built for a first agent that has died among more than two. Its deputy speaks after 11 s or after 20 s, by its place in the tree, so the call stays early, and
 [that gap stays open](lost-deputy-leaves-no-line.md).
+
+**Review.** Under `srun` both cases now give one line, which names machine 0. So does a stop of both agents of two, also under `mpiexec` and Open MPI's `mpirun`. The gap after a death showed under all three, and now has a test.

@@ -8,9 +8,11 @@
 
 **Fix.** After a pause within the silence limit, that time ends 28 s after the agent's last sign of life (`rank/watchdog.cpp`).
 
-**Test.** `test_a_short_pause_of_such_a_rank_fits_into_the_30_s` in `tests/launch/test_slurm_silence.py`.
+**Test.** `test_a_short_pause_of_such_a_rank_fits_into_the_30_s` in `tests/launch/test_slurm_second_fault.py`.
 
 **Cost.** None.
 
-**What failed on the way.** Nothing. But the rank's verdict is due only after 20.75 s, so a pause of 9.5 s that begins in the last second before it can still give 30.2 s. That is left among the
-survivors' own pauses in [the known issues](../../README.md#known-issues), since a rank that leaves sooner can cost the job its line.
+**What failed on the way.** Nothing. But the rank's verdict is due only after 20.75 s, so a pause of 9.5 s that begins in the last second before it can still give 30.2 s. That
+[stays open](lost-agents-ranks-miss-the-30-s.md), since a rank that leaves sooner can cost the job its line.
+
+**Review.** The case now gives 28.0 s, and a pause from 19.8 to 29.3 s gives 30.1 s. Five patterns of pauses of an agent, alone or with its rank, ended no healthy job under `srun`, `mpiexec`, Open MPI's `mpirun` or `sluice run`. Two of them had the limit at 15 s or off.

@@ -38,6 +38,6 @@ if(SLUICE_SANITIZE)
                        launch.slurm_silence launch.slurm_start launch.slurm_allocation
                        launch.slurm_ending launch.slurm_pmix_ending launch.slurm_arrival
                        launch.slurm_pmix launch.slurm_frozen launch.slurm_nested launch.slurm_input
-                       launch.slurm_wrappers
+                       launch.slurm_wrappers launch.slurm_lost_agent launch.slurm_second_fault
                        PROPERTIES DISABLED TRUE)
 endif()

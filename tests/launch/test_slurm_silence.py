@@ -1,85 +1,8 @@
 """Processes that fall silent under srun."""
 
-import signal
-import time
-
 import hosted
-import processes
 import slurm
-from open_bug import open_bug
 
 
 class Slurm(hosted.Silence, slurm.SlurmTest):
-    def test_the_ranks_of_a_dead_agent_get_their_error_even_without_a_limit(self):
-        for victims in (0,), (1,), (0, 1):
-            with self.subTest(victims):
-                run = self.job("ab", "survive", self.directory, SLUICE_SILENCE_LIMIT="off")
-                run.wait_ready(2)
-                agents = self.agents()
-                processes.send_signal([agents[each] for each in victims], signal.SIGKILL)
-                processes.wait_until(lambda: len(run.lines("survivor ")) == 2, 30, "both errors")
-                self.assert_fatal(run, f"machine {victims[0]} ")
-                processes.wait_until(lambda: not self.processes(), 60, "the job to end")
-
-    def test_but_under_a_raised_limit_they_do_not_leave_before_the_others_can_tell_the_cause(self):
-        run = self.job("ab", "until", "never", options=["--kill-on-bad-exit"], SLUICE_SILENCE_LIMIT="5m")
-        ranks, agents = run.wait_ready(2), self.agents()
-        processes.send_signal([agents[1]], signal.SIGKILL)
-        time.sleep(26)
-        said = run.err
-        processes.send_signal([agents[0], ranks[0][0], ranks[1][0]], signal.SIGKILL)
-        processes.wait_until(lambda: not self.processes(), 60, "the job to end")
-        self.assertEqual(said, "")
-
-    def test_nor_do_they_leave_before_the_others_have_waited_out_a_silence(self):
-        for victim, number in (0, signal.SIGKILL), (2, signal.SIGSTOP):
-            with self.subTest(victim):
-                run = self.job("abc", "until", "never", options=["--kill-on-bad-exit"])
-                run.wait_ready(3)
-                processes.send_signal([self.agents()[victim]], number)
-                self.assert_fatal(run, f"machine {victim} (")
-                processes.wait_until(lambda: not self.processes(), 60, "the job to end")
-
-    def stop_an_agent_for_good(self, victim, *arguments, **keywords):
-        """Returns the job of three machines, and its ranks and agents."""
-        run = self.job("abc", *arguments, **keywords)
-        ranks, agents = run.wait_ready(3), self.agents()
-        processes.send_signal([agents[victim]], signal.SIGSTOP)
-        return run, ranks, agents
-
-    def test_nor_if_the_agent_is_killed_in_that_silence(self):
-        run, _, agents = self.stop_an_agent_for_good(2, "until", "never", options=["--kill-on-bad-exit"])
-        time.sleep(5)
-        processes.send_signal([agents[2]], signal.SIGKILL)
-        self.assert_fatal(run, "machine 2 (")
-        processes.wait_until(lambda: not self.processes(), 60, "the job to end")
-
-    def test_a_short_pause_of_such_a_rank_fits_into_the_30_s(self):
-        run, ranks, _ = self.stop_an_agent_for_good(2, "survive", self.directory)
-        began = time.monotonic()
-        time.sleep(17)
-        processes.send_signal([ranks[2][0]], signal.SIGSTOP)
-        time.sleep(9)
-        processes.send_signal([ranks[2][0]], signal.SIGCONT)
-        processes.wait_until(lambda: run.lines("survivor 2 "), 30, "its error")
-        took = time.monotonic() - began
-        self.assert_fatal(run, "machine 2 (")
-        processes.wait_until(lambda: not self.processes(), 60, "the job to end")
-        self.assertLess(took, 30)
-
-    def test_the_cause_is_told_if_the_deputy_dies_while_it_waits_out_a_silence(self):
-        run, _, agents = self.stop_an_agent_for_good(0, "until", "never")
-        time.sleep(12)
-        processes.send_signal([agents[1]], signal.SIGKILL)
-        self.assert_fatal(run, "the agent of machine 0 has been silent")
-        processes.wait_until(lambda: not self.processes(), 60, "the job to end")
-
-    @open_bug("lost-deputy-leaves-no-line")
-    def test_a_third_machine_tells_the_cause_if_the_first_two_are_gone(self):
-        run = self.job("abc", "until", "never")
-        ranks, agents = run.wait_ready(3), self.agents()
-        victims = [agents[0], agents[1], ranks[0][0], ranks[1][0]]
-        processes.send_signal(victims, signal.SIGSTOP)
-        processes.send_signal(victims, signal.SIGKILL)
-        processes.wait_until(lambda: not self.processes(), 60, "the job to end")
-        self.assert_fatal(run, "machine ")
+    pass

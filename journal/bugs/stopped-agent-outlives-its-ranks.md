@@ -1,0 +1,12 @@
+# Under another launcher, a stopped agent is left behind if its ranks are killed first
+
+**Found by.** A tester who tried to break the fix of [ranks-leave-before-their-agent-is-given-up](ranks-leave-before-their-agent-is-given-up.md).
+
+**How it showed.** Under `srun --kill-on-bad-exit`, an agent was stopped for good, and 3 s later a rank of another machine was killed. `srun` ended only after 67 s, with 143, and the stopped agent stayed.
+With two agents that were stopped 14 s apart, it ended after 81 s. Before that fix the two cases took 67 and 72 s. One stopped agent alone held up no launcher.
+
+**Cause.** Only its own ranks kill a stopped agent, once they have given it up. If the launcher kills them sooner, nobody does. The Slurm of the tests tracks processes by their group; one that uses cgroups was not tried.
+
+**Still open.** No fix was tried. The job fails, and its line is printed.
+
+**Test.** `test_a_stopped_agent_ends_though_the_launcher_has_killed_its_ranks` in `tests/launch/test_slurm_lost_agent.py` is expected to fail.
