@@ -37,4 +37,9 @@ Resetting every closed connection, so that no kernel repeats an abandoned hello,
 A hard deadline at `--join-timeout` was rejected, since it would end healthy starts that finish after 75 to 97 s. Putting the questions off would delay the verdict on a machine that is really lost.
 
 **Review.** The reproduction started in 46 s, and the test over 250 kbit/s passed. In a tree of seven machines, a far leaf's counters reached the metrics nearly every second, also through resets of its connections and over a full cable of 2 Mbit/s, as at `1c29f27`.
-After a cut of 8 s they caught up within 2 s. `sluice status` answered throughout, the reports had the final counts, and a deadlock after a cut was announced. The `status` tests pass. The change to machine 0's line came after this review.
+After a cut of 8 s they caught up within 2 s. `sluice status` answered throughout, the reports had the final counts, and a deadlock after a cut was announced. The `status` tests pass.
+
+**Review.** A second reviewer tried the later change to machine 0's line on the running system, and found no fault. The line did not appear in sound jobs that waited for 33 s before `MPI_Init`, after it or after `MPI_Finalize`,
+on one machine, with `--local-nodes`, or under our `mpiexec` or MPICH's. Nor did it appear in joined jobs of four and seven machines, even with a late join, with ranks that came after `--join-timeout`, or with a cut and a pause of 7 s once the links were up.
+Three machines under MPICH's `mpiexec` were silent too, also when one rank was 20 s late. With one machine's long packets dropped, the line came at 15 s and at 30 s, the second time without the limit of 20 s.
+Once they passed again, the job started and printed no such line in the next 33 s. It ended likewise with `--local-nodes`. The new test fails without the change. A start that is held up under another launcher was not tried.
