@@ -514,4 +514,4 @@ The reviewer wrote neither the links nor these changes, and read every change to
 | FX | `such_a_section_of_a_pointer_whose_name_has_subscripts_within_subscripts` is [no longer expected to fail](bugs/fortran-compiler-hides-the-fault.md). Its body is unchanged, and so is all but a comment of `edited_statements.F` | Stricter, since it must now pass. Neither program has another check than it had. |
 | EX3 | `link_with_llvms_cxx_library` takes the parts to link, for [a new test](bugs/mixed-cxx-libraries-abort-on-an-error.md), and the subject's `first-at-quick-exit` takes an argument, for [another](bugs/quick-exit-correction-takes-a-code-back.md). The old tests give neither, and do what they did | As strict. The default links the same two parts in the same order, and without the argument the subject adds the same handler. No assertion has changed. |
 | BW1 | `test_even_if_it_is_collected_before_its_sentinel_looks` repeats its job, up to five times, until `mpiexec` has collected the rank in time. Every run keeps all of the checks | Stricter. The first run is the old test, and a failure in any run fails it. It still passes if none of the five collects the rank in time. |
-| BW2 | `launch.slurm_silence` took 380 s of its 600 s. Its own tests have moved to `test_slurm_lost_agent.py` and `test_slurm_second_fault.py`, and it keeps those of `hosted.Silence`. No test's body or limit has changed, and as before none runs under a sanitizer | Not yet reviewed. |
+| BW2 | `launch.slurm_silence` took 380 s of its 600 s. Its own tests have moved to `test_slurm_lost_agent.py` and `test_slurm_second_fault.py`, and it keeps those of `hosted.Silence`. No test's body or limit has changed, and as before none runs under a sanitizer | As strict. The bodies and limits of the moved tests were compared, and are the same. |
