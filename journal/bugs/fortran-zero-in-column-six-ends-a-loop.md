@@ -15,3 +15,6 @@ It then gave the loop an `END DO` after the wrong statement.
 **Cost.** None.
 
 **What failed on the way.** Nothing.
+
+**Review.** Another engineer read the change, and ran seven variants of the test's program: the zero on a call without a label, on the `DO` and on the loop's end, other spellings of the label, and a tab.
+They were right, and so was a program in free form whose label ends in the sixth column.
