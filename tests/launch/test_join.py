@@ -58,6 +58,8 @@ class Middleman:
                 break
             if fault == f"damage {name}":
                 packet[len(packet) // 2] ^= 1
+            if (fault, name) == ("damage proof", "application"):
+                packet[GREETING_BYTES + 4] ^= 1  # the first frame's first byte, after its length
             destination.sendall(packet)
         if fault and fault.startswith("lose"):
             reset(guest)
@@ -112,6 +114,11 @@ class Joining(JoinTest):
         self.assert_sums([self.node(0, nodes=2), self.node(1, nodes=2, port=middleman.port)], 6)
         middleman.thread.join()
         self.assertNotIn(SECRET.encode(), b"".join(middleman.packets))
+
+    def test_damaged_calls_are_not_taken_for_a_wrong_secret(self):
+        middleman = Middleman(self.port, ["damage proof"] * 3)
+        self.assert_sums([self.node(0, nodes=2), self.node(1, nodes=2, port=middleman.port)], 6)
+        middleman.thread.join()
 
 
 class Addresses(JoinTest):

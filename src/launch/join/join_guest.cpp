@@ -21,6 +21,9 @@ using namespace std::chrono_literals;
 // Machine 0 knows who is missing, so once we have reached it, its time limit should end the join.
 constexpr Duration kAnswerAllowance = 2s;
 
+// A call that the network has damaged fails its check just like one with another secret.
+constexpr int kFailedChecksOfAWrongSecret = 8;
+
 // A refused call costs machine 0's host about 0.15 ms. Together, the callers keep that to a third
 // of a core, and they do not call in step.
 Duration longest_pause(std::int32_t nodes) { return std::max<Duration>(100ms, nodes * 600us); }
@@ -67,6 +70,7 @@ class Guest {
     applicant_.application.last_job = read_note(note).value_or("");
     for (int failed_calls = 0; call(), !roster_; ++failed_calls) {
       if (refusal_) throw LaunchError(*refusal_);
+      if (failed_checks_ >= kFailedChecksOfAWrongSecret) throw LaunchError(wrong_secret_line());
       if (os::now() >= deadline_) throw LaunchError(timeout_line());
       consider_notice();
       if (!reached_) turn_to_address(failed_calls + 1);
@@ -113,11 +117,7 @@ class Guest {
       trouble_ = closure.reason;
       // Had the job begun with us, the roster would have come first. So machine 0 may restart.
       if (closure.peer_hung_up && was_seated_in_this_call_) applicant_.application.seated_at = {};
-      if (!closure.wrong_key) return;
-      refusal_ = fmt::format(
-          "machine 0 at {} has another secret; use the same SLUICE_SECRET or --secret-file on "
-          "every machine",
-          where_);
+      if (closure.wrong_key) ++failed_checks_;
     };
     const Time greeting_due =
         os::now() + greeting_limit(unanswered_calls_, options_.join->other_hosts.size() + 1);
@@ -144,6 +144,7 @@ class Guest {
   }
 
   void on_answer(const Message& answer, SecureConnection& connection) {
+    failed_checks_ = 0;
     if (answer.contains(kSeatedKey)) {
       applicant_.application.seated_at = answer.at(kSeatedKey).get<HostLaunch>();
       was_seated_in_this_call_ = true;
@@ -159,7 +160,15 @@ class Guest {
     }
   }
 
+  std::string wrong_secret_line() const {
+    return fmt::format(
+        "machine 0 at {} has another secret; use the same SLUICE_SECRET or --secret-file on "
+        "every machine",
+        where_);
+  }
+
   std::string timeout_line() const {
+    if (failed_checks_ > 1) return wrong_secret_line();
     const std::string timeout = format_duration(options_.start_timeout());
     if (put_off_with_ && os::now() - put_off_at_ < kAnswerAllowance) {
       return fmt::format("the join timed out after {}: {}", timeout, *put_off_with_);
@@ -189,6 +198,7 @@ class Guest {
   StartNotice notice_;
   Time deadline_;
   std::size_t unanswered_calls_ = 0;
+  int failed_checks_ = 0;  // since machine 0 last proved the secret
   bool reached_ = false;
   bool was_seated_in_this_call_ = false;
   std::string trouble_ = "no answer";
