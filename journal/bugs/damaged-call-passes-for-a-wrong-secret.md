@@ -13,3 +13,9 @@
 **Cost.** A wrong secret is told up to 2 s later.
 
 **What failed on the way.** Nothing. `sluice status` still names the secret after one damaged call, as machine 0 does in its advice if the join times out. Neither ends a job.
+
+**Review.** The drawn job passes, and so does its scenario with 40 other seeds. A relay flipped one bit in each byte of a first call, in both directions, and each bit of the frames' lengths. Of those 1,073 jobs, 21 failed, by another and older bug:
+if the length of the caller's second frame is raised, machine 0 waits for the missing bytes until the join times out. Seven damaged calls in a row are survived, and eight are not. With 5% or 20% of all packets of the join damaged,
+40 jobs of four machines started; with half of them, 19 of 20 did. So did 40 jobs under `mpiexec.hydra` and Open MPI's `mpirun` with a quarter of the calls damaged, which ended three of four before the fix. `srun` was not tried.
+200 machines with another secret were all told so within 1 s, 100 of them kept no right machine out, and a timeout of 1 s still named the secret. Two series of 30 jobs on one port passed, one of them with a new secret for each job.
+If machine 0 leaves before the eighth call, as when a stray caller meets a very short job, that caller names the secret only at its `--join-timeout`.
