@@ -4,6 +4,7 @@ The classes whose names begin with Long take minutes, or many processes. Only `m
 runs them.
 """
 
+import re
 import subprocess
 import sys
 import time
@@ -444,6 +445,18 @@ class LongSlowStart(HeldJoinTest):
         job.flag("join")
         processes.wait_until(lambda: job.launchers[1].poll() is not None, ERROR_DEADLINE_S,
                              "the guest's error", every=0.2)
+
+    @open_bug("refusal-across-the-join-kills")
+    def test_a_firewall_resets_the_roster_just_after_a_keep_alive(self):
+        network = Network(3)
+        job = self.join_all_but_the_last(network)
+        timers = [*network.on(1), "ss", "-Htno", "state", "established", f"dport = {JOIN_PORT}"]
+        for left in rb"keepalive,\d+ms", rb"keepalive,1\.":  # the timer runs out, and is set anew
+            processes.wait_until(lambda: re.search(left, subprocess.check_output(timers)), 10,
+                                 "a keep-alive", every=0.01)
+        network.refuse_tcp(1, ONLY_DELAY_S)
+        job.flag("join")
+        self.assert_ends_well(job, 60)
 
     def test_three_cuts_leave_no_time_to_call_again(self):
         """A busy host could miss the gaps between them."""

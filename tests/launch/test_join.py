@@ -11,8 +11,9 @@ import time
 
 from harness import SECRET, LaunchTest, subject, wait_until
 from job_test import SLUICE, free_port
+from open_bug import open_bug
 
-GREETING_BYTES = 40
+GREETING_BYTES, TAG_BYTES = 40, 16
 # The generator of ristretto255, to get a stranger past the check of its greeting.
 A_POINT = bytes.fromhex("e2f2ae0a6abc4e71a884a961c500515f58e30b6aa582dd8db6a65945e08d2d76")
 
@@ -60,6 +61,9 @@ class Middleman:
                 packet[len(packet) // 2] ^= 1
             if (fault, name) == ("damage proof", "application"):
                 packet[GREETING_BYTES + 4] ^= 1  # the first frame's first byte, after its length
+            if (fault, name) == ("damage length", "application"):
+                first_length, = struct.unpack_from("I", packet, GREETING_BYTES)
+                packet[GREETING_BYTES + 4 + first_length + TAG_BYTES + 2] ^= 1  # the second frame's
             destination.sendall(packet)
         if fault and fault.startswith("lose"):
             reset(guest)
@@ -119,6 +123,13 @@ class Joining(JoinTest):
         middleman = Middleman(self.port, ["damage proof"] * 3)
         self.assert_sums([self.node(0, nodes=2), self.node(1, nodes=2, port=middleman.port)], 6)
         middleman.thread.join()
+
+    @open_bug("damaged-length-stalls-the-join")
+    def test_a_damaged_length_does_not_stall_the_join(self):
+        middleman = Middleman(self.port, ["damage length"])
+        runs = [self.node(node, "--join-timeout", 15, nodes=2, port=port)
+                for node, port in enumerate([self.port, middleman.port])]
+        self.assertEqual([run.code for run in runs], [0, 0], runs[0].err)
 
 
 class Addresses(JoinTest):
