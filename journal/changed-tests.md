@@ -517,3 +517,4 @@ The reviewer wrote neither the links nor these changes, and read every change to
 | BW2 | `launch.slurm_silence` took 380 s of its 600 s. Its own tests have moved to `test_slurm_lost_agent.py` and `test_slurm_second_fault.py`, and it keeps those of `hosted.Silence`. No test's body or limit has changed, and as before none runs under a sanitizer | As strict. The bodies and limits of the moved tests were compared, and are the same. |
 | DP1 | `Middleman` in `test_join.py` knows one more fault, [a damaged first frame](bugs/damaged-call-passes-for-a-wrong-secret.md). No older test asks for it | As strict. The new branch is taken only for the new fault's name, and no assertion or limit has changed. The new test fails without the fix. |
 | DP2 | `Middleman` also knows [a damaged length](bugs/damaged-length-stalls-the-join.md). No older test asks for it | Not yet reviewed. |
+| RM1 | Removing a test's scratch folder passes over a file that has gone meanwhile. `launch.slurm_arrival` failed once after its 19 tests had passed, when an ending `slurmstepd` removed its own socket just then | Not yet reviewed. |

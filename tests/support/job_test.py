@@ -24,6 +24,15 @@ KIB, MIB = 1 << 10, 1 << 20
 HYDRA = ("mpiexec.hydra", "-launcher", "fork", "-iface", "lo")
 
 
+def remove_folder(folder):
+    """A daemon that is ending, such as slurmstepd, may remove its own files meanwhile."""
+    def raise_unless_gone(_function, _path, failure):
+        if not isinstance(failure[1], FileNotFoundError):
+            raise failure[1]
+
+    shutil.rmtree(folder, onerror=raise_unless_gone)
+
+
 def scratch_folder(add_cleanup):
     """A fresh folder. Give it a test's addCleanup, or a class's addClassCleanup."""
     folder = Path(tempfile.mkdtemp(prefix="sluice-test-")).resolve()
@@ -32,7 +41,7 @@ def scratch_folder(add_cleanup):
     if os.environ.get("TEST_KEEP_FILES"):
         print(f"files are kept in {folder}")
     else:
-        add_cleanup(shutil.rmtree, folder)
+        add_cleanup(remove_folder, folder)
     return folder
 
 
