@@ -516,5 +516,5 @@ The reviewer wrote neither the links nor these changes, and read every change to
 | BW1 | `test_even_if_it_is_collected_before_its_sentinel_looks` repeats its job, up to five times, until `mpiexec` has collected the rank in time. Every run keeps all of the checks | Stricter. The first run is the old test, and a failure in any run fails it. It still passes if none of the five collects the rank in time. |
 | BW2 | `launch.slurm_silence` took 380 s of its 600 s. Its own tests have moved to `test_slurm_lost_agent.py` and `test_slurm_second_fault.py`, and it keeps those of `hosted.Silence`. No test's body or limit has changed, and as before none runs under a sanitizer | As strict. The bodies and limits of the moved tests were compared, and are the same. |
 | DP1 | `Middleman` in `test_join.py` knows one more fault, [a damaged first frame](bugs/damaged-call-passes-for-a-wrong-secret.md). No older test asks for it | As strict. The new branch is taken only for the new fault's name, and no assertion or limit has changed. The new test fails without the fix. |
-| DP2 | `Middleman` also knows [a damaged length](bugs/damaged-length-stalls-the-join.md). No older test asks for it | Not yet reviewed. |
-| RM1 | Removing a test's scratch folder passes over a file that has gone meanwhile. `launch.slurm_arrival` failed once after its 19 tests had passed, when an ending `slurmstepd` removed its own socket just then | Not yet reviewed. |
+| DP2 | `Middleman` also knows [a damaged length](bugs/damaged-length-stalls-the-join.md). No older test asks for it | As strict. The new branch is taken only for the new fault's name, and no assertion or limit has changed. By the framing in `secure_connection.cpp`, the flipped bit adds 65,536 to the second frame's length. The change was read, and not run. |
+| RM1 | Removing a test's scratch folder passes over a file that has gone meanwhile. `launch.slurm_arrival` failed once after its 19 tests had passed, when an ending `slurmstepd` removed its own socket just then | As strict. No assertion or limit has changed. With files made to vanish just before their `unlink`, the old cleanup failed and the new one removed the whole folder. A forced permission error and a folder left with files in it still raised. The Slurm test was not run for this review. |
