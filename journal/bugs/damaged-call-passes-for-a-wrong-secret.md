@@ -10,7 +10,7 @@
 
 **Test.** `test_damaged_calls_are_not_taken_for_a_wrong_secret` in `launch.join`.
 
-**Cost.** A wrong secret is told up to 2 s later.
+**Cost.** A wrong secret is told up to 2 s later, or at `--join-timeout` if machine 0 leaves meanwhile.
 
 **What failed on the way.** Nothing. `sluice status` still names the secret after one damaged call, as machine 0 does in its advice if the join times out. Neither ends a job.
 
